@@ -1,0 +1,192 @@
+//! BLS12-381 signatures in the IETF proof-of-possession ciphersuite, with 48-byte public keys.
+//!
+//! Aggregate verification is sound only for keys whose proof of possession was checked at registration.
+
+use alloc::vec::Vec;
+use core::fmt;
+
+use blst::BLST_ERROR::BLST_SUCCESS;
+use blst::min_pk::{AggregatePublicKey, AggregateSignature, PublicKey, SecretKey, Signature};
+
+use crate::hash::Hash;
+use crate::{Address, Domain};
+
+/// Hash-to-curve tag of statement signatures.
+pub const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
+/// Hash-to-curve tag of proofs of possession.
+pub const POSSESSION_TAG: &[u8] = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
+
+/// The bit of a compressed point's first byte that marks the identity.
+const IDENTITY_FLAG: u8 = 0x40;
+
+define_bytes! {
+    /// A compressed G1 point: a validator's vote key.
+    BlsPublicKey[48]
+}
+define_bytes! {
+    /// A compressed G2 point: one signature or an aggregate.
+    BlsSignature[96]
+}
+
+/// A BLS key or signature is invalid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlsError {
+    /// The key is not a curve point, is the identity, or is outside the subgroup.
+    #[error("BLS public key is not a non-identity point of G1")]
+    InvalidPublicKey,
+    /// The secret key is zero or not below the group order.
+    #[error("BLS secret key is not a non-zero scalar")]
+    InvalidSecretKey,
+    /// The signature is not a curve point, or is the identity.
+    #[error("BLS signature is not a non-identity point of G2")]
+    MalformedSignature,
+    /// An aggregate has no inputs.
+    #[error("BLS aggregate has no signers")]
+    NoSigners,
+    /// The pairing check or the subgroup check failed.
+    #[error("BLS signature does not match the message and signers")]
+    SignatureMismatch,
+}
+
+/// A decompressed, non-identity public key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PublicKeyPoint(pub(crate) PublicKey);
+
+impl BlsPublicKey {
+    /// Decompresses the key without the subgroup check, which registration performs.
+    ///
+    /// # Errors
+    /// Returns [`BlsError::InvalidPublicKey`] if the bytes are not a curve point or are the identity.
+    pub fn decompress(&self) -> Result<PublicKeyPoint, BlsError> {
+        match PublicKey::uncompress(&self.0) {
+            Ok(point) if self.0[0] & IDENTITY_FLAG == 0 => Ok(PublicKeyPoint(point)),
+            _ => Err(BlsError::InvalidPublicKey),
+        }
+    }
+
+    /// Validates the key and verifies `proof`, its proof of possession for `owner`.
+    ///
+    /// `context` is the chain ID, or the ceremony ID for a genesis registration.
+    ///
+    /// # Errors
+    /// Returns [`BlsError`] if the key or the proof is invalid.
+    pub fn verify_possession(&self, context: &Hash, owner: &Address, proof: &BlsSignature) -> Result<(), BlsError> {
+        let point = self.decompress()?.0;
+        point.validate().map_err(|_| BlsError::InvalidPublicKey)?;
+        proof.verify_with_tag(&self.build_possession_message(context, owner), POSSESSION_TAG, &point)
+    }
+
+    fn build_possession_message(&self, context: &Hash, owner: &Address) -> Vec<u8> {
+        [&[Domain::Possession as u8][..], &context.0, &owner.0, &self.0].concat()
+    }
+}
+
+impl BlsSignature {
+    /// Adds `signatures` without verifying them.
+    ///
+    /// # Errors
+    /// Returns [`BlsError`] if there is no signature or one is not a curve point.
+    pub fn aggregate<'a>(signatures: impl IntoIterator<Item = &'a Self>) -> Result<Self, BlsError> {
+        let mut signatures = signatures.into_iter();
+        let mut sum = AggregateSignature::from_signature(&signatures.next().ok_or(BlsError::NoSigners)?.decompress()?);
+        for signature in signatures {
+            sum.add_signature(&signature.decompress()?, false).map_err(|_| BlsError::MalformedSignature)?;
+        }
+        Ok(Self(sum.to_signature().compress()))
+    }
+
+    /// Verifies that this is the aggregate of signatures of `message` by all of `signers`.
+    ///
+    /// # Errors
+    /// Returns [`BlsError`] if there is no signer, the keys sum to the identity, or the signature does not match.
+    pub fn verify<'a>(
+        &self,
+        message: &[u8],
+        signers: impl IntoIterator<Item = &'a PublicKeyPoint>,
+    ) -> Result<(), BlsError> {
+        self.verify_with_tag(message, SIGNATURE_TAG, &aggregate_public_keys(signers)?.0)
+    }
+
+    fn verify_with_tag(&self, message: &[u8], tag: &[u8], key: &PublicKey) -> Result<(), BlsError> {
+        // blst rejects an identity public key here, which covers keys that cancel.
+        match self.decompress()?.verify(true, message, tag, &[], key, false) {
+            BLST_SUCCESS => Ok(()),
+            _ => Err(BlsError::SignatureMismatch),
+        }
+    }
+
+    pub(crate) fn decompress(&self) -> Result<Signature, BlsError> {
+        match Signature::uncompress(&self.0) {
+            Ok(point) if self.0[0] & IDENTITY_FLAG == 0 => Ok(point),
+            _ => Err(BlsError::MalformedSignature),
+        }
+    }
+}
+
+/// Adds `keys`.
+///
+/// # Errors
+/// Returns [`BlsError::NoSigners`] if `keys` is empty.
+pub fn aggregate_public_keys<'a>(
+    keys: impl IntoIterator<Item = &'a PublicKeyPoint>,
+) -> Result<PublicKeyPoint, BlsError> {
+    let mut keys = keys.into_iter();
+    let mut sum = AggregatePublicKey::from_public_key(&keys.next().ok_or(BlsError::NoSigners)?.0);
+    for key in keys {
+        sum.add_public_key(&key.0, false).map_err(|_| BlsError::InvalidPublicKey)?;
+    }
+    Ok(PublicKeyPoint(sum.to_public_key()))
+}
+
+/// A BLS secret key. `Debug` prints the public key only.
+#[derive(Clone)]
+pub struct BlsSecretKey {
+    secret: SecretKey,
+    public_key: BlsPublicKey,
+}
+
+impl BlsSecretKey {
+    /// Derives a key from `seed` with the IETF `KeyGen` procedure.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self::from_secret(SecretKey::key_gen(&seed, &[]).expect("seed has the minimum length of 32 bytes"))
+    }
+
+    /// Decodes a big-endian scalar.
+    ///
+    /// # Errors
+    /// Returns [`BlsError::InvalidSecretKey`] if `bytes` is zero or not below the group order.
+    pub fn from_bytes(bytes: &[u8; 32]) -> Result<Self, BlsError> {
+        SecretKey::from_bytes(bytes).map(Self::from_secret).map_err(|_| BlsError::InvalidSecretKey)
+    }
+
+    fn from_secret(secret: SecretKey) -> Self {
+        Self { public_key: BlsPublicKey(secret.sk_to_pk().compress()), secret }
+    }
+
+    /// Returns the big-endian scalar.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.secret.to_bytes()
+    }
+
+    /// Returns the public key.
+    pub fn get_public_key(&self) -> BlsPublicKey {
+        self.public_key
+    }
+
+    /// Signs `message`, which must start with a domain tag.
+    pub fn sign(&self, message: &[u8]) -> BlsSignature {
+        BlsSignature(self.secret.sign(message, SIGNATURE_TAG, &[]).compress())
+    }
+
+    /// Creates the proof that [`BlsPublicKey::verify_possession`] accepts for `context` and `owner`.
+    pub fn prove_possession(&self, context: &Hash, owner: &Address) -> BlsSignature {
+        let message = self.public_key.build_possession_message(context, owner);
+        BlsSignature(self.secret.sign(&message, POSSESSION_TAG, &[]).compress())
+    }
+}
+
+impl fmt::Debug for BlsSecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "BlsSecretKey(for {})", self.public_key)
+    }
+}

@@ -1,0 +1,61 @@
+//! Ed25519 with ZIP-215 validation, for account keys and network keys.
+
+use core::fmt;
+
+use ed25519_zebra::{Signature, SigningKey, VerificationKey};
+
+use crate::Address;
+
+define_bytes! {
+    /// An Ed25519 signature.
+    Ed25519Signature[64]
+}
+define_bytes! {
+    /// The Ed25519 public key that authenticates a node's peer connections.
+    NetworkKey[32]
+}
+
+/// An Ed25519 secret key. `Debug` prints the public key only.
+#[derive(Clone)]
+pub struct Ed25519SecretKey(SigningKey);
+
+impl Ed25519SecretKey {
+    /// Expands the 32-byte RFC 8032 private key `seed`.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from(seed))
+    }
+
+    /// Returns the RFC 8032 private key.
+    pub fn to_seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// Returns the public key as an account address.
+    pub fn get_address(&self) -> Address {
+        Address(VerificationKey::from(&self.0).into())
+    }
+
+    /// Returns the public key as a network key.
+    pub fn get_network_key(&self) -> NetworkKey {
+        NetworkKey(self.get_address().0)
+    }
+
+    /// Signs `message`, which must start with a domain tag.
+    pub fn sign(&self, message: &[u8]) -> Ed25519Signature {
+        Ed25519Signature(self.0.sign(message).into())
+    }
+}
+
+impl fmt::Debug for Ed25519SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Ed25519SecretKey(for {})", self.get_address())
+    }
+}
+
+impl Ed25519Signature {
+    /// Returns whether this is a signature of `message` by `public_key`.
+    #[must_use]
+    pub fn is_valid(&self, public_key: &[u8; 32], message: &[u8]) -> bool {
+        VerificationKey::try_from(*public_key).is_ok_and(|key| key.verify(&Signature::from(self.0), message).is_ok())
+    }
+}

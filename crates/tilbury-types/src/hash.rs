@@ -1,0 +1,125 @@
+//! Domain-separated SHA-256.
+
+use borsh::BorshSerialize;
+use sha2::{Digest, Sha256};
+
+define_bytes! {
+    /// A SHA-256 digest.
+    Hash[32]
+}
+define_bytes! {
+    /// The hash of the genesis document.
+    ChainId[32]
+}
+
+/// The first byte of every hashed or signed message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Domain {
+    /// The genesis document.
+    Genesis = 0,
+    /// A block header.
+    Header = 1,
+    /// A block body.
+    Body = 2,
+    /// The attestation list of a block.
+    Attestations = 3,
+    /// The seats of a validator set.
+    ValidatorSet = 4,
+    /// A transaction ID.
+    TransactionId = 5,
+    /// The message of a transaction's authorization.
+    Authorization = 6,
+    /// A batch digest.
+    Batch = 7,
+    /// A leaf of a receipt tree.
+    ReceiptLeaf = 8,
+    /// A leaf of the history tree.
+    HistoryLeaf = 9,
+    /// An inner node of a receipt tree or of the history tree.
+    MerkleNode = 10,
+    /// The leaf count and top node of a receipt tree or of the history tree.
+    MerkleRoot = 11,
+    /// The path of an account in the account tree.
+    AccountPath = 12,
+    /// A leaf of the account tree.
+    AccountLeaf = 13,
+    /// An inner node of the account tree.
+    AccountNode = 14,
+    /// The state root.
+    StateRoot = 15,
+    /// The state outside the account tree: assets, staking and the replay window.
+    SystemState = 16,
+    /// A statement signed with a vote key.
+    Statement = 17,
+    /// A proof of possession of a vote key.
+    Possession = 18,
+    /// An owner's signature on a genesis registration.
+    GenesisRegistration = 19,
+    /// The genesis allocation list.
+    Allocations = 20,
+    /// A checkpoint file signed by the operator of a light client.
+    CheckpointFile = 21,
+    /// One expiry bucket of the replay window.
+    ReplayBucket = 22,
+    /// The parameters of a genesis ceremony.
+    Ceremony = 23,
+}
+
+/// Incremental SHA-256 whose input starts with a domain tag.
+#[derive(Clone, Debug)]
+pub struct Hasher(Sha256);
+
+impl Hasher {
+    /// Starts a hash in `domain`.
+    #[inline]
+    pub fn new(domain: Domain) -> Self {
+        Self(Sha256::new_with_prefix([domain as u8]))
+    }
+
+    /// Appends `bytes`.
+    #[inline]
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    /// Appends the canonical encoding of `value`.
+    #[inline]
+    pub fn update_value<T: BorshSerialize + ?Sized>(&mut self, value: &T) {
+        value.serialize(self).expect("writing to a hasher does not fail");
+    }
+
+    /// Returns the digest.
+    #[inline]
+    pub fn finalize(self) -> Hash {
+        Hash(self.0.finalize().into())
+    }
+}
+
+impl borsh::io::Write for Hasher {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> borsh::io::Result<usize> {
+        self.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> borsh::io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Returns `SHA-256(domain || parts[0] || parts[1] || ...)`.
+#[inline]
+pub fn hash_bytes(domain: Domain, parts: &[&[u8]]) -> Hash {
+    let mut hasher = Hasher::new(domain);
+    parts.iter().for_each(|part| hasher.update(part));
+    hasher.finalize()
+}
+
+/// Returns `SHA-256(domain || encode(value))`.
+#[inline]
+pub fn hash_value<T: BorshSerialize + ?Sized>(domain: Domain, value: &T) -> Hash {
+    let mut hasher = Hasher::new(domain);
+    hasher.update_value(value);
+    hasher.finalize()
+}

@@ -1,0 +1,50 @@
+//! Encodings, hashes, signatures and Merkle proofs of the Tilbury protocol.
+//!
+//! Every type has one canonical Borsh encoding. Enum variants are kind tags: append new variants and never reorder
+//! them. `docs/protocol.md` specifies the bytes.
+
+#![no_std]
+#![forbid(unsafe_code)]
+
+extern crate alloc;
+
+#[macro_use]
+mod newtypes;
+
+mod address;
+mod batch;
+mod block;
+pub mod bls;
+mod ed25519;
+mod encoding;
+mod genesis;
+mod hash;
+pub mod merkle;
+pub mod mutation;
+mod operation;
+mod parameters;
+mod proof;
+mod receipt;
+pub mod state;
+mod statement;
+mod transaction;
+mod units;
+mod validator_set;
+
+pub use address::*;
+pub use batch::*;
+pub use block::*;
+pub use bls::{BlsError, BlsPublicKey, BlsSecretKey, BlsSignature};
+pub use ed25519::*;
+pub use encoding::*;
+pub use genesis::*;
+pub use hash::{ChainId, Domain, Hash, Hasher, hash_bytes, hash_value};
+pub use operation::*;
+pub use parameters::*;
+pub use proof::*;
+pub use receipt::*;
+pub use state::{AccountRecord, AssetRecord};
+pub use statement::*;
+pub use transaction::*;
+pub use units::*;
+pub use validator_set::*;

@@ -1,0 +1,59 @@
+//! Deliberate violations of safety rules, which show that the simulator and the model check can fail.
+//!
+//! A mutation can be enabled only in a build with `--cfg tilbury_mutations`. In every other build [`is_enabled`] is
+//! the constant `false`.
+
+#[cfg(all(tilbury_mutations, not(debug_assertions)))]
+compile_error!("tilbury_mutations requires debug assertions, so that it cannot reach a release build");
+
+/// A safety rule that a mutation build can disable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mutation {
+    /// The new set starts its term from a root that is justified but not final.
+    StartTermFromJustifiedRoot,
+    /// A term's attestation finalizes blocks above the term's last height.
+    FinalizeAboveTerm,
+    /// Sets switch by block count, and justification carries over to the new term.
+    CarryOverJustification,
+    /// The signer signs commit votes without the watermark rule.
+    CommitVoteWithoutWatermark,
+    /// The root's finality proof is not stored before the first vote of a term.
+    SkipRootProofPersistence,
+    /// Exactly two thirds of the stake is a quorum.
+    QuorumAtTwoThirds,
+    /// A vote is sent before its watermark is on disk.
+    SendVoteBeforeSync,
+}
+
+/// Returns whether `mutation` is enabled on the current thread.
+#[cfg(not(tilbury_mutations))]
+#[inline(always)]
+pub const fn is_enabled(_mutation: Mutation) -> bool {
+    false
+}
+
+#[cfg(tilbury_mutations)]
+pub use selection::{is_enabled, set_mutation};
+
+#[cfg(tilbury_mutations)]
+mod selection {
+    extern crate std;
+
+    use core::cell::Cell;
+
+    use super::Mutation;
+
+    std::thread_local! {
+        static ENABLED_MUTATION: Cell<Option<Mutation>> = const { Cell::new(None) };
+    }
+
+    /// Returns whether `mutation` is enabled on the current thread.
+    pub fn is_enabled(mutation: Mutation) -> bool {
+        ENABLED_MUTATION.get() == Some(mutation)
+    }
+
+    /// Selects the mutation of the current thread.
+    pub fn set_mutation(mutation: Option<Mutation>) {
+        ENABLED_MUTATION.set(mutation);
+    }
+}

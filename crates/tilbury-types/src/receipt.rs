@@ -1,0 +1,94 @@
+//! Receipts: the authenticated results of executed transactions.
+
+use core::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::hash::Hash;
+use crate::{Address, Amount, Domain, TransactionId, Transfer, hash_value};
+
+/// The outcome of an executed transaction. Every value except `SUCCESS`, known or not, means "not paid".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ResultCode(pub u16);
+
+macro_rules! define_result_codes {
+    ($($(#[$attribute:meta])* $constant:ident = $value:literal, $name:literal;)*) => {
+        impl ResultCode {
+            $($(#[$attribute])* pub const $constant: Self = Self($value);)*
+
+            /// Returns the stable name of the code, or `None` for a code of a later protocol version.
+            pub fn get_name(self) -> Option<&'static str> {
+                match self.0 {
+                    $($value => Some($name),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+define_result_codes! {
+    /// The action took effect.
+    SUCCESS = 0, "success";
+    /// The balance covers the fee but not the amount.
+    INSUFFICIENT_FUNDS = 1, "insufficient_funds";
+    /// The amount is zero.
+    ZERO_AMOUNT = 2, "zero_amount";
+}
+
+impl fmt::Display for ResultCode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.get_name() {
+            Some(name) => formatter.write_str(name),
+            None => write!(formatter, "unknown_{}", self.0),
+        }
+    }
+}
+
+/// The part of a receipt that depends on the kind of transaction.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReceiptDetail {
+    /// The receipt of a transfer.
+    Transfer {
+        /// The transfer as signed.
+        transfer: Transfer,
+        /// Position among the lane's successful transfers, starting at 1. Zero if the transfer failed.
+        incoming_sequence: u64,
+    },
+    /// The receipt of a staking action.
+    Staking,
+}
+
+/// The result of an executed transaction.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    /// The transaction's ID.
+    pub id: TransactionId,
+    /// The transaction's sender.
+    pub sender: Address,
+    /// Position among the sender's receipts, starting at 1.
+    pub outgoing_sequence: u64,
+    /// The fee paid, in the transfer's asset or else the staking asset.
+    pub fee: Amount,
+    /// The outcome.
+    pub code: ResultCode,
+    /// The kind-specific part.
+    pub detail: ReceiptDetail,
+}
+
+impl Receipt {
+    /// Returns the leaf of this receipt in its block's receipt tree.
+    pub fn compute_leaf(&self) -> Hash {
+        hash_value(Domain::ReceiptLeaf, self)
+    }
+
+    /// Returns the transfer and its incoming sequence number if this is the receipt of a successful transfer.
+    pub fn get_payment(&self) -> Option<(&Transfer, u64)> {
+        match &self.detail {
+            ReceiptDetail::Transfer { transfer, incoming_sequence } if self.code == ResultCode::SUCCESS => {
+                Some((transfer, *incoming_sequence))
+            }
+            _ => None,
+        }
+    }
+}

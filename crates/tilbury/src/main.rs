@@ -1,0 +1,33 @@
+//! The `tilbury` command line.
+
+mod commands;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::output::Output;
+
+/// A validator network with fast, provable finality, and light clients that trust no node.
+#[derive(Parser)]
+#[command(name = "tilbury", version, after_help = "Example:\n  tilbury demo")]
+struct Arguments {
+    /// Print results and errors as JSON, one object per line.
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let output = Output { is_json: arguments.json };
+    match arguments.command.run(output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output.print_error(&error);
+            ExitCode::FAILURE
+        }
+    }
+}
