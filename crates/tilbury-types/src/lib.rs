@@ -17,6 +17,7 @@ mod block;
 pub mod bls;
 mod ed25519;
 mod encoding;
+pub mod fixtures;
 mod genesis;
 mod hash;
 pub mod merkle;
