@@ -1,0 +1,208 @@
+//! Secret key files, which only their owner can read.
+//!
+//! A key file is the JSON object `{"format_version": 1, "kind": ..., "secret": ...}`. `secret` is 64 hexadecimal
+//! digits: an Ed25519 seed for account and network keys, and a big-endian scalar for vote keys. No error message
+//! contains any part of a file.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tilbury_types::{BlsSecretKey, Ed25519SecretKey};
+
+const FORMAT_VERSION: u16 = 1;
+const MAX_FILE_SIZE: u64 = 4096;
+
+/// What a key signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyKind {
+    /// Transactions of an account, including a validator's owner account.
+    Account,
+    /// Votes, proposals and checkpoints.
+    Vote,
+    /// Peer handshakes.
+    Network,
+}
+
+/// A key file cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+#[error("key file {}: {cause}", path.display())]
+pub struct KeyFileError {
+    /// The file.
+    pub path: PathBuf,
+    /// What is wrong with it.
+    pub cause: KeyFileCause,
+}
+
+/// The cause of a [`KeyFileError`].
+#[derive(Debug, thiserror::Error)]
+pub enum KeyFileCause {
+    /// A system call failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// Users other than the owner have access.
+    #[error("mode is {0:o}, which gives other users access; set it with chmod 600")]
+    Permissions(u32),
+    /// The content is not a key of a supported format version.
+    #[error("content is not a valid key of format_version {FORMAT_VERSION}")]
+    Malformed,
+    /// The file holds another kind of key.
+    #[error("kind is {actual:?}, expected {expected:?}")]
+    Kind {
+        /// The kind in the file.
+        actual: KeyKind,
+        /// The kind that the caller needs.
+        expected: KeyKind,
+    },
+}
+
+/// A secret key with its kind.
+#[derive(Clone, Debug)]
+pub enum SecretKey {
+    /// An account key.
+    Account(Ed25519SecretKey),
+    /// A vote key.
+    Vote(BlsSecretKey),
+    /// A network key.
+    Network(Ed25519SecretKey),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyDocument {
+    format_version: u16,
+    kind: KeyKind,
+    #[serde(with = "hex")]
+    secret: [u8; 32],
+}
+
+impl SecretKey {
+    /// Generates a random key of `kind`.
+    pub fn generate(kind: KeyKind) -> Self {
+        match kind {
+            KeyKind::Account => Self::Account(Ed25519SecretKey::from_seed(rand::random())),
+            KeyKind::Vote => Self::Vote(BlsSecretKey::from_seed(rand::random())),
+            KeyKind::Network => Self::Network(Ed25519SecretKey::from_seed(rand::random())),
+        }
+    }
+
+    /// Returns the key's kind.
+    pub fn get_kind(&self) -> KeyKind {
+        match self {
+            Self::Account(_) => KeyKind::Account,
+            Self::Vote(_) => KeyKind::Vote,
+            Self::Network(_) => KeyKind::Network,
+        }
+    }
+
+    /// Creates the file `path` with mode 0600 and syncs it.
+    ///
+    /// # Errors
+    /// Returns [`KeyFileError`] if `path` exists or cannot be written.
+    pub fn write_file(&self, path: &Path) -> Result<(), KeyFileError> {
+        let secret = match self {
+            Self::Account(key) | Self::Network(key) => key.to_seed(),
+            Self::Vote(key) => key.to_bytes(),
+        };
+        let document = KeyDocument { format_version: FORMAT_VERSION, kind: self.get_kind(), secret };
+        let write_document = || -> io::Result<()> {
+            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            file.write_all(format!("{}\n", serde_json::to_string(&document)?).as_bytes())?;
+            file.sync_all()
+        };
+        write_document().map_err(|error| KeyFileError { path: path.into(), cause: error.into() })
+    }
+
+    /// Reads the key in `path`.
+    ///
+    /// # Errors
+    /// Returns [`KeyFileError`] if the file is unreadable, malformed or accessible to other users.
+    pub fn read_file(path: &Path) -> Result<Self, KeyFileError> {
+        Self::read_document(path).map_err(|cause| KeyFileError { path: path.into(), cause })
+    }
+
+    fn read_document(path: &Path) -> Result<Self, KeyFileCause> {
+        let file = File::open(path)?;
+        let mode = file.metadata()?.permissions().mode() & 0o777;
+        if mode & 0o077 != 0 {
+            return Err(KeyFileCause::Permissions(mode));
+        }
+        let KeyDocument { kind, secret, .. } = serde_json::from_reader(io::BufReader::new(file.take(MAX_FILE_SIZE)))
+            .ok()
+            .filter(|document: &KeyDocument| document.format_version == FORMAT_VERSION)
+            .ok_or(KeyFileCause::Malformed)?;
+        Ok(match kind {
+            KeyKind::Account => Self::Account(Ed25519SecretKey::from_seed(secret)),
+            KeyKind::Vote => Self::Vote(BlsSecretKey::from_bytes(&secret).map_err(|_| KeyFileCause::Malformed)?),
+            KeyKind::Network => Self::Network(Ed25519SecretKey::from_seed(secret)),
+        })
+    }
+
+    fn to_kind_error(&self, path: &Path, expected: KeyKind) -> KeyFileError {
+        KeyFileError { path: path.into(), cause: KeyFileCause::Kind { actual: self.get_kind(), expected } }
+    }
+}
+
+/// Reads the account key in `path`.
+///
+/// # Errors
+/// As [`SecretKey::read_file`], and if the file holds another kind of key.
+pub fn read_account_key(path: &Path) -> Result<Ed25519SecretKey, KeyFileError> {
+    match SecretKey::read_file(path)? {
+        SecretKey::Account(key) => Ok(key),
+        other => Err(other.to_kind_error(path, KeyKind::Account)),
+    }
+}
+
+/// Reads the vote key in `path`.
+///
+/// # Errors
+/// As [`SecretKey::read_file`], and if the file holds another kind of key.
+pub fn read_vote_key(path: &Path) -> Result<BlsSecretKey, KeyFileError> {
+    match SecretKey::read_file(path)? {
+        SecretKey::Vote(key) => Ok(key),
+        other => Err(other.to_kind_error(path, KeyKind::Vote)),
+    }
+}
+
+/// Reads the network key in `path`.
+///
+/// # Errors
+/// As [`SecretKey::read_file`], and if the file holds another kind of key.
+pub fn read_network_key(path: &Path) -> Result<Ed25519SecretKey, KeyFileError> {
+    match SecretKey::read_file(path)? {
+        SecretKey::Network(key) => Ok(key),
+        other => Err(other.to_kind_error(path, KeyKind::Network)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn written_key_is_private_and_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("vote.key");
+        let key = BlsSecretKey::from_seed([7; 32]);
+        SecretKey::Vote(key.clone()).write_file(&path).unwrap();
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        let error = SecretKey::generate(KeyKind::Vote).write_file(&path).unwrap_err();
+        assert!(matches!(error.cause, KeyFileCause::Io(error) if error.kind() == io::ErrorKind::AlreadyExists));
+        assert_eq!(read_vote_key(&path).unwrap().get_public_key(), key.get_public_key());
+    }
+
+    #[test]
+    fn rejects_wrong_kind_and_shared_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("network.key");
+        SecretKey::generate(KeyKind::Network).write_file(&path).unwrap();
+        let cause = read_account_key(&path).unwrap_err().cause;
+        assert!(matches!(cause, KeyFileCause::Kind { actual: KeyKind::Network, expected: KeyKind::Account }));
+        std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o644)).unwrap();
+        assert!(matches!(read_network_key(&path).unwrap_err().cause, KeyFileCause::Permissions(0o644)));
+    }
+}
