@@ -1,0 +1,250 @@
+//! The contract between the state machine and its driver.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::merkle::MerkleFrontier;
+use tilbury_types::{
+    Attestation, Block, BlockId, BlockTemplate, BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, FinalityProof,
+    Genesis, Hash, Header, Height, NetworkKey, Operation, Slot, ValidatorSet, ValidatorSetError,
+};
+
+use crate::{BlsScheme, Message, SignatureScheme, SignerState};
+
+/// The rounds of acks that precede a vote. `journal/ack-rounds.md` has the measurements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AckPolicy {
+    /// Vote after one round if almost every seat acks, and after the locking round otherwise.
+    #[default]
+    Adaptive,
+    /// Vote on receipt. Saves one network delay, but one equivocating proposer raises the lag above 3. For
+    /// measurements only.
+    NoRound,
+    /// Vote on a quorum of acks. Saves one network delay while seats are down, but colluding seats can raise the lag
+    /// above 3. For measurements only.
+    OneRound,
+    /// Always wait for the locking round. Costs one network delay on every block. For measurements only.
+    TwoRounds,
+}
+
+/// Settings that are fixed for the life of the process.
+#[derive(Clone)]
+pub struct Config {
+    /// The chain ID.
+    pub chain_id: ChainId,
+    /// The genesis parameters.
+    pub parameters: ChainParameters,
+    /// The vote key, or `None` for a gateway.
+    pub vote_key: Option<BlsSecretKey>,
+    /// Random bytes that differ at every start. Fence nonces derive from them.
+    pub random_seed: [u8; 32],
+    /// Signs, aggregates and verifies.
+    pub signature_scheme: Arc<dyn SignatureScheme>,
+    /// The ack rounds. All validators of a chain must use the same policy.
+    pub ack_policy: AckPolicy,
+}
+
+impl Config {
+    /// Returns the production settings for the chain of `genesis`.
+    pub fn new(genesis: &Genesis, vote_key: Option<BlsSecretKey>, random_seed: [u8; 32]) -> Self {
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            parameters: genesis.parameters,
+            vote_key,
+            random_seed,
+            signature_scheme: Arc::new(BlsScheme),
+            ack_policy: AckPolicy::default(),
+        }
+    }
+}
+
+/// The finalized block, which the driver has verified, executed and stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FinalizedTip {
+    /// Its header.
+    pub header: Header,
+    /// The proof that `header` is final, with a direct-child certificate. `None` for the genesis block.
+    pub proof: Option<FinalityProof>,
+    /// The history tree of its ancestors. Its root is `header.history_root`.
+    pub history: MerkleFrontier,
+    /// The set of the open term, which a child's `validator_set_hash` names.
+    pub child_validator_set: Arc<ValidatorSet>,
+    /// The set of the term before the open term. `None` in term 0.
+    pub previous_validator_set: Option<Arc<ValidatorSet>>,
+    /// The set that a child's `elected_set_hash` names.
+    pub child_elected_set: Arc<ValidatorSet>,
+    /// The root of the open term. If `None`, the node does not sign that term's checkpoint.
+    pub root_header: Option<Header>,
+}
+
+impl FinalizedTip {
+    /// Returns the tip of a chain without blocks.
+    ///
+    /// # Errors
+    /// Returns [`ValidatorSetError`] if the seated validators of `genesis` are not a valid set.
+    pub fn from_genesis(genesis: &Genesis) -> Result<Self, ValidatorSetError> {
+        let (header, validator_set) = (genesis.build_header(), Arc::new(genesis.build_validator_set()?));
+        Ok(Self {
+            root_header: Some(header.clone()),
+            header,
+            proof: None,
+            history: MerkleFrontier::default(),
+            child_validator_set: validator_set.clone(),
+            previous_validator_set: None,
+            child_elected_set: validator_set,
+        })
+    }
+}
+
+/// Consensus data that the block log stores. The latest record replaces all earlier ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DurableState {
+    /// The attestations that justify blocks above the finalized block.
+    pub attestations: Vec<Attestation>,
+}
+
+/// What the driver read from disk at start.
+#[derive(Clone, Debug)]
+pub struct RestoredState {
+    /// The last stored [`Effect::Finalize`] or sync result. The ledger is at this block.
+    pub tip: FinalizedTip,
+    /// The stored blocks above `tip`, in any order. The driver holds their batches and has not executed them.
+    pub blocks: Vec<Arc<Block>>,
+    /// The last stored state, or the default.
+    pub state: DurableState,
+    /// The content of the signer file. `None` if it is missing or corrupt, which fences a node that has a vote key.
+    pub signer_state: Option<SignerState>,
+}
+
+/// Identifies an [`Effect::Persist`]. IDs ascend.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PersistId(pub u64);
+
+/// An event. An answer to an effect that has become obsolete is ignored.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// The deadline has passed. Early and repeated submissions are harmless.
+    Timer,
+    /// A connection is established. Precedes every message from `peer`.
+    PeerConnected {
+        /// The peer.
+        peer: NetworkKey,
+        /// The vote key whose signature of `peer` the driver has verified. It need not be registered.
+        vote_key: Option<BlsPublicKey>,
+    },
+    /// The connection is closed.
+    PeerDisconnected(NetworkKey),
+    /// A message arrived. Messages may be lost, repeated and reordered.
+    Message {
+        /// The authenticated sender.
+        from: NetworkKey,
+        /// The unverified message.
+        message: Message,
+    },
+    /// Answers [`Effect::FetchBatches`]: the driver holds all batches of the block with this hash, and keeps them
+    /// until the block is finalized or discarded.
+    BatchesAvailable(Hash),
+    /// Answers [`Effect::ExecuteBlock`]: the block is valid.
+    BlockExecuted {
+        /// The block's hash.
+        hash: Hash,
+        /// The set that a child's `elected_set_hash` names.
+        child_elected_set: Arc<ValidatorSet>,
+    },
+    /// Answers [`Effect::FetchBatches`] or [`Effect::ExecuteBlock`]: the block with this hash is invalid on every node.
+    BlockInvalid(Hash),
+    /// Answers [`Effect::BuildBlock`] with an unsigned block whose batches the driver holds. [`Effect::ExecuteBlock`] or
+    /// [`Effect::DiscardBlocks`] follows for it.
+    BlockBuilt(Block),
+    /// Answers [`Effect::BuildBlock`]: no block was built for this slot.
+    BuildFailed(Slot),
+    /// This [`Effect::Persist`], and every earlier `Persist` and [`Effect::Finalize`], is on disk.
+    Persisted(PersistId),
+    /// The driver has moved the ledger and the log to a verified final block above the last [`Effect::Finalize`].
+    ///
+    /// It must be the first input after that move, and may be submitted many times per [`Effect::Sync`]. All
+    /// unfinalized blocks then count as not fetched, not executed and not stored: the effects are repeated for those
+    /// that descend from the tip. Outstanding [`Effect::Persist`]s must still be answered.
+    Synced(Box<FinalizedTip>),
+    /// Ends an [`Effect::Sync`], whether or not it reached its target.
+    SyncFinished {
+        /// The peers that did not serve what they claimed. They are not asked again for some time.
+        failed_peers: Vec<NetworkKey>,
+    },
+}
+
+/// An action for the driver.
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// Send `message` to one peer. Everything that it depends on is on disk already.
+    Send {
+        /// The recipient.
+        to: NetworkKey,
+        /// The message.
+        message: Message,
+    },
+    /// Send the message to every connected peer, gateways included, and not to this node.
+    Broadcast(Message),
+    /// Obtain the batches of `block` and verify their transaction signatures. Not emitted for a block without batches.
+    /// While unanswered, it is repeated with other `peers`.
+    FetchBatches {
+        /// The block's hash.
+        hash: Hash,
+        /// The block. Its proposer's signature is verified.
+        block: Arc<Block>,
+        /// Peers that claim to hold the block, in order of preference.
+        peers: Vec<NetworkKey>,
+    },
+    /// Verify the operations of `block` and execute it. Its parent is executed and its batches are available.
+    ExecuteBlock {
+        /// The block's hash.
+        hash: Hash,
+        /// The block. Its slot, source, proposer and attestations are verified.
+        block: Arc<Block>,
+    },
+    /// Build a block on an executed parent.
+    BuildBlock {
+        /// The fields that consensus chooses.
+        template: BlockTemplate,
+        /// Whether to leave out batches, because the block only extends a branch for recovery.
+        is_empty: bool,
+    },
+    /// Append `blocks` with their batches and `state` to the log and sync it, together with every earlier
+    /// [`Effect::Finalize`]. Then replace the signer file. Then submit [`Input::Persisted`].
+    ///
+    /// Requests complete in order; consecutive ones may be merged. After a storage error, never answer.
+    Persist {
+        /// The ID to answer with.
+        id: PersistId,
+        /// Executed blocks, parents first.
+        blocks: Vec<Arc<Block>>,
+        /// The new state, if it changed.
+        state: Option<DurableState>,
+        /// The new content of the signer file, if it changed.
+        signer_state: Option<SignerState>,
+    },
+    /// Append the finalization to the log, in order with [`Effect::Persist`]. Sync it, and only then report the blocks
+    /// final. Rival forks are obsolete. The root of every term is the last block of some `Finalize`.
+    Finalize {
+        /// The newly final blocks, ascending from the child of the previous finalized block. Each is executed and was
+        /// in an earlier `Persist`.
+        blocks: Vec<BlockId>,
+        /// The proof for the last block, by the set of that block's term. It has an `ancestor` only for a root.
+        proof: FinalityProof,
+    },
+    /// A commit certificate for an executed block that is not yet finalized. The block and its ancestors were in an
+    /// earlier [`Effect::Persist`]. Heights ascend, and may have gaps.
+    Committed(FinalityProof),
+    /// Add an operation to the pool and gossip it, unless the ledger reports that it has no effect. It may be repeated.
+    SubmitOperation(Operation),
+    /// Download, verify and apply final blocks in the background, while consensus keeps running. `target_height` is an
+    /// unverified claim. Answer with any number of [`Input::Synced`], then one [`Input::SyncFinished`].
+    Sync {
+        /// Peers that claim a higher finalized block, in order of preference.
+        peers: Vec<NetworkKey>,
+        /// The finalized height that the first peer claims.
+        target_height: Height,
+    },
+    /// These unfinalized blocks are dropped: release their batches and execution results, and stop fetching for them.
+    DiscardBlocks(Vec<Hash>),
+}
