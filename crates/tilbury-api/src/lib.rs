@@ -1,0 +1,27 @@
+//! Paths, messages, error codes and limits of the gateway API, shared by gateways and clients.
+//!
+//! Views for people are JSON. Proofs, bulk requests and WebSocket messages are Borsh ([`BINARY_MEDIA_TYPE`]); decode
+//! them with [`tilbury_types::decode`]. Every failed HTTP request has a JSON [`ApiError`] body. Only proofs are
+//! verifiable: every other answer is the claim of an untrusted gateway.
+
+#![forbid(unsafe_code)]
+
+mod amount;
+mod error;
+mod limits;
+pub mod paths;
+mod queries;
+mod submission;
+mod subscription;
+mod views;
+
+pub use amount::*;
+pub use error::*;
+pub use limits::*;
+pub use queries::*;
+pub use submission::*;
+pub use subscription::*;
+pub use views::*;
+
+/// The media type of Borsh bodies.
+pub const BINARY_MEDIA_TYPE: &str = "application/octet-stream";

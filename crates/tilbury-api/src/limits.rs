@@ -1,0 +1,30 @@
+//! Limits that every gateway applies.
+
+use tilbury_types::{MAX_BATCH_TRANSACTION_COUNT, MAX_TRANSACTION_SIZE};
+
+/// Maximum number of transactions in one submission.
+pub const MAX_SUBMIT_TRANSACTION_COUNT: usize = MAX_BATCH_TRANSACTION_COUNT;
+/// Maximum size of a binary submission.
+pub const MAX_SUBMIT_MESSAGE_SIZE: usize = 16 + MAX_SUBMIT_TRANSACTION_COUNT * MAX_TRANSACTION_SIZE;
+/// Maximum size of an HTTP request body. It fits the largest submission in JSON.
+pub const MAX_REQUEST_BODY_SIZE: usize = 3 << 20;
+/// Maximum number of unanswered messages that a gateway reads from one submission stream.
+pub const MAX_SUBMIT_PIPELINE_DEPTH: usize = 16;
+/// Maximum number of IDs in a [`crate::LookupRequest`].
+pub const MAX_LOOKUP_ID_COUNT: usize = 8192;
+/// Maximum number of receipts in a [`crate::ReceiptPage`].
+pub const MAX_PAGE_RECEIPT_COUNT: usize = 256;
+/// Maximum number of receipts in a [`crate::ServerMessage::Payment`].
+pub const MAX_MESSAGE_RECEIPT_COUNT: usize = 64;
+/// Upper bound of the size of a [`crate::ServerMessage`] and of a [`crate::SubmitReply`].
+pub const MAX_SERVER_MESSAGE_SIZE: usize = 512 << 10;
+/// Upper bound of the size of an HTTP response body, except [`crate::BlockContents`].
+pub const MAX_RESPONSE_BODY_SIZE: usize = 2 << 20;
+/// Default of [`crate::SubscriptionQuery::heartbeat_ms`].
+pub const DEFAULT_HEARTBEAT_MS: u64 = 1000;
+/// Minimum of [`crate::SubscriptionQuery::heartbeat_ms`].
+pub const MIN_HEARTBEAT_MS: u64 = 100;
+/// Maximum of [`crate::SubscriptionQuery::heartbeat_ms`].
+pub const MAX_HEARTBEAT_MS: u64 = 60_000;
+/// Minimum time between the answers to two [`crate::ClientMessage::Audit`]s of one subscription.
+pub const MIN_AUDIT_INTERVAL_MS: u64 = 100;

@@ -1,0 +1,59 @@
+//! The URL paths. [`fill_path`] substitutes the parameter of a path that has one.
+
+use std::fmt::Display;
+
+/// `GET`: JSON [`crate::Status`]. It answers while the gateway is not caught up, too.
+pub const STATUS: &str = "/v1/status";
+/// `GET`: JSON [`tilbury_types::Genesis`].
+pub const GENESIS: &str = "/v1/genesis";
+/// `GET`: JSON [`crate::ValidatorsView`].
+pub const VALIDATORS: &str = "/v1/validators";
+/// `GET`: JSON [`crate::AccountView`].
+pub const ACCOUNT: &str = "/v1/accounts/{address}";
+/// `GET`: JSON [`crate::BlockView`] of a finalized block.
+pub const BLOCK: &str = "/v1/blocks/{height}";
+/// `GET`: binary [`crate::BlockContents`] of a finalized block.
+pub const BLOCK_CONTENTS: &str = "/v1/blocks/{height}/contents";
+
+/// `POST`: a binary `Vec<Transaction>` yields a binary `Vec<`[`crate::Refusal`]`>`, and a JSON
+/// [`crate::SubmitRequest`] yields a JSON [`crate::SubmitResponse`].
+pub const TRANSACTIONS: &str = "/v1/transactions";
+/// `GET`: JSON [`crate::TransactionStatus`].
+pub const TRANSACTION: &str = "/v1/transactions/{id}";
+/// `POST`: a binary [`crate::LookupRequest`] yields a binary `Vec<`[`crate::TransactionState`]`>`.
+pub const TRANSACTION_LOOKUP: &str = "/v1/transaction-lookup";
+/// WebSocket: each binary [`crate::SubmitMessage`] is answered by a binary [`crate::SubmitReply`].
+pub const SUBMISSION_STREAM: &str = "/v1/submit";
+/// WebSocket with a [`crate::SubscriptionQuery`]: binary [`crate::ServerMessage`]s and [`crate::ClientMessage`]s.
+pub const SUBSCRIPTION: &str = "/v1/subscribe";
+
+/// `GET` with a [`crate::FinalityQuery`]: binary `Proof::Finality`.
+pub const FINALITY_PROOF: &str = "/v1/proofs/finality";
+/// `GET`: binary `Proof::Handoff` for the set of `term`.
+pub const HANDOFF_PROOF: &str = "/v1/proofs/handoff/{term}";
+/// `GET` with a [`crate::CatchUpQuery`]: binary `tilbury_light::CatchUpPage`.
+pub const CATCH_UP: &str = "/v1/proofs/catch-up";
+/// `GET` with an [`crate::AnchorQuery`]: binary `Proof::Payment` for the receipt of transaction `id`.
+pub const PAYMENT_PROOF: &str = "/v1/proofs/payment/{id}";
+/// `GET` with a [`crate::ReceiptsQuery`]: binary [`crate::ReceiptPage`].
+pub const RECEIPT_PROOFS: &str = "/v1/proofs/receipts";
+/// `GET`: binary `Proof::Account` at the latest finalized header.
+pub const ACCOUNT_PROOF: &str = "/v1/proofs/account/{address}";
+
+/// `GET`: the OpenAPI document.
+pub const OPENAPI: &str = "/v1/openapi.json";
+/// `GET`: the gateway's metrics in the Prometheus text format.
+pub const METRICS: &str = "/metrics";
+
+/// Returns `path` with its `{parameter}` replaced by `value`.
+///
+/// ```
+/// use tilbury_api::paths;
+/// assert_eq!(paths::fill_path(paths::BLOCK_CONTENTS, 7), "/v1/blocks/7/contents");
+/// ```
+pub fn fill_path(path: &str, value: impl Display) -> String {
+    match (path.split_once('{'), path.split_once('}')) {
+        (Some((prefix, _)), Some((_, suffix))) => format!("{prefix}{value}{suffix}"),
+        _ => path.to_owned(),
+    }
+}

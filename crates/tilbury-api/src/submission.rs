@@ -1,0 +1,91 @@
+//! Submission of transactions, and the look-up of their states.
+//!
+//! "Accepted" means that the gateway verified the transaction and passed it to its peers. Only a receipt's proof shows
+//! that it executed. Resubmitting the same signed bytes, to any gateway, is accepted and executes at most once.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tilbury_types::{Height, ResultCode, Transaction, TransactionId};
+use utoipa::ToSchema;
+
+use crate::ApiError;
+
+/// The refusal of one transaction of a binary submission. Transactions without a refusal are accepted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Refusal {
+    /// The transaction's index in the submission.
+    pub index: u32,
+    /// The reason.
+    pub error: ApiError,
+}
+
+/// A client's message on the submission stream.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SubmitMessage {
+    /// Chosen by the client, and repeated in the reply.
+    pub request_id: u64,
+    /// At most [`crate::MAX_SUBMIT_TRANSACTION_COUNT`] transactions.
+    pub transactions: Vec<Transaction>,
+}
+
+/// A gateway's answer to a [`SubmitMessage`]. Replies can arrive in any order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SubmitReply {
+    /// The message's `request_id`, or zero if the message is too short to have one.
+    pub request_id: u64,
+    /// The refused transactions in ascending order of index, or the refusal of the whole message.
+    pub result: Result<Vec<Refusal>, ApiError>,
+}
+
+/// A submission in JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SubmitRequest {
+    /// The canonical encoding of each signed transaction, in hexadecimal.
+    pub transactions: Vec<String>,
+}
+
+/// The answer to a submission in JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SubmitResponse {
+    /// One result per transaction, in the order of the request.
+    pub results: Vec<SubmitResult>,
+}
+
+/// The result of submitting one transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SubmitResult {
+    /// The transaction's ID, unless it cannot be decoded.
+    #[schema(value_type = Option<String>)]
+    pub id: Option<TransactionId>,
+    /// Whether the gateway passed the transaction to its peers.
+    pub is_accepted: bool,
+    /// The reason, if it is not accepted.
+    pub error: Option<ApiError>,
+}
+
+/// A request for the states of many transactions.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LookupRequest {
+    /// The gateway may skip blocks below this height. A finalized height from before the first submission makes the
+    /// look-up faster.
+    pub from_height: Height,
+    /// At most [`crate::MAX_LOOKUP_ID_COUNT`] IDs.
+    pub ids: Vec<TransactionId>,
+}
+
+/// What a gateway knows about a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TransactionState {
+    /// No retained block has a receipt for it. It may still be waiting for a block.
+    Unknown,
+    /// It executed in a block that is not final yet.
+    Pending,
+    /// It executed in a final block.
+    Final {
+        /// The block's height.
+        height: Height,
+        /// The receipt's result.
+        code: ResultCode,
+    },
+}

@@ -1,0 +1,289 @@
+//! JSON views of the chain. Amounts are exact decimal strings with the asset's precision.
+
+use serde::{Deserialize, Serialize};
+use tilbury_types::{
+    Address, Amount, AssetId, AssetRecord, BlsPublicKey, ChainId, Hash, Height, Lane, NetworkKey, Receipt,
+    ReceiptDetail, Reference, STAKING_ASSET, Slot, Term, TransactionId,
+};
+use utoipa::ToSchema;
+
+use crate::format_amount;
+
+/// The state of a gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The hash of the genesis document.
+    #[schema(value_type = String)]
+    pub chain_id: ChainId,
+    /// Display name of the network.
+    pub network_name: String,
+    /// Whether the gateway holds the latest finality proof that its peers could show. If not, it serves no chain data.
+    pub is_caught_up: bool,
+    /// The highest executed block.
+    #[schema(value_type = u64)]
+    pub head_height: Height,
+    /// Unix time of the head's slot.
+    pub head_timestamp_ms: u64,
+    /// The highest justified block.
+    #[schema(value_type = u64)]
+    pub justified_height: Height,
+    /// The highest block that the gateway can prove final. It never decreases.
+    #[schema(value_type = u64)]
+    pub finalized_height: Height,
+    /// The hash of that block.
+    #[schema(value_type = String)]
+    pub finalized_hash: Hash,
+    /// Unix time of that block's slot.
+    pub finalized_timestamp_ms: u64,
+    /// Time from the start of that block's slot to its finalization on this gateway.
+    pub finality_latency_ms: u64,
+    /// The term that votes on new blocks.
+    #[schema(value_type = u64)]
+    pub term: Term,
+    /// The lowest height whose receipts the gateway retains.
+    #[schema(value_type = u64)]
+    pub first_receipt_height: Height,
+    /// Number of open subscriptions.
+    pub subscriber_count: usize,
+}
+
+/// A finalized block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BlockView {
+    /// The block's height.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The hash of its header.
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    /// The hash of its parent's header.
+    #[schema(value_type = String)]
+    pub parent_hash: Hash,
+    /// Its slot.
+    #[schema(value_type = u64)]
+    pub slot: Slot,
+    /// Unix time of the slot.
+    pub timestamp_ms: u64,
+    /// Its term.
+    #[schema(value_type = u64)]
+    pub term: Term,
+    /// The proposer's seat.
+    pub proposer_seat: u16,
+}
+
+/// A quantity of an asset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AmountView {
+    /// The asset's ticker code, or `#` and its index if the chain has no such asset.
+    pub asset: String,
+    /// The exact decimal value.
+    #[schema(example = "1250.75")]
+    pub value: String,
+}
+
+impl AmountView {
+    /// Returns `amount` base units of `asset`, an index into `assets`.
+    pub fn new(assets: &[AssetRecord], asset: AssetId, amount: Amount) -> Self {
+        match assets.get(usize::from(asset.0)) {
+            Some(record) => Self { asset: record.code.clone(), value: format_amount(amount, record.decimals) },
+            None => Self { asset: format!("#{asset}"), value: amount.to_string() },
+        }
+    }
+}
+
+/// An account in the state that the latest finalized header commits to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountView {
+    /// The account.
+    #[schema(value_type = String)]
+    pub address: Address,
+    /// The last block whose effects the view includes.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The non-zero balances.
+    pub balances: Vec<AmountView>,
+    /// Number of receipts that name the account as the sender.
+    pub outgoing_sequence: u64,
+    /// The lanes that have received a payment.
+    pub lanes: Vec<LaneView>,
+}
+
+/// The counter of a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LaneView {
+    /// The lane.
+    #[schema(value_type = u16)]
+    pub lane: Lane,
+    /// Number of successful transfers to it.
+    pub incoming_sequence: u64,
+}
+
+/// What a gateway knows about a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum TransactionStatus {
+    /// No retained block has a receipt for it. It may still be waiting for a block.
+    Unknown,
+    /// It executed in a block that is not final yet.
+    Pending,
+    /// It executed in a final block.
+    Final {
+        /// The block's height.
+        #[schema(value_type = u64)]
+        height: Height,
+        /// Unix time of the block's slot.
+        timestamp_ms: u64,
+        /// The result.
+        receipt: Box<ReceiptView>,
+    },
+}
+
+/// The result of an executed transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReceiptView {
+    /// The transaction's ID.
+    #[schema(value_type = String)]
+    pub id: TransactionId,
+    /// The sender.
+    #[schema(value_type = String)]
+    pub sender: Address,
+    /// Position among the sender's receipts.
+    pub outgoing_sequence: u64,
+    /// The fee paid.
+    pub fee: AmountView,
+    /// `success`, or the name of a failure. Every other value means "not paid".
+    pub result: String,
+    /// The transfer, unless the transaction is a staking action.
+    pub transfer: Option<TransferView>,
+}
+
+/// An executed transfer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransferView {
+    /// The recipient.
+    #[schema(value_type = String)]
+    pub recipient: Address,
+    /// The recipient's lane.
+    #[schema(value_type = u16)]
+    pub lane: Lane,
+    /// The amount.
+    pub amount: AmountView,
+    /// Position among the lane's successful transfers, or zero if the transfer failed.
+    pub incoming_sequence: u64,
+    /// What the transfer pays for.
+    pub reference: Option<ReferenceView>,
+}
+
+/// The reference of a transfer. The payer chooses its content.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReferenceView {
+    /// `invoice`, `partner_address` or `refund`.
+    pub kind: String,
+    /// The bytes in hexadecimal.
+    pub hex: String,
+    /// The bytes as text, if they are UTF-8.
+    pub text: Option<String>,
+}
+
+impl ReferenceView {
+    /// Returns the view of `reference`, or `None` if it is empty.
+    pub fn new(reference: &Reference) -> Option<Self> {
+        let (kind, bytes) = match reference {
+            Reference::None => return None,
+            Reference::Invoice(bytes) => ("invoice", bytes.as_slice()),
+            Reference::PartnerAddress(bytes) => ("partner_address", bytes.as_slice()),
+            Reference::Refund(id) => ("refund", id.0.as_slice()),
+        };
+        Some(Self { kind: kind.to_owned(), hex: hex::encode(bytes), text: str::from_utf8(bytes).ok().map(Into::into) })
+    }
+}
+
+impl ReceiptView {
+    /// Returns the view of `receipt` on a chain with `assets`.
+    pub fn new(assets: &[AssetRecord], receipt: &Receipt) -> Self {
+        let (fee_asset, transfer) = match &receipt.detail {
+            ReceiptDetail::Transfer { transfer, incoming_sequence } => {
+                let view = TransferView {
+                    recipient: transfer.recipient,
+                    lane: transfer.lane,
+                    amount: AmountView::new(assets, transfer.asset, transfer.amount),
+                    incoming_sequence: *incoming_sequence,
+                    reference: ReferenceView::new(&transfer.reference),
+                };
+                (transfer.asset, Some(view))
+            }
+            ReceiptDetail::Staking => (STAKING_ASSET, None),
+        };
+        Self {
+            id: receipt.id,
+            sender: receipt.sender,
+            outgoing_sequence: receipt.outgoing_sequence,
+            fee: AmountView::new(assets, fee_asset, receipt.fee),
+            result: receipt.code.to_string(),
+            transfer,
+        }
+    }
+}
+
+/// The validator sets and the candidates after the latest finalized block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ValidatorsView {
+    /// The finalized height.
+    #[schema(value_type = u64)]
+    pub height: Height,
+    /// The term of `seats`.
+    #[schema(value_type = u64)]
+    pub term: Term,
+    /// The current set, in seat order.
+    pub seats: Vec<SeatView>,
+    /// The term of `elected_seats`: `term` until the next election, then `term + 1`.
+    #[schema(value_type = u64)]
+    pub elected_term: Term,
+    /// The most recently elected set, in seat order.
+    pub elected_seats: Vec<SeatView>,
+    /// The first height that names the set of `elected_term + 1`.
+    #[schema(value_type = u64)]
+    pub next_election_height: Height,
+    /// The first height of `term + 1`.
+    #[schema(value_type = u64)]
+    pub next_rotation_height: Height,
+    /// The registered candidates.
+    pub candidates: Vec<CandidateView>,
+}
+
+/// A seat of a validator set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SeatView {
+    /// The key that signs this seat's statements.
+    #[schema(value_type = String)]
+    pub vote_key: BlsPublicKey,
+    /// The voting weight, as an exact decimal amount of the staking asset.
+    pub stake: String,
+}
+
+/// A registered candidate.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CandidateView {
+    /// The candidate's ID and cold account.
+    #[schema(value_type = String)]
+    pub owner: Address,
+    /// Its vote key.
+    #[schema(value_type = String)]
+    pub vote_key: BlsPublicKey,
+    /// The vote key that replaces `vote_key` at a later election.
+    #[schema(value_type = Option<String>)]
+    pub pending_vote_key: Option<BlsPublicKey>,
+    /// The key that authenticates its node.
+    #[schema(value_type = String)]
+    pub network_key: NetworkKey,
+    /// Its node's `host:port`.
+    pub address: String,
+    /// Its bonded stake, as an exact decimal amount of the staking asset.
+    pub bonded_stake: String,
+    /// Its stake that is unbonding or withdrawable, in the same form.
+    pub unbonding_stake: String,
+    /// Whether it cannot be elected because it was slashed.
+    pub is_jailed: bool,
+    /// Whether its checkpoint signature for the current term is on chain.
+    pub is_ready: bool,
+}
