@@ -2,14 +2,16 @@
 //!
 //! Aggregate verification is sound only for keys whose proof of possession was checked at registration.
 
+use alloc::collections::BTreeSet;
 use alloc::vec::Vec;
 use core::fmt;
 
 use blst::BLST_ERROR::BLST_SUCCESS;
 use blst::min_pk::{AggregatePublicKey, AggregateSignature, PublicKey, SecretKey, Signature};
+use blst::{Pairing, blst_fp12, blst_p1_affine, blst_p2_affine};
 
 use crate::hash::Hash;
-use crate::{Address, Domain};
+use crate::{Address, Domain, hash_bytes};
 
 /// Hash-to-curve tag of statement signatures.
 pub const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -46,6 +48,9 @@ pub enum BlsError {
     /// The pairing check or the subgroup check failed.
     #[error("BLS signature does not match the message and signers")]
     SignatureMismatch,
+    /// A [`SignatureBatch`] has the same message twice.
+    #[error("BLS batch has a repeated message")]
+    RepeatedMessage,
 }
 
 /// A decompressed, non-identity public key.
@@ -136,6 +141,65 @@ pub fn aggregate_public_keys<'a>(
         sum.add_public_key(&key.0, false).map_err(|_| BlsError::InvalidPublicKey)?;
     }
     Ok(PublicKeyPoint(sum.to_public_key()))
+}
+
+/// Verifies signatures of distinct messages with one final exponentiation, as the IETF `AggregateVerify` does.
+///
+/// Success shows that each message was signed by its signers, even if an attacker chose the keys of other messages.
+/// It does not show that each signature is valid by itself, because only their sum is checked.
+pub struct SignatureBatch {
+    pairing: Pairing<'static>,
+    signature_sum: Option<AggregateSignature>,
+    message_hashes: BTreeSet<Hash>,
+}
+
+impl Default for SignatureBatch {
+    fn default() -> Self {
+        Self { pairing: Pairing::new(true, SIGNATURE_TAG), signature_sum: None, message_hashes: BTreeSet::new() }
+    }
+}
+
+impl SignatureBatch {
+    /// Adds the claim that `signature` is the aggregate of signatures of `message` by all of `signers`.
+    ///
+    /// # Errors
+    /// Returns [`BlsError`] if `message` is already in the batch, `signature` is malformed, or the keys are missing
+    /// or sum to the identity. The batch must then be discarded.
+    pub fn add_signature<'a>(
+        &mut self,
+        message: &[u8],
+        signers: impl IntoIterator<Item = &'a PublicKeyPoint>,
+        signature: &BlsSignature,
+    ) -> Result<(), BlsError> {
+        // With a repeated message, a chosen key could cancel an honest one.
+        if !self.message_hashes.insert(hash_bytes(Domain::Statement, &[message])) {
+            return Err(BlsError::RepeatedMessage);
+        }
+        let signature = AggregateSignature::from_signature(&signature.decompress()?);
+        match &mut self.signature_sum {
+            Some(sum) => sum.add_aggregate(&signature),
+            None => self.signature_sum = Some(signature),
+        }
+        let key = blst_p1_affine::from(aggregate_public_keys(signers)?.0);
+        // `aggregate` treats an argument that is not a G2 point as "no signature", and rejects an identity key.
+        match self.pairing.aggregate(&key, false, &(), false, message, &[]) {
+            BLST_SUCCESS => Ok(()),
+            _ => Err(BlsError::SignatureMismatch),
+        }
+    }
+
+    /// Verifies all added claims. An empty batch is valid.
+    ///
+    /// # Errors
+    /// Returns [`BlsError::SignatureMismatch`] if some message was not signed by its signers.
+    pub fn verify(mut self) -> Result<(), BlsError> {
+        let Some(signature_sum) = self.signature_sum.map(|sum| sum.to_signature()) else { return Ok(()) };
+        signature_sum.validate(true).map_err(|_| BlsError::SignatureMismatch)?;
+        let mut signature_pairing = blst_fp12::default();
+        Pairing::aggregated(&mut signature_pairing, &blst_p2_affine::from(signature_sum));
+        self.pairing.commit();
+        if self.pairing.finalverify(Some(&signature_pairing)) { Ok(()) } else { Err(BlsError::SignatureMismatch) }
+    }
 }
 
 /// A BLS secret key. `Debug` prints the public key only.

@@ -64,6 +64,8 @@ pub enum Domain {
     ReplayBucket = 22,
     /// The parameters of a genesis ceremony.
     Ceremony = 23,
+    /// The checksum of a light client's stored state.
+    LightClientState = 24,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::state::StatePath;
 use crate::{
-    Address, Attestation, BlockId, ChainParameters, CommitVote, Hash, Header, QuorumSignature, Receipt, SetDifference,
-    Statement, Term, Vote,
+    Address, Attestation, BlockId, ChainParameters, CommitVote, Hash, Header, Height, QuorumSignature, Receipt,
+    SetDifference, Statement, Term, Vote,
 };
 
 /// A quorum signature that makes a header final. The header supplies the other fields of the signed statement.
@@ -40,15 +40,20 @@ impl FinalityCertificate {
 
     /// Returns the term whose set must have signed, the statement about `block`, and the signature.
     pub fn to_statement(&self, parameters: &ChainParameters, block: BlockId) -> (Term, Statement, &QuorumSignature) {
+        let term = self.get_signer_term(parameters, block.height);
         match self {
-            Self::DirectChild { term, child_hash, signature } => {
+            Self::DirectChild { child_hash, signature, .. } => {
                 let target = BlockId { height: block.height.next(), hash: *child_hash };
-                (*term, Statement::Vote(Vote { term: *term, source: block, target }), signature)
+                (term, Statement::Vote(Vote { term, source: block, target }), signature)
             }
-            Self::Commit(signature) => {
-                let term = parameters.get_term(block.height);
-                (term, Statement::Commit(CommitVote { term, block }), signature)
-            }
+            Self::Commit(signature) => (term, Statement::Commit(CommitVote { term, block }), signature),
+        }
+    }
+
+    fn get_signer_term(&self, parameters: &ChainParameters, height: Height) -> Term {
+        match self {
+            Self::DirectChild { term, .. } => *term,
+            Self::Commit(_) => parameters.get_term(height),
         }
     }
 }
@@ -77,6 +82,11 @@ impl FinalityProof {
     /// Returns the header whose finality this proof claims.
     pub fn get_proven_header(&self) -> &Header {
         self.ancestor.as_ref().map_or(&self.header, |ancestor| &ancestor.header)
+    }
+
+    /// Returns the term whose set must have signed the certificate.
+    pub fn get_signer_term(&self, parameters: &ChainParameters) -> Term {
+        self.certificate.get_signer_term(parameters, self.header.height)
     }
 }
 

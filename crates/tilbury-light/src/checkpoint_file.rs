@@ -1,0 +1,132 @@
+//! Checkpoint files: the operator's way to provision a client, or to recover an expired or frozen one.
+
+use alloc::vec::Vec;
+
+use tilbury_types::{ChainId, DecodeError, Domain, Ed25519SecretKey, Ed25519Signature, Height, decode, encode};
+
+use crate::state_encoding::StoredTrust;
+use crate::{LightClient, VerifyError};
+
+/// The `format_version` of the checkpoint files that this code reads and writes.
+pub const CHECKPOINT_FILE_FORMAT_VERSION: u16 = 1;
+
+/// A finalized header and its validator sets, signed by an operator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckpointFile {
+    chain_id: ChainId,
+    trust: StoredTrust,
+    signature: Ed25519Signature,
+}
+
+/// A checkpoint file was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CheckpointFileError {
+    /// The file has another format version.
+    #[error("checkpoint file has format_version {0}, expected {CHECKPOINT_FILE_FORMAT_VERSION}")]
+    FormatVersion(u16),
+    /// The file is not a canonical encoding.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    /// The client can catch up by itself.
+    #[error("client is neither expired nor frozen, so it must catch up through a gateway")]
+    ClientUsable,
+    /// No operator key was pinned at provisioning.
+    #[error("client has no operator_key; provision it again")]
+    NoOperatorKey,
+    /// The file is for another chain.
+    #[error("checkpoint file is for chain {0}")]
+    ForeignChain(ChainId),
+    /// The pinned key did not sign the file.
+    #[error("checkpoint file is not signed by the client's operator_key")]
+    InvalidSignature,
+    /// The file's header does not name its sets.
+    #[error("checkpoint file has validator sets that its header does not name")]
+    Inconsistent,
+    /// The file would not raise the finalized height.
+    #[error("checkpoint file is at height {height}, not above finalized height {finalized_height}")]
+    HeightNotAbove {
+        /// The file's height.
+        height: Height,
+        /// The client's finalized height.
+        finalized_height: Height,
+    },
+    /// The file's header is expired or from the future.
+    #[error("checkpoint file is not current: {0}")]
+    NotCurrent(VerifyError),
+}
+
+impl CheckpointFile {
+    /// Returns the content of the file.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(CHECKPOINT_FILE_FORMAT_VERSION, &self.chain_id, &self.trust, &self.signature))
+    }
+
+    /// Decodes a file without verifying it.
+    ///
+    /// # Errors
+    /// Returns [`CheckpointFileError::FormatVersion`] or [`CheckpointFileError::Decode`].
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, CheckpointFileError> {
+        match bytes.first_chunk().copied().map(u16::from_le_bytes) {
+            Some(version) if version != CHECKPOINT_FILE_FORMAT_VERSION => {
+                Err(CheckpointFileError::FormatVersion(version))
+            }
+            _ => {
+                let (_, chain_id, trust, signature): (u16, _, _, _) = decode(bytes)?;
+                Ok(Self { chain_id, trust, signature })
+            }
+        }
+    }
+}
+
+fn build_message(chain_id: &ChainId, trust: &StoredTrust) -> Vec<u8> {
+    encode(&(Domain::CheckpointFile as u8, CHECKPOINT_FILE_FORMAT_VERSION, chain_id, trust))
+}
+
+impl LightClient {
+    /// Signs this client's trusted state with `operator_key`.
+    ///
+    /// # Errors
+    /// Returns [`VerifyError`] if this client is expired or frozen.
+    pub fn export_checkpoint(
+        &self,
+        operator_key: &Ed25519SecretKey,
+        now_ms: u64,
+    ) -> Result<CheckpointFile, VerifyError> {
+        self.check_usable(now_ms)?;
+        let trust = StoredTrust::new(&self.trusted);
+        let signature = operator_key.sign(&build_message(&self.chain_id, &trust));
+        Ok(CheckpointFile { chain_id: self.chain_id, trust, signature })
+    }
+
+    /// Replaces the trusted state with that of `file`, and unfreezes the client. Call it only for a local command.
+    ///
+    /// The client must be expired, frozen, or still at the genesis block.
+    ///
+    /// # Errors
+    /// Returns [`CheckpointFileError`] and leaves the client unchanged if it needs no checkpoint, or `file` is not
+    /// signed by its operator key, is not above its finalized height, or is not current.
+    pub fn import_checkpoint(&mut self, file: &CheckpointFile, now_ms: u64) -> Result<(), CheckpointFileError> {
+        let finalized_height = self.get_finalized_height();
+        if self.check_usable(now_ms).is_ok() && finalized_height > Height(0) {
+            return Err(CheckpointFileError::ClientUsable);
+        }
+        let operator_key = self.settings.operator_key.ok_or(CheckpointFileError::NoOperatorKey)?;
+        if file.chain_id != self.chain_id {
+            return Err(CheckpointFileError::ForeignChain(file.chain_id));
+        }
+        if !file.signature.is_valid(&operator_key.0, &build_message(&self.chain_id, &file.trust)) {
+            return Err(CheckpointFileError::InvalidSignature);
+        }
+        let trusted = file.trust.to_trusted_state(&self.parameters).ok_or(CheckpointFileError::Inconsistent)?;
+        let height = trusted.finalized.get_height();
+        if height <= finalized_height {
+            return Err(CheckpointFileError::HeightNotAbove { height, finalized_height });
+        }
+        let imported = Self { trusted, conflict: None, ..*self };
+        (imported.get_rules(now_ms, None))
+            .and_then(|rules| rules.check_timestamp(imported.get_finalized().get_header()))
+            .map_err(CheckpointFileError::NotCurrent)?;
+        *self = imported;
+        Ok(())
+    }
+}

@@ -1,0 +1,310 @@
+//! The client and its verification methods.
+
+use alloc::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::bls::SignatureBatch;
+use tilbury_types::{
+    AccountProof, Address, ChainId, ChainParameters, CheckpointCertificate, FinalityProof, GENESIS_FORMAT_VERSION,
+    Genesis, GenesisError, HandoffProof, HeaderProof, Height, PaymentProof, Proof, Term, ValidatorSet,
+};
+
+use crate::conflict::are_conflicting;
+use crate::rules::{Rules, check_ancestry, check_receipts};
+use crate::trusted_state::{TrustedState, Update};
+use crate::{Conflict, FinalityClaim, Verified, VerifiedAccount, VerifiedHeader, VerifiedReceipts, VerifyError};
+
+/// Default of [`Settings::max_clock_drift_ms`].
+pub const DEFAULT_MAX_CLOCK_DRIFT_MS: u64 = 60_000;
+
+/// Which certificates make a block final.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FinalityRule {
+    /// An attestation from the block to its direct child.
+    #[default]
+    DirectChild,
+    /// The same, or a quorum of commit votes, which exists about one slot earlier under the same safety assumption.
+    /// It is off by default because the direct-child rule is the protocol's definition of final. Turn it on where
+    /// latency matters and no contract names that rule. See `journal/light-client-state.md`.
+    Commit,
+}
+
+/// Choices made when a client is provisioned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Settings {
+    /// Which certificates the client accepts.
+    pub finality_rule: FinalityRule,
+    /// How far a header's timestamp may be ahead of the local clock.
+    pub max_clock_drift_ms: u64,
+    /// The Ed25519 key that signs checkpoint files. Without one, an expired or frozen client cannot recover.
+    pub operator_key: Option<Address>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            finality_rule: FinalityRule::default(),
+            max_clock_drift_ms: DEFAULT_MAX_CLOCK_DRIFT_MS,
+            operator_key: None,
+        }
+    }
+}
+
+/// A verifier of proofs from untrusted gateways. A clone shares the validator sets, and copies under 1 KB.
+///
+/// Every `now_ms` parameter is the Unix time of the local clock, never a time that a gateway reported.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LightClient {
+    pub(crate) chain_id: ChainId,
+    pub(crate) parameters: ChainParameters,
+    pub(crate) settings: Settings,
+    pub(crate) trusted: TrustedState,
+    pub(crate) conflict: Option<Arc<Conflict>>,
+}
+
+impl LightClient {
+    /// Creates a client that trusts `genesis`, with default settings.
+    ///
+    /// It checks no proofs of possession: call [`Genesis::validate`] once, when the document is provisioned.
+    ///
+    /// # Errors
+    /// Returns [`GenesisError`] if the format version, the parameters or the first set are invalid.
+    pub fn from_genesis(genesis: &Genesis) -> Result<Self, GenesisError> {
+        if genesis.format_version != GENESIS_FORMAT_VERSION {
+            return Err(GenesisError::FormatVersion(genesis.format_version));
+        }
+        let parameters = genesis.parameters;
+        parameters.validate()?;
+        let trusted = TrustedState {
+            finalized: VerifiedHeader::new(genesis.build_header(), &parameters),
+            witness: None,
+            term: Term(0),
+            set: Arc::new(genesis.build_validator_set()?),
+            next_set: None,
+        };
+        let chain_id = genesis.compute_chain_id();
+        Ok(Self { chain_id, parameters, settings: Settings::default(), trusted, conflict: None })
+    }
+
+    /// Returns the client with `settings`.
+    #[must_use]
+    pub fn with_settings(self, settings: Settings) -> Self {
+        Self { settings, ..self }
+    }
+
+    /// Returns the settings.
+    pub fn get_settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// Returns the chain ID.
+    pub fn get_chain_id(&self) -> &ChainId {
+        &self.chain_id
+    }
+
+    /// Returns the chain parameters.
+    pub fn get_parameters(&self) -> &ChainParameters {
+        &self.parameters
+    }
+
+    /// Returns the highest finalized header.
+    pub fn get_finalized(&self) -> &VerifiedHeader {
+        &self.trusted.finalized
+    }
+
+    /// Returns the height of [`Self::get_finalized`].
+    pub fn get_finalized_height(&self) -> Height {
+        self.trusted.finalized.get_height()
+    }
+
+    /// Returns the term of the oldest set that the client holds.
+    pub fn get_term(&self) -> Term {
+        self.trusted.term
+    }
+
+    /// Returns the term of the newest set that the client holds. Catch-up starts from it.
+    pub fn get_known_term(&self) -> Term {
+        self.trusted.get_known_term()
+    }
+
+    /// Returns the set of `term`, if the client holds it.
+    pub fn get_validator_set(&self, term: Term) -> Option<&Arc<ValidatorSet>> {
+        self.trusted.get_set(term).ok()
+    }
+
+    /// Returns the last time at which the trusted state is usable.
+    pub fn get_expiry_ms(&self) -> u64 {
+        self.trusted.get_expiry_ms(&self.parameters)
+    }
+
+    /// Returns the conflict that froze the client.
+    pub fn get_conflict(&self) -> Option<&Conflict> {
+        self.conflict.as_deref()
+    }
+
+    /// Checks that the client can verify proofs.
+    ///
+    /// # Errors
+    /// Returns [`VerifyError::Frozen`] or [`VerifyError::Expired`].
+    pub fn check_usable(&self, now_ms: u64) -> Result<(), VerifyError> {
+        let expiry_ms = self.get_expiry_ms();
+        match self.conflict {
+            Some(_) => Err(VerifyError::Frozen),
+            None if now_ms > expiry_ms => Err(VerifyError::Expired { expiry_ms, now_ms }),
+            None => Ok(()),
+        }
+    }
+
+    /// Verifies a proof of any kind. The caller must check that the result is about what it asked for.
+    ///
+    /// # Errors
+    /// Returns the [`VerifyError`] of the method for that kind.
+    pub fn verify_proof(&mut self, proof: &Proof, now_ms: u64) -> Result<Verified, VerifyError> {
+        match proof {
+            Proof::Finality(proof) => self.verify_finality(proof, now_ms).map(Verified::Header),
+            Proof::Handoff(proof) => self.verify_handoff(proof, now_ms).map(Verified::Header),
+            Proof::Checkpoint(certificate) => self.verify_checkpoint(certificate, now_ms).map(Verified::Header),
+            Proof::Payment(proof) => self.verify_payment(proof, now_ms).map(Verified::Receipts),
+            Proof::Account(proof) => self.verify_account(proof, &proof.address, now_ms).map(Verified::Account),
+        }
+    }
+
+    /// Verifies that a block is final, and raises the finalized header if the proof shows a higher one.
+    ///
+    /// It costs one pairing check, or none if `proof` repeats the certificate of the finalized header.
+    ///
+    /// # Errors
+    /// Returns [`VerifyError`] if the client is unusable, lacks the signing set, or `proof` is invalid or conflicts.
+    pub fn verify_finality(&mut self, proof: &FinalityProof, now_ms: u64) -> Result<VerifiedHeader, VerifyError> {
+        let update = self.get_rules(now_ms, None)?.check_finality(proof)?;
+        self.commit_update(update, || Proof::Finality(proof.clone()))
+    }
+
+    /// Verifies a handoff and learns the next set, even if the finalized height does not rise.
+    ///
+    /// # Errors
+    /// As [`Self::verify_finality`], and if the block does not name the set.
+    pub fn verify_handoff(&mut self, proof: &HandoffProof, now_ms: u64) -> Result<VerifiedHeader, VerifyError> {
+        let update = self.get_rules(now_ms, None)?.check_handoff(proof)?;
+        self.commit_update(update, || Proof::Handoff(proof.clone()))
+    }
+
+    /// Verifies a checkpoint certificate by a held set, and moves to its root and its set.
+    ///
+    /// # Errors
+    /// As [`Self::verify_handoff`], and if the header is not the root of a later term.
+    pub fn verify_checkpoint(
+        &mut self,
+        certificate: &CheckpointCertificate,
+        now_ms: u64,
+    ) -> Result<VerifiedHeader, VerifyError> {
+        let rules = self.get_rules(now_ms, None)?;
+        let signer_set = (self.trusted.get_set(certificate.signer_term))
+            .or_else(|error| self.find_equivocating_set(certificate, now_ms).ok_or(error))?;
+        let update = rules.check_checkpoint(certificate, signer_set)?;
+        self.commit_update(update, || Proof::Checkpoint(certificate.clone()))
+    }
+
+    /// Returns the dropped set that certified the finalized header, if `certificate` claims that it also signed a
+    /// conflicting root. Such a certificate can freeze the client and cannot advance it.
+    fn find_equivocating_set(&self, certificate: &CheckpointCertificate, now_ms: u64) -> Option<&Arc<ValidatorSet>> {
+        let witness = self.trusted.witness.as_ref()?;
+        let root = VerifiedHeader::new(certificate.root.clone(), &self.parameters);
+        (witness.signed.signer_term == certificate.signer_term
+            && now_ms <= witness.signer_expiry_ms
+            && are_conflicting(&self.parameters, &self.trusted.finalized, &root))
+        .then_some(&witness.signer_set)
+    }
+
+    /// Verifies that receipts are in a final block.
+    ///
+    /// # Errors
+    /// As [`Self::verify_header`], and if a receipt is not in that block.
+    pub fn verify_payment(&mut self, proof: &PaymentProof, now_ms: u64) -> Result<VerifiedReceipts, VerifyError> {
+        self.check_usable(now_ms)?;
+        check_receipts(proof)?;
+        let block = self.verify_header(&proof.header, now_ms)?;
+        Ok(VerifiedReceipts { block, receipts: proof.receipts.iter().map(|entry| entry.receipt.clone()).collect() })
+    }
+
+    /// Verifies the record of `address`, or its absence, in the state of a final block.
+    ///
+    /// # Errors
+    /// As [`Self::verify_header`], and if `proof` is for another account or does not match that state.
+    pub fn verify_account(
+        &mut self,
+        proof: &AccountProof,
+        address: &Address,
+        now_ms: u64,
+    ) -> Result<VerifiedAccount, VerifyError> {
+        self.check_usable(now_ms)?;
+        if proof.address != *address {
+            return Err(VerifyError::AddressMismatch { proven_address: proof.address, expected_address: *address });
+        }
+        if proof.path.compute_state_root(address) != Some(proof.header.get_proven_header().state_root) {
+            return Err(VerifyError::StateRootMismatch);
+        }
+        let block = self.verify_header(&proof.header, now_ms)?;
+        Ok(VerifiedAccount { block, address: *address, record: proof.path.get_record(address).cloned() })
+    }
+
+    /// Verifies that a header is final, by a certificate or by its ancestry to the finalized header.
+    ///
+    /// # Errors
+    /// As [`Self::verify_finality`], and if an ancestry proof does not lead to the finalized header.
+    pub fn verify_header(&mut self, proof: &HeaderProof, now_ms: u64) -> Result<VerifiedHeader, VerifyError> {
+        let ancestry = match proof {
+            HeaderProof::Finality(proof) => return self.verify_finality(proof, now_ms),
+            HeaderProof::Ancestry(ancestry) => ancestry,
+        };
+        self.check_usable(now_ms)?;
+        let block = VerifiedHeader::new(ancestry.header.clone(), &self.parameters);
+        if !(ancestry.path.is_empty() && block == self.trusted.finalized) {
+            check_ancestry(&block, &ancestry.path, self.trusted.finalized.get_header())?;
+        }
+        Ok(block)
+    }
+
+    /// Compares the finalized header with that of `other`, a copy of this client that followed another gateway.
+    ///
+    /// # Errors
+    /// Freezes this client and returns [`VerifyError::ConflictDetected`] if the headers contradict each other.
+    pub fn cross_check(&mut self, other: &Self) -> Result<(), VerifyError> {
+        let is_comparable = self.chain_id == other.chain_id && self.conflict.is_none();
+        if is_comparable && are_conflicting(&self.parameters, &self.trusted.finalized, &other.trusted.finalized) {
+            return Err(self.freeze(other.trusted.to_claim(), None));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_rules<'a>(
+        &'a self,
+        now_ms: u64,
+        batch: Option<&'a mut SignatureBatch>,
+    ) -> Result<Rules<'a>, VerifyError> {
+        self.check_usable(now_ms)?;
+        Ok(Rules { client: self, now_ms, batch })
+    }
+
+    /// Applies `update`, or freezes the client if it contradicts the finalized header.
+    pub(crate) fn commit_update(
+        &mut self,
+        update: Update,
+        build_proof: impl FnOnce() -> Proof,
+    ) -> Result<VerifiedHeader, VerifyError> {
+        let conflicting_block = (update.descendant.iter().chain([&update.proven]))
+            .find(|block| are_conflicting(&self.parameters, &self.trusted.finalized, block));
+        if let Some(block) = conflicting_block {
+            let signed_statement = Some(update.witness.to_signed_statement());
+            let claim = FinalityClaim { header: block.get_header().clone(), signed_statement };
+            return Err(self.freeze(claim, Some(build_proof())));
+        }
+        Ok(self.trusted.apply_update(&self.parameters, update))
+    }
+
+    fn freeze(&mut self, conflicting: FinalityClaim, conflicting_proof: Option<Proof>) -> VerifyError {
+        let height = conflicting.header.height;
+        self.conflict = Some(Arc::new(Conflict { trusted: self.trusted.to_claim(), conflicting, conflicting_proof }));
+        VerifyError::ConflictDetected { height, finalized_height: self.get_finalized_height() }
+    }
+}
