@@ -1,0 +1,87 @@
+//! Provisioning and recovery through checkpoint files.
+
+use tilbury_light::test_chain::{Churn, TestChain};
+use tilbury_light::{CheckpointFile, CheckpointFileError, LightClient, Settings, VerifyError};
+use tilbury_types::{Ed25519SecretKey, Height, Term};
+
+use crate::support::*;
+
+fn derive_operator_key() -> Ed25519SecretKey {
+    Ed25519SecretKey::from_seed([7; 32])
+}
+
+fn build_pinned_client(chain: &TestChain, known_term: u64) -> LightClient {
+    let settings = Settings { operator_key: Some(derive_operator_key().get_address()), ..Settings::default() };
+    build_client(chain, known_term).with_settings(settings)
+}
+
+fn export_checkpoint(chain: &TestChain, known_term: u64) -> CheckpointFile {
+    build_client(chain, known_term).export_checkpoint(&derive_operator_key(), chain.get_time_ms()).unwrap()
+}
+
+#[test]
+fn recovers_an_expired_client_and_refuses_a_usable_one() {
+    let chain = build_short_epoch_chain(Churn::Replace, 6, 5);
+    let (mut client, file) = (build_pinned_client(&chain, 1), export_checkpoint(&chain, 5));
+    let expiry_ms = client.get_expiry_ms();
+    assert_eq!(
+        get_refusal(&client, |client| client.import_checkpoint(&file, expiry_ms)),
+        CheckpointFileError::ClientUsable
+    );
+    client.import_checkpoint(&file, expiry_ms + 1).unwrap();
+    assert_eq!(
+        (client.get_finalized_height(), client.get_term(), client.get_known_term()),
+        (Height(30), Term(4), Term(5))
+    );
+    client.verify_finality(&prove_head(&chain), expiry_ms + 1).unwrap();
+}
+
+#[test]
+fn recovers_a_frozen_client() {
+    let mut chain = build_short_epoch_chain(Churn::Replace, 6, 0);
+    let fork = build_fork(&chain, 10);
+    chain.extend_to(Height(20));
+    let (mut client, now_ms) = (build_pinned_client(&chain, 1), chain.get_time_ms());
+    client.verify_finality(&fork.prove_finality(Height(6)), now_ms).unwrap_err();
+    assert_eq!(client.export_checkpoint(&derive_operator_key(), now_ms), Err(VerifyError::Frozen));
+    client.import_checkpoint(&export_checkpoint(&chain, 3), now_ms).unwrap();
+    assert_eq!((client.get_conflict(), client.get_finalized_height()), (None, Height(18)));
+}
+
+#[test]
+fn refuses_files_that_are_foreign_unsigned_lower_or_stale() {
+    let chain = build_short_epoch_chain(Churn::Replace, 6, 5);
+    let (client, file) = (build_pinned_client(&chain, 2), export_checkpoint(&chain, 5));
+    let now_ms = client.get_expiry_ms() + 1;
+    let get_file_refusal =
+        |file: &CheckpointFile, now_ms| get_refusal(&client, |client| client.import_checkpoint(file, now_ms));
+
+    let other_chain = build_short_epoch_chain(Churn::Replace, 3, 5);
+    let expected_error = CheckpointFileError::ForeignChain(other_chain.get_genesis().compute_chain_id());
+    assert_eq!(get_file_refusal(&export_checkpoint(&other_chain, 5), now_ms), expected_error);
+
+    let other_signer_file = build_client(&chain, 5).export_checkpoint(&Ed25519SecretKey::from_seed([8; 32]), now_ms);
+    assert_eq!(get_file_refusal(&other_signer_file.unwrap(), now_ms), CheckpointFileError::InvalidSignature);
+
+    for (known_term, height) in [(1, Height(6)), (2, Height(12))] {
+        let expected_error = CheckpointFileError::HeightNotAbove { height, finalized_height: Height(12) };
+        assert_eq!(get_file_refusal(&export_checkpoint(&chain, known_term), now_ms), expected_error);
+    }
+
+    let expiry_ms = build_client(&chain, 5).get_expiry_ms();
+    let expected_error = CheckpointFileError::NotCurrent(VerifyError::Expired { expiry_ms, now_ms: expiry_ms + 1 });
+    assert_eq!(get_file_refusal(&file, expiry_ms + 1), expected_error);
+
+    let error = get_refusal(&build_client(&chain, 2), |client| client.import_checkpoint(&file, now_ms));
+    assert_eq!(error, CheckpointFileError::NoOperatorKey);
+}
+
+#[test]
+fn provisions_a_new_client_and_refuses_a_file_with_any_byte_changed() {
+    let chain = build_short_epoch_chain(Churn::Replace, 6, 5);
+    assert_mutations_refused(
+        &build_pinned_client(&chain, 0),
+        &export_checkpoint(&chain, 5).to_bytes(),
+        |client, bytes| client.import_checkpoint(&CheckpointFile::from_bytes(bytes)?, chain.get_time_ms()),
+    );
+}
