@@ -1,0 +1,291 @@
+//! The append-only log of blocks, batches, consensus state and finality proofs.
+//!
+//! The log is a sequence of segments. Each starts with a summary of its predecessors, so recovery replays only the
+//! newest. A sealed segment has an index file with one row per height that was finalized while it was active.
+
+mod reader;
+mod segment;
+
+use std::collections::{HashSet, VecDeque};
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
+use tilbury_types::{Batch, Block, BlockId, ChainId, FinalityProof, Height};
+
+pub use self::reader::BlockLogReader;
+use self::reader::{Catalog, SegmentSummary};
+use self::segment::{
+    ActiveSegment, INDEX_EXTENSION, INDEX_FORMAT, SEGMENT_EXTENSION, SEGMENT_FORMAT, SegmentHeader, get_index_path,
+    get_segment_path,
+};
+use crate::directory::{get_numbered_path, list_file_numbers, lock_directory, remove_file};
+use crate::error::{FailureLatch, IoContext, Result};
+use crate::row_file::append_rows;
+use crate::{FIRST_RECORD_OFFSET, FileLock, RecordFile, RecordReader, StorageError};
+
+/// A block with the batches that it names.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredBlock {
+    /// The block.
+    pub block: Block,
+    /// Its batches in execution order.
+    pub batches: Vec<Arc<Batch>>,
+}
+
+/// The highest finalized block.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalizedTip {
+    /// The block.
+    pub id: BlockId,
+    /// Its proof.
+    pub proof: FinalityProof,
+}
+
+/// What a node needs from the log to restart.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecoveredLog {
+    /// The highest finalized block, unless that is the genesis block.
+    pub finalized: Option<FinalizedTip>,
+    /// The stored descendants of the finalized block, in ascending order of height.
+    pub unfinalized_blocks: Vec<StoredBlock>,
+    /// The argument of the latest [`BlockLog::append_state`].
+    pub state: Option<Vec<u8>>,
+}
+
+/// Selects the segments that [`BlockLog::prune`] removes. The default removes none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RetentionPolicy {
+    /// Remove a segment whose last write is older than this.
+    pub max_age: Option<Duration>,
+    /// Remove the oldest segments while the log has more bytes than this.
+    pub max_total_size: Option<u64>,
+}
+
+/// The writer of the log. Appends become durable, and visible to readers, at [`BlockLog::sync`].
+///
+/// After a failed write or fsync, every write returns [`StorageError::WriterFailed`].
+#[derive(Debug)]
+pub struct BlockLog {
+    active: ActiveSegment,
+    reader: BlockLogReader,
+    segment_size: u64,
+    failure: FailureLatch,
+    _lock: FileLock,
+}
+
+fn read_metadata(path: &Path) -> Result<fs::Metadata> {
+    fs::metadata(path).add_context("inspect", path)
+}
+
+/// Returns the summaries of the segments from the latest reset to segment `last_number`.
+fn read_summaries(directory: &Path, numbers: &[u64], last_number: u64) -> Result<VecDeque<SegmentSummary>> {
+    let mut summaries = VecDeque::new();
+    for number in (numbers.first().copied().unwrap_or(last_number)..=last_number).rev() {
+        let file = RecordReader::open(&get_segment_path(directory, number), SEGMENT_FORMAT)?;
+        let header: SegmentHeader = file.read_value(FIRST_RECORD_OFFSET)?;
+        let mut summary = SegmentSummary::new(number, &header);
+        if number != last_number {
+            summary.size = file.get_length() + read_metadata(&get_index_path(directory, number))?.len();
+        }
+        summaries.push_front(summary);
+        if header.is_first {
+            break;
+        }
+    }
+    Ok(summaries)
+}
+
+/// Removes the segments below `first_number`, oldest first, and then their indexes.
+fn remove_segments(directory: &Path, first_number: u64) -> Result<()> {
+    for extension in [SEGMENT_EXTENSION, INDEX_EXTENSION] {
+        for number in list_file_numbers(directory, extension)?.into_iter().take_while(|number| *number < first_number) {
+            remove_file(&get_numbered_path(directory, number, extension))?;
+        }
+    }
+    Ok(())
+}
+
+impl BlockLog {
+    /// Opens or creates the log in `directory`. The first block that a new log finalizes is at height 1.
+    ///
+    /// A segment is sealed at the first sync after it reaches `segment_size` bytes. Opening reads the newest segment
+    /// and the first record of each other one.
+    ///
+    /// # Errors
+    /// Returns [`StorageError::Locked`], or [`StorageError::Corrupt`] if a synced record that it reads is damaged.
+    pub fn open(directory: &Path, chain_id: ChainId, segment_size: u64) -> Result<(Self, RecoveredLog)> {
+        let lock = lock_directory(directory)?;
+        let numbers = list_file_numbers(directory, SEGMENT_EXTENSION)?;
+        if numbers.is_empty() {
+            ActiveSegment::create(directory, 0, SegmentHeader::new_first(Height(1)), None)?.file.publish()?;
+        }
+        let mut active = ActiveSegment::recover(directory, numbers.last().copied().unwrap_or(0))?;
+        let mut sealed_segments = read_summaries(directory, &numbers, active.number)?;
+        remove_segments(directory, sealed_segments[0].number)?;
+        let catalog = Catalog {
+            active_segment: sealed_segments.pop_back().expect("the summaries include the active segment"),
+            sealed_segments,
+            active_file: active.file.get_reader().clone(),
+            active_rows: std::mem::take(&mut active.new_rows),
+        };
+        let reader = BlockLogReader { directory: directory.into(), chain_id, catalog: Arc::new(RwLock::new(catalog)) };
+        let log = Self { active, reader, segment_size, failure: FailureLatch::default(), _lock: lock };
+        let recovered = log.read_recovered()?;
+        Ok((log, recovered))
+    }
+
+    fn read_recovered(&self) -> Result<RecoveredLog> {
+        let SegmentHeader { finalized, unfinalized_blocks: locations, .. } = self.active.next_header.clone();
+        let mut connected_hashes: HashSet<_> = finalized.iter().map(|tip| tip.id.hash).collect();
+        let mut unfinalized_blocks = Vec::new();
+        for (id, location) in locations {
+            let stored = self.reader.read_located_block(location)?;
+            if id.height == Height(1) || connected_hashes.contains(&stored.block.header.parent_hash) {
+                connected_hashes.insert(id.hash);
+                unfinalized_blocks.push(stored);
+            }
+        }
+        Ok(RecoveredLog { finalized, unfinalized_blocks, state: self.active.state.clone() })
+    }
+
+    /// Returns a reader, which can be cloned.
+    pub fn get_reader(&self) -> &BlockLogReader {
+        &self.reader
+    }
+
+    /// Appends `block` and those of its `batches` that no unfinalized block in the active segment names.
+    ///
+    /// It has no effect if the block is stored already or is not above the finalized height.
+    ///
+    /// # Errors
+    /// Returns [`StorageError::InvalidAppend`] if `batches` differs from the block's list, or the write failure.
+    pub fn append_block(&mut self, block: &Block, batches: &[Arc<Batch>]) -> Result<()> {
+        self.check_writable()?;
+        self.active.append_block(block, batches)
+    }
+
+    /// Appends the opaque consensus `state`, which supersedes earlier states.
+    ///
+    /// # Errors
+    /// Returns the write failure.
+    pub fn append_state(&mut self, state: &[u8]) -> Result<()> {
+        self.check_writable()?;
+        self.active.append_state(state)
+    }
+
+    /// Marks the stored blocks `ids`, a chain in ascending order, as final. `proof` proves the last of them.
+    ///
+    /// Blocks at heights that are final already are skipped.
+    ///
+    /// # Errors
+    /// Returns [`StorageError::Gap`] if a height is missing, [`StorageError::InvalidAppend`] if a block is not stored
+    /// or `proof` proves another block, or the write failure.
+    pub fn append_finalized(&mut self, ids: &[BlockId], proof: &FinalityProof) -> Result<()> {
+        self.check_writable()?;
+        self.active.append_finalized(ids, proof)
+    }
+
+    fn check_writable(&self) -> Result<()> {
+        self.failure.check(&self.reader.directory)?;
+        self.active.file.check_writable()
+    }
+
+    /// Makes all appends durable, then shows the finalized ones to readers.
+    ///
+    /// # Errors
+    /// Returns the write failure.
+    pub fn sync(&mut self) -> Result<()> {
+        self.check_writable()?;
+        self.active.file.sync()?;
+        self.reader.catalog.write().active_rows.append(&mut self.active.new_rows);
+        if self.active.file.get_reader().get_length() < self.segment_size {
+            return Ok(());
+        }
+        let result = self.seal_segment();
+        self.failure.record(result)
+    }
+
+    fn create_next_segment(&self, header: SegmentHeader) -> Result<(ActiveSegment, SegmentSummary)> {
+        let summary = SegmentSummary::new(self.active.number + 1, &header);
+        let segment =
+            ActiveSegment::create(&self.reader.directory, summary.number, header, self.active.state.as_deref())?;
+        Ok((segment, summary))
+    }
+
+    fn seal_segment(&mut self) -> Result<()> {
+        // Readers of a sealed segment rely on its `synced_length`, which the previous fsync did not cover.
+        self.active.file.sync_header()?;
+        let index_path = get_index_path(&self.reader.directory, self.active.number);
+        let mut index = RecordFile::create_unpublished(&index_path, INDEX_FORMAT)?;
+        append_rows(&mut index, &self.reader.catalog.read().active_rows)?;
+        index.publish()?;
+        let (mut segment, summary) = self.create_next_segment(self.active.next_header.clone())?;
+        segment.file.publish()?;
+        let size = self.active.file.get_reader().get_length() + index.get_reader().get_length();
+        self.activate_segment(segment, summary, |catalog| {
+            catalog.sealed_segments.push_back(SegmentSummary { size, ..catalog.active_segment });
+        });
+        Ok(())
+    }
+
+    fn activate_segment(&mut self, segment: ActiveSegment, summary: SegmentSummary, update: impl FnOnce(&mut Catalog)) {
+        self.active = segment;
+        let mut catalog = self.reader.catalog.write();
+        update(&mut catalog);
+        catalog.active_segment = summary;
+        catalog.active_file = self.active.file.get_reader().clone();
+        catalog.active_rows = std::mem::take(&mut self.active.new_rows);
+    }
+
+    /// Atomically and durably replaces all blocks with the final `block` of a snapshot. The latest state is kept.
+    ///
+    /// # Errors
+    /// Returns [`StorageError::InvalidAppend`] if the block is below the finalized height or does not match `batches`
+    /// and `proof`, or the write failure.
+    pub fn reset(&mut self, block: &Block, batches: &[Arc<Batch>], proof: &FinalityProof) -> Result<()> {
+        self.check_writable()?;
+        let id = block.header.compute_id();
+        if id.height.next() < self.active.next_header.next_height {
+            return Err(StorageError::InvalidAppend(format!("reset to height {} lowers finality", id.height)));
+        }
+        let (mut segment, summary) = self.create_next_segment(SegmentHeader::new_first(id.height))?;
+        segment.append_block(block, batches)?;
+        segment.append_finalized(&[id], proof)?;
+        self.failure.record(segment.file.publish())?;
+        self.activate_segment(segment, summary, |catalog| catalog.sealed_segments.clear());
+        self.failure.record(remove_segments(&self.reader.directory, summary.number))
+    }
+
+    /// Removes the oldest sealed segments that `policy` selects. The blocks from `first_required_height` on, the
+    /// highest finalized block and all unfinalized blocks stay.
+    ///
+    /// # Errors
+    /// Returns [`StorageError::Io`] if a file cannot be removed.
+    pub fn prune(&mut self, policy: RetentionPolicy, first_required_height: Height) -> Result<()> {
+        self.check_writable()?;
+        let Some(retained_range) = self.reader.get_retained_range() else { return Ok(()) };
+        let first_required_height = first_required_height.min(*retained_range.end());
+        loop {
+            let catalog = self.reader.catalog.read();
+            let Some(oldest) = catalog.sealed_segments.front().copied() else { return Ok(()) };
+            let successor = catalog.sealed_segments.get(1).copied().unwrap_or(catalog.active_segment);
+            drop(catalog);
+            if successor.first_stored_height > first_required_height || !self.is_expired(oldest.number, policy)? {
+                return Ok(());
+            }
+            self.reader.catalog.write().sealed_segments.pop_front();
+            remove_segments(&self.reader.directory, successor.number)?;
+        }
+    }
+
+    fn is_expired(&self, number: u64, policy: RetentionPolicy) -> Result<bool> {
+        let path = get_segment_path(&self.reader.directory, number);
+        let age = read_metadata(&path)?.modified().add_context("inspect", &path)?.elapsed().unwrap_or_default();
+        Ok(policy.max_age.is_some_and(|max_age| age > max_age)
+            || policy.max_total_size.is_some_and(|max_size| self.reader.get_total_size() > max_size))
+    }
+}

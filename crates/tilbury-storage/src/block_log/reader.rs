@@ -1,0 +1,177 @@
+//! Concurrent reads of finalized blocks.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use tilbury_types::{Batch, Block, ChainId, FinalityProof, Height};
+
+use super::StoredBlock;
+use super::segment::{
+    BlockRecord, FinalizedRecord, INDEX_FORMAT, IndexRow, Location, SEGMENT_FORMAT, SegmentHeader, get_index_path,
+    get_segment_path,
+};
+use crate::error::{Result, ignore_not_found};
+use crate::row_file::get_row_offset;
+use crate::{RecordReader, StorageError};
+
+/// What is kept in memory about each segment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SegmentSummary {
+    pub(super) number: u64,
+    /// The height of the first row of the segment's index.
+    pub(super) first_indexed_height: Height,
+    /// No block at or above this height is in an earlier segment.
+    pub(super) first_stored_height: Height,
+    /// The size of the segment and its index, once it is sealed.
+    pub(super) size: u64,
+}
+
+impl SegmentSummary {
+    pub(super) fn new(number: u64, header: &SegmentHeader) -> Self {
+        let highest_block = header.unfinalized_blocks.last_key_value();
+        let first_stored_height = highest_block.map_or(header.next_height, |(id, _)| id.height.next());
+        Self { number, first_indexed_height: header.next_height, first_stored_height, size: 0 }
+    }
+}
+
+/// The durable part of the log, as readers see it.
+#[derive(Debug)]
+pub(super) struct Catalog {
+    /// Sealed segments in ascending order.
+    pub(super) sealed_segments: VecDeque<SegmentSummary>,
+    pub(super) active_segment: SegmentSummary,
+    /// A reader of the active segment, whose file header is rewritten concurrently and so must not be read again.
+    pub(super) active_file: RecordReader,
+    pub(super) active_rows: Vec<IndexRow>,
+}
+
+impl Catalog {
+    pub(super) fn get_retained_range(&self) -> Option<RangeInclusive<Height>> {
+        let first_height = self.sealed_segments.front().unwrap_or(&self.active_segment).first_stored_height;
+        let next_height = self.active_segment.first_indexed_height.0 + self.active_rows.len() as u64;
+        (first_height.0 < next_height).then(|| first_height..=Height(next_height - 1))
+    }
+}
+
+/// Reads the synced, finalized blocks of a [`super::BlockLog`] concurrently with its writer.
+///
+/// A read returns `None` for a height outside the retained range, and fails only if a record is unreadable.
+#[derive(Clone, Debug)]
+pub struct BlockLogReader {
+    pub(super) directory: Arc<Path>,
+    pub(super) chain_id: ChainId,
+    pub(super) catalog: Arc<RwLock<Catalog>>,
+}
+
+impl BlockLogReader {
+    /// Returns the finalized heights that can be read, or `None` if there are none.
+    pub fn get_retained_range(&self) -> Option<RangeInclusive<Height>> {
+        self.catalog.read().get_retained_range()
+    }
+
+    /// Returns the total size of the log's files in bytes.
+    pub fn get_total_size(&self) -> u64 {
+        let catalog = self.catalog.read();
+        catalog.sealed_segments.iter().map(|segment| segment.size).sum::<u64>() + catalog.active_file.get_length()
+    }
+
+    /// Returns the block at `height` without its batches.
+    pub fn read_block(&self, height: Height) -> Result<Option<Block>> {
+        self.read_finalized(height, |location, _| Ok(self.read_block_record(location)?.1.block))
+    }
+
+    /// Returns the block at `height` with its decoded batches.
+    pub fn read_stored_block(&self, height: Height) -> Result<Option<StoredBlock>> {
+        self.read_finalized(height, |location, _| self.read_located_block(location))
+    }
+
+    /// Returns the encoded batches of the block at `height` from `first_index` on, while their total size is at most
+    /// `max_size`. The first batch is returned even if it is larger.
+    pub fn read_batch_bytes(
+        &self,
+        height: Height,
+        first_index: usize,
+        max_size: usize,
+    ) -> Result<Option<Vec<Vec<u8>>>> {
+        self.read_finalized(height, |location, _| {
+            let (file, record) = self.read_block_record(location)?;
+            let (mut batches, mut total_size) = (Vec::new(), 0);
+            for offset in record.batch_offsets.into_iter().skip(first_index) {
+                let bytes = file.read(offset)?.payload;
+                total_size += bytes.len();
+                if total_size > max_size && !batches.is_empty() {
+                    break;
+                }
+                batches.push(bytes);
+            }
+            Ok(batches)
+        })
+    }
+
+    /// Returns the proof that finalized `height`. It proves the lowest block at or above `height` that has a proof.
+    pub fn read_proof(&self, height: Height) -> Result<Option<FinalityProof>> {
+        self.read_finalized(height, |_, Location { segment_number, offset }| {
+            Ok(self.open_segment(segment_number)?.read_value::<FinalizedRecord>(offset)?.proof)
+        })
+    }
+
+    /// Calls `read` with the locations of the block and of the finalized record of `height`.
+    fn read_finalized<T>(
+        &self,
+        height: Height,
+        read: impl FnOnce(Location, Location) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let is_retained = |catalog: &Catalog| catalog.get_retained_range().is_some_and(|range| range.contains(&height));
+        let catalog = self.catalog.read();
+        if !is_retained(&catalog) {
+            return Ok(None);
+        }
+        let (segment, active_row) = match height.checked_sub(catalog.active_segment.first_indexed_height) {
+            Some(row_index) => (catalog.active_segment, Some(catalog.active_rows[row_index.0 as usize])),
+            None => {
+                let count = catalog.sealed_segments.partition_point(|segment| segment.first_indexed_height <= height);
+                (catalog.sealed_segments[count - 1], None)
+            }
+        };
+        drop(catalog);
+        let row = active_row.map(Ok).unwrap_or_else(|| {
+            let index = RecordReader::open(&get_index_path(&self.directory, segment.number), INDEX_FORMAT)?;
+            index.read_value(get_row_offset::<3>(height.0 - segment.first_indexed_height.0))
+        });
+        let result = row.and_then(|[segment_number, offset, finalized_offset]| {
+            read(
+                Location { segment_number, offset },
+                Location { segment_number: segment.number, offset: finalized_offset },
+            )
+        });
+        // Pruning may have removed a file since the range was checked.
+        if result.is_err() && !is_retained(&self.catalog.read()) { ignore_not_found(result) } else { result.map(Some) }
+    }
+
+    fn open_segment(&self, number: u64) -> Result<RecordReader> {
+        let catalog = self.catalog.read();
+        if number == catalog.active_segment.number {
+            return Ok(catalog.active_file.clone());
+        }
+        drop(catalog);
+        RecordReader::open(&get_segment_path(&self.directory, number), SEGMENT_FORMAT)
+    }
+
+    fn read_block_record(&self, location: Location) -> Result<(RecordReader, BlockRecord)> {
+        let file = self.open_segment(location.segment_number)?;
+        let record = file.read_value(location.offset)?;
+        Ok((file, record))
+    }
+
+    pub(super) fn read_located_block(&self, location: Location) -> Result<StoredBlock> {
+        let (file, BlockRecord { block, batch_offsets }) = self.read_block_record(location)?;
+        let read_batch = |offset| {
+            let batch = Batch::decode(&self.chain_id, file.read(offset)?.payload);
+            batch.map(Arc::new).map_err(|cause| StorageError::new_corrupt(file.get_path(), offset, cause))
+        };
+        Ok(StoredBlock { block, batches: batch_offsets.into_iter().map(read_batch).collect::<Result<_>>()? })
+    }
+}

@@ -1,0 +1,30 @@
+//! The durable files of a node. All I/O is blocking. `docs/storage.md` specifies the formats.
+//!
+//! Every store is built on one of two primitives: [`write_atomic_file`] for a value that is replaced, and
+//! [`RecordFile`] for values that are appended. A store has one writer, which holds a lock, and any number of readers.
+//! After a failed write or fsync, a writer refuses all further writes.
+
+#![forbid(unsafe_code)]
+
+mod atomic_file;
+mod block_log;
+mod directory;
+mod error;
+mod format;
+mod history;
+mod record_file;
+mod row_file;
+mod signer_file;
+mod snapshot;
+mod term_archive;
+
+pub use atomic_file::{read_atomic_file, write_atomic_file};
+pub use block_log::{BlockLog, BlockLogReader, FinalizedTip, RecoveredLog, RetentionPolicy, StoredBlock};
+pub use directory::FileLock;
+pub use error::StorageError;
+pub use format::FileFormat;
+pub use history::{HistoryReader, HistoryStore};
+pub use record_file::{FIRST_RECORD_OFFSET, MAX_RECORD_SIZE, RECORD_HEADER_SIZE, Record, RecordFile, RecordReader};
+pub use signer_file::{SignerContent, SignerFile};
+pub use snapshot::{SNAPSHOT_CHUNK_SIZE, SnapshotReader, SnapshotStore, SnapshotWriter};
+pub use term_archive::{TermArchive, TermArchiveReader, TermElection, TermRecord};
