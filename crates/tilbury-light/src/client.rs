@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::bls::SignatureBatch;
 use tilbury_types::{
     AccountProof, Address, ChainId, ChainParameters, CheckpointCertificate, FinalityProof, GENESIS_FORMAT_VERSION,
-    Genesis, GenesisError, HandoffProof, HeaderProof, Height, PaymentProof, Proof, Term, ValidatorSet,
+    Genesis, GenesisError, HandoffProof, Header, HeaderProof, Height, PaymentProof, Proof, Term, ValidatorSet,
 };
 
 use crate::conflict::are_conflicting;
@@ -84,6 +84,29 @@ impl LightClient {
         };
         let chain_id = genesis.compute_chain_id();
         Ok(Self { chain_id, parameters, settings: Settings::default(), trusted, conflict: None })
+    }
+
+    /// Creates a client that trusts `root`, the root of the term that `set` serves, with default settings.
+    ///
+    /// This is for a node, which has executed `root` itself. `parameters` must be those of a valid genesis, except
+    /// that a node may extend `trusting_period_ms`. Returns `None` if `root` is not a root that names `set`.
+    pub fn from_trusted_root(
+        chain_id: ChainId,
+        parameters: ChainParameters,
+        root: Header,
+        set: Arc<ValidatorSet>,
+    ) -> Option<Self> {
+        let term = parameters.get_elected_term(root.height);
+        let is_root = root.height == parameters.get_root_height(term);
+        let finalized = VerifiedHeader::new(root, &parameters);
+        let trusted = TrustedState { finalized, witness: None, term, set, next_set: None };
+        (is_root && trusted.is_consistent(&parameters)).then(|| Self {
+            chain_id,
+            parameters,
+            settings: Settings::default(),
+            trusted,
+            conflict: None,
+        })
     }
 
     /// Returns the client with `settings`.

@@ -11,7 +11,7 @@ use blst::min_pk::{AggregatePublicKey, AggregateSignature, PublicKey, SecretKey,
 use blst::{Pairing, blst_fp12, blst_p1_affine, blst_p2_affine};
 
 use crate::hash::Hash;
-use crate::{Address, Domain, hash_bytes};
+use crate::{Address, Domain, hash_bytes, hash_value};
 
 /// Hash-to-curve tag of statement signatures.
 pub const SIGNATURE_TAG: &[u8] = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
@@ -141,6 +141,32 @@ pub fn aggregate_public_keys<'a>(
         sum.add_public_key(&key.0, false).map_err(|_| BlsError::InvalidPublicKey)?;
     }
     Ok(PublicKeyPoint(sum.to_public_key()))
+}
+
+/// Verifies that each of `signatures` is by itself its key's signature of `message`, with one pairing check.
+///
+/// The check weights each pair with 128 bits of a hash of all inputs, so that invalid signatures cannot cancel. The
+/// keys must be registered.
+///
+/// # Errors
+/// Returns [`BlsError`] if `signatures` is empty or any one of them is invalid.
+pub fn verify_each_signature(message: &[u8], signatures: &[(BlsPublicKey, BlsSignature)]) -> Result<(), BlsError> {
+    const WEIGHT_SIZE: usize = 16;
+    let seed = hash_value(Domain::Statement, &(message, signatures));
+    let (mut keys, mut points, mut weights) = (Vec::new(), Vec::new(), Vec::new());
+    for (index, (key, signature)) in (0u64..).zip(signatures) {
+        keys.push(key.decompress()?.0);
+        points.push(signature.decompress()?);
+        weights.extend(&hash_value(Domain::Statement, &(seed, index)).0[..WEIGHT_SIZE]);
+    }
+    let key = AggregatePublicKey::aggregate_with_randomness(&keys, &weights, 8 * WEIGHT_SIZE, false)
+        .map_err(|_| BlsError::NoSigners)?;
+    let sum = AggregateSignature::aggregate_with_randomness(&points, &weights, 8 * WEIGHT_SIZE, true)
+        .map_err(|_| BlsError::SignatureMismatch)?;
+    match sum.to_signature().verify(false, message, SIGNATURE_TAG, &[], &key.to_public_key(), false) {
+        BLST_SUCCESS => Ok(()),
+        _ => Err(BlsError::SignatureMismatch),
+    }
 }
 
 /// Verifies signatures of distinct messages with one final exponentiation, as the IETF `AggregateVerify` does.

@@ -2,7 +2,7 @@
 
 use tilbury_light::test_chain::{Churn, TestChain};
 use tilbury_light::{CatchUpPage, CatchUpProgress, CatchUpStep, LightClient, MAX_PAGE_SIZE, VerifyError};
-use tilbury_types::bls::SignatureBatch;
+use tilbury_types::bls::{SignatureBatch, verify_each_signature};
 use tilbury_types::fixtures::derive_vote_key;
 use tilbury_types::{
     BlsError, BlsPublicKey, FinalityCertificate, FinalityProof, HandoffProof, Hash, Header, Height, QuorumSignature,
@@ -201,4 +201,15 @@ fn refuses_page_with_any_byte_changed_or_truncated() {
     assert_mutations_refused(&chain.create_client(), &bytes, |client, bytes| {
         client.verify_page(&CatchUpPage::from_bytes(bytes)?, chain.get_time_ms())
     });
+}
+
+#[test]
+fn weighted_batch_refuses_signatures_that_are_valid_only_in_sum() {
+    let mut signatures: Vec<_> =
+        (0..40).map(derive_vote_key).map(|key| (key.get_public_key(), key.sign(b"root"))).collect();
+    assert_eq!(verify_each_signature(b"root", &signatures), Ok(()));
+    assert_eq!(verify_each_signature(b"root", &signatures[..1]), Ok(()));
+    assert_eq!(verify_each_signature(b"root", &[]), Err(BlsError::NoSigners));
+    (signatures[0].1, signatures[1].1) = (signatures[1].1, signatures[0].1);
+    assert_eq!(verify_each_signature(b"root", &signatures), Err(BlsError::SignatureMismatch));
 }

@@ -1,7 +1,7 @@
 //! Handoff proofs, checkpoint certificates, and which set governs which height.
 
 use tilbury_light::test_chain::{Churn, TEST_STAKE};
-use tilbury_light::{Recovery, VerifyError};
+use tilbury_light::{LightClient, Recovery, VerifyError};
 use tilbury_types::{
     Checkpoint, CheckpointCertificate, FinalityCertificate, HandoffProof, Height, Proof, QuorumError, Seat, SeatIndex,
     SetDifference, Stake, Statement, Term, ValidatorSetError,
@@ -240,4 +240,21 @@ fn refuses_checkpoint_with_any_byte_changed() {
     let chain = build_chain(Churn::Pool, 430);
     let proof = Proof::Checkpoint(chain.prove_checkpoint(Term(0), Term(2)));
     assert_proof_mutations_refused(&chain.create_client(), proof, chain.get_time_ms());
+}
+
+#[test]
+fn starts_only_from_a_root_that_names_the_set() {
+    let chain = build_chain(Churn::Replace, 430);
+    let create_client = |height, term| {
+        let (genesis, root) = (chain.get_genesis(), chain.get_header(Height(height)).clone());
+        LightClient::from_trusted_root(
+            genesis.compute_chain_id(),
+            genesis.parameters,
+            root,
+            chain.get_set(Term(term)).clone(),
+        )
+    };
+    assert_eq!(create_client(0, 0), Some(chain.create_client()));
+    assert_eq!((create_client(422, 1), create_client(423, 2)), (None, None));
+    create_client(422, 2).unwrap().verify_finality(&prove_head(&chain), chain.get_time_ms()).unwrap();
 }
