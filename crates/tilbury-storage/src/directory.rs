@@ -31,7 +31,7 @@ impl FileLock {
 }
 
 /// Creates and locks a store's `directory`, and removes the temporary files of an earlier process.
-pub(crate) fn lock_directory(directory: &Path) -> Result<FileLock> {
+pub fn lock_directory(directory: &Path) -> Result<FileLock> {
     let lock = FileLock::acquire(&directory.join("lock"))?;
     list_files(directory, TEMPORARY_EXTENSION)?.iter().try_for_each(|path| remove_file(path))?;
     Ok(lock)
@@ -69,7 +69,7 @@ pub(crate) fn publish_file(file: &File, path: &Path) -> Result<()> {
 }
 
 /// Removes the file at `path` durably.
-pub(crate) fn remove_file(path: &Path) -> Result<()> {
+pub fn remove_file(path: &Path) -> Result<()> {
     // Freeing a large file's blocks takes tens of milliseconds and happens when its last descriptor closes.
     let file = File::open(path).add_context("open", path)?;
     fs::remove_file(path).add_context("remove", path)?;
@@ -86,12 +86,13 @@ fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-pub(crate) fn get_numbered_path(directory: &Path, number: u64, extension: &str) -> PathBuf {
+/// Returns the path of file `number` in `directory`.
+pub fn get_numbered_path(directory: &Path, number: u64, extension: &str) -> PathBuf {
     directory.join(format!("{number:012}.{extension}"))
 }
 
 /// Returns the numbers of the files that [`get_numbered_path`] names, in ascending order.
-pub(crate) fn list_file_numbers(directory: &Path, extension: &str) -> Result<Vec<u64>> {
+pub fn list_file_numbers(directory: &Path, extension: &str) -> Result<Vec<u64>> {
     let paths = list_files(directory, extension)?;
     let mut numbers: Vec<u64> = paths.iter().filter_map(|path| path.file_stem()?.to_str()?.parse().ok()).collect();
     numbers.sort_unstable();

@@ -64,7 +64,8 @@ pub enum StorageError {
 }
 
 impl StorageError {
-    pub(crate) fn new_corrupt(path: &Path, offset: u64, reason: impl ToString) -> Self {
+    /// Returns [`StorageError::Corrupt`].
+    pub fn new_corrupt(path: &Path, offset: u64, reason: impl ToString) -> Self {
         Self::Corrupt { path: path.into(), offset, reason: reason.to_string() }
     }
 }
@@ -72,7 +73,8 @@ impl StorageError {
 pub(crate) type Result<T> = std::result::Result<T, StorageError>;
 
 /// Adds the operation and the path to an I/O error.
-pub(crate) trait IoContext<T> {
+pub trait IoContext<T> {
+    /// Converts the error of `operation`, a verb, on `path`.
     fn add_context(self, operation: &'static str, path: &Path) -> Result<T>;
 }
 
@@ -86,7 +88,7 @@ impl<T> IoContext<T> for io::Result<T> {
 }
 
 /// Maps the error for a file that does not exist to `None`.
-pub(crate) fn ignore_not_found<T>(result: Result<T>) -> Result<Option<T>> {
+pub fn ignore_not_found<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(StorageError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some),

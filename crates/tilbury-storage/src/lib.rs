@@ -20,8 +20,8 @@ mod term_archive;
 
 pub use atomic_file::{read_atomic_file, write_atomic_file};
 pub use block_log::{BlockLog, BlockLogReader, FinalizedTip, RecoveredLog, RetentionPolicy, StoredBlock};
-pub use directory::FileLock;
-pub use error::StorageError;
+pub use directory::{FileLock, get_numbered_path, list_file_numbers, lock_directory, remove_file};
+pub use error::{IoContext, StorageError, ignore_not_found};
 pub use format::FileFormat;
 pub use history::{HistoryReader, HistoryStore};
 pub use record_file::{FIRST_RECORD_OFFSET, MAX_RECORD_SIZE, RECORD_HEADER_SIZE, Record, RecordFile, RecordReader};

@@ -214,7 +214,7 @@ impl RecordFile {
     }
 
     /// Creates an empty file that appears at `path` only when [`RecordFile::publish`] is called.
-    pub(crate) fn create_unpublished(path: &Path, format: FileFormat) -> Result<Self> {
+    pub fn create_unpublished(path: &Path, format: FileFormat) -> Result<Self> {
         let temporary_path = get_temporary_path(path);
         let file = File::options().read(true).write(true).create(true).truncate(true).open(&temporary_path);
         let mut file = file.add_context("create", &temporary_path)?;
@@ -226,7 +226,7 @@ impl RecordFile {
     }
 
     /// Moves an unpublished file, with all of its records, to its path atomically and durably.
-    pub(crate) fn publish(&mut self) -> Result<()> {
+    pub fn publish(&mut self) -> Result<()> {
         self.write_synced_length(self.reader.get_length())?;
         self.failure.record(publish_file(&self.reader.0.file, &self.reader.0.path))
     }
@@ -299,7 +299,7 @@ impl RecordFile {
     }
 
     /// Makes the `synced_length` that the last [`RecordFile::sync`] wrote durable.
-    pub(crate) fn sync_header(&mut self) -> Result<()> {
+    pub fn sync_header(&mut self) -> Result<()> {
         self.modify_file("fsync", File::sync_data)
     }
 

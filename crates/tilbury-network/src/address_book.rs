@@ -1,0 +1,119 @@
+//! The endpoints to dial, and when to dial them.
+//!
+//! An entry is a key with an address, so a false address from one peer does not hide the true one.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use tilbury_types::{Endpoint, NetworkKey};
+use tokio::time::Instant;
+
+use crate::limits::{
+    MAX_ADDRESS_LENGTH, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_LEARNED_DIAL_COUNT, MAX_LEARNED_ENDPOINT_COUNT,
+};
+
+/// A learned endpoint is removed when no peer has listed it for this long.
+const LEARNED_ENDPOINT_LIFETIME: Duration = Duration::from_secs(600);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_CONFIGURED_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_LEARNED_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+/// How a dial ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DialOutcome {
+    /// The peer has a session, from this dial or from another.
+    Connected,
+    /// Nothing answered. The link may heal at any time, and no event announces that.
+    Unreachable,
+    /// The host or the peer refused. A peer that starts later dials this node itself, so retries can back off.
+    Refused,
+}
+
+#[derive(Debug)]
+struct Entry {
+    /// `None` for seeds and known peers.
+    expiry_time: Option<Instant>,
+    /// `None` while a dial is in progress.
+    next_dial_time: Option<Instant>,
+    failure_count: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct AddressBook {
+    entries: HashMap<(NetworkKey, String), Entry>,
+}
+
+impl AddressBook {
+    fn get_or_insert_entry(&mut self, key: (NetworkKey, String), now: Instant) -> &mut Entry {
+        self.entries.entry(key).or_insert(Entry { expiry_time: Some(now), next_dial_time: Some(now), failure_count: 0 })
+    }
+
+    /// Replaces the seeds and known peers with `endpoints`.
+    pub(crate) fn set_configured_endpoints(&mut self, endpoints: Vec<Endpoint>, now: Instant) {
+        let keys: HashSet<_> = endpoints.into_iter().map(|endpoint| (endpoint.network_key, endpoint.address)).collect();
+        self.entries.retain(|key, entry| entry.expiry_time.is_some() || keys.contains(key));
+        keys.into_iter().for_each(|key| self.get_or_insert_entry(key, now).expiry_time = None);
+    }
+
+    /// Adds or refreshes `endpoints`, which are untrusted.
+    pub(crate) fn learn_endpoints(&mut self, endpoints: Vec<Endpoint>, now: Instant) {
+        let mut learned_count = self.entries.values().filter(|entry| entry.expiry_time.is_some()).count();
+        let endpoints = endpoints.into_iter().filter(|endpoint| endpoint.address.len() <= MAX_ADDRESS_LENGTH);
+        for Endpoint { network_key, address } in endpoints.take(MAX_EXCHANGED_ENDPOINT_COUNT) {
+            let key = (network_key, address);
+            if !self.entries.contains_key(&key) {
+                if learned_count < MAX_LEARNED_ENDPOINT_COUNT {
+                    learned_count += 1;
+                } else if !self.evict_failing_entry() {
+                    continue;
+                }
+            }
+            let entry = self.get_or_insert_entry(key, now);
+            entry.expiry_time = entry.expiry_time.map(|_| now + LEARNED_ENDPOINT_LIFETIME);
+        }
+    }
+
+    /// Removes the learned entry with the most failures. Returns `false` if none has failed.
+    fn evict_failing_entry(&mut self) -> bool {
+        let is_evictable =
+            |entry: &Entry| entry.expiry_time.is_some() && entry.next_dial_time.is_some() && entry.failure_count > 0;
+        let candidates = self.entries.iter().filter(|(_, entry)| is_evictable(entry));
+        let key = candidates.max_by_key(|(_, entry)| entry.failure_count).map(|(key, _)| key.clone());
+        key.is_some_and(|key| self.entries.remove(&key).is_some())
+    }
+
+    /// Returns the endpoints to dial now. The caller reports each outcome to [`AddressBook::finish_dial`].
+    pub(crate) fn start_due_dials(&mut self, now: Instant, needs_dial: impl Fn(&NetworkKey) -> bool) -> Vec<Endpoint> {
+        self.entries
+            .retain(|_, entry| entry.expiry_time.is_none_or(|time| time > now) || entry.next_dial_time.is_none());
+        let mut learned_dial_count =
+            self.entries.values().filter(|entry| entry.expiry_time.is_some() && entry.next_dial_time.is_none()).count();
+        let mut endpoints = Vec::new();
+        for ((network_key, address), entry) in &mut self.entries {
+            let is_learned = entry.expiry_time.is_some();
+            if entry.next_dial_time.is_some_and(|time| time <= now)
+                && (!is_learned || learned_dial_count < MAX_LEARNED_DIAL_COUNT)
+                && needs_dial(network_key)
+            {
+                learned_dial_count += usize::from(is_learned);
+                entry.next_dial_time = None;
+                endpoints.push(Endpoint { network_key: *network_key, address: address.clone() });
+            }
+        }
+        endpoints
+    }
+
+    /// Schedules the next dial of `endpoint`. Returns the number of consecutive failures.
+    pub(crate) fn finish_dial(&mut self, endpoint: &Endpoint, outcome: DialOutcome, now: Instant) -> u32 {
+        let Some(entry) = self.entries.get_mut(&(endpoint.network_key, endpoint.address.clone())) else { return 0 };
+        entry.failure_count = if outcome == DialOutcome::Connected { 0 } else { entry.failure_count.saturating_add(1) };
+        let max_delay = match (entry.expiry_time, outcome) {
+            (Some(_), _) => MAX_LEARNED_RETRY_DELAY,
+            (None, DialOutcome::Refused) => MAX_CONFIGURED_RETRY_DELAY,
+            (None, _) => Duration::ZERO,
+        };
+        entry.next_dial_time =
+            Some(now + max_delay.min(MIN_RETRY_DELAY * (1 << entry.failure_count.saturating_sub(1).min(8))));
+        entry.failure_count
+    }
+}

@@ -1,0 +1,117 @@
+//! Outbound sessions.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
+use tilbury_types::{Endpoint, NetworkKey};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{Instant, interval, timeout};
+
+use crate::address_book::DialOutcome;
+use crate::error::{ConnectionError, Refusal};
+use crate::frame::Route;
+use crate::handshake::{Offer, Reply, read_value, write_value};
+use crate::limits::HANDSHAKE_TIMEOUT;
+use crate::shared::{Role, Shared};
+
+/// The kernel repeats a SYN only after a second, so a new socket is tried at this interval.
+const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Dials `endpoint` once, and schedules the next dial.
+pub(crate) async fn run_dial(shared: Arc<Shared>, endpoint: Endpoint) {
+    let result = dial_session(&shared, &endpoint).await;
+    let outcome = match &result {
+        Ok(()) | Err(ConnectionError::Refused(Refusal::SimultaneousDial)) => DialOutcome::Connected,
+        Err(ConnectionError::Timeout) => DialOutcome::Unreachable,
+        Err(_) => DialOutcome::Refused,
+    };
+    let failure_count = shared.address_book.lock().finish_dial(&endpoint, outcome, Instant::now());
+    if let Err(cause) = result
+        && outcome != DialOutcome::Connected
+    {
+        shared.counters.failed_dials.add(1);
+        let Endpoint { network_key: peer, address } = endpoint;
+        if cause.is_misconfiguration() && failure_count.is_power_of_two() {
+            tracing::warn!(%peer, address, %cause, "cannot connect to peer");
+        } else {
+            tracing::debug!(%peer, address, %cause, "cannot connect to peer");
+        }
+    }
+}
+
+/// Connects to `address`, trying each of its IP addresses in turn, until all have refused.
+async fn connect_socket(address: &str) -> io::Result<TcpStream> {
+    let addresses: Vec<_> = lookup_host(address).await?.collect();
+    let (mut next_addresses, mut refusal_count) = (addresses.iter().cycle(), 0);
+    let (mut attempts, mut ticks) = (FuturesUnordered::new(), interval(CONNECT_INTERVAL));
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    while refusal_count < addresses.len() {
+        tokio::select! {
+            biased;
+            Some(attempt) = attempts.next() => match attempt {
+                Ok(Ok(socket)) => return Ok(socket),
+                Ok(Err::<_, io::Error>(error)) if error.kind() == io::ErrorKind::ConnectionRefused => refusal_count += 1,
+                _ => {}
+            },
+            _ = ticks.tick() => attempts.extend(next_addresses.next().map(|address| timeout(CONNECT_TIMEOUT, TcpStream::connect(address)))),
+        }
+    }
+    Err(io::ErrorKind::ConnectionRefused.into())
+}
+
+/// Marks that this node awaits the reply to an offer, until it is dropped.
+struct OfferGuard<'a> {
+    shared: &'a Shared,
+    peer: NetworkKey,
+}
+
+impl<'a> OfferGuard<'a> {
+    /// Returns `None` if another session or offer makes this one unnecessary.
+    fn acquire(shared: &'a Shared, peer: NetworkKey) -> Option<Self> {
+        let mut peers = shared.peers.write();
+        (!peers.has_responsive_session(&peer) && peers.offered_keys.insert(peer)).then(|| Self { shared, peer })
+    }
+}
+
+impl Drop for OfferGuard<'_> {
+    fn drop(&mut self) {
+        self.shared.peers.write().offered_keys.remove(&self.peer);
+    }
+}
+
+async fn dial_session(shared: &Arc<Shared>, endpoint: &Endpoint) -> Result<(), ConnectionError> {
+    // One socket probes the address, so that an unreachable peer does not cost a socket per route and attempt.
+    let socket = timeout(HANDSHAKE_TIMEOUT, connect_socket(&endpoint.address)).await??;
+    timeout(HANDSHAKE_TIMEOUT, offer_session(shared, endpoint.network_key, socket)).await?
+}
+
+async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, socket: TcpStream) -> Result<(), ConnectionError> {
+    if shared.peers.read().has_responsive_session(&peer) {
+        return Ok(());
+    }
+    let (address, mut first_socket) = (socket.peer_addr()?, Some(socket));
+    let connect_stream = async |socket: Option<TcpStream>| {
+        let socket = match socket {
+            Some(socket) => socket,
+            None => TcpStream::connect(address).await?,
+        };
+        let (stream, key) = shared.tls.connect(socket).await?;
+        if key == peer { Ok(stream) } else { Err(ConnectionError::UnexpectedKey(key)) }
+    };
+    let mut streams = try_join_all(Route::ALL.map(|_| connect_stream(first_socket.take()))).await?;
+    shared.wait_until_unblocked(&peer).await;
+    let Some(_guard) = OfferGuard::acquire(shared, peer) else { return Ok(()) };
+    let session_id = rand::random();
+    for (route, stream) in Route::ALL.into_iter().zip(&mut streams) {
+        let offer = Offer { chain_id: shared.chain_id, session_id, route, introduction: shared.introduction.clone() };
+        write_value(stream, &offer).await?;
+    }
+    let introduction = read_value::<Reply>(&mut streams[Route::Consensus as usize]).await??;
+    shared.start_session(&shared.admit_session(peer, introduction, Role::Dialer)?, streams);
+    Ok(())
+}

@@ -1,0 +1,98 @@
+//! Error types.
+
+use std::io;
+use std::net::SocketAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::{ChainId, DecodeError, NetworkKey};
+
+use crate::limits::MAX_REQUEST_SIZE;
+
+/// The network could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The listening socket could not be bound.
+    #[error("cannot listen for peers on {address}: {cause}")]
+    Listen {
+        /// The configured address.
+        address: SocketAddr,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// A field of the configuration is too long.
+    #[error("{field_name} has {size} bytes, above the limit of {limit}")]
+    FieldTooLong {
+        /// Name of the field.
+        field_name: &'static str,
+        /// Its size.
+        size: usize,
+        /// Its maximum size.
+        limit: usize,
+    },
+    /// The TLS library refused the key or the configuration.
+    #[error("cannot configure TLS: {0}")]
+    Tls(#[from] rustls::Error),
+}
+
+/// A request got no response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    /// The peer has no session, or the session ended before the response arrived.
+    #[error("peer is not connected")]
+    Disconnected,
+    /// The timeout elapsed.
+    #[error("request timed out")]
+    Timeout,
+    /// The peer is at a limit, or its application dropped the request.
+    #[error("peer declined the request")]
+    Declined,
+    /// The send queue for the peer is full.
+    #[error("send queue for the peer is full")]
+    QueueFull,
+    /// The request is too large.
+    #[error("request has {0} bytes, above the limit of {MAX_REQUEST_SIZE}")]
+    TooLarge(usize),
+}
+
+/// The reason for which a node does not accept a session. It is sent to the dialer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Refusal {
+    #[error("the dialer is on chain {dialer}, but the listener is on chain {listener}")]
+    ChainMismatch { dialer: ChainId, listener: ChainId },
+    #[error("another live process is connected with the same network key")]
+    DuplicateKey,
+    #[error("the limit of peers or of unprocessed messages is reached")]
+    AtCapacity,
+    #[error("a dial in the opposite direction takes precedence")]
+    SimultaneousDial,
+}
+
+/// The reason for which a handshake failed or a session ended.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ConnectionError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("session refused: {0}")]
+    Refused(#[from] Refusal),
+    #[error("the address belongs to network key {0}")]
+    UnexpectedKey(NetworkKey),
+    #[error("frame of kind {kind} with {size} bytes is not allowed on this connection")]
+    InvalidFrame { kind: u8, size: usize },
+    #[error("timed out")]
+    Timeout,
+}
+
+impl ConnectionError {
+    /// Returns whether the cause is a configuration that an operator must correct.
+    pub(crate) fn is_misconfiguration(&self) -> bool {
+        matches!(self, Self::UnexpectedKey(_) | Self::Refused(Refusal::ChainMismatch { .. } | Refusal::DuplicateKey))
+    }
+}
+
+impl From<tokio::time::error::Elapsed> for ConnectionError {
+    fn from(_: tokio::time::error::Elapsed) -> Self {
+        Self::Timeout
+    }
+}

@@ -1,0 +1,82 @@
+//! Bounds on sizes, queues, rates, connections and time.
+
+use std::time::Duration;
+
+const MIB: usize = 1 << 20;
+
+/// Maximum size of a message on [`crate::Channel::Consensus`].
+pub const MAX_CONSENSUS_MESSAGE_SIZE: usize = MIB;
+/// Maximum size of a message on [`crate::Channel::Bulk`]: a batch and the node's header.
+pub const MAX_BULK_MESSAGE_SIZE: usize = tilbury_types::MAX_BATCH_SIZE + 1024;
+/// Maximum size of a request.
+pub const MAX_REQUEST_SIZE: usize = MIB;
+/// Maximum size of a response.
+pub const MAX_RESPONSE_SIZE: usize = 16 * MIB;
+/// Maximum size of [`crate::NetworkConfig::hello`].
+pub const MAX_HELLO_SIZE: usize = 1024;
+/// Maximum length of a `host:port` address that a peer advertises.
+pub const MAX_ADDRESS_LENGTH: usize = 260;
+
+/// Maximum number of peers that are neither seeds nor known peers. Those two kinds are always admitted.
+pub const MAX_OTHER_PEER_COUNT: usize = 256;
+/// Maximum number of inbound connections in their handshake. A further connection evicts the oldest.
+pub const MAX_INBOUND_HANDSHAKE_COUNT: usize = 512;
+/// Maximum number of endpoints learned from peers. A further endpoint evicts the one with the most failed dials.
+pub const MAX_LEARNED_ENDPOINT_COUNT: usize = 1024;
+/// Maximum number of concurrent dials of learned endpoints.
+pub const MAX_LEARNED_DIAL_COUNT: usize = 64;
+/// Maximum number of endpoints in one peer exchange message.
+pub const MAX_EXCHANGED_ENDPOINT_COUNT: usize = 256;
+/// Maximum number of unanswered requests from one peer. Further requests are declined.
+pub const MAX_CONCURRENT_REQUEST_COUNT: usize = 32;
+
+/// Time within which a dial, or an inbound connection's handshake, must complete.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Silence on the consensus connection after which a replacement session is dialed.
+pub const REDIAL_SILENCE: Duration = Duration::from_millis(800);
+
+/// Bytes that each queued message counts in addition to its payload, which bounds the number of empty messages.
+pub(crate) const MESSAGE_OVERHEAD: usize = 128;
+/// Interval at which heartbeats, timeouts and dials are checked.
+pub(crate) const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The limits of one connection of a session.
+#[derive(Clone, Copy, Debug)]
+pub struct ConnectionLimits {
+    /// Bytes queued for the peer, above which new messages are dropped.
+    pub send_queue_size: usize,
+    /// Bytes from the peer that the application has not released, above which reading pauses.
+    pub receive_queue_size: usize,
+    /// Frames per second from the peer, above which reading pauses.
+    pub frames_per_second: u32,
+    /// Time without a sent frame after which a heartbeat is sent.
+    pub heartbeat_interval: Duration,
+    /// Time without a received byte after which the session is closed.
+    pub silence_timeout: Duration,
+}
+
+/// The limits of the consensus connection. Status messages every 250 ms make its heartbeats unnecessary.
+pub const CONSENSUS_LIMITS: ConnectionLimits = ConnectionLimits {
+    send_queue_size: 4 * MIB,
+    receive_queue_size: 2 * MIB,
+    frames_per_second: 2_000,
+    heartbeat_interval: Duration::from_millis(300),
+    silence_timeout: Duration::from_secs(2),
+};
+
+/// The limits of the bulk connection.
+pub const BULK_LIMITS: ConnectionLimits = ConnectionLimits {
+    send_queue_size: 32 * MIB,
+    receive_queue_size: 8 * MIB,
+    frames_per_second: 10_000,
+    heartbeat_interval: Duration::from_secs(5),
+    silence_timeout: Duration::from_secs(20),
+};
+
+/// The limits of the request connection. A request above `receive_queue_size` is declined, and reading continues.
+pub const REQUEST_LIMITS: ConnectionLimits = ConnectionLimits {
+    send_queue_size: 4 * MAX_RESPONSE_SIZE + MIB,
+    receive_queue_size: 4 * MIB,
+    frames_per_second: 2_000,
+    ..BULK_LIMITS
+};

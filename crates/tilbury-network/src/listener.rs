@@ -1,0 +1,141 @@
+//! Inbound sessions.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tilbury_types::NetworkKey;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::error::{ConnectionError, Refusal};
+use crate::frame::Route;
+use crate::handshake::{Offer, Reply, read_value, write_value};
+use crate::limits::{HANDSHAKE_TIMEOUT, MAINTENANCE_INTERVAL, MAX_INBOUND_HANDSHAKE_COUNT};
+use crate::shared::{Role, Shared};
+use crate::tls::Stream;
+
+/// Minimum interval between warnings about refused peers.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A connection whose offer is read.
+struct OfferedStream {
+    peer: NetworkKey,
+    offer: Offer,
+    stream: Stream,
+}
+
+/// The connections of a dial that have arrived so far.
+struct PartialSession {
+    start_time: Instant,
+    streams: [Option<Stream>; Route::COUNT],
+}
+
+/// The result of a task: a connection that completed its TLS handshake, or nothing after a reply.
+type TaskResult = Result<Option<OfferedStream>, ConnectionError>;
+
+struct Listener {
+    shared: Arc<Shared>,
+    tasks: JoinSet<TaskResult>,
+    /// The running tasks, oldest first.
+    task_handles: VecDeque<AbortHandle>,
+    partial_sessions: HashMap<(NetworkKey, u64), PartialSession>,
+    next_warning_time: Instant,
+}
+
+pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    // After a restart, all peers connect at once.
+    socket.listen(2 * MAX_INBOUND_HANDSHAKE_COUNT as u32)
+}
+
+pub(crate) async fn run_listener(shared: Arc<Shared>, socket: TcpListener) {
+    let mut listener = Listener {
+        shared,
+        tasks: JoinSet::new(),
+        task_handles: VecDeque::new(),
+        partial_sessions: HashMap::new(),
+        next_warning_time: Instant::now(),
+    };
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = listener.tasks.join_next() => match result {
+                Ok(Ok(offered)) => offered.into_iter().for_each(|offered| listener.add_stream(offered)),
+                Ok(Err(cause)) => listener.report_failure(&cause),
+                // The task was evicted.
+                Err(_) => listener.report_failure(&Refusal::AtCapacity.into()),
+            },
+            accepted = socket.accept() => match accepted {
+                Ok((socket, _)) => listener.spawn_handshake(read_offer(listener.shared.clone(), socket)),
+                Err(cause) => {
+                    tracing::warn!(%cause, "cannot accept a peer connection");
+                    sleep(MAINTENANCE_INTERVAL).await;
+                }
+            },
+            () = sleep(HANDSHAKE_TIMEOUT), if !listener.partial_sessions.is_empty() => {}
+        }
+        listener.partial_sessions.retain(|_, partial| partial.start_time.elapsed() < HANDSHAKE_TIMEOUT);
+    }
+}
+
+impl Listener {
+    fn spawn_handshake(&mut self, task: impl Future<Output = TaskResult> + Send + 'static) {
+        self.task_handles.retain(|handle| !handle.is_finished());
+        if self.task_handles.len() >= MAX_INBOUND_HANDSHAKE_COUNT {
+            self.task_handles.pop_front().inspect(|handle| handle.abort());
+        }
+        self.task_handles.push_back(self.tasks.spawn(async { timeout(HANDSHAKE_TIMEOUT, task).await? }));
+    }
+
+    fn add_stream(&mut self, OfferedStream { peer, offer, stream }: OfferedStream) {
+        let key = (peer, offer.session_id);
+        let new_partial = || PartialSession { start_time: Instant::now(), streams: Default::default() };
+        let mut partial = self.partial_sessions.remove(&key).unwrap_or_else(new_partial);
+        partial.streams[offer.route as usize] = Some(stream);
+        if partial.streams.iter().all(Option::is_some) {
+            let streams = partial.streams.into_iter().flatten().collect();
+            return self.spawn_handshake(reply_to_offer(self.shared.clone(), peer, offer, streams));
+        }
+        if self.partial_sessions.len() >= MAX_INBOUND_HANDSHAKE_COUNT / Route::COUNT {
+            let oldest = self.partial_sessions.iter().min_by_key(|(_, partial)| partial.start_time);
+            oldest.map(|(key, _)| *key).map(|key| self.partial_sessions.remove(&key));
+        }
+        self.partial_sessions.insert(key, partial);
+    }
+
+    fn report_failure(&mut self, cause: &ConnectionError) {
+        self.shared.counters.failed_accepts.add(1);
+        if cause.is_misconfiguration() && Instant::now() >= self.next_warning_time {
+            self.next_warning_time = Instant::now() + WARNING_INTERVAL;
+            tracing::warn!(%cause, "inbound peer connection refused");
+        } else {
+            tracing::debug!(%cause, "inbound peer connection failed");
+        }
+    }
+}
+
+async fn read_offer(shared: Arc<Shared>, socket: TcpStream) -> TaskResult {
+    let (mut stream, peer) = shared.tls.accept(socket).await?;
+    let offer = read_value(&mut stream).await?;
+    Ok(Some(OfferedStream { peer, offer, stream }))
+}
+
+async fn reply_to_offer(shared: Arc<Shared>, peer: NetworkKey, offer: Offer, mut streams: Vec<Stream>) -> TaskResult {
+    shared.wait_until_unblocked(&peer).await;
+    let admission = if offer.chain_id == shared.chain_id {
+        shared.admit_session(peer, offer.introduction, Role::Listener)
+    } else {
+        Err(Refusal::ChainMismatch { dialer: offer.chain_id, listener: shared.chain_id })
+    };
+    let reply: Reply = admission.clone().map(|_| shared.introduction.clone());
+    // If the write fails or this task is evicted, an admitted session ends at its silence timeout.
+    write_value(&mut streams[Route::Consensus as usize], &reply).await?;
+    shared.start_session(&admission?, streams);
+    Ok(None)
+}

@@ -1,0 +1,92 @@
+//! What the application receives.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tilbury_types::NetworkKey;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::Request;
+use crate::frame::Route;
+use crate::limits::{MAX_CONCURRENT_REQUEST_COUNT, MESSAGE_OVERHEAD};
+
+/// A class of one-way messages with its own connection and queues.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    /// Small messages whose latency matters.
+    Consensus,
+    /// Batches.
+    Bulk,
+}
+
+/// A payload from an authenticated peer.
+#[derive(Debug)]
+pub struct Message {
+    /// The sender.
+    pub peer: NetworkKey,
+    /// The content. It owns its allocation, so conversion to a `Vec<u8>` does not copy.
+    pub payload: Bytes,
+    /// Keep this until the payload is processed.
+    pub permit: Permit,
+}
+
+/// A peer's consensus messages arrive between its `Connected` and `Disconnected` events, which alternate.
+#[derive(Debug)]
+pub enum Event {
+    /// A session started. The payload is the peer's [`crate::NetworkConfig::hello`].
+    Connected(Message),
+    /// A message on [`Channel::Consensus`].
+    Message(Message),
+    /// The session ended.
+    Disconnected(NetworkKey),
+}
+
+/// The inbound queues. Each peer's [`Permit`]s bound its share of them.
+#[derive(Debug)]
+pub struct Receivers {
+    /// Session changes and consensus messages.
+    pub events: UnboundedReceiver<Event>,
+    /// Messages on [`Channel::Bulk`].
+    pub bulk: UnboundedReceiver<Message>,
+    /// Requests.
+    pub requests: UnboundedReceiver<Request>,
+}
+
+/// A message's share of its sender's receive queue. Dropping it lets the network read more from that peer.
+#[derive(Debug)]
+pub struct Permit {
+    _bytes: OwnedSemaphorePermit,
+    _budget: Arc<ReceiveBudget>,
+}
+
+/// The capacity that one peer may occupy in the inbound queues. It outlives a session while permits exist, so that
+/// reconnecting gains no capacity.
+#[derive(Debug)]
+pub(crate) struct ReceiveBudget {
+    bytes: [Arc<Semaphore>; Route::COUNT],
+    pub(crate) requests: Arc<Semaphore>,
+}
+
+impl ReceiveBudget {
+    pub(crate) fn new() -> Self {
+        Self {
+            bytes: Route::ALL.map(|route| Arc::new(Semaphore::new(route.get_limits().receive_queue_size))),
+            requests: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
+        }
+    }
+
+    pub(crate) fn try_acquire(self: &Arc<Self>, route: Route, size: usize) -> Option<Permit> {
+        let bytes = self.bytes[route as usize].clone().try_acquire_many_owned((size + MESSAGE_OVERHEAD) as u32);
+        Some(Permit { _bytes: bytes.ok()?, _budget: self.clone() })
+    }
+
+    pub(crate) async fn acquire(self: &Arc<Self>, route: Route, size: usize) -> Permit {
+        let bytes = self.bytes[route as usize].clone().acquire_many_owned((size + MESSAGE_OVERHEAD) as u32).await;
+        Permit { _bytes: bytes.expect("the semaphore is never closed"), _budget: self.clone() }
+    }
+
+    pub(crate) fn get_used_size(&self, route: Route) -> usize {
+        route.get_limits().receive_queue_size - self.bytes[route as usize].available_permits()
+    }
+}

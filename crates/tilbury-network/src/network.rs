@@ -1,0 +1,208 @@
+//! The application's handle.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey};
+use tokio::sync::mpsc::unbounded_channel;
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::frame::{Frame, FrameKind, Route};
+use crate::handshake::Introduction;
+use crate::limits::{MAX_ADDRESS_LENGTH, MAX_HELLO_SIZE, MAX_REQUEST_SIZE};
+use crate::listener::{bind_socket, run_listener};
+use crate::request::send_request;
+use crate::session::Session;
+use crate::shared::Shared;
+use crate::tls::Tls;
+use crate::{Channel, LinkConditions, NetworkMetrics, Receivers, RequestError, StartError, TrafficMetrics};
+
+/// The parameters of [`Network::start`].
+#[derive(Clone, Debug)]
+pub struct NetworkConfig {
+    /// The TCP address to listen on. Port 0 selects a free port.
+    pub listen_address: SocketAddr,
+    /// The `host:port` at which peers reach this node. The default is the listen address, unless that is a wildcard.
+    pub advertised_address: Option<String>,
+    /// The key that identifies this node.
+    pub secret_key: Ed25519SecretKey,
+    /// Peers with another chain ID are refused.
+    pub chain_id: ChainId,
+    /// The payload of the [`crate::Event::Connected`] event that each peer receives.
+    pub hello: Vec<u8>,
+    /// Peers that are always dialed and admitted.
+    pub seeds: Vec<Endpoint>,
+}
+
+/// A handle to a running network, which stops when the last clone is dropped.
+///
+/// Only [`Network::start`] and [`Network::request`] need a Tokio runtime. No method blocks.
+#[derive(Clone)]
+pub struct Network {
+    shared: Arc<Shared>,
+    listen_address: SocketAddr,
+    seeds: Arc<[Endpoint]>,
+    _shutdown_guard: Arc<DropGuard>,
+}
+
+impl fmt::Debug for Network {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Network({} at {})", self.shared.local_key, self.listen_address)
+    }
+}
+
+fn check_field_size(field_name: &'static str, size: usize, limit: usize) -> Result<(), StartError> {
+    if size <= limit { Ok(()) } else { Err(StartError::FieldTooLong { field_name, size, limit }) }
+}
+
+impl Network {
+    /// Listens and starts dialing the seeds, on the current Tokio runtime. Tasks on that runtime must not block,
+    /// because peers replace a session whose heartbeats are late.
+    ///
+    /// # Errors
+    /// Returns [`StartError`] if the address cannot be bound or a field of `config` is too long.
+    pub fn start(config: NetworkConfig) -> Result<(Self, Receivers), StartError> {
+        check_field_size("hello", config.hello.len(), MAX_HELLO_SIZE)?;
+        check_field_size(
+            "advertised_address",
+            config.advertised_address.as_ref().map_or(0, String::len),
+            MAX_ADDRESS_LENGTH,
+        )?;
+        let (listen_address, socket) = bind_socket(config.listen_address)
+            .and_then(|socket| Ok((socket.local_addr()?, socket)))
+            .map_err(|cause| StartError::Listen { address: config.listen_address, cause })?;
+        let default_address = (!listen_address.ip().is_unspecified()).then(|| listen_address.to_string());
+        let advertised_address = config.advertised_address.or(default_address);
+        let (event_sender, events) = unbounded_channel();
+        let (bulk_sender, bulk) = unbounded_channel();
+        let (request_sender, requests) = unbounded_channel();
+        let shared = Arc::new(Shared {
+            local_key: config.secret_key.get_network_key(),
+            chain_id: config.chain_id,
+            introduction: Introduction { process_id: rand::random(), advertised_address, hello: config.hello },
+            tls: Tls::new(&config.secret_key)?,
+            peers: Default::default(),
+            address_book: Default::default(),
+            conditions: Default::default(),
+            counters: Arc::default(),
+            events: event_sender,
+            bulk: bulk_sender,
+            requests: request_sender,
+            shutdown: CancellationToken::new(),
+        });
+        let shutdown_guard = Arc::new(shared.shutdown.clone().drop_guard());
+        let network = Self {
+            shared: shared.clone(),
+            listen_address,
+            seeds: config.seeds.into(),
+            _shutdown_guard: shutdown_guard,
+        };
+        network.set_known_peers(Vec::new());
+        shared.spawn_task(run_listener(shared.clone(), socket));
+        shared.spawn_task(shared.clone().run_maintenance());
+        Ok((network, Receivers { events, bulk, requests }))
+    }
+
+    /// Returns the bound address.
+    pub fn get_listen_address(&self) -> SocketAddr {
+        self.listen_address
+    }
+
+    fn get_session(&self, peer: &NetworkKey) -> Option<Arc<Session>> {
+        self.shared.peers.read().sessions.get(peer).cloned()
+    }
+
+    /// Queues `payload` for `peer`. It is dropped if `peer` is not connected or a limit is exceeded.
+    pub fn send(&self, peer: NetworkKey, channel: Channel, payload: Bytes) {
+        self.send_delayed(peer, channel, payload, Duration::ZERO);
+    }
+
+    /// Queues `payload` for every connected peer, without copying it.
+    pub fn broadcast(&self, channel: Channel, payload: Bytes) {
+        self.broadcast_delayed(channel, payload, Duration::ZERO);
+    }
+
+    /// As [`Network::send`], but holds `payload` for `extra_delay`, during which later messages overtake it.
+    pub fn send_delayed(&self, peer: NetworkKey, channel: Channel, payload: Bytes, extra_delay: Duration) {
+        if let Some(session) = self.get_session(&peer) {
+            session.send_delayed(channel.into(), Frame { kind: FrameKind::Message, id: 0, payload }, extra_delay);
+        }
+    }
+
+    /// As [`Network::broadcast`], but holds `payload` for `extra_delay`, during which later messages overtake it.
+    pub fn broadcast_delayed(&self, channel: Channel, payload: Bytes, extra_delay: Duration) {
+        let frame = Frame { kind: FrameKind::Message, id: 0, payload };
+        for session in self.shared.peers.read().sessions.values() {
+            session.send_delayed(channel.into(), frame.clone(), extra_delay);
+        }
+    }
+
+    /// Sends `payload` to `peer` as a request, and returns the response.
+    ///
+    /// # Errors
+    /// Returns [`RequestError`] if no response arrives within `timeout`.
+    pub async fn request(&self, peer: NetworkKey, payload: Bytes, timeout: Duration) -> Result<Bytes, RequestError> {
+        if payload.len() > MAX_REQUEST_SIZE {
+            return Err(RequestError::TooLarge(payload.len()));
+        }
+        let session = self.get_session(&peer).ok_or(RequestError::Disconnected)?;
+        tokio::time::timeout(timeout, send_request(&session, payload)).await.unwrap_or(Err(RequestError::Timeout))
+    }
+
+    /// Replaces the peers that, like the seeds, are always dialed and admitted. Existing sessions stay.
+    pub fn set_known_peers(&self, mut endpoints: Vec<Endpoint>) {
+        endpoints.extend_from_slice(&self.seeds);
+        let mut address_book = self.shared.address_book.lock();
+        self.shared.peers.write().reserved_keys = endpoints.iter().map(|endpoint| endpoint.network_key).collect();
+        address_book.set_configured_endpoints(endpoints, Instant::now());
+    }
+
+    /// Returns the connected peers in ascending order.
+    pub fn get_peers(&self) -> Vec<NetworkKey> {
+        let mut peers: Vec<_> = self.shared.peers.read().sessions.keys().copied().collect();
+        peers.sort_unstable();
+        peers
+    }
+
+    /// Returns the latest measured round trip to `peer`, injected delays included.
+    pub fn get_round_trip(&self, peer: NetworkKey) -> Option<Duration> {
+        self.get_session(&peer)?.get_round_trip()
+    }
+
+    /// Replaces the injected link conditions. It is for test networks only.
+    pub fn set_link_conditions(&self, conditions: LinkConditions) {
+        self.shared.conditions.send_replace(conditions);
+    }
+
+    /// Returns the counters and gauges.
+    pub fn get_metrics(&self) -> NetworkMetrics {
+        let (counters, peers) = (&self.shared.counters, self.shared.peers.read());
+        let [consensus, bulk, requests] = Route::ALL.map(|route| {
+            let traffic = &counters.traffic[route as usize];
+            let send_queues = peers.sessions.values().map(|session| &session.send_queues[route as usize]);
+            let budgets = peers.budgets.values().filter_map(Weak::upgrade);
+            TrafficMetrics {
+                sent_frame_count: traffic.sent_frames.get_value(),
+                sent_byte_count: traffic.sent_bytes.get_value(),
+                received_frame_count: traffic.received_frames.get_value(),
+                received_byte_count: traffic.received_bytes.get_value(),
+                dropped_frame_count: traffic.dropped_frames.get_value(),
+                send_queue_size: send_queues.map(|queue| queue.get_size() as u64).sum(),
+                receive_queue_size: budgets.map(|budget| budget.get_used_size(route) as u64).sum(),
+            }
+        });
+        NetworkMetrics {
+            peer_count: peers.sessions.len() as u64,
+            session_count: counters.sessions.get_value(),
+            failed_dial_count: counters.failed_dials.get_value(),
+            failed_accept_count: counters.failed_accepts.get_value(),
+            consensus,
+            bulk,
+            requests,
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The state of a session with one peer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tilbury_types::NetworkKey;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::LinkConditions;
+use crate::frame::{Frame, FrameKind, Route};
+use crate::handshake::Introduction;
+use crate::limits::{MAX_ADDRESS_LENGTH, REDIAL_SILENCE};
+use crate::message::ReceiveBudget;
+use crate::metrics::Counters;
+use crate::request::PendingRequests;
+use crate::send_queue::SendQueue;
+use crate::shared::Shared;
+
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Debug, Default)]
+struct PingState {
+    id: u32,
+    send_time: Option<Instant>,
+    round_trip: Option<Duration>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub(crate) peer: NetworkKey,
+    pub(crate) process_id: u64,
+    pub(crate) advertised_address: Option<String>,
+    pub(crate) send_queues: [SendQueue; Route::COUNT],
+    pub(crate) budget: Arc<ReceiveBudget>,
+    pub(crate) pending_requests: PendingRequests,
+    pub(crate) closed: CancellationToken,
+    /// When each connection last received bytes, or `None` while this node itself has paused reading.
+    receive_times: [Mutex<Option<Instant>>; Route::COUNT],
+    ping: Mutex<PingState>,
+    conditions: watch::Receiver<LinkConditions>,
+    counters: Arc<Counters>,
+}
+
+impl Session {
+    pub(crate) fn new(
+        shared: &Shared,
+        peer: NetworkKey,
+        introduction: &Introduction,
+        budget: Arc<ReceiveBudget>,
+    ) -> Self {
+        Self {
+            peer,
+            process_id: introduction.process_id,
+            advertised_address: introduction.advertised_address.clone().filter(|text| text.len() <= MAX_ADDRESS_LENGTH),
+            send_queues: Route::ALL.map(|route| SendQueue::new(route.get_limits().send_queue_size)),
+            budget,
+            pending_requests: PendingRequests::default(),
+            closed: shared.shutdown.child_token(),
+            receive_times: Route::ALL.map(|_| Mutex::new(Some(Instant::now()))),
+            ping: Mutex::default(),
+            conditions: shared.conditions.subscribe(),
+            counters: shared.counters.clone(),
+        }
+    }
+
+    /// Queues `frame`, and returns whether it was within the limits.
+    pub(crate) fn send(&self, route: Route, frame: Frame) -> bool {
+        self.send_delayed(route, frame, Duration::ZERO)
+    }
+
+    pub(crate) fn send_delayed(&self, route: Route, frame: Frame, extra_delay: Duration) -> bool {
+        let (kind, size) = (frame.kind, frame.payload.len());
+        let is_allowed = kind.is_allowed(route, size);
+        if !is_allowed {
+            tracing::error!(?route, ?kind, size, "outbound frame exceeds the size limit and is dropped");
+        }
+        let link_delay = self.conditions.borrow().delays.get(&self.peer).copied().unwrap_or_default();
+        let is_queued = is_allowed && self.send_queues[route as usize].push(frame, link_delay, extra_delay);
+        if !is_queued {
+            self.counters.traffic[route as usize].dropped_frames.add(1);
+        }
+        is_queued
+    }
+
+    pub(crate) fn record_receipt(&self, route: Route) {
+        *self.receive_times[route as usize].lock() = Some(Instant::now());
+    }
+
+    /// Awaits `future` without counting the time as the peer's silence on `route`.
+    pub(crate) async fn pause_reading<T>(&self, route: Route, future: impl Future<Output = T>) -> T {
+        *self.receive_times[route as usize].lock() = None;
+        let output = future.await;
+        self.record_receipt(route);
+        output
+    }
+
+    fn get_silence(&self, route: Route, now: Instant) -> Duration {
+        self.receive_times[route as usize].lock().map_or(Duration::ZERO, |time| now - time)
+    }
+
+    /// Returns whether the peer was heard recently enough that the session needs no replacement.
+    pub(crate) fn is_responsive(&self) -> bool {
+        self.get_silence(Route::Consensus, Instant::now()) < REDIAL_SILENCE
+    }
+
+    pub(crate) fn has_timed_out(&self, now: Instant) -> bool {
+        Route::ALL.into_iter().any(|route| self.get_silence(route, now) > route.get_limits().silence_timeout)
+    }
+
+    /// Sends a ping if one is due, and a heartbeat on each idle connection.
+    pub(crate) fn send_heartbeats(&self, now: Instant) {
+        let mut ping = self.ping.lock();
+        if ping.send_time.is_none_or(|time| now - time >= PING_INTERVAL) {
+            (ping.id, ping.send_time) = (ping.id.wrapping_add(1), Some(Instant::now()));
+            self.send(Route::Consensus, Frame::new_empty(FrameKind::Ping, ping.id));
+        }
+        for route in Route::ALL {
+            if now - self.send_queues[route as usize].get_last_push_time() >= route.get_limits().heartbeat_interval {
+                self.send(route, Frame::new_empty(FrameKind::Heartbeat, 0));
+            }
+        }
+    }
+
+    pub(crate) fn record_pong(&self, id: u32) {
+        let mut ping = self.ping.lock();
+        if ping.id == id {
+            ping.round_trip = ping.send_time.map(|time| time.elapsed());
+        }
+    }
+
+    pub(crate) fn get_round_trip(&self) -> Option<Duration> {
+        self.ping.lock().round_trip
+    }
+}

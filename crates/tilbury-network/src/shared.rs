@@ -1,0 +1,210 @@
+//! The state that all tasks share, and the rules that admit and close sessions.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use rand::seq::SliceRandom;
+use tilbury_types::{ChainId, Endpoint, NetworkKey, encode};
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::address_book::AddressBook;
+use crate::connection::run_connection;
+use crate::dialer::run_dial;
+use crate::error::{ConnectionError, Refusal};
+use crate::frame::{Frame, FrameKind, Route};
+use crate::handshake::Introduction;
+use crate::limits::{MAINTENANCE_INTERVAL, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_OTHER_PEER_COUNT};
+use crate::message::ReceiveBudget;
+use crate::metrics::Counters;
+use crate::session::Session;
+use crate::tls::{Stream, Tls};
+use crate::{Event, LinkConditions, Message, Request};
+
+/// Interval at which a node sends the endpoints of its peers to all of them, in addition to each session's start.
+pub(crate) const ENDPOINT_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    pub(crate) sessions: HashMap<NetworkKey, Arc<Session>>,
+    /// The budgets of the peers that have a session or unprocessed messages.
+    pub(crate) budgets: HashMap<NetworkKey, Weak<ReceiveBudget>>,
+    /// Seeds and known peers.
+    pub(crate) reserved_keys: HashSet<NetworkKey>,
+    /// The peers to which this node has sent an offer and whose reply it awaits.
+    pub(crate) offered_keys: HashSet<NetworkKey>,
+}
+
+impl Peers {
+    pub(crate) fn has_responsive_session(&self, peer: &NetworkKey) -> bool {
+        self.sessions.get(peer).is_some_and(|session| session.is_responsive())
+    }
+
+    fn get_or_create_budget(&mut self, peer: NetworkKey) -> Result<Arc<ReceiveBudget>, Refusal> {
+        self.budgets.retain(|_, budget| budget.strong_count() > 0);
+        if let Some(budget) = self.budgets.get(&peer).and_then(Weak::upgrade) {
+            return Ok(budget);
+        }
+        let other_peer_count = self.budgets.keys().filter(|key| !self.reserved_keys.contains(key)).count();
+        if other_peer_count >= MAX_OTHER_PEER_COUNT && !self.reserved_keys.contains(&peer) {
+            return Err(Refusal::AtCapacity);
+        }
+        let budget = Arc::new(ReceiveBudget::new());
+        self.budgets.insert(peer, Arc::downgrade(&budget));
+        Ok(budget)
+    }
+
+    fn list_endpoints(&self) -> Vec<Endpoint> {
+        let get_endpoint = |session: &Arc<Session>| {
+            Some(Endpoint { network_key: session.peer, address: session.advertised_address.clone()? })
+        };
+        self.sessions.values().filter_map(get_endpoint).collect()
+    }
+}
+
+/// Which end of a session this node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    Dialer,
+    Listener,
+}
+
+/// Lock order: `address_book`, then `peers`, then `conditions`.
+pub(crate) struct Shared {
+    pub(crate) local_key: NetworkKey,
+    pub(crate) chain_id: ChainId,
+    pub(crate) introduction: Introduction,
+    pub(crate) tls: Tls,
+    pub(crate) peers: RwLock<Peers>,
+    pub(crate) address_book: Mutex<AddressBook>,
+    pub(crate) conditions: watch::Sender<LinkConditions>,
+    pub(crate) counters: Arc<Counters>,
+    pub(crate) events: UnboundedSender<Event>,
+    pub(crate) bulk: UnboundedSender<Message>,
+    pub(crate) requests: UnboundedSender<Request>,
+    pub(crate) shutdown: CancellationToken,
+}
+
+fn build_endpoints_frame(mut endpoints: Vec<Endpoint>) -> Frame {
+    endpoints.shuffle(&mut rand::rng());
+    endpoints.truncate(MAX_EXCHANGED_ENDPOINT_COUNT);
+    Frame { kind: FrameKind::Endpoints, id: 0, payload: encode(&endpoints).into() }
+}
+
+impl Shared {
+    /// Runs `task` until it completes or the network shuts down.
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    fn is_blocked(&self, peer: &NetworkKey) -> bool {
+        self.conditions.borrow().blocked_peers.contains(peer)
+    }
+
+    pub(crate) async fn wait_until_unblocked(&self, peer: &NetworkKey) {
+        if self.is_blocked(peer) {
+            // The wait cannot fail, because `self` holds the sender.
+            let _ = self.conditions.subscribe().wait_for(|conditions| !conditions.blocked_peers.contains(peer)).await;
+        }
+    }
+
+    /// Makes a new session the current one of `peer`. The caller must start or close it.
+    ///
+    /// A peer dials only if it has no responsive session, so a new session replaces the existing one, with two
+    /// exceptions. A responsive session is never replaced by another process. Of two simultaneous offers, the one from
+    /// the greater key is accepted.
+    pub(crate) fn admit_session(
+        &self,
+        peer: NetworkKey,
+        introduction: Introduction,
+        role: Role,
+    ) -> Result<Arc<Session>, Refusal> {
+        let mut peers = self.peers.write();
+        let is_other_process =
+            |session: &Arc<Session>| session.process_id != introduction.process_id && session.is_responsive();
+        if peer == self.local_key || peers.sessions.get(&peer).is_some_and(is_other_process) {
+            return Err(Refusal::DuplicateKey);
+        }
+        if role == Role::Listener && self.local_key > peer && peers.offered_keys.contains(&peer) {
+            return Err(Refusal::SimultaneousDial);
+        }
+        let budget = peers.get_or_create_budget(peer)?;
+        let permit = budget.try_acquire(Route::Consensus, introduction.hello.len()).ok_or(Refusal::AtCapacity)?;
+        let session = Arc::new(Session::new(self, peer, &introduction, budget));
+        session.send(Route::Requests, build_endpoints_frame(peers.list_endpoints()));
+        if let Some(replaced_session) = peers.sessions.insert(peer, session.clone()) {
+            self.announce_end(&replaced_session);
+        }
+        let _ = self.events.send(Event::Connected(Message { peer, payload: Bytes::from(introduction.hello), permit }));
+        self.counters.sessions.add(1);
+        tracing::debug!(%peer, ?role, "peer connected");
+        Ok(session)
+    }
+
+    /// Starts transferring frames on `streams`, which are in the order of [`Route::ALL`].
+    pub(crate) fn start_session(self: &Arc<Self>, session: &Arc<Session>, streams: Vec<Stream>) {
+        for (route, stream) in Route::ALL.into_iter().zip(streams) {
+            tokio::spawn(run_connection(self.clone(), session.clone(), route, stream));
+        }
+    }
+
+    pub(crate) fn close_session(&self, session: &Session, cause: &ConnectionError) {
+        let mut peers = self.peers.write();
+        if !session.closed.is_cancelled() {
+            peers.sessions.remove(&session.peer);
+            self.announce_end(session);
+            drop(peers);
+            tracing::info!(peer = %session.peer, %cause, "peer disconnected");
+        }
+    }
+
+    /// The caller holds the write lock of `peers`.
+    fn announce_end(&self, session: &Session) {
+        session.closed.cancel();
+        let _ = self.events.send(Event::Disconnected(session.peer));
+    }
+
+    pub(crate) fn list_sessions(&self) -> Vec<Arc<Session>> {
+        self.peers.read().sessions.values().cloned().collect()
+    }
+
+    /// Sends heartbeats, closes silent sessions, starts dials and exchanges endpoints, with one timer for all peers.
+    pub(crate) async fn run_maintenance(self: Arc<Self>) {
+        let mut next_exchange_time = Instant::now() + ENDPOINT_EXCHANGE_INTERVAL;
+        loop {
+            let now = Instant::now();
+            for session in self.list_sessions() {
+                if session.has_timed_out(now) {
+                    self.close_session(&session, &ConnectionError::Timeout);
+                } else {
+                    session.send_heartbeats(now);
+                }
+            }
+            if now >= next_exchange_time {
+                next_exchange_time = now + ENDPOINT_EXCHANGE_INTERVAL;
+                self.exchange_endpoints(now);
+            }
+            let needs_dial = |peer: &NetworkKey| {
+                *peer != self.local_key && !self.peers.read().has_responsive_session(peer) && !self.is_blocked(peer)
+            };
+            for endpoint in self.address_book.lock().start_due_dials(now, needs_dial) {
+                self.spawn_task(run_dial(self.clone(), endpoint));
+            }
+            sleep(MAINTENANCE_INTERVAL).await;
+        }
+    }
+
+    fn exchange_endpoints(&self, now: Instant) {
+        let endpoints = self.peers.read().list_endpoints();
+        self.address_book.lock().learn_endpoints(endpoints.clone(), now);
+        let frame = build_endpoints_frame(endpoints);
+        for session in self.list_sessions() {
+            session.send(Route::Requests, frame.clone());
+        }
+    }
+}

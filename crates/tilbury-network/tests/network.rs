@@ -1,0 +1,327 @@
+//! Networks on loopback sockets.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use tilbury_network::limits::*;
+use tilbury_network::*;
+use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+struct Node {
+    key: NetworkKey,
+    network: Network,
+    receivers: Receivers,
+}
+
+fn build_config(index: u16, seeds: &[&Node]) -> NetworkConfig {
+    let mut seed = [7; 32];
+    seed[..2].copy_from_slice(&index.to_le_bytes());
+    NetworkConfig {
+        listen_address: "127.0.0.1:0".parse().unwrap(),
+        advertised_address: None,
+        secret_key: Ed25519SecretKey::from_seed(seed),
+        chain_id: ChainId::ZERO,
+        hello: format!("hello {index}").into(),
+        seeds: seeds.iter().map(|node| node.get_endpoint()).collect(),
+    }
+}
+
+impl Node {
+    fn start(config: NetworkConfig) -> Self {
+        let key = config.secret_key.get_network_key();
+        let (network, receivers) = Network::start(config).unwrap();
+        Self { key, network, receivers }
+    }
+
+    fn get_endpoint(&self) -> Endpoint {
+        Endpoint { network_key: self.key, address: self.network.get_listen_address().to_string() }
+    }
+
+    async fn receive_event(&mut self) -> Event {
+        timeout(TIMEOUT, self.receivers.events.recv()).await.unwrap().unwrap()
+    }
+
+    async fn expect_connected(&mut self, expected_peer: NetworkKey) -> Bytes {
+        match self.receive_event().await {
+            Event::Connected(message) if message.peer == expected_peer => message.payload,
+            event => panic!("expected Connected, got {event:?}"),
+        }
+    }
+
+    async fn expect_disconnected(&mut self, expected_peer: NetworkKey) {
+        let event = self.receive_event().await;
+        assert!(matches!(event, Event::Disconnected(peer) if peer == expected_peer), "got {event:?}");
+    }
+
+    async fn receive_consensus(&mut self) -> Bytes {
+        match self.receive_event().await {
+            Event::Message(message) => message.payload,
+            event => panic!("expected Message, got {event:?}"),
+        }
+    }
+
+    async fn receive_bulk(&mut self) -> Message {
+        timeout(TIMEOUT, self.receivers.bulk.recv()).await.unwrap().unwrap()
+    }
+
+    async fn receive_request(&mut self) -> Request {
+        timeout(TIMEOUT, self.receivers.requests.recv()).await.unwrap().unwrap()
+    }
+
+    fn set_delay(&self, peer: NetworkKey, delay: Duration) {
+        self.network
+            .set_link_conditions(LinkConditions { delays: HashMap::from([(peer, delay)]), ..Default::default() });
+    }
+}
+
+async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "condition is false after {TIMEOUT:?}");
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
+async fn start_pair() -> (Node, Node) {
+    let mut first = Node::start(build_config(0, &[]));
+    let mut second = Node::start(build_config(1, &[&first]));
+    assert_eq!(first.expect_connected(second.key).await, "hello 1");
+    assert_eq!(second.expect_connected(first.key).await, "hello 0");
+    (first, second)
+}
+
+fn build_payload(size: usize) -> Bytes {
+    (0..size).map(|index| (index % 251) as u8).collect()
+}
+
+#[tokio::test]
+async fn delivers_messages_in_order_up_to_size_limits() {
+    let (first, mut second) = start_pair().await;
+    for size in [0, 1, 70_000, MAX_CONSENSUS_MESSAGE_SIZE + 1, MAX_CONSENSUS_MESSAGE_SIZE] {
+        first.network.send(second.key, Channel::Consensus, build_payload(size));
+    }
+    for size in [MAX_BULK_MESSAGE_SIZE + 1, MAX_BULK_MESSAGE_SIZE] {
+        first.network.broadcast(Channel::Bulk, build_payload(size));
+    }
+    for size in [0, 1, 70_000, MAX_CONSENSUS_MESSAGE_SIZE] {
+        assert!(second.receive_consensus().await == build_payload(size));
+    }
+    let message = second.receive_bulk().await;
+    assert!(message.peer == first.key && message.payload == build_payload(MAX_BULK_MESSAGE_SIZE));
+    let metrics = first.network.get_metrics();
+    assert_eq!((metrics.consensus.dropped_frame_count, metrics.bulk.dropped_frame_count), (1, 1));
+    assert_eq!(second.network.get_metrics().bulk.received_byte_count, MAX_BULK_MESSAGE_SIZE as u64);
+}
+
+#[tokio::test]
+async fn reports_each_request_outcome() {
+    let (first, mut second) = start_pair().await;
+    let peer = second.key;
+    let request = |timeout| {
+        tokio::spawn({
+            let network = first.network.clone();
+            async move { network.request(peer, "query".into(), timeout).await }
+        })
+    };
+    for (response_size, expected) in [
+        (MAX_RESPONSE_SIZE, Ok(build_payload(MAX_RESPONSE_SIZE))),
+        (MAX_RESPONSE_SIZE + 1, Err(RequestError::Declined)),
+    ] {
+        let outcome = request(TIMEOUT);
+        let received = second.receive_request().await;
+        assert_eq!((received.peer, &received.payload[..]), (first.key, &b"query"[..]));
+        received.responder.respond(build_payload(response_size));
+        assert!(outcome.await.unwrap() == expected);
+    }
+    assert_eq!(request(Duration::from_millis(20)).await.unwrap(), Err(RequestError::Timeout));
+    second.receive_request().await.responder.respond("late".into());
+    let oversized = first.network.request(peer, build_payload(MAX_REQUEST_SIZE + 1), TIMEOUT).await;
+    assert_eq!(oversized, Err(RequestError::TooLarge(MAX_REQUEST_SIZE + 1)));
+
+    let outcome = request(TIMEOUT);
+    let _unanswered = second.receive_request().await;
+    drop(second.network);
+    assert_eq!(outcome.await.unwrap(), Err(RequestError::Disconnected));
+}
+
+#[tokio::test]
+async fn declines_requests_above_concurrency_limit() {
+    let (first, mut second) = start_pair().await;
+    let (network, peer) = (first.network.clone(), second.key);
+    let outcomes = tokio::spawn(async move {
+        join_all(
+            (0..MAX_CONCURRENT_REQUEST_COUNT as u8).map(|index| network.request(peer, vec![index].into(), TIMEOUT)),
+        )
+        .await
+    });
+    let mut requests = Vec::new();
+    for _ in 0..MAX_CONCURRENT_REQUEST_COUNT {
+        requests.push(second.receive_request().await);
+    }
+    assert_eq!(first.network.request(peer, Bytes::new(), TIMEOUT).await, Err(RequestError::Declined));
+    requests.into_iter().rev().for_each(|request| request.responder.respond(request.payload));
+    let expected: Vec<_> = (0..MAX_CONCURRENT_REQUEST_COUNT as u8).map(|index| Ok(Bytes::from(vec![index]))).collect();
+    assert_eq!(outcomes.await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn forms_full_mesh_from_one_seed() {
+    let seed = Node::start(build_config(0, &[]));
+    let nodes: Vec<_> = (1..8).map(|index| Node::start(build_config(index, &[&seed]))).collect();
+    wait_until(|| nodes.iter().all(|node| node.network.get_peers().len() == 7)).await;
+}
+
+#[tokio::test]
+async fn resolves_simultaneous_dials_to_one_session() {
+    let nodes: Vec<_> = (0..8).map(|index| Node::start(build_config(index, &[]))).collect();
+    nodes.iter().for_each(|node| node.network.set_known_peers(nodes.iter().map(Node::get_endpoint).collect()));
+    wait_until(|| nodes.iter().all(|node| node.network.get_peers().len() == 7)).await;
+    sleep(CONSENSUS_LIMITS.silence_timeout + Duration::from_millis(500)).await;
+    assert_eq!(nodes.iter().map(|node| node.network.get_metrics().session_count).collect::<Vec<_>>(), [7; 8]);
+}
+
+#[tokio::test]
+async fn reconnects_to_restarted_peer() {
+    let (mut first, second) = start_pair().await;
+    let peer = second.key;
+    drop(second);
+    let mut restarted = Node::start(build_config(1, &[&first]));
+    first.expect_disconnected(peer).await;
+    first.expect_connected(peer).await;
+    first.network.send(peer, Channel::Bulk, "batch".into());
+    assert_eq!(restarted.receive_bulk().await.payload, "batch");
+}
+
+#[tokio::test]
+async fn keeps_first_of_two_processes_with_one_key() {
+    let (mut first, second) = start_pair().await;
+    let duplicate = Node::start(build_config(1, &[&first]));
+    wait_until(|| duplicate.network.get_metrics().failed_dial_count >= 3).await;
+    assert_eq!((first.network.get_metrics().session_count, duplicate.network.get_metrics().session_count), (1, 0));
+
+    // The original process loses power: it is silent, and its sockets stay open.
+    second
+        .network
+        .set_link_conditions(LinkConditions { blocked_peers: HashSet::from([first.key]), ..Default::default() });
+    first.expect_disconnected(second.key).await;
+    wait_until(|| duplicate.network.get_peers() == [first.key]).await;
+}
+
+#[tokio::test]
+async fn refuses_other_chain_and_unexpected_key() {
+    let first = Node::start(build_config(0, &[]));
+    let other_chain = Node::start(NetworkConfig { chain_id: ChainId([1; 32]), ..build_config(1, &[&first]) });
+    let seeds = vec![Endpoint { network_key: other_chain.key, ..first.get_endpoint() }];
+    let wrong_key = Node::start(NetworkConfig { seeds, ..build_config(2, &[]) });
+    wait_until(|| [&other_chain, &wrong_key].iter().all(|node| node.network.get_metrics().failed_dial_count >= 2))
+        .await;
+    assert_eq!([first, other_chain, wrong_key].map(|node| node.network.get_metrics().session_count), [0; 3]);
+}
+
+#[tokio::test]
+async fn reports_invalid_configuration() {
+    let first = Node::start(build_config(0, &[]));
+    let listen_address = first.network.get_listen_address();
+    let result = Network::start(NetworkConfig { listen_address, ..build_config(1, &[]) });
+    assert!(matches!(result, Err(StartError::Listen { address, .. }) if address == listen_address));
+    let result = Network::start(NetworkConfig { hello: vec![0; MAX_HELLO_SIZE + 1], ..build_config(1, &[]) });
+    assert_eq!(result.unwrap_err().to_string(), "hello has 1025 bytes, above the limit of 1024");
+}
+
+#[tokio::test]
+async fn closes_malformed_and_idle_connections() {
+    let (first, mut second) = start_pair().await;
+    for input in [&b"GET / HTTP/1.1\r\n\r\n"[..], b""] {
+        let mut socket = TcpStream::connect(first.network.get_listen_address()).await.unwrap();
+        socket.write_all(input).await.unwrap();
+        timeout(TIMEOUT, socket.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
+    }
+    first.network.broadcast(Channel::Consensus, "vote".into());
+    assert_eq!(second.receive_consensus().await, "vote");
+}
+
+#[tokio::test]
+async fn slow_peer_loses_only_its_own_bulk_messages() {
+    let (first, mut slow) = start_pair().await;
+    let mut fast = Node::start(build_config(2, &[&first]));
+    wait_until(|| [&first, &slow, &fast].iter().all(|node| node.network.get_peers().len() == 2)).await;
+    slow.expect_connected(fast.key).await;
+    let payload = build_payload(MAX_BULK_MESSAGE_SIZE);
+    for _ in 0..3 * BULK_LIMITS.send_queue_size / payload.len() {
+        first.network.broadcast(Channel::Bulk, payload.clone());
+        assert_eq!(fast.receive_bulk().await.payload.len(), payload.len());
+    }
+    let metrics = first.network.get_metrics().bulk;
+    assert!(metrics.dropped_frame_count > 0 && metrics.send_queue_size <= BULK_LIMITS.send_queue_size as u64);
+    assert!(slow.network.get_metrics().bulk.receive_queue_size <= BULK_LIMITS.receive_queue_size as u64);
+    first.network.broadcast(Channel::Consensus, "vote".into());
+    assert_eq!(slow.receive_consensus().await, "vote");
+}
+
+#[tokio::test]
+async fn keeps_session_while_application_holds_all_permits() {
+    let (first, mut second) = start_pair().await;
+    for _ in 0..3 {
+        first.network.broadcast(Channel::Consensus, build_payload(MAX_CONSENSUS_MESSAGE_SIZE));
+    }
+    sleep(CONSENSUS_LIMITS.silence_timeout + Duration::from_millis(500)).await;
+    assert_eq!(second.receivers.events.len(), 1);
+    for _ in 0..3 {
+        assert_eq!(second.receive_consensus().await.len(), MAX_CONSENSUS_MESSAGE_SIZE);
+    }
+}
+
+#[tokio::test]
+async fn limits_frame_rate() {
+    let (first, mut second) = start_pair().await;
+    let (start_time, message_count) = (Instant::now(), 2 * CONSENSUS_LIMITS.frames_per_second);
+    (0..message_count).for_each(|index| first.network.broadcast(Channel::Consensus, index.to_string().into()));
+    for index in 0..message_count {
+        assert_eq!(second.receive_consensus().await, index.to_string());
+    }
+    assert!(start_time.elapsed() >= Duration::from_millis(990));
+}
+
+#[tokio::test]
+async fn link_delay_preserves_order_and_extra_delay_does_not() {
+    let (first, mut second) = start_pair().await;
+    let (start_time, delay) = (Instant::now(), Duration::from_millis(100));
+    first.set_delay(second.key, delay);
+    first.network.broadcast_delayed(Channel::Consensus, "third".into(), 3 * delay);
+    first.network.broadcast(Channel::Consensus, "first".into());
+    first.set_delay(second.key, Duration::ZERO);
+    first.network.broadcast(Channel::Consensus, "second".into());
+    for (expected, minimum_delay) in [("first", delay), ("second", delay), ("third", 4 * delay)] {
+        assert_eq!(second.receive_consensus().await, expected);
+        assert!(start_time.elapsed() >= minimum_delay);
+    }
+    second.set_delay(first.key, delay);
+    wait_until(|| first.network.get_round_trip(second.key) >= Some(delay)).await;
+}
+
+#[tokio::test]
+async fn blocked_link_times_out_and_heals() {
+    let (mut first, mut second) = start_pair().await;
+    first
+        .network
+        .set_link_conditions(LinkConditions { blocked_peers: HashSet::from([second.key]), ..Default::default() });
+    for node in [&first, &second] {
+        node.network.broadcast(Channel::Consensus, "lost".into());
+        node.network.broadcast(Channel::Bulk, "lost".into());
+    }
+    first.expect_disconnected(second.key).await;
+    second.expect_disconnected(first.key).await;
+    assert!(first.receivers.bulk.is_empty() && second.receivers.bulk.is_empty());
+
+    first.network.set_link_conditions(LinkConditions::default());
+    first.expect_connected(second.key).await;
+    second.expect_connected(first.key).await;
+    second.network.broadcast(Channel::Consensus, "vote".into());
+    assert_eq!(first.receive_consensus().await, "vote");
+}
