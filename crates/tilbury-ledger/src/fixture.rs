@@ -15,10 +15,14 @@
 //! ```
 
 use rayon::prelude::*;
+use tilbury_types::fixtures::CEREMONY_ID;
+pub use tilbury_types::fixtures::{
+    derive_account_key, derive_authority_key, derive_network_key, derive_owner_key, derive_vote_key,
+};
 use tilbury_types::{
-    Address, Allocation, Amount, AssetId, AssetRecord, BlsSecretKey, ChainId, ChainParameters, Domain,
-    Ed25519SecretKey, Endpoint, GENESIS_FORMAT_VERSION, Genesis, GenesisValidator, Hash, ProvenVoteKey, STAKING_ASSET,
-    Stake, compute_allocations_hash, hash_value,
+    Address, Allocation, Amount, AssetId, AssetRecord, ChainId, ChainParameters, Domain, Endpoint,
+    GENESIS_FORMAT_VERSION, Genesis, GenesisValidator, Hash, ProvenVoteKey, STAKING_ASSET, Stake,
+    compute_allocations_hash, hash_value,
 };
 
 /// The asset in which the accounts of [`GenesisBuilder`] hold their balance: `USD`, with 2 decimals.
@@ -31,38 +35,9 @@ pub const STANDBY_STAKE: Stake = Stake(999_999);
 /// Number of accounts from which keys are derived on all cores.
 const MIN_PARALLEL_ACCOUNT_COUNT: usize = 10_000;
 
-fn derive_seed(purpose: &str, index: usize) -> [u8; 32] {
-    hash_value(Domain::Ceremony, &(purpose, index as u64)).0
-}
-
-/// Returns the key of the authority account, which is also the issuer of both assets.
-pub fn derive_authority_key() -> Ed25519SecretKey {
-    Ed25519SecretKey::from_seed(derive_seed("authority", 0))
-}
-
-/// Returns the owner key of validator `index`.
-pub fn derive_owner_key(index: usize) -> Ed25519SecretKey {
-    Ed25519SecretKey::from_seed(derive_seed("owner", index))
-}
-
-/// Returns the vote key of validator `index`.
-pub fn derive_vote_key(index: usize) -> BlsSecretKey {
-    BlsSecretKey::from_seed(derive_seed("vote", index))
-}
-
-/// Returns the network key of node `index`.
-pub fn derive_network_key(index: usize) -> Ed25519SecretKey {
-    Ed25519SecretKey::from_seed(derive_seed("network", index))
-}
-
-/// Returns the key of account `index`. It costs one scalar multiplication.
-pub fn derive_account_key(index: usize) -> Ed25519SecretKey {
-    Ed25519SecretKey::from_seed(derive_seed("account", index))
-}
-
 /// Returns the address of keyless account `index`, which can only receive. It costs one hash.
 pub fn derive_keyless_address(index: usize) -> Address {
-    Address(derive_seed("keyless", index))
+    Address(hash_value(Domain::Ceremony, &("keyless", index as u64)).0)
 }
 
 /// Returns vote key `key_index` with its proof of possession for `owner`, for `Register` and `RotateVoteKey`.
@@ -113,9 +88,8 @@ impl GenesisBuilder {
     /// # Panics
     /// Panics if the supply of an asset exceeds `u64::MAX`.
     pub fn build(&self) -> (Genesis, Vec<Allocation>) {
-        let ceremony_id = Hash(derive_seed("ceremony", 0));
         let authority = derive_authority_key().get_address();
-        let validators: Vec<_> = (0..self.stakes.len()).map(|index| self.sign_validator(&ceremony_id, index)).collect();
+        let validators: Vec<_> = (0..self.stakes.len()).map(|index| self.sign_validator(index)).collect();
         let mut allocations = self.build_account_allocations();
         let owners = validators.iter().map(|validator| validator.owner).chain([authority]);
         allocations.extend(owners.map(|address| Allocation {
@@ -134,7 +108,7 @@ impl GenesisBuilder {
             format_version: GENESIS_FORMAT_VERSION,
             network_name: "tilbury-test".into(),
             is_test_network: true,
-            ceremony_id,
+            ceremony_id: CEREMONY_ID,
             parameters: self.parameters,
             authority,
             assets: vec![build_asset("TIL", 0, STAKING_ASSET, bonded_stake), build_asset("USD", 2, PAYMENT_ASSET, 0)],
@@ -144,11 +118,11 @@ impl GenesisBuilder {
         (genesis, allocations)
     }
 
-    fn sign_validator(&self, ceremony_id: &Hash, index: usize) -> GenesisValidator {
+    fn sign_validator(&self, index: usize) -> GenesisValidator {
         let address = self.endpoint_addresses.get(index).cloned().unwrap_or_default();
         let endpoint = Endpoint { network_key: derive_network_key(index).get_network_key(), address };
         let (owner_key, vote_key) = (derive_owner_key(index), derive_vote_key(index));
-        GenesisValidator::sign(ceremony_id, &owner_key, &vote_key, endpoint, self.stakes[index])
+        GenesisValidator::sign(&CEREMONY_ID, &owner_key, &vote_key, endpoint, self.stakes[index])
     }
 
     fn build_account_allocations(&self) -> Vec<Allocation> {

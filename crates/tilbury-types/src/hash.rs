@@ -66,6 +66,10 @@ pub enum Domain {
     Ceremony = 23,
     /// The checksum of a light client's stored state.
     LightClientState = 24,
+    /// The path of a record in a staking table.
+    RecordPath = 25,
+    /// A leaf of a staking table.
+    RecordLeaf = 26,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

@@ -34,6 +34,32 @@ define_result_codes! {
     INSUFFICIENT_FUNDS = 1, "insufficient_funds";
     /// The amount is zero.
     ZERO_AMOUNT = 2, "zero_amount";
+    /// The sender of `Admit` is not the authority account.
+    NOT_AUTHORITY = 3, "not_authority";
+    /// The owner is already admitted.
+    ALREADY_ADMITTED = 4, "already_admitted";
+    /// The authority account has not admitted the sender.
+    NOT_ADMITTED = 5, "not_admitted";
+    /// The sender has already registered a node.
+    ALREADY_REGISTERED = 6, "already_registered";
+    /// The sender has not registered a node.
+    NOT_REGISTERED = 7, "not_registered";
+    /// A candidate has registered the vote key before.
+    VOTE_KEY_USED = 8, "vote_key_used";
+    /// Another candidate has registered the network key.
+    NETWORK_KEY_USED = 9, "network_key_used";
+    /// The vote key or its proof of possession is invalid.
+    INVALID_POSSESSION_PROOF = 10, "invalid_possession_proof";
+    /// The bonded stake is below the amount.
+    INSUFFICIENT_STAKE = 11, "insufficient_stake";
+    /// No stake has completed its unbonding period.
+    NOTHING_TO_WITHDRAW = 12, "nothing_to_withdraw";
+    /// The candidate is not jailed.
+    NOT_JAILED = 13, "not_jailed";
+    /// The candidate's vote key was slashed. It must be rotated before `Unjail`.
+    VOTE_KEY_SLASHED = 14, "vote_key_slashed";
+    /// The candidate has reached its limit of staking actions in this block.
+    TOO_MANY_ACTIONS = 15, "too_many_actions";
 }
 
 impl fmt::Display for ResultCode {

@@ -1,0 +1,206 @@
+//! The in-memory form of an account.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::state::{StateLeaf, compute_account_path};
+use tilbury_types::{AccountRecord, Address, Amount, AssetId, Domain, Hash, Lane, hash_value};
+
+use crate::tree::Leaf;
+
+/// The kind tag of [`StateLeaf::Account`].
+const ACCOUNT_LEAF_TAG: u8 = 0;
+
+/// An account. It encodes as its [`StateLeaf`].
+#[derive(Clone, Debug)]
+pub(crate) struct Account {
+    pub(crate) address: Address,
+    record: Record,
+}
+
+#[derive(Clone, Debug)]
+enum Record {
+    Compact(CompactRecord),
+    Shared(Arc<AccountRecord>),
+}
+
+/// A record with at most one asset and one lane, which needs no allocation. A zero value means "no entry".
+#[derive(Clone, Copy, Debug, Default)]
+struct CompactRecord {
+    asset: AssetId,
+    balance: u64,
+    lane: Lane,
+    incoming_sequence: u32,
+    outgoing_sequence: u32,
+    // This field gives `Record` a niche for its tag, so that it occupies 24 bytes.
+    _niche: bool,
+}
+
+impl CompactRecord {
+    fn from_record(record: &AccountRecord) -> Option<Self> {
+        let mut compact = Self { outgoing_sequence: record.outgoing_sequence.try_into().ok()?, ..Self::default() };
+        match record.balances[..] {
+            [] => {}
+            [(asset, Amount(balance @ 1..))] => (compact.asset, compact.balance) = (asset, balance),
+            _ => return None,
+        }
+        match record.incoming_sequences[..] {
+            [] => {}
+            [(lane, sequence @ 1..)] => (compact.lane, compact.incoming_sequence) = (lane, sequence.try_into().ok()?),
+            _ => return None,
+        }
+        Some(compact)
+    }
+
+    fn get_balance_entry(&self) -> Option<(AssetId, Amount)> {
+        (self.balance > 0).then_some((self.asset, Amount(self.balance)))
+    }
+
+    fn get_lane_entry(&self) -> Option<(Lane, u64)> {
+        (self.incoming_sequence > 0).then_some((self.lane, self.incoming_sequence.into()))
+    }
+}
+
+impl Account {
+    /// Returns the account of `address` without balances or receipts.
+    pub(crate) fn new(address: Address) -> Self {
+        Self { address, record: Record::Compact(CompactRecord::default()) }
+    }
+
+    pub(crate) fn to_record(&self) -> AccountRecord {
+        match &self.record {
+            Record::Compact(compact) => AccountRecord {
+                outgoing_sequence: compact.outgoing_sequence.into(),
+                balances: compact.get_balance_entry().into_iter().collect(),
+                incoming_sequences: compact.get_lane_entry().into_iter().collect(),
+            },
+            Record::Shared(record) => (**record).clone(),
+        }
+    }
+
+    pub(crate) fn to_state_leaf(&self) -> StateLeaf {
+        StateLeaf::Account { address: self.address, record: self.to_record() }
+    }
+
+    pub(crate) fn get_balance(&self, asset: AssetId) -> Amount {
+        match &self.record {
+            Record::Compact(compact) => Amount(if compact.asset == asset { compact.balance } else { 0 }),
+            Record::Shared(record) => record.get_balance(asset),
+        }
+    }
+
+    /// Adds `amount` to the balance in `asset`.
+    pub(crate) fn credit(&mut self, asset: AssetId, amount: Amount) {
+        let balance = self.get_balance(asset).checked_add(amount).expect("a balance does not exceed the supply");
+        self.set_balance(asset, balance);
+    }
+
+    /// Subtracts `amount` from the balance in `asset`, or returns `None` if the balance is lower.
+    pub(crate) fn debit(&mut self, asset: AssetId, amount: Amount) -> Option<()> {
+        self.get_balance(asset).checked_sub(amount).map(|balance| self.set_balance(asset, balance))
+    }
+
+    fn set_balance(&mut self, asset: AssetId, balance: Amount) {
+        match &mut self.record {
+            Record::Compact(compact) if compact.asset == asset || compact.balance == 0 => {
+                (compact.asset, compact.balance) = (asset, balance.0);
+            }
+            _ => {
+                let balances = &mut self.expand_record().balances;
+                match (balances.binary_search_by_key(&asset, |entry| entry.0), balance) {
+                    (Ok(index), Amount(0)) => drop(balances.remove(index)),
+                    (Ok(index), _) => balances[index].1 = balance,
+                    (Err(_), Amount(0)) => {}
+                    (Err(index), _) => balances.insert(index, (asset, balance)),
+                }
+            }
+        }
+    }
+
+    /// Increments the outgoing sequence number and returns it.
+    pub(crate) fn increment_outgoing_sequence(&mut self) -> u64 {
+        match &mut self.record {
+            Record::Compact(compact) if compact.outgoing_sequence < u32::MAX => {
+                compact.outgoing_sequence += 1;
+                compact.outgoing_sequence.into()
+            }
+            _ => {
+                let record = self.expand_record();
+                record.outgoing_sequence += 1;
+                record.outgoing_sequence
+            }
+        }
+    }
+
+    /// Increments the incoming sequence number of `lane` and returns it.
+    pub(crate) fn increment_incoming_sequence(&mut self, lane: Lane) -> u64 {
+        match &mut self.record {
+            Record::Compact(compact)
+                if (compact.lane == lane || compact.incoming_sequence == 0) && compact.incoming_sequence < u32::MAX =>
+            {
+                compact.lane = lane;
+                compact.incoming_sequence += 1;
+                compact.incoming_sequence.into()
+            }
+            _ => {
+                let sequences = &mut self.expand_record().incoming_sequences;
+                let index = sequences.binary_search_by_key(&lane, |entry| entry.0).unwrap_or_else(|index| {
+                    sequences.insert(index, (lane, 0));
+                    index
+                });
+                sequences[index].1 += 1;
+                sequences[index].1
+            }
+        }
+    }
+
+    /// Converts the record to its general form, which no other version of the account shares.
+    fn expand_record(&mut self) -> &mut AccountRecord {
+        if matches!(self.record, Record::Compact(_)) {
+            self.record = Record::Shared(Arc::new(self.to_record()));
+        }
+        let Record::Shared(record) = &mut self.record else { unreachable!("the record was converted above") };
+        Arc::make_mut(record)
+    }
+}
+
+impl BorshSerialize for Account {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (ACCOUNT_LEAF_TAG, &self.address).serialize(writer)?;
+        match &self.record {
+            Record::Compact(compact) => {
+                let (balance, lane) = (compact.get_balance_entry(), compact.get_lane_entry());
+                (u64::from(compact.outgoing_sequence), balance.as_slice(), lane.as_slice()).serialize(writer)
+            }
+            Record::Shared(record) => record.serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Account {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let StateLeaf::Account { address, record } = StateLeaf::deserialize_reader(reader)?;
+        let record = match CompactRecord::from_record(&record) {
+            Some(compact) => Record::Compact(compact),
+            None => Record::Shared(Arc::new(record)),
+        };
+        Ok(Self { address, record })
+    }
+}
+
+impl Leaf for Account {
+    type Key = Address;
+
+    fn get_key(&self) -> &Address {
+        &self.address
+    }
+
+    fn compute_path(address: &Address) -> Hash {
+        compute_account_path(address)
+    }
+
+    fn compute_hash(&self) -> Hash {
+        hash_value(Domain::AccountLeaf, self)
+    }
+}

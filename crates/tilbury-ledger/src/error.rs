@@ -1,0 +1,74 @@
+//! Errors of genesis loading and block execution.
+
+use tilbury_types::{Address, Amount, AssetId, BlockStructureError, GenesisError, Hash, SeatIndex, Slot};
+
+use crate::{AllocationsError, MAX_UNFINALIZED_BLOCK_COUNT};
+
+/// The ledger refuses a genesis document or a block. Its state is unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LedgerError {
+    /// The genesis document is invalid.
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    /// The allocations file is malformed.
+    #[error(transparent)]
+    Allocations(#[from] AllocationsError),
+    /// The allocations belong to another genesis document.
+    #[error("allocations have hash {actual}, but allocations_hash of the genesis document is {expected}")]
+    AllocationsHashMismatch {
+        /// The genesis document's hash.
+        expected: Hash,
+        /// The hash of the allocations.
+        actual: Hash,
+    },
+    /// An allocation names an asset that the genesis document does not define.
+    #[error("allocation names asset {0}, which the genesis document does not define")]
+    UnknownAsset(AssetId),
+    /// Two allocations have the same account and asset.
+    #[error("account {0} has two allocations of asset {1}")]
+    DuplicateAllocation(Address, AssetId),
+    /// The allocations and stakes do not sum to an asset's supply.
+    #[error("supply of asset {asset} is {supply}, but its allocations and stakes sum to {total}")]
+    SupplyMismatch {
+        /// The asset.
+        asset: AssetId,
+        /// The declared supply.
+        supply: Amount,
+        /// The sum.
+        total: u128,
+    },
+    /// The block is neither the finalized block nor an executed descendant of it.
+    #[error("block {0} is neither the finalized block nor an executed descendant of it")]
+    UnknownBlock(Hash),
+    /// The ledger holds [`MAX_UNFINALIZED_BLOCK_COUNT`] unfinalized blocks.
+    #[error("ledger holds the limit of {MAX_UNFINALIZED_BLOCK_COUNT} unfinalized blocks")]
+    TooManyUnfinalizedBlocks,
+    /// The block is inconsistent with its own header.
+    #[error(transparent)]
+    Structure(#[from] BlockStructureError),
+    /// The `batches` argument differs from the block's digests.
+    #[error("batches do not match the block's batch_digests")]
+    BatchMismatch,
+    /// The batches hold too many transactions.
+    #[error("block has {count} transactions, above max_block_transaction_count {limit}")]
+    TooManyTransactions {
+        /// Number of transactions in the batches.
+        count: usize,
+        /// The chain's limit.
+        limit: u32,
+    },
+    /// The block's slot does not exceed its parent's.
+    #[error("slot {slot} does not exceed parent_slot {parent_slot}")]
+    SlotNotIncreasing {
+        /// The block's slot.
+        slot: Slot,
+        /// The parent's slot.
+        parent_slot: Slot,
+    },
+    /// The proposer is not a seat of the block's term.
+    #[error("proposer {0} is not a seat of the validator set")]
+    UnknownProposer(SeatIndex),
+    /// A header field differs from the value that the chain determines.
+    #[error("header field {0} differs from the value that execution derives")]
+    HeaderMismatch(&'static str),
+}

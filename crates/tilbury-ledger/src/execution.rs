@@ -1,0 +1,200 @@
+//! Execution of one block: operations, then transactions, then the staking steps that end a block.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tilbury_types::merkle::MerkleTree;
+use tilbury_types::{
+    Action, Address, Amount, AssetId, Attestation, Batch, BatchEntry, BlockId, Header, Operation, Receipt,
+    ReceiptDetail, ResultCode, STAKING_ASSET, Transfer, ValidatorSet,
+};
+
+use crate::account::Account;
+use crate::account_cache::{AccountCache, AccountIndex};
+use crate::parallel::map_chunks;
+use crate::replay::{ReplayKey, ReplaySet};
+use crate::staking::{ActionContext, Staking};
+use crate::state::State;
+use crate::tree::Located;
+
+/// The results of a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExecutedBlock {
+    /// The block's height and hash.
+    pub id: BlockId,
+    /// Its header.
+    pub header: Header,
+    /// One receipt per executed transaction, in execution order. Skipped transactions have none.
+    pub receipts: Vec<Receipt>,
+    /// The tree of `receipts`, whose root is the header's `receipts_root`.
+    pub receipt_tree: MerkleTree,
+    /// The set that the header's `validator_set_hash` names.
+    pub validator_set: Arc<ValidatorSet>,
+    /// The set that the header's `elected_set_hash` names.
+    pub elected_set: Arc<ValidatorSet>,
+    /// The set that a child's `validator_set_hash` names.
+    pub child_validator_set: Arc<ValidatorSet>,
+    /// The set that a child's `elected_set_hash` names.
+    pub child_elected_set: Arc<ValidatorSet>,
+    /// The operations of the body that had an effect, in order.
+    pub applied_operations: Vec<Operation>,
+}
+
+/// What a block changes in its parent's state.
+pub(crate) struct BlockChanges {
+    pub(crate) accounts: Vec<Located<Account>>,
+    pub(crate) executed_ids: ReplaySet,
+    pub(crate) fee_pools: Vec<Amount>,
+    pub(crate) staking: Staking,
+}
+
+/// Executes a child of `parent`, and completes its `header` with the receipts root.
+///
+/// `replay_sets` together hold the unexpired transactions of all ancestors.
+pub(crate) fn execute_block(
+    parent: &State,
+    replay_sets: &[&ReplaySet],
+    mut header: Header,
+    attestations: &[Attestation],
+    operations: &[Operation],
+    batches: &[Arc<Batch>],
+) -> (ExecutedBlock, BlockChanges) {
+    let entries: Vec<&BatchEntry> = batches.iter().flat_map(|batch| batch.get_entries()).collect();
+    let mut executor = Executor {
+        parent,
+        time_ms: parent.chain.parameters.get_slot_start_ms(header.slot),
+        accounts: AccountCache::new(&parent.accounts, 2 * entries.len()),
+        executed_ids: ReplaySet::default(),
+        fee_pools: parent.fee_pools.clone(),
+        staking: parent.staking.clone(),
+        action_counts: BTreeMap::new(),
+    };
+    let applied_operations = operations.iter().filter(|operation| executor.apply_operation(operation));
+    let applied_operations = applied_operations.cloned().collect();
+    let receipts = executor.execute_transactions(&entries, replay_sets);
+    let receipt_tree = build_receipt_tree(&receipts);
+    header.receipts_root = receipt_tree.compute_root();
+
+    let Executor { mut accounts, executed_ids, mut fee_pools, mut staking, .. } = executor;
+    staking.finish_block(&header, attestations, &mut fee_pools, &mut accounts);
+    let executed = ExecutedBlock {
+        id: header.compute_id(),
+        header,
+        receipts,
+        receipt_tree,
+        validator_set: Arc::clone(&parent.staking.validator_set),
+        elected_set: Arc::clone(&parent.staking.elected_set),
+        child_validator_set: Arc::clone(&staking.validator_set),
+        child_elected_set: Arc::clone(&staking.elected_set),
+        applied_operations,
+    };
+    (executed, BlockChanges { accounts: accounts.into_changes(), executed_ids, fee_pools, staking })
+}
+
+fn build_receipt_tree(receipts: &[Receipt]) -> MerkleTree {
+    let leaves = map_chunks(receipts, 1, |receipts| receipts[0].compute_leaf());
+    MerkleTree::with_level_builder(leaves, |level| map_chunks(level, 2, MerkleTree::combine_pair))
+}
+
+/// Returns the sender and the recipient of `entry`. The recipient of a staking action is its sender.
+fn get_parties(entry: &BatchEntry) -> [Address; 2] {
+    let body = &entry.get_transaction().body;
+    match &body.action {
+        Action::Transfer(transfer) => [body.sender, transfer.recipient],
+        Action::Staking(_) => [body.sender; 2],
+    }
+}
+
+struct Executor<'a> {
+    parent: &'a State,
+    time_ms: u64,
+    accounts: AccountCache<'a>,
+    executed_ids: ReplaySet,
+    fee_pools: Vec<Amount>,
+    staking: Staking,
+    action_counts: BTreeMap<Address, usize>,
+}
+
+impl Executor<'_> {
+    /// Returns whether `operation` had an effect.
+    fn apply_operation(&mut self, operation: &Operation) -> bool {
+        let Ok(slashed_amount) = self.staking.apply_operation(operation, self.time_ms) else { return false };
+        let issuer = self.parent.chain.assets[usize::from(STAKING_ASSET.0)].issuer;
+        self.accounts.credit(issuer, STAKING_ASSET, slashed_amount);
+        true
+    }
+
+    fn execute_transactions(&mut self, entries: &[&BatchEntry], replay_sets: &[&ReplaySet]) -> Vec<Receipt> {
+        let time_ms = self.time_ms;
+        let replay_keys = map_chunks(entries, 1, |entries| {
+            let body = &entries[0].get_transaction().body;
+            body.check_window(time_ms).ok()?;
+            let key = ReplayKey::new(entries[0].get_id(), body.valid_until_ms);
+            (!replay_sets.iter().any(|set| set.contains(&key))).then_some(key)
+        });
+        let indices = self.accounts.load_accounts(entries.iter().flat_map(|entry| get_parties(entry)));
+        let mut receipts = Vec::with_capacity(entries.len());
+        for ((entry, key), parties) in entries.iter().zip(replay_keys).zip(indices.as_chunks().0) {
+            if let Some(key) = key.filter(|key| !self.executed_ids.contains(key))
+                && let Some(receipt) = self.execute_transaction(entry, *parties)
+            {
+                self.executed_ids.insert(&key);
+                receipts.push(receipt);
+            }
+        }
+        receipts
+    }
+
+    /// Returns the receipt of `entry`, or `None` if its sender cannot pay the fee.
+    fn execute_transaction(&mut self, entry: &BatchEntry, [sender, recipient]: [AccountIndex; 2]) -> Option<Receipt> {
+        let body = &entry.get_transaction().body;
+        let fee_asset = match &body.action {
+            Action::Transfer(transfer) => transfer.asset,
+            Action::Staking(_) => STAKING_ASSET,
+        };
+        let fee = self.charge_fee(sender, fee_asset)?;
+        let outgoing_sequence = self.accounts.modify_account(sender).increment_outgoing_sequence();
+        let (result, detail) = match &body.action {
+            Action::Transfer(transfer) => {
+                let result = self.execute_transfer(transfer, sender, recipient);
+                let incoming_sequence = result.unwrap_or(0);
+                (result.map(drop), ReceiptDetail::Transfer { transfer: transfer.clone(), incoming_sequence })
+            }
+            Action::Staking(action) => {
+                let (sender, action_counts) = (self.accounts.modify_account(sender), &mut self.action_counts);
+                let context = ActionContext { sender, time_ms: self.time_ms, action_counts };
+                (self.staking.execute_action(action, context), ReceiptDetail::Staking)
+            }
+        };
+        let code = result.err().unwrap_or(ResultCode::SUCCESS);
+        Some(Receipt { id: *entry.get_id(), sender: body.sender, outgoing_sequence, fee, code, detail })
+    }
+
+    /// Moves the fee of `asset` from `sender` to the fee pool, or returns `None` and changes nothing.
+    fn charge_fee(&mut self, sender: AccountIndex, asset: AssetId) -> Option<Amount> {
+        let fee = self.parent.chain.assets.get(usize::from(asset.0))?.fee;
+        if self.accounts.get_account(sender).get_balance(asset) < fee {
+            return None;
+        }
+        self.accounts.modify_account(sender).debit(asset, fee)?;
+        self.fee_pools[usize::from(asset.0)].0 += fee.0;
+        Some(fee)
+    }
+
+    /// Returns the incoming sequence number of `transfer`.
+    fn execute_transfer(
+        &mut self,
+        transfer: &Transfer,
+        sender: AccountIndex,
+        recipient: AccountIndex,
+    ) -> Result<u64, ResultCode> {
+        let Transfer { asset, amount, lane, .. } = *transfer;
+        if amount.0 == 0 {
+            return Err(ResultCode::ZERO_AMOUNT);
+        }
+        self.accounts.modify_account(sender).debit(asset, amount).ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
+        let recipient = self.accounts.modify_account(recipient);
+        recipient.credit(asset, amount);
+        Ok(recipient.increment_incoming_sequence(lane))
+    }
+}

@@ -1,0 +1,96 @@
+//! Read access to the finalized state from any thread.
+
+use std::sync::Arc;
+
+use tilbury_types::merkle::MerkleFrontier;
+use tilbury_types::state::StatePath;
+use tilbury_types::{AccountRecord, Address, Amount, Header, Operation, STAKING_ASSET, ValidatorSet};
+
+use crate::account::Account;
+use crate::state::State;
+use crate::{OperationRejection, StakingView};
+
+/// A final header and the state that its `state_root` commits to, which is the state after its parent.
+#[derive(Clone, Debug)]
+pub(crate) struct ProvableState {
+    pub(crate) header: Header,
+    pub(crate) state: Arc<State>,
+}
+
+/// An immutable view of the state after a finalized block. Cloning is O(1).
+///
+/// It retains the versions of all records that later blocks replace, so holders should refresh it.
+#[derive(Clone, Debug)]
+pub struct FinalizedState {
+    pub(crate) state: Arc<State>,
+    pub(crate) provable: Option<Arc<ProvableState>>,
+}
+
+impl FinalizedState {
+    /// Returns the header of the finalized block.
+    pub fn get_header(&self) -> &Header {
+        &self.state.header
+    }
+
+    /// Returns the history tree of the finalized block's ancestors. Its root is the header's `history_root`.
+    pub fn get_history(&self) -> &MerkleFrontier {
+        &self.state.history
+    }
+
+    /// Returns the root of the open term, which is the term of the finalized block's child.
+    pub fn get_root_header(&self) -> &Header {
+        self.state.staking.get_root_header()
+    }
+
+    /// Returns the set of the open term.
+    pub fn get_child_validator_set(&self) -> &Arc<ValidatorSet> {
+        &self.state.staking.validator_set
+    }
+
+    /// Returns the set that a child's `elected_set_hash` names.
+    pub fn get_child_elected_set(&self) -> &Arc<ValidatorSet> {
+        &self.state.staking.elected_set
+    }
+
+    /// Returns the set of the term before the open term, or `None` in term 0.
+    pub fn get_previous_validator_set(&self) -> Option<&Arc<ValidatorSet>> {
+        self.state.staking.previous_set.as_ref()
+    }
+
+    /// Returns the record of `address` after the finalized block. It is one block newer than the provable record.
+    pub fn get_account(&self, address: &Address) -> Option<AccountRecord> {
+        self.state.accounts.get(address).map(Account::to_record)
+    }
+
+    /// Returns a final header and the path from `address` to its `state_root`, or `None` if only the genesis block is
+    /// final. The header is that of the finalized block, or the trusted header of a snapshot that was just loaded.
+    pub fn prove_account(&self, address: &Address) -> Option<(Header, StatePath)> {
+        let ProvableState { header, state } = self.provable.as_deref()?;
+        let (account, siblings) = state.accounts.prove(address);
+        let leaf = account.map(Account::to_state_leaf);
+        Some((header.clone(), StatePath { leaf, siblings, system_hash: state.get_system_hash() }))
+    }
+
+    /// Returns the staking state after the finalized block.
+    pub fn get_staking_view(&self) -> Arc<StakingView> {
+        self.state.get_staking_view()
+    }
+
+    /// Checks that `operation` would have an effect in a child of the finalized block. Signatures are not checked.
+    ///
+    /// # Errors
+    /// Returns the reason why it would have none.
+    pub fn check_operation(&self, operation: &Operation) -> Result<(), OperationRejection> {
+        self.state.staking.check_operation(operation, self.state.get_time_ms())
+    }
+
+    /// Returns, for each asset, the sum of all balances, stakes and undistributed fees. It reads every account.
+    pub fn compute_supplies(&self) -> Vec<Amount> {
+        let mut supplies = self.state.fee_pools.clone();
+        supplies[usize::from(STAKING_ASSET.0)].0 += self.state.staking.sum_slashable_stake().0;
+        for (asset, balance) in self.state.accounts.iter().flat_map(|account| account.to_record().balances) {
+            supplies[usize::from(asset.0)].0 += balance.0;
+        }
+        supplies
+    }
+}

@@ -1,0 +1,369 @@
+//! The finalized state and the tree of executed, unfinalized blocks.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+use std::sync::Arc;
+
+use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
+use tilbury_types::state::StatePath;
+use tilbury_types::{
+    AccountRecord, Address, Allocation, Batch, Block, BlockTemplate, BlsSignature, Body, Genesis, Hash, Header,
+    MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION, ValidatorSet, compute_attestations_root,
+};
+
+use crate::account::Account;
+use crate::execution::{BlockChanges, execute_block};
+use crate::finalized_state::ProvableState;
+use crate::genesis::build_genesis_state;
+use crate::parallel::{MIN_PARALLEL_ITEM_COUNT, drop_on_worker};
+use crate::replay::ReplaySet;
+use crate::snapshot::read_snapshot;
+use crate::state::{State, StateCache};
+use crate::tree::Located;
+use crate::{
+    AllocationReader, ExecutedBlock, FinalizedState, LedgerError, OperationRejection, Snapshot, SnapshotError,
+    StakingView,
+};
+
+/// Maximum number of executed blocks that are not final.
+pub const MAX_UNFINALIZED_BLOCK_COUNT: usize = 4096;
+
+#[derive(Clone, Debug)]
+struct UnfinalizedBlock {
+    executed: Arc<ExecutedBlock>,
+    executed_ids: ReplaySet,
+    /// Until [`UnfinalizedBlock::prepare_state`], its account tree and replay digests are those of the parent.
+    state: Arc<State>,
+    pending_accounts: Option<Vec<Located<Account>>>,
+}
+
+impl UnfinalizedBlock {
+    /// Performs the hashing that execution deferred, and returns the state after the block.
+    fn prepare_state(&mut self) -> &Arc<State> {
+        if let Some(accounts) = self.pending_accounts.take() {
+            let state = Arc::make_mut(&mut self.state);
+            state.accounts.update(accounts);
+            state.replay_digests.append(&self.executed_ids, state.get_time_ms());
+            state.get_system_hash();
+        }
+        &self.state
+    }
+}
+
+/// The finalized state and the executed descendants of the finalized block.
+///
+/// A clone shares all accounts and staking records, and copies the index of the replay window.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    finalized: FinalizedState,
+    /// `None` for the genesis block and for the block that a snapshot follows.
+    finalized_block: Option<Arc<ExecutedBlock>>,
+    /// The transactions of the finalized block and its ancestors, back to the provable state's replay window.
+    finalized_ids: ReplaySet,
+    blocks: BTreeMap<Hash, UnfinalizedBlock>,
+}
+
+impl Ledger {
+    /// Builds the ledger whose finalized block is the genesis block. The caller runs [`Genesis::validate`].
+    ///
+    /// # Errors
+    /// Returns [`LedgerError`] if `allocations` do not match the hash and the supplies of `genesis`.
+    pub fn from_genesis(genesis: &Genesis, allocations: &[Allocation]) -> Result<Self, LedgerError> {
+        let state = build_genesis_state(genesis, allocations.len() as u32, allocations.iter().copied().map(Ok))?;
+        Ok(Self::new(Arc::new(state), None, ReplaySet::default()))
+    }
+
+    /// As [`Ledger::from_genesis`], but streams the allocations file from `reader`, which need not be buffered.
+    ///
+    /// # Errors
+    /// As [`Ledger::from_genesis`], or [`LedgerError::Allocations`] if the file is malformed.
+    pub fn from_genesis_file(genesis: &Genesis, reader: impl Read) -> Result<Self, LedgerError> {
+        let allocations = AllocationReader::new(reader)?;
+        let state = build_genesis_state(genesis, allocations.get_allocation_count(), allocations)?;
+        Ok(Self::new(Arc::new(state), None, ReplaySet::default()))
+    }
+
+    /// Loads the snapshot for the final header `trusted` from the untrusted `reader`, which need not be buffered.
+    ///
+    /// The finalized block of the result is the parent of `trusted`. The caller then executes and finalizes the block
+    /// of `trusted`.
+    ///
+    /// # Errors
+    /// Returns [`SnapshotError`] if the stream is not exactly the snapshot that `trusted` commits to.
+    pub fn from_snapshot(genesis: &Genesis, reader: impl Read, trusted: &Header) -> Result<Self, SnapshotError> {
+        let (state, finalized_ids) = read_snapshot(genesis, reader, trusted)?;
+        let provable = ProvableState { header: trusted.clone(), state: Arc::new(state) };
+        Ok(Self::new(Arc::clone(&provable.state), Some(Arc::new(provable)), finalized_ids))
+    }
+
+    fn new(state: Arc<State>, provable: Option<Arc<ProvableState>>, finalized_ids: ReplaySet) -> Self {
+        let finalized = FinalizedState { state, provable };
+        Self { finalized, finalized_block: None, finalized_ids, blocks: BTreeMap::new() }
+    }
+
+    /// Builds and executes a child of `template.parent`. The block's `proposer_signature` is zero.
+    ///
+    /// # Errors
+    /// Returns [`LedgerError`] if the parent is unknown or the block would be invalid.
+    pub fn build_block(
+        &mut self,
+        template: BlockTemplate,
+        operations: Vec<Operation>,
+        batches: &[Arc<Batch>],
+    ) -> Result<(Block, Arc<ExecutedBlock>), LedgerError> {
+        let BlockTemplate { parent, slot, source, proposer, attestations } = template;
+        let parent = self.prepare_state(&parent.hash)?;
+        let body = Body { batch_digests: batches.iter().map(|batch| batch.get_digest()).collect(), operations };
+        let (body_root, attestations_root) = (body.compute_root(), compute_attestations_root(&attestations));
+        let chosen = Header { slot, source, proposer, body_root, attestations_root, ..parent.header.clone() };
+        let (header, history) = derive_header(&parent, &chosen);
+        let mut block = Block { header, attestations, body, proposer_signature: BlsSignature::ZERO };
+        block.check_structure()?;
+        let unfinalized = self.execute_child(&parent, history, &block, batches)?;
+        block.header.receipts_root = unfinalized.executed.header.receipts_root;
+        Ok((block, self.store_block(unfinalized)))
+    }
+
+    /// Executes `block`, whose body names `batches`. Executing a block again returns the first result.
+    ///
+    /// # Errors
+    /// Returns [`LedgerError`] if the parent is unknown or the block is invalid.
+    pub fn execute_block(&mut self, block: &Block, batches: &[Arc<Batch>]) -> Result<Arc<ExecutedBlock>, LedgerError> {
+        block.check_structure()?;
+        if !batches.iter().map(|batch| batch.get_digest()).eq(block.body.batch_digests.iter().copied()) {
+            return Err(LedgerError::BatchMismatch);
+        }
+        if let Some(executed) = self.get_executed_block(&block.header.compute_hash()) {
+            return Ok(executed);
+        }
+        let parent = self.prepare_state(&block.header.parent_hash)?;
+        let (expected_header, history) = derive_header(&parent, &block.header);
+        check_derived_fields(&block.header, &expected_header)?;
+        let unfinalized = self.execute_child(&parent, history, block, batches)?;
+        check_derived_fields(&block.header, &unfinalized.executed.header)?;
+        Ok(self.store_block(unfinalized))
+    }
+
+    fn execute_child(
+        &self,
+        parent: &State,
+        history: MerkleFrontier,
+        block: &Block,
+        batches: &[Arc<Batch>],
+    ) -> Result<UnfinalizedBlock, LedgerError> {
+        if self.blocks.len() >= MAX_UNFINALIZED_BLOCK_COUNT {
+            return Err(LedgerError::TooManyUnfinalizedBlocks);
+        }
+        check_chosen_fields(parent, &block.header, batches)?;
+        let ancestor_ids = self.iterate_ancestors(&parent.id.hash).map(|ancestor| &ancestor.executed_ids);
+        let replay_sets: Vec<_> = ancestor_ids.chain([&self.finalized_ids]).filter(|set| !set.is_empty()).collect();
+        let Block { header, attestations, body, .. } = block;
+        let (executed, BlockChanges { accounts, executed_ids, fee_pools, staking }) =
+            execute_block(parent, &replay_sets, header.clone(), attestations, &body.operations, batches);
+        let state = Arc::new(State {
+            chain: Arc::clone(&parent.chain),
+            id: executed.id,
+            header: executed.header.clone(),
+            history,
+            accounts: parent.accounts.clone(),
+            fee_pools,
+            staking,
+            replay_digests: parent.replay_digests.clone(),
+            cache: StateCache::default(),
+        });
+        Ok(UnfinalizedBlock { executed: Arc::new(executed), executed_ids, state, pending_accounts: Some(accounts) })
+    }
+
+    fn store_block(&mut self, block: UnfinalizedBlock) -> Arc<ExecutedBlock> {
+        Arc::clone(&self.blocks.entry(block.executed.id.hash).or_insert(block).executed)
+    }
+
+    /// Iterates over the unfinalized blocks from `block_hash` down to the child of the finalized block.
+    fn iterate_ancestors(&self, block_hash: &Hash) -> impl Iterator<Item = &UnfinalizedBlock> {
+        std::iter::successors(self.blocks.get(block_hash), |block| self.blocks.get(&block.state.header.parent_hash))
+    }
+
+    fn prepare_state(&mut self, block_hash: &Hash) -> Result<Arc<State>, LedgerError> {
+        match self.blocks.get_mut(block_hash) {
+            Some(block) => Ok(Arc::clone(block.prepare_state())),
+            None if *block_hash == self.finalized.state.id.hash => Ok(Arc::clone(&self.finalized.state)),
+            None => Err(LedgerError::UnknownBlock(*block_hash)),
+        }
+    }
+
+    /// Hashes the state after `block_hash` now, so that its child does not have to. An unknown block is ignored.
+    pub fn prepare_state_root(&mut self, block_hash: &Hash) {
+        if let Some(block) = self.blocks.get_mut(block_hash) {
+            block.prepare_state();
+        }
+    }
+
+    /// Finalizes `block_hash` and its ancestors, and drops every block that does not descend from it.
+    ///
+    /// # Errors
+    /// Returns [`LedgerError::UnknownBlock`] unless the block is the finalized block or an executed descendant.
+    pub fn finalize(&mut self, block_hash: &Hash) -> Result<(), LedgerError> {
+        self.prepare_state(block_hash)?;
+        let hashes: Vec<_> = self.iterate_ancestors(block_hash).map(|block| block.state.id.hash).collect();
+        for hash in hashes.iter().rev() {
+            let block = self.blocks.remove(hash).expect("the hashes are those of stored blocks");
+            self.finalize_child(block);
+        }
+        self.drop_orphans();
+        Ok(())
+    }
+
+    fn finalize_child(&mut self, block: UnfinalizedBlock) {
+        let parent = Arc::clone(&self.finalized.state);
+        self.finalized_ids.remove_expired(parent.get_time_ms());
+        self.finalized_ids.append(&block.executed_ids);
+        let provable = Some(Arc::new(ProvableState { header: block.state.header.clone(), state: parent }));
+        let replaced_state = std::mem::replace(&mut self.finalized, FinalizedState { state: block.state, provable });
+        // Freeing the tree nodes that a large block replaced takes tens of milliseconds.
+        let replaced_block = self.finalized_block.replace(block.executed);
+        if replaced_block.as_ref().is_some_and(|block| block.receipts.len() >= MIN_PARALLEL_ITEM_COUNT) {
+            drop_on_worker((replaced_state, replaced_block));
+        }
+    }
+
+    /// Drops the unfinalized blocks in `block_hashes` and their descendants. Unknown blocks are ignored.
+    pub fn discard_blocks(&mut self, block_hashes: &[Hash]) {
+        block_hashes.iter().for_each(|hash| drop(self.blocks.remove(hash)));
+        self.drop_orphans();
+    }
+
+    /// Drops the blocks that do not descend from the finalized block.
+    fn drop_orphans(&mut self) {
+        let mut links: Vec<_> =
+            self.blocks.values().map(|block| (block.state.id, block.state.header.parent_hash)).collect();
+        links.sort_unstable();
+        for (id, parent_hash) in links {
+            if parent_hash != self.finalized.state.id.hash && !self.blocks.contains_key(&parent_hash) {
+                self.blocks.remove(&id.hash);
+            }
+        }
+    }
+
+    /// Returns the results of an unfinalized block, or of the finalized block if this ledger executed it.
+    pub fn get_executed_block(&self, block_hash: &Hash) -> Option<Arc<ExecutedBlock>> {
+        let finalized_block = self.finalized_block.as_ref().filter(|block| block.id.hash == *block_hash);
+        finalized_block.or(self.blocks.get(block_hash).map(|block| &block.executed)).cloned()
+    }
+
+    /// Returns the state after `block_hash`, whose account tree and replay digests may be those of its parent.
+    fn find_state(&self, block_hash: &Hash) -> Option<&Arc<State>> {
+        let finalized_state = Some(&self.finalized.state).filter(|state| state.id.hash == *block_hash);
+        finalized_state.or(self.blocks.get(block_hash).map(|block| &block.state))
+    }
+
+    /// Returns the validator set and the elected set that a child of `block_hash` names.
+    pub fn get_child_sets(&self, block_hash: &Hash) -> Option<(Arc<ValidatorSet>, Arc<ValidatorSet>)> {
+        let staking = &self.find_state(block_hash)?.staking;
+        Some((Arc::clone(&staking.validator_set), Arc::clone(&staking.elected_set)))
+    }
+
+    /// Returns the `candidates` that would each have an effect in one child of `parent_hash`, at most
+    /// [`MAX_BLOCK_OPERATION_COUNT`] and the most urgent first. An unknown parent yields none.
+    pub fn filter_operations(
+        &self,
+        parent_hash: &Hash,
+        candidates: impl IntoIterator<Item = Operation>,
+    ) -> Vec<Operation> {
+        let Some(parent) = self.find_state(parent_hash) else { return Vec::new() };
+        let (mut staking, time_ms) = (parent.staking.clone(), parent.get_time_ms());
+        let mut candidates: Vec<_> = candidates.into_iter().collect();
+        candidates.sort_by_cached_key(|operation| staking.get_operation_priority(operation));
+        let effective = candidates.into_iter().filter(|operation| staking.apply_operation(operation, time_ms).is_ok());
+        effective.take(MAX_BLOCK_OPERATION_COUNT).collect()
+    }
+
+    /// Returns the state that the finalized header commits to, or `None` if only the genesis block is final.
+    ///
+    /// It copies no account and no ID. Another thread can write the snapshot while the ledger continues.
+    pub fn take_snapshot(&self) -> Option<Snapshot> {
+        Some(Snapshot::new(Arc::clone(self.finalized.provable.as_ref()?), &self.finalized_ids))
+    }
+
+    /// Returns a view of the finalized state that other threads can read.
+    pub fn get_finalized_state(&self) -> FinalizedState {
+        self.finalized.clone()
+    }
+
+    /// See [`FinalizedState::get_header`].
+    pub fn get_finalized_header(&self) -> &Header {
+        self.finalized.get_header()
+    }
+
+    /// See [`FinalizedState::get_account`].
+    pub fn get_account(&self, address: &Address) -> Option<AccountRecord> {
+        self.finalized.get_account(address)
+    }
+
+    /// See [`FinalizedState::prove_account`].
+    pub fn prove_account(&self, address: &Address) -> Option<(Header, StatePath)> {
+        self.finalized.prove_account(address)
+    }
+
+    /// See [`FinalizedState::get_staking_view`].
+    pub fn get_staking_view(&self) -> Arc<StakingView> {
+        self.finalized.get_staking_view()
+    }
+
+    /// See [`FinalizedState::check_operation`].
+    ///
+    /// # Errors
+    /// Returns the reason why `operation` would have no effect.
+    pub fn check_operation(&self, operation: &Operation) -> Result<(), OperationRejection> {
+        self.finalized.check_operation(operation)
+    }
+}
+
+/// Returns `chosen` with the fields that `parent` determines, and the history tree of that child.
+fn derive_header(parent: &State, chosen: &Header) -> (Header, MerkleFrontier) {
+    let mut history = parent.history.clone();
+    history.append(hash_history_leaf(&parent.id.hash));
+    let header = Header {
+        protocol_version: PROTOCOL_VERSION,
+        height: parent.id.height.next(),
+        parent_hash: parent.id.hash,
+        state_root: parent.compute_root(),
+        history_root: history.compute_root(),
+        validator_set_hash: parent.staking.validator_set.get_hash(),
+        elected_set_hash: parent.staking.elected_set.get_hash(),
+        extension_hash: Hash::ZERO,
+        ..*chosen
+    };
+    (header, history)
+}
+
+fn check_derived_fields(header: &Header, expected: &Header) -> Result<(), LedgerError> {
+    let comparisons = [
+        ("protocol_version", header.protocol_version == expected.protocol_version),
+        ("height", header.height == expected.height),
+        ("receipts_root", header.receipts_root == expected.receipts_root),
+        ("state_root", header.state_root == expected.state_root),
+        ("history_root", header.history_root == expected.history_root),
+        ("validator_set_hash", header.validator_set_hash == expected.validator_set_hash),
+        ("elected_set_hash", header.elected_set_hash == expected.elected_set_hash),
+        ("extension_hash", header.extension_hash == expected.extension_hash),
+    ];
+    match comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
+        Some((field_name, _)) => Err(LedgerError::HeaderMismatch(field_name)),
+        None => Ok(()),
+    }
+}
+
+fn check_chosen_fields(parent: &State, header: &Header, batches: &[Arc<Batch>]) -> Result<(), LedgerError> {
+    if header.slot <= parent.header.slot {
+        return Err(LedgerError::SlotNotIncreasing { slot: header.slot, parent_slot: parent.header.slot });
+    }
+    if parent.staking.validator_set.get_seat(header.proposer).is_none() {
+        return Err(LedgerError::UnknownProposer(header.proposer));
+    }
+    let count = batches.iter().map(|batch| batch.get_entries().len()).sum();
+    let limit = parent.chain.parameters.max_block_transaction_count;
+    if count > limit as usize {
+        return Err(LedgerError::TooManyTransactions { count, limit });
+    }
+    Ok(())
+}

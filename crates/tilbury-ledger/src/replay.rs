@@ -1,0 +1,157 @@
+//! The replay window: the IDs of executed transactions that have not expired.
+//!
+//! IDs are grouped into buckets by the second in which they expire, and truncated to 128 bits. Every state commits to
+//! the buckets with [`ReplayDigests`]. The IDs themselves are in one [`ReplaySet`] for the finalized chain and one for
+//! each unfinalized block.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use hashbrown::HashTable;
+use tilbury_types::{Domain, Hash, Hasher, TransactionId};
+
+/// The first 16 bytes of a transaction ID.
+pub(crate) type IdPrefix = [u8; 16];
+
+/// Senders can grind IDs, so the tables use a keyed hash. All sets share the key, so that a lookup hashes once.
+static TABLE_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+
+fn hash_prefix(prefix: &IdPrefix) -> u64 {
+    TABLE_HASHER.hash_one(u128::from_le_bytes(*prefix))
+}
+
+fn get_second(time_ms: u64) -> u64 {
+    time_ms / 1000
+}
+
+/// The identity of a transaction in the replay window.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReplayKey {
+    expiry_second: u64,
+    prefix: IdPrefix,
+    table_hash: u64,
+}
+
+impl ReplayKey {
+    pub(crate) fn new(id: &TransactionId, valid_until_ms: u64) -> Self {
+        let prefix = *id.0.first_chunk().expect("an ID is longer than its prefix");
+        Self { expiry_second: get_second(valid_until_ms), prefix, table_hash: hash_prefix(&prefix) }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+struct Bucket {
+    /// The prefixes in execution order. A snapshot shares them until the next append.
+    prefixes: Arc<Vec<IdPrefix>>,
+    /// Indices into `prefixes`.
+    indices: HashTable<u32>,
+}
+
+impl Bucket {
+    fn extend(&mut self, added: &[IdPrefix]) {
+        let prefixes = Arc::make_mut(&mut self.prefixes);
+        let mut first_index = prefixes.len();
+        prefixes.extend_from_slice(added);
+        if prefixes.len() > self.indices.capacity() {
+            // Rebuilding reads the prefixes in order, whereas resizing would read them at random.
+            self.indices = HashTable::with_capacity(prefixes.len().max(2 * self.indices.capacity()));
+            first_index = 0;
+        }
+        let hash_index = |index: &u32| hash_prefix(&prefixes[*index as usize]);
+        for index in first_index as u32..prefixes.len() as u32 {
+            self.indices.insert_unique(hash_index(&index), index, hash_index);
+        }
+    }
+}
+
+/// A set of executed transactions.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ReplaySet {
+    buckets: BTreeMap<u64, Bucket>,
+}
+
+impl ReplaySet {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.buckets.is_empty()
+    }
+
+    pub(crate) fn contains(&self, key: &ReplayKey) -> bool {
+        self.buckets.get(&key.expiry_second).is_some_and(|bucket| {
+            bucket.indices.find(key.table_hash, |index| bucket.prefixes[*index as usize] == key.prefix).is_some()
+        })
+    }
+
+    /// Adds `key`, which the set does not contain.
+    pub(crate) fn insert(&mut self, key: &ReplayKey) {
+        self.extend_bucket(key.expiry_second, &[key.prefix]);
+    }
+
+    /// Appends `prefixes`, which the set does not contain, to the bucket of `expiry_second`.
+    pub(crate) fn extend_bucket(&mut self, expiry_second: u64, prefixes: &[IdPrefix]) {
+        self.buckets.entry(expiry_second).or_default().extend(prefixes);
+    }
+
+    /// Appends the transactions of a later block.
+    pub(crate) fn append(&mut self, block_set: &Self) {
+        for (expiry_second, bucket) in &block_set.buckets {
+            self.extend_bucket(*expiry_second, &bucket.prefixes);
+        }
+    }
+
+    /// Removes the buckets whose second ended at or before `time_ms`.
+    pub(crate) fn remove_expired(&mut self, time_ms: u64) {
+        remove_expired(&mut self.buckets, time_ms);
+    }
+
+    /// Returns the prefixes of the bucket of `expiry_second` without copying them.
+    pub(crate) fn share_prefixes(&self, expiry_second: u64) -> Arc<Vec<IdPrefix>> {
+        Arc::clone(&self.buckets[&expiry_second].prefixes)
+    }
+}
+
+fn remove_expired<T>(buckets: &mut BTreeMap<u64, T>, time_ms: u64) {
+    while let Some(bucket) = buckets.first_entry().filter(|bucket| *bucket.key() < get_second(time_ms)) {
+        bucket.remove();
+    }
+}
+
+/// The commitment to one bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BucketDigest {
+    pub(crate) expiry_second: u64,
+    pub(crate) id_count: u64,
+    hash: Hash,
+}
+
+/// The commitment to the replay window. Appending hashes only the new IDs.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ReplayDigests {
+    buckets: BTreeMap<u64, (BucketDigest, Hasher)>,
+}
+
+impl ReplayDigests {
+    /// Appends the transactions of a block with the timestamp `time_ms`, and removes the expired buckets.
+    pub(crate) fn append(&mut self, block_set: &ReplaySet, time_ms: u64) {
+        for (expiry_second, bucket) in &block_set.buckets {
+            self.extend_bucket(*expiry_second, &bucket.prefixes);
+        }
+        remove_expired(&mut self.buckets, time_ms);
+    }
+
+    /// Appends `prefixes` to the bucket of `expiry_second`.
+    pub(crate) fn extend_bucket(&mut self, expiry_second: u64, prefixes: &[IdPrefix]) {
+        let (digest, hasher) = self.buckets.entry(expiry_second).or_insert_with(|| {
+            (BucketDigest { expiry_second, id_count: 0, hash: Hash::ZERO }, Hasher::new(Domain::ReplayBucket))
+        });
+        hasher.update(prefixes.as_flattened());
+        digest.id_count += prefixes.len() as u64;
+        digest.hash = hasher.clone().finalize();
+    }
+
+    /// Iterates over the buckets in ascending order of expiry.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = BucketDigest> {
+        self.buckets.values().map(|(digest, _)| *digest)
+    }
+}

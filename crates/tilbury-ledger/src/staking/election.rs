@@ -1,0 +1,126 @@
+//! The election rule, as a function of plain inputs.
+
+use std::cmp::Reverse;
+
+use tilbury_types::{Address, BlsPublicKey, Seat, Stake, is_quorum};
+
+/// A seat of the current set.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Incumbent {
+    pub(super) owner: Address,
+    pub(super) seat: Seat,
+    /// Whether the seat's key is ready.
+    pub(super) is_ready: bool,
+    /// Whether the seat's key is slashed.
+    pub(super) is_slashed: bool,
+    /// Whether the seat proposed a block of the current term.
+    pub(super) has_proposed: bool,
+}
+
+/// A candidate that is not jailed and has bonded the minimum stake, seated or not.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Contender {
+    pub(super) owner: Address,
+    pub(super) stake: Stake,
+    /// The most recently registered key.
+    pub(super) vote_key: BlsPublicKey,
+    /// Whether `vote_key` is ready.
+    pub(super) is_ready: bool,
+}
+
+/// The inputs of an election.
+#[derive(Debug)]
+pub(super) struct Election {
+    pub(super) seat_count: usize,
+    pub(super) max_swap_count: usize,
+    /// In seat order.
+    pub(super) incumbents: Vec<Incumbent>,
+    pub(super) contenders: Vec<Contender>,
+}
+
+/// A contender with the index of its seat, if it holds one with a key that is not slashed.
+type Ranked = (Contender, Option<usize>);
+
+/// A seat of the result.
+#[derive(Clone, Copy)]
+struct Member {
+    seat: Seat,
+    is_ready: bool,
+}
+
+impl Election {
+    /// Returns the elected seats, or `None` if the current set stays because their ready members hold no quorum.
+    pub(super) fn elect_seats(&self) -> Option<Vec<Seat>> {
+        let members = self.fill_seats(&self.rank_contenders());
+        let ready_stake = sum_stakes(members.iter().filter(|member| member.is_ready).map(|member| &member.seat));
+        let seats: Vec<Seat> = members.iter().map(|member| member.seat).collect();
+        is_quorum(ready_stake, sum_stakes(&seats)).then_some(seats)
+    }
+
+    /// Orders the contenders by descending stake and ascending owner, with the demoted incumbents last.
+    fn rank_contenders(&self) -> Vec<Ranked> {
+        let find_seat = |owner| self.incumbents.iter().position(|seat| seat.owner == owner && !seat.is_slashed);
+        let mut ranking: Vec<Ranked> =
+            self.contenders.iter().map(|contender| (*contender, find_seat(contender.owner))).collect();
+        ranking.sort_unstable_by_key(|(contender, _)| (Reverse(contender.stake), contender.owner));
+        let demoted_seats = self.find_demoted_seats(&ranking);
+        ranking.sort_by_key(|(_, index)| index.is_some_and(|index| demoted_seats.contains(&index)));
+        ranking
+    }
+
+    /// Returns the seats that lose their rank because their owner has no ready key.
+    ///
+    /// Proposers without a quorum could have censored the checkpoint signatures, so they demote nobody. Demoted seats
+    /// hold at most a third of the set's stake.
+    fn find_demoted_seats(&self, ranking: &[Ranked]) -> Vec<usize> {
+        let total_stake = sum_stakes(self.incumbents.iter().map(|incumbent| &incumbent.seat));
+        let proposers = self.incumbents.iter().filter(|incumbent| incumbent.has_proposed);
+        if !is_quorum(sum_stakes(proposers.map(|incumbent| &incumbent.seat)), total_stake) {
+            return Vec::new();
+        }
+        let (mut demoted_seats, mut allowance) = (Vec::new(), Stake(total_stake.0 / 3));
+        for (contender, index) in ranking.iter().rev() {
+            if let Some(index) = index.filter(|index| !contender.is_ready && !self.incumbents[*index].is_ready)
+                && let Some(remainder) = allowance.checked_sub(self.incumbents[index].seat.stake)
+            {
+                allowance = remainder;
+                demoted_seats.push(index);
+            }
+        }
+        demoted_seats
+    }
+
+    /// Selects from the top of `ranking` within the swap limit. Newcomers take the vacated seats in order.
+    fn fill_seats(&self, ranking: &[Ranked]) -> Vec<Member> {
+        let (mut seats, mut newcomers) = (vec![None; self.incumbents.len()], Vec::new());
+        let (mut member_count, mut swap_count) = (0, 0);
+        for (Contender { vote_key, stake, is_ready, .. }, index) in ranking.iter().copied() {
+            if member_count == self.seat_count {
+                break;
+            }
+            let incumbent = index.map(|index| &self.incumbents[index]);
+            let has_new_key = incumbent.is_none_or(|incumbent| incumbent.seat.vote_key != vote_key);
+            let member = if has_new_key && is_ready && swap_count < self.max_swap_count {
+                swap_count += 1;
+                Member { seat: Seat { vote_key, stake }, is_ready }
+            } else if let Some(incumbent) = incumbent {
+                Member { seat: Seat { stake, ..incumbent.seat }, is_ready: incumbent.is_ready }
+            } else {
+                continue;
+            };
+            member_count += 1;
+            match index {
+                Some(index) => seats[index] = Some(member),
+                None => newcomers.push(member),
+            }
+        }
+        let mut newcomers = newcomers.into_iter();
+        let mut members: Vec<_> = seats.into_iter().filter_map(|seat| seat.or_else(|| newcomers.next())).collect();
+        members.extend(newcomers);
+        members
+    }
+}
+
+fn sum_stakes<'a>(seats: impl IntoIterator<Item = &'a Seat>) -> Stake {
+    Stake(seats.into_iter().map(|seat| seat.stake.0).sum())
+}

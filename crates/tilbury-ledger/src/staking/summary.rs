@@ -1,0 +1,94 @@
+//! The commitment to the staking state, and its section of a snapshot.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::{Hash, Term, ValidatorSet};
+
+use super::records::{Candidate, Table};
+use super::terms::OpenTerm;
+use super::{Staking, is_electable};
+use crate::SnapshotError;
+use crate::snapshot::{check_section, read_tree, read_value, write_tree};
+use crate::state::Chain;
+use crate::tree::TreeDigest;
+
+/// The fields of [`Staking`], with each set and table replaced by its hash.
+#[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StakingSummary {
+    open_term: OpenTerm,
+    elected_term: Term,
+    confirmed_term: Term,
+    previous_set_hash: Option<Hash>,
+    validator_set_hash: Hash,
+    elected_set_hash: Hash,
+    candidates: TreeDigest,
+    vote_keys: TreeDigest,
+    network_keys: TreeDigest,
+    terms: TreeDigest,
+    fence_nonces: TreeDigest,
+}
+
+impl Staking {
+    pub(crate) fn build_summary(&self) -> StakingSummary {
+        StakingSummary {
+            open_term: self.open_term.clone(),
+            elected_term: self.elected_term,
+            confirmed_term: self.confirmed_term,
+            previous_set_hash: self.previous_set.as_deref().map(ValidatorSet::get_hash),
+            validator_set_hash: self.validator_set.get_hash(),
+            elected_set_hash: self.elected_set.get_hash(),
+            candidates: self.candidates.get_digest(),
+            vote_keys: self.vote_keys.get_digest(),
+            network_keys: self.network_keys.get_digest(),
+            terms: self.terms.get_digest(),
+            fence_nonces: self.fence_nonces.get_digest(),
+        }
+    }
+
+    /// Writes the sets and tables that the summary names.
+    pub(crate) fn write_snapshot(&self, writer: &mut impl Write) -> io::Result<()> {
+        let mut sets = self.previous_set.iter().chain([&self.validator_set, &self.elected_set]);
+        sets.try_for_each(|set| set.serialize(writer))?;
+        write_tree(&self.candidates, writer)?;
+        write_tree(&self.vote_keys, writer)?;
+        write_tree(&self.network_keys, writer)?;
+        write_tree(&self.terms, writer)?;
+        write_tree(&self.fence_nonces, writer)
+    }
+
+    /// Reads what [`Staking::write_snapshot`] wrote, and checks it against the authenticated `summary`.
+    pub(crate) fn read_snapshot(
+        chain: Arc<Chain>,
+        summary: StakingSummary,
+        reader: &mut impl Read,
+    ) -> Result<Self, SnapshotError> {
+        let previous_set = summary.previous_set_hash.map(|hash| read_set(hash, reader)).transpose()?;
+        let validator_set = read_set(summary.validator_set_hash, reader)?;
+        let elected_set = read_set(summary.elected_set_hash, reader)?;
+        let candidates: Table<Candidate> = read_tree("candidates", summary.candidates, reader)?;
+        let electable_candidates = candidates.iter().filter(|candidate| is_electable(&chain, candidate));
+        Ok(Self {
+            electable_owners: Arc::new(electable_candidates.map(|candidate| candidate.owner).collect()),
+            chain,
+            open_term: summary.open_term,
+            elected_term: summary.elected_term,
+            confirmed_term: summary.confirmed_term,
+            previous_set,
+            validator_set,
+            elected_set,
+            candidates,
+            vote_keys: read_tree("vote keys", summary.vote_keys, reader)?,
+            network_keys: read_tree("network keys", summary.network_keys, reader)?,
+            terms: read_tree("terms", summary.terms, reader)?,
+            fence_nonces: read_tree("fence nonces", summary.fence_nonces, reader)?,
+        })
+    }
+}
+
+fn read_set(expected_hash: Hash, reader: &mut impl Read) -> Result<Arc<ValidatorSet>, SnapshotError> {
+    let set: ValidatorSet = read_value(reader)?;
+    check_section("validator sets", set.get_hash() == expected_hash)?;
+    Ok(Arc::new(set))
+}

@@ -1,0 +1,145 @@
+//! The steps that end a block: participation, the election, fee distribution and the switch to the next term.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::{Amount, AssetId, Attestation, Checkpoint, Header, Height, SeatIndex, Term, ValidatorSet};
+
+use super::Staking;
+use super::election::{Contender, Election, Incumbent};
+use super::records::TermRecord;
+use crate::account_cache::AccountCache;
+
+/// What the chain has recorded about the open term.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct OpenTerm {
+    pub(super) term: Term,
+    pub(super) root: Header,
+    /// The target height of the last counted attestation, or the root's height.
+    counted_height: Height,
+    /// For each seat, the number of counted attestations that it signed.
+    attestation_counts: Vec<u32>,
+    /// For each seat, whether it proposed a block of the term.
+    has_proposed: Vec<bool>,
+}
+
+impl OpenTerm {
+    pub(super) fn new(term: Term, root: &Header, set: &ValidatorSet) -> Self {
+        let seat_count = set.get_seats().len();
+        let (attestation_counts, has_proposed) = (vec![0; seat_count], vec![false; seat_count]);
+        Self { term, root: root.clone(), counted_height: root.height, attestation_counts, has_proposed }
+    }
+}
+
+impl Staking {
+    /// Ends the block of `header`, whose proposer is a seat of the open term.
+    pub(crate) fn finish_block(
+        &mut self,
+        header: &Header,
+        attestations: &[Attestation],
+        fee_pools: &mut [Amount],
+        accounts: &mut AccountCache,
+    ) {
+        let parameters = self.chain.parameters;
+        self.open_term.has_proposed[usize::from(header.proposer.0)] = true;
+        for attestation in attestations {
+            self.record_attestation(attestation, parameters.get_slot_start_ms(header.slot));
+        }
+        if parameters.get_elected_term(header.height.next()) > self.elected_term {
+            self.run_election();
+        }
+        if header.height == parameters.get_last_height(self.open_term.term) {
+            self.distribute_fees(fee_pools, accounts);
+            self.previous_set = Some(std::mem::replace(&mut self.validator_set, Arc::clone(&self.elected_set)));
+            self.open_term = OpenTerm::new(self.elected_term, header, &self.validator_set);
+            self.record_open_term();
+        }
+    }
+
+    pub(super) fn record_open_term(&mut self) {
+        let OpenTerm { term, root, .. } = &self.open_term;
+        let checkpoint = Checkpoint::from_root(*term, root);
+        self.terms.insert(Arc::new(TermRecord { term: *term, checkpoint, end_final_time_ms: None }));
+    }
+
+    fn record_attestation(&mut self, Attestation { vote, signature }: &Attestation, time_ms: u64) {
+        // A quorum votes in a term only after the term's root, and so every earlier term's end, is final.
+        while self.confirmed_term < vote.term.min(self.open_term.term) {
+            let record = self.terms.get(&self.confirmed_term).expect("every term up to the open one has a record");
+            self.terms.insert(Arc::new(TermRecord { end_final_time_ms: Some(time_ms), ..**record }));
+            self.confirmed_term = self.confirmed_term.next();
+        }
+        let open_term = &mut self.open_term;
+        if vote.term == open_term.term && vote.target.height > open_term.counted_height {
+            open_term.counted_height = vote.target.height;
+            for (seat, count) in (0..).map(SeatIndex).zip(&mut open_term.attestation_counts) {
+                *count += u32::from(signature.signers.contains(seat));
+            }
+        }
+    }
+
+    /// Pays each pool to the seats' owners in proportion to their attestation counts. Remainders stay in the pool.
+    fn distribute_fees(&self, fee_pools: &mut [Amount], accounts: &mut AccountCache) {
+        let counts = &self.open_term.attestation_counts;
+        let total_count: u128 = counts.iter().copied().map(u128::from).sum();
+        if total_count == 0 {
+            return;
+        }
+        let owners = self.get_owners(&self.validator_set);
+        for (asset, pool) in (0..=u16::MAX).map(AssetId).zip(fee_pools) {
+            let distributable = u128::from(pool.0);
+            for (owner, count) in owners.iter().zip(counts) {
+                let share = (distributable * u128::from(*count) / total_count) as u64;
+                pool.0 -= share;
+                accounts.credit(*owner, asset, Amount(share));
+            }
+        }
+    }
+
+    fn run_election(&mut self) {
+        if let Some(seats) = self.build_election().elect_seats() {
+            let set = self.validator_set.with_seats(seats);
+            self.elected_set =
+                Arc::new(set.expect("elected keys are valid and distinct, and stakes within the supply"));
+        }
+        self.elected_term = self.elected_term.next();
+        self.record_elected_seats();
+    }
+
+    fn build_election(&self) -> Election {
+        let contenders = self.electable_owners.iter().map(|owner| {
+            let candidate = self.get_candidate(owner);
+            let vote_key = candidate.get_vote_key().expect("an electable candidate is registered");
+            Contender { owner: *owner, stake: candidate.stake, vote_key, is_ready: self.is_ready(&vote_key) }
+        });
+        let incumbents = self.validator_set.get_seats().iter().zip(&self.open_term.has_proposed);
+        let incumbents = incumbents.map(|(seat, has_proposed)| {
+            let record = self.get_key_record(&seat.vote_key);
+            let (is_ready, has_proposed) = (self.is_ready(&seat.vote_key), *has_proposed);
+            Incumbent { owner: record.owner, seat: *seat, is_ready, is_slashed: record.is_slashed, has_proposed }
+        });
+        Election {
+            seat_count: self.chain.parameters.seat_count.into(),
+            max_swap_count: self.chain.parameters.max_swap_count.into(),
+            incumbents: incumbents.collect(),
+            contenders: contenders.collect(),
+        }
+    }
+
+    /// Keeps the keys and the stake that the elected set counts slashable for the elected term.
+    pub(super) fn record_elected_seats(&mut self) {
+        let elected_term = self.elected_term;
+        for seat in Arc::clone(&self.elected_set).get_seats() {
+            self.update_key_record(&seat.vote_key, |record| record.last_seated_term = Some(elected_term));
+            let candidate = self.get_candidate(&self.get_key_record(&seat.vote_key).owner);
+            // A set that an election keeps can count stake that is no longer bonded.
+            if seat.stake > candidate.stake {
+                let mut candidate = candidate.clone();
+                for entry in candidate.unbonding.iter_mut().filter(|entry| entry.last_term.next() == elected_term) {
+                    entry.last_term = elected_term;
+                }
+                self.store_candidate(candidate);
+            }
+        }
+    }
+}
