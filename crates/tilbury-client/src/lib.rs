@@ -1,0 +1,53 @@
+//! The Tilbury SDK. It trusts no gateway, and links no node code.
+//!
+//! | job | type |
+//! |---|---|
+//! | receive the verified payments of a lane, in order | [`Subscription`] |
+//! | act on each of them exactly once, across crashes | [`Consumer`], with [`Terminal`], [`Bridge`] or a [`PaymentHandler`] |
+//! | pay, and prove the fate of each transfer | [`payer::Payer`], with [`payment_file`] |
+//! | submit signed transactions at a high rate | [`Submitter`] |
+//! | catch up, and prove an account or a receipt | [`QueryClient`] |
+//!
+//! All of them fail over between the gateways of a [`GatewayPool`]. `examples/terminal.rs` is a complete terminal.
+
+#![forbid(unsafe_code)]
+
+mod bridge;
+mod connection;
+mod consumer;
+mod error;
+mod failover;
+mod gateway;
+pub mod payer;
+pub mod payment_file;
+mod query;
+mod storage;
+mod submitter;
+mod subscription;
+mod terminal;
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+pub use bridge::{Bridge, PartnerBalance};
+pub use consumer::{
+    Consumer, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, read_payment_records,
+};
+pub use error::{ClientError, GatewayError, StorageError};
+pub use gateway::{Gateway, GatewayConfig, GatewayConfigError, GatewayPool, limit_response_time};
+pub use query::{CatchUpStatistics, QueryClient, QueryConfig};
+pub use rusqlite;
+pub use storage::{StateFile, StateStore, open_state_store, read_small_file, write_file_atomically};
+pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
+pub use subscription::{Event, EventKind, Subscription, SubscriptionConfig};
+pub use terminal::{Invoice, Terminal};
+use tilbury_types::{AssetId, AssetRecord};
+
+/// Returns the Unix time of the local clock, or zero if the clock is set before 1970.
+pub fn get_unix_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+/// Returns the asset in `assets` whose code is `code` in any letter case.
+pub fn find_asset(assets: &[AssetRecord], code: &str) -> Option<AssetId> {
+    (0..).map(AssetId).zip(assets).find_map(|(id, asset)| asset.code.eq_ignore_ascii_case(code).then_some(id))
+}

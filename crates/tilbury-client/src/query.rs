@@ -1,0 +1,283 @@
+//! Verified requests with gateway failover: catch-up, accounts, single receipts and cross-checks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tilbury_api::{ErrorCode, paths};
+use tilbury_light::{CatchUpPage, LightClient, Recovery, Verified, VerifiedAccount, VerifiedReceipts};
+use tilbury_types::{Address, Proof, TransactionId};
+use tokio::time::{Instant, sleep};
+
+use crate::error::Failure;
+use crate::failover::{DEFAULT_MAX_STALENESS, Failover, check_age};
+use crate::{ClientError, Gateway, GatewayError, GatewayPool, StateStore, get_unix_time_ms, limit_response_time};
+
+/// Time between requests for a block that is about to become final.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Settings of a [`QueryClient`].
+#[derive(Clone, Copy, Debug)]
+pub struct QueryConfig {
+    /// Time in which a gateway must answer one request.
+    pub response_timeout: Duration,
+    /// Time for which a call retries after every gateway has failed once.
+    pub retry_timeout: Duration,
+    /// Age of a gateway's finalized header, beyond the normal finality lag, at which the gateway counts as stale.
+    pub max_staleness: Duration,
+}
+
+impl Default for QueryConfig {
+    fn default() -> Self {
+        let (response_timeout, retry_timeout) = (Duration::from_secs(5), Duration::from_secs(5));
+        Self { response_timeout, retry_timeout, max_staleness: DEFAULT_MAX_STALENESS }
+    }
+}
+
+/// What a [`QueryClient`] has downloaded and verified to catch up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct CatchUpStatistics {
+    /// Size of the pages.
+    pub downloaded_bytes: usize,
+    /// Number of quorum signatures in the accepted pages.
+    pub signature_check_count: usize,
+    /// Number of pages.
+    pub round_trip_count: usize,
+}
+
+/// A light client that requests proofs from a pool of gateways.
+pub struct QueryClient {
+    light_client: LightClient,
+    store: Option<Box<dyn StateStore>>,
+    failover: Failover,
+    config: QueryConfig,
+    statistics: CatchUpStatistics,
+}
+
+/// The failures of one call.
+struct Attempts {
+    deadline: Instant,
+    last_errors: BTreeMap<usize, (String, GatewayError)>,
+}
+
+impl QueryClient {
+    /// Creates a client whose state is in memory only.
+    pub fn new(pool: GatewayPool, light_client: LightClient, config: QueryConfig) -> Self {
+        let (failover, statistics) = (Failover::new(pool, 0), CatchUpStatistics::default());
+        Self { light_client, store: None, failover, config, statistics }
+    }
+
+    /// Creates a client that saves its state to `store` after every page and before it returns a result.
+    ///
+    /// # Errors
+    /// Returns [`ClientError::Storage`] if the state cannot be loaded.
+    pub fn with_store(pool: GatewayPool, store: Box<dyn StateStore>, config: QueryConfig) -> Result<Self, ClientError> {
+        let light_client = store.load_light_client()?;
+        Ok(Self { store: Some(store), ..Self::new(pool, light_client, config) })
+    }
+
+    /// Returns the trusted state.
+    pub fn get_light_client(&self) -> &LightClient {
+        &self.light_client
+    }
+
+    /// Returns the cost of all catch-up so far.
+    pub fn get_statistics(&self) -> CatchUpStatistics {
+        self.statistics
+    }
+
+    /// Advances to a current finalized header. After a failure or a crash, a later call resumes at the last valid page.
+    ///
+    /// # Errors
+    /// Returns [`ClientError`] if the state is expired, frozen or not writable, or no gateway is honest and current.
+    pub async fn catch_up(&mut self) -> Result<(), ClientError> {
+        let mut attempts = self.start_attempts();
+        loop {
+            let gateway = self.failover.start_attempt().await;
+            let result = self.apply_pages(&gateway).await;
+            if let Some(()) = self.finish_attempt(&mut attempts, &gateway, result).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the record of `address`, or its absence, before a current final block. That block's own receipts are
+    /// not in the record; see [`QueryClient::fetch_settled_account`].
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn fetch_account(&mut self, address: &Address) -> Result<(VerifiedAccount, Proof), ClientError> {
+        let select_account = |verified, client: &Self| match verified {
+            Verified::Account(account) if account.get_address() == *address => {
+                client.check_timestamp(account.get_block().get_timestamp_ms()).map(|()| account)
+            }
+            _ => Err(GatewayError::Malformed(format!("the proof is not an account proof for {address}"))),
+        };
+        self.fetch_proof(&paths::fill_path(paths::ACCOUNT_PROOF, address), select_account).await
+    }
+
+    /// Returns the record of `address` with every receipt that the gateway holds as final at the time of the call. It
+    /// waits for the next final block, because a header commits to the state after its parent.
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn fetch_settled_account(&mut self, address: &Address) -> Result<(VerifiedAccount, Proof), ClientError> {
+        self.fetch_account(address).await?;
+        let initial_height = self.light_client.get_finalized_height();
+        // The loop ends, because an unchanged header becomes stale.
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let (account, proof) = self.fetch_account(address).await?;
+            if account.get_block().get_height() > initial_height {
+                return Ok((account, proof));
+            }
+        }
+    }
+
+    /// Returns the final receipt of transaction `id`. A failure does not prove that the transaction has no receipt.
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<(VerifiedReceipts, Proof), ClientError> {
+        let select_receipt = |verified, _: &Self| match verified {
+            Verified::Receipts(receipts) => match receipts.get_receipts().iter().find(|receipt| receipt.id != *id) {
+                Some(receipt) => Err(GatewayError::ForeignReceipt(receipt.id)),
+                None => Ok(receipts),
+            },
+            _ => Err(GatewayError::Malformed("the proof is not a payment proof".into())),
+        };
+        self.fetch_proof(&paths::fill_path(paths::PAYMENT_PROOF, id), select_receipt).await
+    }
+
+    /// Asks every gateway for its block at the finalized height, and returns those that could not prove one.
+    ///
+    /// # Errors
+    /// Returns [`ClientError::Unusable`], with the state frozen, if a gateway proves another block.
+    pub async fn cross_check_gateways(&mut self) -> Result<Vec<(String, GatewayError)>, ClientError> {
+        let mut failures = Vec::new();
+        for gateway in self.failover.get_pool().clone().get_gateways() {
+            let mut copy = self.light_client.clone();
+            match limit_response_time(self.config.response_timeout, cross_check_gateway(&mut copy, gateway)).await {
+                Ok(()) => {}
+                Err(Failure::Gateway(error)) => failures.push((gateway.to_string(), error)),
+                Err(Failure::Client(error)) => {
+                    self.light_client = copy;
+                    self.save_state()?;
+                    return Err(error);
+                }
+            }
+        }
+        Ok(failures)
+    }
+
+    /// Requests the proof at `path`. `select_result` checks that the verified value answers the request.
+    async fn fetch_proof<T>(
+        &mut self,
+        path: &str,
+        select_result: impl Fn(Verified, &Self) -> Result<T, GatewayError>,
+    ) -> Result<(T, Proof), ClientError> {
+        let mut attempts = self.start_attempts();
+        loop {
+            let gateway = self.failover.start_attempt().await;
+            let result = self.verify_response(&gateway, path).await;
+            let result = result.and_then(|(verified, proof)| Ok((select_result(verified, self)?, proof)));
+            if let Some(result) = self.finish_attempt(&mut attempts, &gateway, result).await? {
+                return Ok(result);
+            }
+        }
+    }
+
+    async fn verify_response(&mut self, gateway: &Gateway, path: &str) -> Result<(Verified, Proof), Failure> {
+        self.light_client.check_usable(get_unix_time_ms())?;
+        let response_timeout = self.failover.scale_timeout(self.config.response_timeout);
+        let mut proof = limit_response_time(response_timeout, gateway.fetch_binary(path)).await?;
+        let mut result = self.light_client.verify_proof(&proof, get_unix_time_ms());
+        if result.as_ref().is_err_and(|error| error.get_recovery() == Recovery::CatchUp) {
+            self.apply_pages(gateway).await?;
+            proof = limit_response_time(response_timeout, gateway.fetch_binary(path)).await?;
+            result = self.light_client.verify_proof(&proof, get_unix_time_ms());
+        }
+        Ok((result?, proof))
+    }
+
+    /// Applies pages until one has a head. Each other page raises the known term, which the local clock bounds.
+    async fn apply_pages(&mut self, gateway: &Gateway) -> Result<(), Failure> {
+        self.light_client.check_usable(get_unix_time_ms())?;
+        let response_timeout = self.failover.scale_timeout(self.config.response_timeout);
+        loop {
+            let (term, height) = (self.light_client.get_known_term(), self.light_client.get_finalized_height());
+            let path = format!("{}?term={term}&height={height}", paths::CATCH_UP);
+            let bytes = limit_response_time(response_timeout, gateway.fetch_bytes(&path)).await?;
+            self.statistics.round_trip_count += 1;
+            self.statistics.downloaded_bytes += bytes.len();
+            let progress = self.light_client.verify_page(&CatchUpPage::from_bytes(&bytes)?, get_unix_time_ms())?;
+            self.statistics.signature_check_count += progress.signature_count;
+            if progress.is_complete {
+                return Ok(self.check_timestamp(self.light_client.get_finalized().get_timestamp_ms())?);
+            }
+            self.save_state().map_err(Failure::Client)?;
+        }
+    }
+
+    fn check_timestamp(&self, timestamp_ms: u64) -> Result<(), GatewayError> {
+        let age_ms = get_unix_time_ms().saturating_sub(timestamp_ms);
+        check_age(self.light_client.get_parameters(), age_ms, self.config.max_staleness)
+    }
+
+    fn save_state(&self) -> Result<(), ClientError> {
+        Ok(self.store.as_ref().map_or(Ok(()), |store| store.save_light_client(&self.light_client))?)
+    }
+
+    fn start_attempts(&self) -> Attempts {
+        Attempts { deadline: Instant::now() + self.config.retry_timeout, last_errors: BTreeMap::new() }
+    }
+
+    /// Saves the state, and returns the value of `result`, or `None` if the caller should try the next gateway.
+    async fn finish_attempt<T>(
+        &mut self,
+        attempts: &mut Attempts,
+        gateway: &Gateway,
+        result: Result<T, Failure>,
+    ) -> Result<Option<T>, ClientError> {
+        self.save_state()?;
+        let mut error = match result {
+            Ok(value) => {
+                self.failover.record_success();
+                return Ok(Some(value));
+            }
+            Err(Failure::Client(error)) => return Err(error),
+            Err(Failure::Gateway(error)) => error,
+        };
+        let expected_chain_id = *self.light_client.get_chain_id();
+        if matches!(error, GatewayError::InvalidProof(_))
+            && let Ok(status) = limit_response_time(self.config.response_timeout, gateway.fetch_status()).await
+            && status.chain_id != expected_chain_id
+        {
+            error = GatewayError::ForeignChain { chain_id: status.chain_id, expected_chain_id };
+        }
+        let gateway_index = self.failover.get_gateway_index();
+        self.failover.record_failure(&error);
+        attempts.last_errors.insert(gateway_index, (gateway.to_string(), error));
+        let has_tried_all = attempts.last_errors.len() == self.failover.get_pool().get_gateways().len();
+        if has_tried_all && attempts.deadline <= Instant::now() {
+            return Err(ClientError::Unavailable(std::mem::take(&mut attempts.last_errors).into_values().collect()));
+        }
+        Ok(None)
+    }
+}
+
+/// Verifies the block that `gateway` holds at the finalized height of `light_client`. Another block freezes the client.
+/// The call waits while that height is not final on `gateway`.
+pub(crate) async fn cross_check_gateway(light_client: &mut LightClient, gateway: &Gateway) -> Result<(), Failure> {
+    let expected_height = light_client.get_finalized_height();
+    let path = format!("{}?height={expected_height}", paths::FINALITY_PROOF);
+    let proof = loop {
+        match gateway.fetch_binary(&path).await {
+            Err(GatewayError::Refused(error)) if error.code == ErrorCode::NotFinal => sleep(POLL_INTERVAL).await,
+            result => break result?,
+        }
+    };
+    match light_client.verify_proof(&proof, get_unix_time_ms())?.get_block().get_height() {
+        height if height == expected_height => Ok(()),
+        height => Err(GatewayError::ForeignHeight { height, expected_height }.into()),
+    }
+}

@@ -1,0 +1,337 @@
+//! Submission of signed transactions, with idempotent retry and gateway failover.
+//!
+//! A transaction ID executes at most once, so resubmitting the same bytes is always safe. A gateway's acceptance is
+//! not durable: the gateway can stop before its peers have the transaction. The submitter therefore retains an accepted
+//! transaction until that gateway has finalized a later block, and resubmits it to another gateway if the first one
+//! fails or falls behind. This is a liveness mechanism. Only a proof tells what happened to a transaction.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tilbury_api::{ApiError, ErrorCode};
+use tilbury_types::{ChainParameters, Transaction, encode};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep, sleep_until};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::failover::check_age;
+use crate::gateway::{Gateway, GatewayPool, limit_response_time};
+use crate::{GatewayError, get_unix_time_ms};
+
+/// Maximum number of transactions in one request.
+const MAX_REQUEST_TRANSACTION_COUNT: usize = 1024;
+/// Maximum number of concurrent submission requests to one gateway.
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
+/// A request counts as one more concurrent request for each such number of transactions, which bounds a gateway's backlog.
+const TRANSACTION_COUNT_PER_PERMIT: usize = 256;
+/// Minimum time between two partly filled requests to one gateway. A transaction after a longer gap is sent at once.
+const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(1);
+/// Time between status requests to a gateway that has unsettled transactions or is unavailable.
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+/// Time before a retry when a gateway is overloaded or no gateway is available.
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Settings of a [`Submitter`].
+#[derive(Clone, Debug)]
+pub struct SubmitterConfig {
+    /// Maximum number of transactions that are queued, in flight or retained.
+    pub max_pending_count: usize,
+    /// Number of retries of a transaction that gateways refuse because of overload, before it is reported as refused.
+    pub max_overload_retry_count: u32,
+    /// Time after which a gateway that does not answer counts as unavailable.
+    pub response_timeout: Duration,
+}
+
+impl Default for SubmitterConfig {
+    fn default() -> Self {
+        Self {
+            max_pending_count: 1_000_000,
+            max_overload_retry_count: u32::MAX,
+            response_timeout: Duration::from_millis(1500),
+        }
+    }
+}
+
+/// Why the submitter stopped sending a transaction. This is no proof that the transaction will not execute.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RefusalReason {
+    /// Every gateway refused the transaction, or the overload retries are exhausted.
+    #[error("the gateway refused the transaction: {0}")]
+    Gateway(ApiError),
+    /// The transaction's validity ended before a gateway that follows the chain accepted it.
+    #[error("valid_until_ms passed before a gateway that follows the chain accepted the transaction")]
+    Expired,
+}
+
+/// A transaction that the submitter has stopped sending.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refusal {
+    /// The `tag` that was passed to [`Submitter::submit_transaction`].
+    pub tag: u64,
+    /// Whether a gateway had accepted an earlier attempt, so that the transaction has probably executed.
+    pub was_accepted: bool,
+    /// The cause.
+    pub reason: RefusalReason,
+}
+
+/// The submitter holds `max_pending_count` transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the submitter already holds max_pending_count {0} transactions")]
+pub struct QueueFullError(pub usize);
+
+/// Sends transactions to gateways. Clones share the queues, and dropping the last clone stops all retries.
+#[derive(Clone)]
+pub struct Submitter {
+    shared: Arc<Shared>,
+    _drop_guard: Arc<DropGuard>,
+}
+
+struct Submission {
+    bytes: Vec<u8>,
+    tag: u64,
+    valid_until_ms: u64,
+    was_accepted: bool,
+    overload_count: u32,
+    refusal_count: usize,
+}
+
+/// The submitter's state for one gateway. `Shared::pending_count` bounds both queues.
+struct Route {
+    gateway: Arc<Gateway>,
+    queue: mpsc::UnboundedSender<Submission>,
+    /// Accepted transactions with their time of acceptance, oldest first.
+    unsettled: Mutex<VecDeque<(u64, Vec<Submission>)>>,
+    is_available: AtomicBool,
+}
+
+struct Shared {
+    routes: Vec<Route>,
+    parameters: ChainParameters,
+    config: SubmitterConfig,
+    pending_count: AtomicUsize,
+    report_refusal: Box<dyn Fn(Refusal) + Send + Sync>,
+    cancellation: CancellationToken,
+}
+
+impl Submitter {
+    /// Starts the submitter's tasks on the current Tokio runtime. They call `report_refusal`, which must not block.
+    pub fn start(
+        pool: &GatewayPool,
+        parameters: ChainParameters,
+        config: SubmitterConfig,
+        report_refusal: impl Fn(Refusal) + Send + Sync + 'static,
+    ) -> Self {
+        let create_route = |gateway: &Arc<Gateway>| {
+            let (queue, receiver) = mpsc::unbounded_channel();
+            let is_available = AtomicBool::new(true);
+            (Route { gateway: gateway.clone(), queue, unsettled: Mutex::default(), is_available }, receiver)
+        };
+        let (routes, receivers): (_, Vec<_>) = pool.get_gateways().iter().map(create_route).unzip();
+        let cancellation = CancellationToken::new();
+        let drop_guard = Arc::new(cancellation.clone().drop_guard());
+        let report_refusal = Box::new(report_refusal);
+        let pending_count = AtomicUsize::new(0);
+        let shared = Arc::new(Shared { routes, parameters, config, pending_count, report_refusal, cancellation });
+        for (index, receiver) in receivers.into_iter().enumerate() {
+            shared.spawn_task(shared.clone().dispatch_requests(index, receiver));
+            shared.spawn_task(shared.clone().monitor_gateway(index));
+        }
+        Self { shared, _drop_guard: drop_guard }
+    }
+
+    /// Queues `transaction` for the first available gateway from `gateway_index` on, modulo the number of gateways.
+    /// It does not block, and any thread can call it. `tag` identifies the transaction in a [`Refusal`].
+    ///
+    /// # Errors
+    /// Returns [`QueueFullError`] if the submitter holds `max_pending_count` transactions.
+    pub fn submit_transaction(
+        &self,
+        transaction: &Transaction,
+        gateway_index: usize,
+        tag: u64,
+    ) -> Result<(), QueueFullError> {
+        let shared = &self.shared;
+        if shared.pending_count.fetch_add(1, Ordering::Relaxed) >= shared.config.max_pending_count {
+            shared.pending_count.fetch_sub(1, Ordering::Relaxed);
+            return Err(QueueFullError(shared.config.max_pending_count));
+        }
+        let submission = Submission {
+            bytes: encode(transaction),
+            tag,
+            valid_until_ms: transaction.body.valid_until_ms,
+            was_accepted: false,
+            overload_count: 0,
+            refusal_count: 0,
+        };
+        let gateway_index = gateway_index % shared.routes.len();
+        shared.enqueue_submission(shared.find_available_route(gateway_index).unwrap_or(gateway_index), submission);
+        Ok(())
+    }
+
+    /// Returns the number of transactions that are queued, in flight or retained for resubmission.
+    pub fn get_pending_count(&self) -> usize {
+        self.shared.pending_count.load(Ordering::Relaxed)
+    }
+}
+
+fn is_overload(error: &ApiError) -> bool {
+    matches!(error.code, ErrorCode::Overloaded | ErrorCode::RateLimited)
+}
+
+impl Shared {
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.cancellation.clone().run_until_cancelled_owned(task));
+    }
+
+    fn find_available_route(&self, first_index: usize) -> Option<usize> {
+        let mut indices = (0..self.routes.len()).map(|offset| (first_index + offset) % self.routes.len());
+        indices.find(|index| self.routes[*index].is_available.load(Ordering::Relaxed))
+    }
+
+    fn enqueue_submission(&self, index: usize, submission: Submission) {
+        // The receiver is closed only after cancellation, which discards all submissions.
+        let _ = self.routes[index].queue.send(submission);
+    }
+
+    fn refuse_submission(&self, submission: &Submission, reason: RefusalReason) {
+        (self.report_refusal)(Refusal { tag: submission.tag, was_accepted: submission.was_accepted, reason });
+        self.pending_count.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    /// Queues `submissions` for the next gateway after `failed_index`, after at least `delay`.
+    fn resubmit_transactions(self: &Arc<Self>, failed_index: usize, submissions: Vec<Submission>, delay: Duration) {
+        if submissions.is_empty() {
+            return;
+        }
+        let shared = self.clone();
+        self.spawn_task(async move {
+            let next_index = (failed_index + 1) % shared.routes.len();
+            sleep(if shared.find_available_route(next_index).is_some() { delay } else { RETRY_DELAY }).await;
+            let index = shared.find_available_route(next_index).unwrap_or(next_index);
+            let now_ms = get_unix_time_ms();
+            for submission in submissions {
+                if submission.valid_until_ms < now_ms {
+                    shared.refuse_submission(&submission, RefusalReason::Expired);
+                } else {
+                    shared.enqueue_submission(index, submission);
+                }
+            }
+        });
+    }
+
+    /// Marks the gateway at `index` as unavailable, and resubmits the transactions that it has not settled.
+    fn fail_over(self: &Arc<Self>, index: usize, cause: impl std::fmt::Display) {
+        let route = &self.routes[index];
+        if route.is_available.swap(false, Ordering::Relaxed) {
+            tracing::warn!(gateway = %route.gateway, %cause, "gateway is unavailable for submission");
+        }
+        let unsettled = std::mem::take(&mut *route.unsettled.lock());
+        // The newest transactions are the least likely to have reached another node.
+        let submissions = unsettled.into_iter().rev().flat_map(|(_, submissions)| submissions).collect();
+        self.resubmit_transactions(index, submissions, Duration::ZERO);
+    }
+
+    async fn dispatch_requests(self: Arc<Self>, index: usize, mut receiver: mpsc::UnboundedReceiver<Submission>) {
+        let request_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT));
+        while let Ok(permit) = request_permits.clone().acquire_owned().await {
+            let mut submissions = Vec::new();
+            receiver.recv_many(&mut submissions, MAX_REQUEST_TRANSACTION_COUNT).await;
+            if self.find_available_route(index).is_some_and(|available_index| available_index != index) {
+                self.resubmit_transactions(index, submissions, Duration::ZERO);
+                continue;
+            }
+            let extra_permit_count = (submissions.len() / TRANSACTION_COUNT_PER_PERMIT) as u32;
+            let extra_permits = request_permits.clone().acquire_many_owned(extra_permit_count).await;
+            let next_request_time = Instant::now() + MIN_REQUEST_INTERVAL;
+            let is_full = submissions.len() == MAX_REQUEST_TRANSACTION_COUNT;
+            let shared = self.clone();
+            self.spawn_task(async move {
+                shared.send_request(index, submissions).await;
+                drop((permit, extra_permits));
+            });
+            if !is_full {
+                sleep_until(next_request_time).await;
+            }
+        }
+    }
+
+    async fn send_request(self: &Arc<Self>, index: usize, submissions: Vec<Submission>) {
+        let route = &self.routes[index];
+        let encodings = submissions.iter().map(|submission| submission.bytes.as_slice());
+        let request = route.gateway.submit_transactions(encodings);
+        let mut refusals: HashMap<_, _> = match limit_response_time(self.config.response_timeout, request).await {
+            Ok(refusals) => refusals.into_iter().map(|refusal| (refusal.index as usize, refusal.error)).collect(),
+            Err(GatewayError::Refused(error)) if is_overload(&error) => {
+                (0..submissions.len()).map(|submission_index| (submission_index, error.clone())).collect()
+            }
+            Err(cause) => {
+                self.fail_over(index, cause);
+                return self.resubmit_transactions(index, submissions, Duration::ZERO);
+            }
+        };
+        let (mut accepted, mut retried) = (Vec::with_capacity(submissions.len()), Vec::new());
+        for (submission_index, mut submission) in submissions.into_iter().enumerate() {
+            let Some(error) = refusals.remove(&submission_index) else {
+                submission.was_accepted = true;
+                accepted.push(submission);
+                continue;
+            };
+            // One gateway's refusal can be false, so every gateway gets an attempt.
+            let is_exhausted = if is_overload(&error) {
+                submission.overload_count = submission.overload_count.saturating_add(1);
+                submission.overload_count > self.config.max_overload_retry_count
+            } else {
+                submission.refusal_count += usize::from(!error.code.is_retryable());
+                submission.refusal_count >= self.routes.len()
+            };
+            if is_exhausted {
+                self.refuse_submission(&submission, RefusalReason::Gateway(error));
+            } else {
+                retried.push(submission);
+            }
+        }
+        if !accepted.is_empty() {
+            route.unsettled.lock().push_back((get_unix_time_ms(), accepted));
+        }
+        self.resubmit_transactions(index, retried, RETRY_DELAY);
+    }
+
+    async fn monitor_gateway(self: Arc<Self>, index: usize) {
+        let route = &self.routes[index];
+        loop {
+            sleep(STATUS_INTERVAL).await;
+            if route.is_available.load(Ordering::Relaxed) && route.unsettled.lock().is_empty() {
+                continue;
+            }
+            match limit_response_time(self.config.response_timeout, route.gateway.fetch_status()).await {
+                Ok(status) => self.settle_submissions(index, status.finalized_timestamp_ms),
+                Err(cause) => self.fail_over(index, cause),
+            }
+        }
+    }
+
+    /// Releases the transactions that the gateway accepted at least one slot before its latest finalized block.
+    fn settle_submissions(self: &Arc<Self>, index: usize, finalized_time_ms: u64) {
+        let route = &self.routes[index];
+        let slot_duration_ms = self.parameters.slot_duration_ms;
+        let mut unsettled = route.unsettled.lock();
+        while let Some((_, submissions)) =
+            unsettled.pop_front_if(|(accepted_ms, _)| *accepted_ms + slot_duration_ms <= finalized_time_ms)
+        {
+            self.pending_count.fetch_sub(submissions.len(), Ordering::Relaxed);
+        }
+        let oldest_accepted_ms = unsettled.front().map(|(accepted_ms, _)| *accepted_ms);
+        drop(unsettled);
+        let check_time = |time_ms: u64| {
+            check_age(&self.parameters, get_unix_time_ms().saturating_sub(time_ms), self.config.response_timeout)
+        };
+        if let Some(Err(cause)) = oldest_accepted_ms.map(check_time) {
+            self.fail_over(index, cause);
+        } else if check_time(finalized_time_ms).is_ok() {
+            route.is_available.store(true, Ordering::Relaxed);
+        }
+    }
+}
