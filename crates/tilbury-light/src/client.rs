@@ -288,13 +288,20 @@ impl LightClient {
         Ok(block)
     }
 
-    /// Compares the finalized header with that of `other`, a copy of this client that followed another gateway.
+    /// Compares this client with `other`, a copy of it that followed another gateway.
     ///
     /// # Errors
-    /// Freezes this client and returns [`VerifyError::ConflictDetected`] if the headers contradict each other.
+    /// Freezes this client, and returns [`VerifyError::ConflictDetected`] if the finalized headers contradict each
+    /// other, or [`VerifyError::Frozen`] if either client was frozen before.
     pub fn cross_check(&mut self, other: &Self) -> Result<(), VerifyError> {
-        let is_comparable = self.chain_id == other.chain_id && self.conflict.is_none();
-        if is_comparable && are_conflicting(&self.parameters, &self.trusted.finalized, &other.trusted.finalized) {
+        if self.chain_id != other.chain_id {
+            return Ok(());
+        }
+        self.conflict = self.conflict.take().or_else(|| other.conflict.clone());
+        if self.conflict.is_some() {
+            return Err(VerifyError::Frozen);
+        }
+        if are_conflicting(&self.parameters, &self.trusted.finalized, &other.trusted.finalized) {
             return Err(self.freeze(other.trusted.to_claim(), None));
         }
         Ok(())

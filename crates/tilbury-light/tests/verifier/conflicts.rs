@@ -158,4 +158,11 @@ fn cross_check_detects_gateways_on_different_chains() {
         Err(VerifyError::ConflictDetected { height: Height(629), finalized_height: Height(629) })
     );
     assert_eq!(client.get_conflict().unwrap().to_evidence()[0].get_offenders().len(), 31);
+
+    let mut original_client = chain.create_client();
+    assert_eq!(original_client.cross_check(&client), Err(VerifyError::Frozen));
+    assert_eq!(
+        (original_client.get_conflict(), original_client.get_finalized_height()),
+        (client.get_conflict(), Height(0))
+    );
 }

@@ -1,0 +1,73 @@
+//! Writes the gateway responses that the tests of `packages/verifier` replay into the directory `argv[1]`.
+//!
+//! The chain has 45 seats, crosses 1,728 elections, and ends at the present time.
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use tilbury_api::{ReceiptPage, ServerMessage};
+use tilbury_light::test_chain::{Churn, TestChain};
+use tilbury_light::{CatchUpPage, CatchUpPlanner, CatchUpStep};
+use tilbury_types::{
+    AccountRecord, Address, Amount, AssetId, ChainParameters, Ed25519SecretKey, Hash, HeaderProof, Height, Lane, Proof,
+    Receipt, ReceiptDetail, Reference, ResultCode, ShortBytes, Term, TransactionId, Transfer, encode,
+};
+
+const MERCHANT: Address = Address([2; 32]);
+const PAYMENT_HEIGHT: Height = Height(6 * 1728 + 3);
+
+fn build_receipt(sequence: u64, amount: u64) -> Result<Receipt, Box<dyn Error>> {
+    let reference = Reference::Invoice(ShortBytes::new(format!("order-{sequence}").as_bytes())?);
+    let transfer =
+        Transfer { recipient: MERCHANT, lane: Lane(0), asset: AssetId(0), amount: Amount(amount), reference };
+    Ok(Receipt {
+        id: TransactionId([sequence as u8; 32]),
+        sender: Address([1; 32]),
+        outgoing_sequence: sequence,
+        fee: Amount(10),
+        code: ResultCode::SUCCESS,
+        detail: ReceiptDetail::Transfer { transfer, incoming_sequence: sequence },
+    })
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let output_directory = PathBuf::from(std::env::args_os().nth(1).ok_or("missing output directory")?);
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let defaults = ChainParameters::new(now_ms - PAYMENT_HEIGHT.0 * 750, 45);
+    let parameters = ChainParameters { epoch_length: 6, switch_delay: 2, ..defaults };
+    let mut chain = TestChain::new(parameters, Churn::Pool);
+    chain.extend_to(Height(PAYMENT_HEIGHT.0 - 1));
+    let mut fork = chain.clone();
+    fork.append_edited_block(Vec::new(), |header| header.body_root = Hash::ZERO);
+    fork.append_block(Vec::new());
+    chain.set_account(MERCHANT, AccountRecord { balances: vec![(AssetId(0), Amount(5))], ..AccountRecord::default() });
+    chain.append_block(vec![build_receipt(1, 1250)?, build_receipt(2, u64::MAX)?]);
+    chain.append_block(Vec::new());
+
+    let head = chain.prove_finality(PAYMENT_HEIGHT);
+    let page = CatchUpPlanner::new(parameters).plan_page(&chain, Term(0), &head)?;
+    let handoffs = (1..=45).map(|term| CatchUpStep::Handoff(chain.prove_handoff(Term(term))));
+    let handoff_page = CatchUpPage { steps: handoffs.collect(), head: None };
+    let mut operator_client = chain.create_client();
+    operator_client.verify_page(&page, now_ms)?;
+    let operator_key = Ed25519SecretKey::from_seed([7; 32]);
+    let payment = chain.prove_payment(HeaderProof::Finality(head.clone()), &[0, 1]);
+    let addresses = serde_json::json!({ "merchant": MERCHANT, "operator": operator_key.get_address() });
+    for (name, content) in [
+        ("genesis.json", serde_json::to_vec(chain.get_genesis())?),
+        ("addresses.json", serde_json::to_vec(&addresses)?),
+        ("catch-up-page", encode(&page)),
+        ("handoff-page", encode(&handoff_page)),
+        ("payment-proof", encode(&Proof::Payment(payment.clone()))),
+        ("payment-message", encode(&ServerMessage::Payment(payment.clone()))),
+        ("receipt-page", encode(&ReceiptPage { proofs: vec![payment], finalized_height: PAYMENT_HEIGHT })),
+        ("empty-receipt-page", encode(&ReceiptPage { proofs: Vec::new(), finalized_height: PAYMENT_HEIGHT })),
+        ("account-proof", encode(&Proof::Account(chain.prove_account(HeaderProof::Finality(head), MERCHANT)))),
+        ("conflicting-proof", encode(&Proof::Finality(fork.prove_finality(PAYMENT_HEIGHT)))),
+        ("checkpoint-file", operator_client.export_checkpoint(&operator_key, now_ms)?.to_bytes()),
+    ] {
+        std::fs::write(output_directory.join(name), content)?;
+    }
+    Ok(())
+}

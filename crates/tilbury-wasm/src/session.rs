@@ -1,0 +1,186 @@
+//! The methods of the module, and their JSON results.
+
+use std::fmt::Display;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use tilbury_api::{AmountView, FinalityMode, ReceiptPage, ReceiptView, ServerMessage};
+use tilbury_light::{
+    CatchUpPage, CheckpointFile, FinalityRule, LightClient, Recovery, Settings, Verified, VerifyError,
+};
+use tilbury_types::{Address, AssetRecord, Genesis, Proof, decode, encode};
+
+/// A client, and the assets of its genesis document, which give amounts their precision.
+pub(crate) struct Session {
+    client: LightClient,
+    assets: Vec<AssetRecord>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct CreateOptions {
+    genesis: String,
+    #[serde(default)]
+    finality: FinalityMode,
+    max_clock_drift_ms: Option<u64>,
+    operator_key: Option<Address>,
+}
+
+#[derive(Serialize)]
+pub(crate) struct CallError {
+    message: String,
+    /// `None` if the caller's own input is invalid.
+    recovery: Option<&'static str>,
+}
+
+impl CallError {
+    fn from_input(cause: impl Display) -> Self {
+        Self { message: cause.to_string(), recovery: None }
+    }
+}
+
+impl From<VerifyError> for CallError {
+    fn from(error: VerifyError) -> Self {
+        let recovery = match error.get_recovery() {
+            Recovery::CatchUp => "catch_up",
+            Recovery::RequestAncestry => "request_ancestry",
+            Recovery::ImportCheckpoint => "import_checkpoint",
+            Recovery::ChangeGateway => "change_gateway",
+        };
+        Self { message: error.to_string(), recovery: Some(recovery) }
+    }
+}
+
+/// Runs the method `name`. The output is JSON, except that of `get_state` and `get_conflict`.
+pub(crate) fn call_method(
+    session: &mut Option<Session>,
+    name: &[u8],
+    input: &[u8],
+    now_ms: u64,
+) -> Result<Vec<u8>, CallError> {
+    let Some(session) = session else {
+        // The first call is `create`.
+        return Ok(session.insert(Session::create(input)?).describe_status().to_string().into_bytes());
+    };
+    let output = match name {
+        b"get_state" => return Ok(session.client.to_bytes()),
+        b"get_conflict" => return Ok(session.client.get_conflict().map(encode).unwrap_or_default()),
+        b"get_status" => session.describe_status(),
+        b"restore_state" => session.restore_state(input)?,
+        b"import_checkpoint" => {
+            let file = CheckpointFile::from_bytes(input).map_err(CallError::from_input)?;
+            session.client.import_checkpoint(&file, now_ms).map_err(CallError::from_input)?;
+            session.describe_status()
+        }
+        b"verify_proof" => session.verify_proof(&decode(input).map_err(VerifyError::Decode)?, now_ms)?,
+        b"verify_catch_up_page" => session.verify_catch_up_page(input, now_ms)?,
+        b"verify_receipt_page" => session.verify_receipt_page(input, now_ms)?,
+        b"verify_message" => session.verify_message(input, now_ms)?,
+        _ => return Err(CallError::from_input("unknown method")),
+    };
+    Ok(output.to_string().into_bytes())
+}
+
+impl Session {
+    fn create(input: &[u8]) -> Result<Self, CallError> {
+        let options: CreateOptions = serde_json::from_slice(input)
+            .map_err(|error| CallError::from_input(format_args!("invalid options: {error}")))?;
+        let genesis: Genesis = serde_json::from_str(&options.genesis)
+            .map_err(|error| CallError::from_input(format_args!("invalid genesis: {error}")))?;
+        let settings = Settings {
+            finality_rule: match options.finality {
+                FinalityMode::DirectChild => FinalityRule::DirectChild,
+                FinalityMode::Commit => FinalityRule::Commit,
+            },
+            max_clock_drift_ms: options.max_clock_drift_ms.unwrap_or(Settings::default().max_clock_drift_ms),
+            operator_key: options.operator_key,
+        };
+        let client = LightClient::from_genesis(&genesis).map_err(CallError::from_input)?.with_settings(settings);
+        Ok(Self { client, assets: genesis.assets })
+    }
+
+    fn restore_state(&mut self, input: &[u8]) -> Result<Value, CallError> {
+        let client = LightClient::from_bytes(input).map_err(CallError::from_input)?;
+        let (chain_id, expected_id) = (client.get_chain_id(), self.client.get_chain_id());
+        if chain_id != expected_id {
+            return Err(CallError::from_input(format_args!("state is for chain {chain_id}, expected {expected_id}")));
+        }
+        self.client = client;
+        Ok(self.describe_status())
+    }
+
+    fn describe_status(&self) -> Value {
+        let finalized = self.client.get_finalized();
+        json!({
+            "chain_id": self.client.get_chain_id(),
+            "finalized_height": finalized.get_height(),
+            "finalized_hash": finalized.get_id().hash,
+            "finalized_timestamp_ms": finalized.get_timestamp_ms(),
+            "known_term": self.client.get_known_term(),
+            "expiry_ms": self.client.get_expiry_ms(),
+            "is_frozen": self.client.get_conflict().is_some(),
+        })
+    }
+
+    fn verify_proof(&mut self, proof: &Proof, now_ms: u64) -> Result<Value, VerifyError> {
+        let verified = self.client.verify_proof(proof, now_ms)?;
+        let block = verified.get_block();
+        let mut output = json!({ "height": block.get_height(), "hash": block.get_id().hash, "timestamp_ms": block.get_timestamp_ms() });
+        match &verified {
+            Verified::Header(_) => {}
+            Verified::Receipts(verified) => {
+                let views = verified.get_receipts().iter().map(|receipt| ReceiptView::new(&self.assets, receipt));
+                output["receipts"] = json!(views.collect::<Vec<_>>());
+            }
+            Verified::Account(account) => {
+                let record = account.get_record().cloned().unwrap_or_default();
+                let balances =
+                    record.balances.iter().map(|(asset, amount)| AmountView::new(&self.assets, *asset, *amount));
+                let lanes = (record.incoming_sequences.iter())
+                    .map(|(lane, sequence)| json!({ "lane": lane, "incoming_sequence": sequence }));
+                output["account"] = json!({
+                    "address": account.get_address(),
+                    "balances": balances.collect::<Vec<_>>(),
+                    "outgoing_sequence": record.outgoing_sequence,
+                    "lanes": lanes.collect::<Vec<_>>(),
+                });
+            }
+        }
+        Ok(output)
+    }
+
+    fn verify_catch_up_page(&mut self, input: &[u8], now_ms: u64) -> Result<Value, VerifyError> {
+        let progress = self.client.verify_page(&CatchUpPage::from_bytes(input)?, now_ms)?;
+        Ok(json!({ "is_complete": progress.is_complete }))
+    }
+
+    /// Verifies all proofs of a page. Unless a proof freezes the client, a refusal undoes the proofs before it.
+    fn verify_receipt_page(&mut self, input: &[u8], now_ms: u64) -> Result<Value, VerifyError> {
+        self.client.check_usable(now_ms)?;
+        let (page, previous_client): (ReceiptPage, _) = (decode(input)?, self.client.clone());
+        let result: Result<Value, _> =
+            page.proofs.into_iter().map(|proof| self.verify_proof(&Proof::Payment(proof), now_ms)).collect();
+        if result.is_err() && self.client.get_conflict().is_none() {
+            self.client = previous_client;
+        }
+        result
+    }
+
+    fn verify_message(&mut self, input: &[u8], now_ms: u64) -> Result<Value, CallError> {
+        let proof = match decode(input).map_err(VerifyError::Decode)? {
+            ServerMessage::Payment(proof) => Proof::Payment(proof),
+            ServerMessage::Handoff(proof) => Proof::Handoff(proof),
+            ServerMessage::Finality(proof) => Proof::Finality(proof),
+            ServerMessage::Account(proof) => Proof::Account(proof),
+            ServerMessage::CatchUp(page) => {
+                return Ok(self.verify_catch_up_page(&page, now_ms).map(|_| Value::Null)?);
+            }
+            ServerMessage::Heartbeat { .. } => return Ok(Value::Null),
+            ServerMessage::Error(error) => {
+                let message = format!("gateway ended the subscription: {error}");
+                return Err(CallError { message, recovery: Some("change_gateway") });
+            }
+        };
+        Ok(self.verify_proof(&proof, now_ms)?)
+    }
+}

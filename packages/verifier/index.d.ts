@@ -1,0 +1,92 @@
+export type Bytes = Uint8Array | ArrayBuffer;
+
+/** A refusal. The trusted state is unchanged, unless a conflicting proof froze the client. */
+export class VerifierError extends Error {
+  /** What to do next. `null` if the caller's own input is invalid. */
+  recovery: "catch_up" | "request_ancestry" | "import_checkpoint" | "change_gateway" | null;
+}
+
+export interface Options {
+  /** The text of the genesis document, from a trusted source. Parsing it in JavaScript would round large integers. */
+  genesis: string;
+  /** An earlier result of `getState`. Its settings replace those below. */
+  state?: Bytes;
+  /** The accepted certificates. The default is `direct-child`. */
+  finality?: "direct-child" | "commit";
+  /** How far a header may be ahead of the local clock. The default is 60,000. */
+  maxClockDriftMs?: number;
+  /** The address of the key that signs checkpoint files. */
+  operatorKey?: string;
+}
+
+export interface Status {
+  chain_id: string;
+  finalized_height: number;
+  finalized_hash: string;
+  finalized_timestamp_ms: number;
+  known_term: number;
+  expiry_ms: number;
+  is_frozen: boolean;
+}
+
+/** An exact decimal `value`, such as `"12.50"`, of the asset with the code `asset`. */
+export interface Amount {
+  asset: string;
+  value: string;
+}
+
+export interface Receipt {
+  id: string;
+  sender: string;
+  outgoing_sequence: number;
+  fee: Amount;
+  /** Every value except `success` means "not paid". */
+  result: string;
+  transfer: {
+    recipient: string;
+    lane: number;
+    amount: Amount;
+    incoming_sequence: number;
+    reference: { kind: "invoice" | "partner_address" | "refund"; hex: string; text: string | null } | null;
+  } | null;
+}
+
+/** A final block, with the receipts of a payment proof or the account of an account proof. */
+export interface VerifiedBlock {
+  height: number;
+  hash: string;
+  timestamp_ms: number;
+  receipts?: Receipt[];
+  /** The account after all earlier blocks. An absent account has no balances and no lanes. */
+  account?: {
+    address: string;
+    balances: Amount[];
+    outgoing_sequence: number;
+    lanes: { lane: number; incoming_sequence: number }[];
+  };
+}
+
+/** A light client. `nowMs` defaults to `Date.now()`. Await each asynchronous call before the next call. */
+export class LightClient {
+  private constructor();
+  static create(options: Options): Promise<LightClient>;
+  getStatus(): Status;
+  /** Returns the trusted state. Persist it before acting on a verified result, and after a conflict. */
+  getState(): Uint8Array;
+  /** Returns the encoded conflict that froze the client. */
+  getConflict(): Uint8Array | null;
+  /** Recovers an expired or frozen client, or provisions a new one, from a file that the operator signed. */
+  importCheckpoint(file: Bytes, nowMs?: number): Status;
+  /** Verifies a proof of any kind. The caller must check that the result is about what it asked for. */
+  verifyProof(proof: Bytes, nowMs?: number): VerifiedBlock;
+  /** Verifies a message of a WebSocket subscription. Returns `null` for a heartbeat or a catch-up page. */
+  verifyMessage(message: Bytes, nowMs?: number): VerifiedBlock | null;
+  verifyCatchUpPage(page: Bytes, nowMs?: number): { is_complete: boolean };
+  /** Fetches and verifies catch-up pages up to the gateway's finalized block. */
+  catchUp(gatewayUrl: string | URL): Promise<Status>;
+  /** Returns the lane's next final payments, checked to be successful and consecutive from `fromSequence`. */
+  fetchPayments(
+    gatewayUrl: string | URL,
+    lane: { address: string; lane: number; fromSequence: number },
+  ): Promise<Receipt[]>;
+}
