@@ -1,0 +1,62 @@
+//! Paths and JSON types of the node's admin HTTP API.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tilbury_types::{BlockId, BlsPublicKey, ChainId, NetworkKey, SeatIndex, Slot, Term};
+
+/// `GET` returns the [`NodeStatus`].
+pub const STATUS_PATH: &str = "/status";
+/// `GET` returns the ledger's staking view.
+pub const STAKING_PATH: &str = "/staking";
+/// `GET` returns 200 while the finalized block is recent, and 503 with the cause otherwise.
+pub const HEALTH_PATH: &str = "/health";
+/// `GET` returns 200 while the node is caught up and not fenced, and 503 with the cause otherwise.
+pub const READINESS_PATH: &str = "/ready";
+/// `GET` returns Prometheus metrics.
+pub const METRICS_PATH: &str = "/metrics";
+/// `PUT` replaces the [`TestConditions`]. The path exists only with a `[testing]` section.
+pub const TEST_CONDITIONS_PATH: &str = "/testing/conditions";
+
+/// A node's view of the chain and of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The chain.
+    pub chain_id: ChainId,
+    /// The node's network key.
+    pub network_key: NetworkKey,
+    /// The node's vote key, if it is a validator.
+    pub vote_key: Option<BlsPublicKey>,
+    /// The tip of the preferred branch.
+    pub head: BlockId,
+    /// The highest justified block.
+    pub justified: BlockId,
+    /// The highest final block whose proof is on disk.
+    pub finalized: BlockId,
+    /// The slot of `finalized`.
+    pub finalized_slot: Slot,
+    /// The term that votes on new blocks.
+    pub term: Term,
+    /// The node's seat in `term`.
+    pub seat: Option<SeatIndex>,
+    /// Whether the node holds the highest finality proof that its peers could show.
+    pub is_caught_up: bool,
+    /// Whether the validator refuses to vote because its signer file was lost or old.
+    pub is_fenced: bool,
+    /// Whether validators that hold a quorum were heard from recently.
+    pub is_quorum_reachable: bool,
+    /// Number of connected peers.
+    pub peer_count: usize,
+}
+
+/// Faults that a node of a test network injects into its own traffic.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct TestConditions {
+    /// Extra delay of every ack and vote that the node sends.
+    pub vote_delay_ms: u64,
+    /// One-way delay of everything that the node sends to each peer.
+    pub link_delays_ms: BTreeMap<NetworkKey, f64>,
+    /// Peers with which the node exchanges nothing.
+    pub blocked_peers: BTreeSet<NetworkKey>,
+}

@@ -1,0 +1,141 @@
+//! The layout of a data directory, and what a node derives from each final block.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tilbury_ledger::ExecutedBlock;
+use tilbury_storage::{
+    BlockLog, BlockLogReader, HistoryReader, HistoryStore, RecoveredLog, SnapshotStore, StorageError, TermArchive,
+    TermArchiveReader, TermElection,
+};
+use tilbury_types::{
+    ChainParameters, FinalityProof, Genesis, HandoffProof, Header, Height, Operation, SetDifference, Term, ValidatorSet,
+};
+
+use crate::NodeError;
+
+/// Concurrent readers of the finalized chain.
+#[derive(Clone)]
+pub struct ChainStores {
+    /// The retained blocks and their finality proofs.
+    pub blocks: BlockLogReader,
+    /// All headers.
+    pub history: HistoryReader,
+    /// All validator sets, handoff proofs and checkpoint signatures.
+    pub terms: TermArchiveReader,
+    /// The ledger snapshots.
+    pub snapshots: SnapshotStore,
+}
+
+impl ChainStores {
+    /// Returns the set of `term`, whose election must be final.
+    pub(crate) fn read_validator_set(&self, term: Term) -> Result<Arc<ValidatorSet>, NodeError> {
+        let set = self.terms.read_election(term)?.and_then(|election| ValidatorSet::new(election.seats).ok());
+        set.map(Arc::new).ok_or_else(|| NodeError::InconsistentData(format!("the set of term {term} is missing")))
+    }
+
+    /// Returns the header at `height`, which must be final.
+    pub(crate) fn read_header(&self, height: Height) -> Result<Header, NodeError> {
+        let header = self.history.read_header(height)?;
+        header.ok_or_else(|| NodeError::InconsistentData(format!("the header at height {height} is missing")))
+    }
+
+    /// Returns the stored proof whose proven block is exactly at `height`.
+    pub(crate) fn read_exact_proof(&self, height: Height) -> Result<Option<FinalityProof>, StorageError> {
+        Ok(self.blocks.read_proof(height)?.filter(|proof| proof.get_proven_header().height == height))
+    }
+}
+
+/// The stores that outlive pruning. They are synced before each snapshot; a restart appends the later blocks again.
+pub(crate) struct Archives {
+    pub(crate) history: HistoryStore,
+    pub(crate) terms: TermArchive,
+}
+
+impl Archives {
+    pub(crate) fn sync_files(&mut self) -> Result<(), StorageError> {
+        self.history.sync()?;
+        self.terms.sync()
+    }
+}
+
+/// The writer of a data directory's chain.
+pub struct ChainWriter {
+    /// The block log.
+    pub log: BlockLog,
+    /// Readers of everything that this writer stores.
+    pub stores: ChainStores,
+    pub(crate) archives: Arc<Mutex<Archives>>,
+    parameters: ChainParameters,
+}
+
+impl ChainWriter {
+    /// Opens or creates the chain of `genesis` in `data_directory`.
+    ///
+    /// # Errors
+    /// Returns [`NodeError`] if the directory is locked, damaged, or holds another chain.
+    pub fn open(
+        data_directory: &Path,
+        genesis: &Genesis,
+        segment_bytes: u64,
+    ) -> Result<(Self, RecoveredLog), NodeError> {
+        let mut history = HistoryStore::open(&data_directory.join("history"))?;
+        let header = genesis.build_header();
+        if history.get_reader().read_header(Height(0))?.is_some_and(|stored| stored != header) {
+            return Err(NodeError::from_file(data_directory, "the directory holds a chain with another genesis"));
+        }
+        history.append(&header)?;
+        let mut terms = TermArchive::open(&data_directory.join("terms"))?;
+        let set = genesis.build_validator_set().map_err(|error| NodeError::InconsistentData(error.to_string()))?;
+        terms.append_election(Term(0), &TermElection { seats: set.get_seats().to_vec(), handoff: None })?;
+        terms.append_root(Term(0), &header)?;
+        let (log, recovered) =
+            BlockLog::open(&data_directory.join("blocks"), genesis.compute_chain_id(), segment_bytes)?;
+        let stores = ChainStores {
+            blocks: log.get_reader().clone(),
+            history: history.get_reader().clone(),
+            terms: terms.get_reader().clone(),
+            snapshots: SnapshotStore::open(&data_directory.join("snapshots"))?,
+        };
+        let archives = Arc::new(Mutex::new(Archives { history, terms }));
+        Ok((Self { log, stores, archives, parameters: genesis.parameters }, recovered))
+    }
+
+    /// Records the header, checkpoint signatures, election and term root of the final `block`. Repeating a block has
+    /// no effect. `proof`, if present, proves exactly `block`; the root of a term must have one.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if a write fails or an earlier block is missing.
+    pub fn archive_block(&self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
+        let Archives { history, terms } = &mut *self.archives.lock();
+        history.append(&block.header)?;
+        let signatures = block.applied_operations.iter().filter_map(|operation| match operation {
+            Operation::CheckpointSignature(signed) => Some((signed.vote_key, signed.signature)),
+            _ => None,
+        });
+        let signatures: Vec<_> = signatures.collect();
+        if !signatures.is_empty() {
+            terms.append_signatures(self.parameters.get_term(block.id.height), &signatures)?;
+        }
+        let elected_term = self.parameters.get_elected_term(block.id.height);
+        if let Some(proof) = proof.filter(|_| elected_term.0 == terms.get_reader().get_election_count()) {
+            let seats = block.elected_set.get_seats().to_vec();
+            let difference = SetDifference::compute(block.validator_set.get_seats(), &seats);
+            let handoff = Some(HandoffProof { finality: proof.clone(), difference });
+            terms.append_election(elected_term, &TermElection { seats, handoff })?;
+        }
+        if block.id.height == self.parameters.get_root_height(elected_term) {
+            terms.append_root(elected_term, &block.header)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the archived blocks durable. It must precede the publication of a snapshot.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if an fsync fails.
+    pub fn sync_archives(&self) -> Result<(), StorageError> {
+        self.archives.lock().sync_files()
+    }
+}

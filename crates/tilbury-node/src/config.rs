@@ -1,0 +1,132 @@
+//! The node's TOML configuration. `docs/operations.md` documents every key.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tilbury_types::Endpoint;
+
+use crate::{NodeError, TestConditions};
+
+/// The configuration of one validator or gateway. Relative paths are relative to the configuration file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The genesis document (JSON).
+    pub genesis_file: PathBuf,
+    /// The genesis allocations. A node without this file starts from a peer's snapshot.
+    pub allocations_file: Option<PathBuf>,
+    /// The directory of the block log, the snapshots and the signer file.
+    pub data_directory: PathBuf,
+    /// The key that authenticates peer connections.
+    pub network_key_file: PathBuf,
+    /// The vote key. A node with a vote key is a validator.
+    pub vote_key_file: Option<PathBuf>,
+    /// Peer connections.
+    #[serde(default)]
+    pub network: NetworkSection,
+    /// The status, health and metrics endpoints.
+    #[serde(default)]
+    pub admin: AdminSection,
+    /// Retention and snapshots.
+    #[serde(default)]
+    pub storage: StorageSection,
+    /// The client API. `tilbury-gateway` defines and checks its keys.
+    pub gateway: Option<toml::Table>,
+    /// Fault injection and tracing. A node refuses this section unless genesis has `is_test_network`.
+    pub testing: Option<TestingSection>,
+}
+
+/// The `[network]` section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct NetworkSection {
+    /// Where the node accepts peer connections.
+    pub listen_address: SocketAddr,
+    /// The `host:port` at which peers reach this node. The default is `listen_address`.
+    pub advertised_address: Option<String>,
+    /// Peers to dial in addition to the candidates that genesis and the chain record.
+    pub seeds: Vec<Endpoint>,
+}
+
+/// The `[admin]` section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct AdminSection {
+    /// Where the node serves status, health and metrics over HTTP.
+    pub listen_address: SocketAddr,
+}
+
+/// The `[storage]` section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct StorageSection {
+    /// Whether to keep every block. This overrides the retention limits.
+    pub archive: bool,
+    /// Age above which blocks are deleted.
+    pub block_retention_s: u64,
+    /// Size of the block log above which the oldest blocks are deleted.
+    pub max_block_log_bytes: u64,
+    /// Size of one file of the block log, which is the unit of deletion.
+    pub segment_bytes: u64,
+    /// Number of blocks between snapshots. A restart executes up to this many blocks.
+    pub snapshot_interval_blocks: u64,
+}
+
+/// The `[testing]` section.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct TestingSection {
+    /// A file to which the node appends [`crate::TraceRecord`]s as JSON lines.
+    pub trace_file: Option<PathBuf>,
+    /// A file to which the node appends each block that it finalizes: a little-endian `u32` length, then the Borsh
+    /// encoding of the block and of the list of its batches' bytes. A restart can repeat or omit blocks.
+    pub block_export_file: Option<PathBuf>,
+    /// The conditions at start. The admin API replaces them at run time.
+    pub conditions: TestConditions,
+}
+
+impl Default for NetworkSection {
+    fn default() -> Self {
+        Self { listen_address: (Ipv4Addr::LOCALHOST, 7400).into(), advertised_address: None, seeds: Vec::new() }
+    }
+}
+
+impl Default for AdminSection {
+    fn default() -> Self {
+        Self { listen_address: (Ipv4Addr::LOCALHOST, 7401).into() }
+    }
+}
+
+impl Default for StorageSection {
+    fn default() -> Self {
+        Self {
+            archive: false,
+            block_retention_s: 24 * 60 * 60,
+            max_block_log_bytes: 64 << 30,
+            segment_bytes: 256 << 20,
+            snapshot_interval_blocks: 1000,
+        }
+    }
+}
+
+impl NodeConfig {
+    /// Reads the TOML file `path` and resolves its relative paths.
+    ///
+    /// # Errors
+    /// Returns [`NodeError::InvalidFile`] if the file is unreadable, or has an unknown key or an invalid value.
+    pub fn read_file(path: &Path) -> Result<Self, NodeError> {
+        let text = std::fs::read_to_string(path).map_err(|error| NodeError::from_file(path, error))?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| NodeError::from_file(path, error))?;
+        if config.storage.snapshot_interval_blocks == 0 || config.storage.segment_bytes == 0 {
+            return Err(NodeError::from_file(path, "snapshot_interval_blocks and segment_bytes must be positive"));
+        }
+        let required_paths = [&mut config.genesis_file, &mut config.data_directory, &mut config.network_key_file];
+        let testing_paths = config.testing.iter_mut().flat_map(|it| [&mut it.trace_file, &mut it.block_export_file]);
+        let optional_paths = [&mut config.allocations_file, &mut config.vote_key_file].into_iter().chain(testing_paths);
+        for configured_path in required_paths.into_iter().chain(optional_paths.flatten()) {
+            *configured_path = path.with_file_name(&*configured_path);
+        }
+        Ok(config)
+    }
+}

@@ -1,0 +1,156 @@
+//! The driver thread: it feeds events to the consensus state machine and executes the effects.
+
+mod effects;
+mod held_blocks;
+mod import;
+mod status;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossbeam_channel::Sender;
+use tilbury_consensus::{Consensus, Input, PersistId, Status};
+use tilbury_network::Event;
+use tilbury_storage::StoredBlock;
+use tilbury_types::{Block, NetworkKey, decode};
+use tokio::sync::mpsc;
+
+use self::held_blocks::HeldBlocks;
+use crate::clock::{get_time_ms, get_time_us};
+use crate::context::Context;
+use crate::executor::{ExecutorJob, ExecutorResult};
+use crate::mempool::PooledBatch;
+use crate::storage_worker::StorageJob;
+use crate::sync::{SyncEvent, SyncTask};
+use crate::{ChainEvent, NodeError};
+
+/// Longest sleep. It bounds the delay of a timer after the wall clock jumps forward.
+const MAX_SLEEP: Duration = Duration::from_millis(250);
+
+/// The queues from which the driver reads.
+pub(crate) struct DriverInbox {
+    pub(crate) network_events: mpsc::UnboundedReceiver<Event>,
+    pub(crate) awaited_batches: mpsc::UnboundedReceiver<Arc<PooledBatch>>,
+    pub(crate) executor_results: mpsc::UnboundedReceiver<ExecutorResult>,
+    pub(crate) persisted_ids: mpsc::UnboundedReceiver<PersistId>,
+    pub(crate) sync_events: mpsc::Receiver<SyncEvent>,
+}
+
+/// The components to which the driver sends work.
+pub(crate) struct DriverOutbox {
+    pub(crate) executor: Sender<ExecutorJob>,
+    pub(crate) storage: Sender<StorageJob>,
+    pub(crate) sync: SyncTask,
+}
+
+pub(crate) struct Driver {
+    context: Arc<Context>,
+    consensus: Consensus,
+    inbox: DriverInbox,
+    outbox: DriverOutbox,
+    held: HeldBlocks,
+    /// Inputs that effects produced at once.
+    inputs: VecDeque<Input>,
+    published_status: Option<Status>,
+}
+
+impl Driver {
+    /// `restored_blocks` are the unfinalized blocks that `consensus` was restored with.
+    pub(crate) fn new(
+        context: Arc<Context>,
+        consensus: Consensus,
+        inbox: DriverInbox,
+        outbox: DriverOutbox,
+        restored_blocks: Vec<StoredBlock>,
+    ) -> Self {
+        let mut held = HeldBlocks::default();
+        for StoredBlock { block, batches } in restored_blocks {
+            let batches = batches.into_iter().map(|batch| Arc::new(PooledBatch::new(batch, NetworkKey::ZERO, 0)));
+            held.insert_with_batches(block.header.compute_hash(), Arc::new(block), batches);
+        }
+        Self { context, consensus, inbox, outbox, held, inputs: VecDeque::new(), published_status: None }
+    }
+
+    /// Runs until the node stops.
+    pub(crate) async fn run_loop(&mut self) -> Result<(), NodeError> {
+        let stop_token = self.context.stop_token.clone();
+        let mut stopped = std::pin::pin!(stop_token.cancelled());
+        loop {
+            let deadline_ms =
+                self.consensus.get_next_deadline_ms().min(self.held.get_next_request_ms().unwrap_or(u64::MAX));
+            let timeout = Duration::from_micros(deadline_ms.saturating_mul(1000).saturating_sub(get_time_us()));
+            let inbox = &mut self.inbox;
+            tokio::select! {
+                biased;
+                () = &mut stopped => return Ok(()),
+                Some(id) = inbox.persisted_ids.recv() => self.inputs.push_back(Input::Persisted(id)),
+                Some(result) = inbox.executor_results.recv() => self.handle_executor_result(result)?,
+                Some(pooled) = inbox.awaited_batches.recv() => {
+                    self.inputs.extend(self.held.add_batch(&pooled).into_iter().map(Input::BatchesAvailable));
+                }
+                Some(event) = inbox.sync_events.recv() => self.handle_sync_event(event).await?,
+                () = std::future::ready(()), if timeout.is_zero() => self.handle_timer(),
+                Some(event) = inbox.network_events.recv() => self.handle_network_event(event),
+                () = tokio::time::sleep(timeout.min(MAX_SLEEP)) => self.handle_timer(),
+            }
+            while let Some(input) = self.inputs.pop_front() {
+                for effect in self.consensus.handle(get_time_ms(), input) {
+                    self.execute_effect(effect)?;
+                }
+                self.publish_status();
+            }
+        }
+    }
+
+    fn handle_timer(&mut self) {
+        for (peer, digests) in self.held.take_due_requests(get_time_ms()) {
+            crate::mempool::request_batches(&self.context, peer, digests);
+        }
+        self.inputs.push_back(Input::Timer);
+    }
+
+    fn handle_network_event(&mut self, event: Event) {
+        let context = &self.context;
+        self.inputs.push_back(match event {
+            Event::Connected(hello) => {
+                let vote_key = context.peers.verify_hello(&context.chain_id, hello.peer, &hello.payload);
+                Input::PeerConnected { peer: hello.peer, vote_key }
+            }
+            Event::Disconnected(peer) => Input::PeerDisconnected(peer),
+            Event::Message(inbound) => match decode(&inbound.payload) {
+                Ok(message) => Input::Message { from: inbound.peer, message },
+                Err(error) => return crate::telemetry::report_invalid_message(inbound.peer, &error.to_string()),
+            },
+        });
+    }
+
+    fn handle_executor_result(&mut self, result: ExecutorResult) -> Result<(), NodeError> {
+        let input = match result {
+            ExecutorResult::Executed(executed) => {
+                let hash = executed.id.hash;
+                let Some(held) = self.held.get_block(&hash) else { return Ok(()) };
+                held.executed = Some(executed.clone());
+                let child_elected_set = executed.child_elected_set.clone();
+                self.context.publish_event(ChainEvent::Executed(executed))?;
+                Input::BlockExecuted { hash, child_elected_set }
+            }
+            ExecutorResult::Invalid(hash) => Input::BlockInvalid(hash),
+            ExecutorResult::Built { block, batches } => {
+                self.held.insert_with_batches(block.header.compute_hash(), Arc::new(Block::clone(&block)), batches);
+                Input::BlockBuilt(*block)
+            }
+            ExecutorResult::BuildFailed(slot) => Input::BuildFailed(slot),
+        };
+        self.inputs.push_back(input);
+        Ok(())
+    }
+
+    fn send_to_executor(&self, job: ExecutorJob) -> Result<(), NodeError> {
+        self.outbox.executor.send(job).map_err(|_| NodeError::Stopped)
+    }
+
+    fn send_to_storage(&self, job: StorageJob) -> Result<(), NodeError> {
+        self.outbox.storage.send(job).map_err(|_| NodeError::Stopped)
+    }
+}

@@ -1,0 +1,70 @@
+//! The errors that stop a node or prevent its start.
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use tilbury_ledger::LedgerError;
+use tilbury_storage::StorageError;
+use tilbury_types::Height;
+
+/// A node cannot start or continue. A failed node signs nothing.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// A file that the operator supplies is unreadable or invalid.
+    #[error("{}: {reason}", path.display())]
+    InvalidFile {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// A key file is unusable.
+    #[error(transparent)]
+    KeyFile(#[from] tilbury_keys::KeyFileError),
+    /// The configuration has a `[testing]` section on a production network.
+    #[error("the [testing] section requires a genesis with is_test_network = true")]
+    TestingOnProductionNetwork,
+    /// The vote key is not the one that is registered for this node's network key.
+    #[error("vote key {configured} differs from {registered}, which the chain records for this node's network key")]
+    WrongVoteKey {
+        /// The key in `vote_key_file`.
+        configured: Box<tilbury_types::BlsPublicKey>,
+        /// The key of the candidate whose endpoint has this node's network key.
+        registered: Box<tilbury_types::BlsPublicKey>,
+    },
+    /// A listener cannot be opened.
+    #[error("cannot listen on {address}: {reason}")]
+    Listen {
+        /// The configured address.
+        address: SocketAddr,
+        /// The failure.
+        reason: String,
+    },
+    /// A disk operation failed.
+    #[error("storage failure, so the node has stopped signing: {0}")]
+    Storage(#[from] StorageError),
+    /// The data directory lacks something that it must contain.
+    #[error("data directory is inconsistent: {0}")]
+    InconsistentData(String),
+    /// The ledger rejects a block that a quorum has finalized.
+    #[error("final block {height} is invalid: {cause}")]
+    InvalidFinalBlock {
+        /// The block's height.
+        height: Height,
+        /// The ledger's reason.
+        cause: LedgerError,
+    },
+    /// The operating system refused a thread or a runtime.
+    #[error("cannot start a thread: {0}")]
+    Thread(std::io::Error),
+    /// Another part of the node has stopped, because of a shutdown or an earlier error.
+    #[error("the node has stopped")]
+    Stopped,
+}
+
+impl NodeError {
+    pub(crate) fn from_file(path: &Path, reason: impl Display) -> Self {
+        Self::InvalidFile { path: path.into(), reason: reason.to_string() }
+    }
+}

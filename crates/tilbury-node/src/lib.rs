@@ -1,0 +1,42 @@
+//! A node: consensus and the ledger, driven by real sockets, disks and clocks.
+//!
+//! | thread | job |
+//! |---|---|
+//! | driver | runs the consensus state machine and executes its effects |
+//! | executor | owns the ledger |
+//! | storage | owns the block log and the signer file, and reports finality after fsync |
+//! | verifiers | verify the signatures of batches and operations ahead of their block |
+//! | network | peer connections and batching |
+//! | the caller's Tokio runtime | sync and the admin API |
+
+#![forbid(unsafe_code)]
+
+mod admin;
+mod admin_api;
+mod chain_store;
+mod clock;
+mod config;
+mod context;
+mod driver;
+mod error;
+mod executor;
+mod handle;
+mod mempool;
+mod peers;
+mod restore;
+mod signer;
+mod snapshots;
+mod start;
+mod storage_worker;
+mod sync;
+mod telemetry;
+mod trace;
+
+pub use admin_api::*;
+pub use chain_store::{ChainStores, ChainWriter};
+pub use config::*;
+pub use error::NodeError;
+pub use handle::{ChainEvent, NodeHandle, SubmitError};
+pub use signer::*;
+pub use start::{read_genesis_file, start_node};
+pub use trace::{TraceEvent, TraceRecord};

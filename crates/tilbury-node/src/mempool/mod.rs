@@ -1,0 +1,149 @@
+//! Transactions and operations on their way into a block.
+//!
+//! The node that accepts a transaction verifies it and broadcasts it in a batch. Validators verify batches as they
+//! arrive, so a block that names them by digest needs neither their bytes nor their signature checks.
+
+mod admission;
+mod batcher;
+#[cfg(test)]
+mod fixtures;
+mod gossip;
+mod operations;
+mod pool;
+mod submission;
+mod verifier;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use parking_lot::{Condvar, Mutex};
+use tilbury_network::Message;
+use tilbury_types::{ChainParameters, Hash};
+use tokio::sync::{Notify, Semaphore, mpsc};
+
+use self::admission::AdmissionQueue;
+pub(crate) use self::gossip::request_batches;
+use self::operations::OperationPool;
+pub(crate) use self::operations::{submit_client_operation, submit_own_operation};
+use self::pool::BatchPool;
+pub(crate) use self::pool::PooledBatch;
+pub(crate) use self::submission::submit_transactions;
+use crate::NodeError;
+use crate::clock::get_time_ms;
+use crate::context::Context;
+
+/// Number of full blocks that the pool can hold.
+const POOL_BLOCK_COUNT: usize = 5;
+/// Maximum number of threads that verify batches, and of concurrent verifications of large submissions.
+const MAX_VERIFIER_COUNT: usize = 4;
+
+struct Batches {
+    pool: BatchPool,
+    /// Digests that held blocks lack. Their batches go to the driver even if the pool evicts them.
+    awaited_digests: HashSet<Hash>,
+}
+
+pub(crate) struct Mempool {
+    batches: Mutex<Batches>,
+    unverified_signal: Condvar,
+    awaited_batches: mpsc::UnboundedSender<Arc<PooledBatch>>,
+    admission: Mutex<AdmissionQueue>,
+    admission_signal: Notify,
+    /// Number of transactions that this node knows of and that no executed block contains.
+    backlog_count: AtomicUsize,
+    verification_permits: Semaphore,
+    pub(crate) operations: Mutex<OperationPool>,
+    operation_signal: Condvar,
+}
+
+impl Mempool {
+    pub(crate) fn new(parameters: &ChainParameters, awaited_batches: mpsc::UnboundedSender<Arc<PooledBatch>>) -> Self {
+        let pool = BatchPool::new(POOL_BLOCK_COUNT * parameters.max_block_transaction_count as usize);
+        Self {
+            batches: Mutex::new(Batches { pool, awaited_digests: HashSet::new() }),
+            unverified_signal: Condvar::new(),
+            awaited_batches,
+            admission: Mutex::default(),
+            admission_signal: Notify::new(),
+            backlog_count: AtomicUsize::new(0),
+            verification_permits: Semaphore::new(get_verifier_count()),
+            operations: Mutex::default(),
+            operation_signal: Condvar::new(),
+        }
+    }
+
+    fn insert_batch(&self, pooled: Arc<PooledBatch>, needs_verification: bool) {
+        let mut batches = self.batches.lock();
+        batches.pool.insert_batch(&pooled, needs_verification);
+        if batches.awaited_digests.remove(&pooled.batch.get_digest()) {
+            // The driver has ended if the node is stopping.
+            let _ = self.awaited_batches.send(pooled);
+        }
+        drop(batches);
+        if needs_verification {
+            self.unverified_signal.notify_one();
+        }
+    }
+
+    fn get_batch(&self, digest: &Hash) -> Option<Arc<PooledBatch>> {
+        self.batches.lock().pool.get_batch(digest).cloned()
+    }
+
+    /// Returns the held batches among `digests`. The driver receives the others when they arrive.
+    pub(crate) fn get_or_await_batches(&self, digests: &[Hash]) -> Vec<Arc<PooledBatch>> {
+        let Batches { pool, awaited_digests } = &mut *self.batches.lock();
+        awaited_digests.extend(digests.iter().filter(|digest| pool.get_batch(digest).is_none()));
+        digests.iter().filter_map(|digest| pool.get_batch(digest).cloned()).collect()
+    }
+
+    pub(crate) fn set_awaited_digests(&self, digests: HashSet<Hash>) {
+        self.batches.lock().awaited_digests = digests;
+    }
+
+    /// See [`BatchPool::select_batches`].
+    pub(crate) fn select_batches(
+        &self,
+        excluded: &HashSet<Hash>,
+        max_transaction_count: usize,
+    ) -> Vec<Arc<PooledBatch>> {
+        self.batches.lock().pool.select_batches(excluded, max_transaction_count)
+    }
+
+    /// Records that the block which names `batches` is final.
+    pub(crate) fn finalize_batches(&self, batches: Vec<Arc<PooledBatch>>) {
+        self.batches.lock().pool.finalize_batches(batches, get_time_ms());
+    }
+
+    pub(crate) fn clear_batches(&self) {
+        self.batches.lock().pool.clear_batches();
+    }
+
+    /// Returns the number of pending transactions that no executed block contains.
+    pub(crate) fn count_backlog(&self) -> usize {
+        self.batches.lock().pool.iterate_unexecuted().map(|pooled| pooled.get_transaction_count()).sum()
+    }
+}
+
+fn get_verifier_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(MAX_VERIFIER_COUNT)
+}
+
+/// Starts the tasks and threads of the mempool. `messages` is the bulk channel.
+pub(crate) fn start_mempool(
+    context: &Arc<Context>,
+    network_runtime: &tokio::runtime::Handle,
+    messages: mpsc::UnboundedReceiver<Message>,
+) -> Result<(), NodeError> {
+    network_runtime.spawn(gossip::receive_messages(context.clone(), messages));
+    if context.events.is_some() {
+        network_runtime.spawn(batcher::broadcast_batches(context.clone()));
+    }
+    if context.is_validator() {
+        for _ in 0..get_verifier_count() {
+            context.spawn_thread("verifier", |context| verifier::verify_batches(context))?;
+        }
+        context.spawn_thread("operations", |context| operations::verify_operations(context))?;
+    }
+    Ok(())
+}

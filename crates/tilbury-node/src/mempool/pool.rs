@@ -1,0 +1,257 @@
+//! The batches that a node holds, queued by the peer that sent them.
+//!
+//! Verification, block building and eviction treat origins equally, so one peer cannot displace another's batches.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use tilbury_types::{Batch, Hash, MAX_BLOCK_BATCH_COUNT, MAX_VALIDITY_MS, NetworkKey, verify_signatures};
+
+/// Maximum number of final blocks whose batches stay available to peers that are slightly behind.
+const MAX_RECENT_BLOCK_COUNT: usize = 32;
+/// Maximum number of transactions in those blocks.
+const MAX_RECENT_TRANSACTION_COUNT: usize = 300_000;
+/// Maximum number of batches that are not final.
+const MAX_PENDING_BATCH_COUNT: usize = 16 * MAX_BLOCK_BATCH_COUNT;
+
+/// A batch with what this node knows about it.
+#[derive(Debug)]
+pub(crate) struct PooledBatch {
+    pub(crate) batch: Arc<Batch>,
+    pub(crate) origin: NetworkKey,
+    pub(crate) arrival_ms: u64,
+    has_valid_signatures: OnceLock<bool>,
+    is_executed: AtomicBool,
+}
+
+impl PooledBatch {
+    pub(crate) fn new(batch: impl Into<Arc<Batch>>, origin: NetworkKey, arrival_ms: u64) -> Self {
+        let (has_valid_signatures, is_executed) = Default::default();
+        Self { batch: batch.into(), origin, arrival_ms, has_valid_signatures, is_executed }
+    }
+
+    pub(crate) fn get_transaction_count(&self) -> usize {
+        self.batch.get_entries().len()
+    }
+
+    /// Returns whether all signatures are valid, or `None` if they are not verified yet.
+    pub(crate) fn get_validity(&self) -> Option<bool> {
+        self.has_valid_signatures.get().copied()
+    }
+
+    /// Verifies the signatures, unless they are verified already or another thread is verifying them.
+    pub(crate) fn verify_signatures(&self) -> bool {
+        *self.has_valid_signatures.get_or_init(|| verify_signatures(self.batch.get_entries(), rand::rng()).is_ok())
+    }
+
+    /// Records that the caller has verified all signatures.
+    pub(crate) fn mark_valid(&self) {
+        self.has_valid_signatures.get_or_init(|| true);
+    }
+
+    /// Records that an executed block names this batch.
+    pub(crate) fn mark_executed(&self) {
+        self.is_executed.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_executed(&self) -> bool {
+        self.is_executed.load(Ordering::Relaxed)
+    }
+}
+
+#[derive(Default)]
+struct OriginQueue {
+    pending: VecDeque<Arc<PooledBatch>>,
+    /// The subset of `pending` that no verifier thread has taken.
+    unverified: VecDeque<Arc<PooledBatch>>,
+    transaction_count: usize,
+}
+
+/// The pending batches, and the batches of the most recent final blocks.
+pub(crate) struct BatchPool {
+    batches: HashMap<Hash, Arc<PooledBatch>>,
+    queues: BTreeMap<NetworkKey, OriginQueue>,
+    recent_blocks: VecDeque<Vec<Arc<PooledBatch>>>,
+    max_transaction_count: usize,
+}
+
+impl BatchPool {
+    /// Creates a pool that holds at most `max_transaction_count` pending transactions.
+    pub(crate) fn new(max_transaction_count: usize) -> Self {
+        Self { batches: HashMap::new(), queues: BTreeMap::new(), recent_blocks: VecDeque::new(), max_transaction_count }
+    }
+
+    pub(crate) fn clear_batches(&mut self) {
+        *self = Self::new(self.max_transaction_count);
+    }
+
+    pub(crate) fn get_batch(&self, digest: &Hash) -> Option<&Arc<PooledBatch>> {
+        self.batches.get(digest)
+    }
+
+    /// Adds `pooled` unless its digest is present. A full pool drops the newest batches of its largest origin.
+    pub(crate) fn insert_batch(&mut self, pooled: &Arc<PooledBatch>, needs_verification: bool) {
+        let digest = pooled.batch.get_digest();
+        if self.batches.contains_key(&digest) {
+            return;
+        }
+        self.batches.insert(digest, pooled.clone());
+        let queue = self.queues.entry(pooled.origin).or_default();
+        queue.transaction_count += pooled.get_transaction_count();
+        queue.pending.push_back(pooled.clone());
+        if needs_verification {
+            queue.unverified.push_back(pooled.clone());
+        }
+        while self.sum_queues(|queue| queue.transaction_count) > self.max_transaction_count {
+            self.evict_from_largest(|queue| queue.transaction_count);
+        }
+        if self.sum_queues(|queue| queue.pending.len()) > MAX_PENDING_BATCH_COUNT {
+            self.evict_from_largest(|queue| queue.pending.len());
+        }
+    }
+
+    fn sum_queues(&self, get_size: impl Fn(&OriginQueue) -> usize) -> usize {
+        self.queues.values().map(get_size).sum()
+    }
+
+    fn evict_from_largest(&mut self, get_size: impl Fn(&OriginQueue) -> usize) {
+        let Some(queue) = self.queues.values_mut().max_by_key(|queue| get_size(queue)) else { return };
+        let Some(evicted) = queue.pending.pop_back() else { return };
+        queue.unverified.pop_back_if(|last| Arc::ptr_eq(last, &evicted));
+        queue.transaction_count -= evicted.get_transaction_count();
+        self.batches.remove(&evicted.batch.get_digest());
+    }
+
+    /// Removes unverified batches from the verification queues, oldest first, until they hold `transaction_count`.
+    ///
+    /// Each origin contributes at most one batch per call.
+    pub(crate) fn take_unverified(&mut self, transaction_count: usize) -> Vec<Arc<PooledBatch>> {
+        let mut queues: Vec<_> = self.queues.values_mut().filter(|queue| !queue.unverified.is_empty()).collect();
+        queues.sort_by_key(|queue| queue.unverified.len());
+        let mut taken_count = 0;
+        let taken = queues.into_iter().map_while(|queue| {
+            let pooled = queue.unverified.pop_front_if(|_| taken_count < transaction_count)?;
+            taken_count += pooled.get_transaction_count();
+            Some(pooled)
+        });
+        taken.collect()
+    }
+
+    /// Chooses verified batches outside `excluded` for a block, taking from the origins in turn.
+    pub(crate) fn select_batches(
+        &self,
+        excluded: &HashSet<Hash>,
+        max_transaction_count: usize,
+    ) -> Vec<Arc<PooledBatch>> {
+        let is_eligible = |pooled: &&Arc<PooledBatch>| {
+            pooled.get_validity() == Some(true) && !excluded.contains(&pooled.batch.get_digest())
+        };
+        let mut candidates: Vec<(usize, &Arc<PooledBatch>)> = Vec::new();
+        for queue in self.queues.values() {
+            // A batch's priority is the number of transactions that its origin has up to and including it.
+            candidates.extend(queue.pending.iter().filter(is_eligible).scan(0, |cumulative_count, pooled| {
+                *cumulative_count += pooled.get_transaction_count();
+                Some((*cumulative_count, pooled))
+            }));
+        }
+        candidates.sort_by_key(|(cumulative_count, _)| *cumulative_count);
+        let mut remaining_count = max_transaction_count;
+        let selected = candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT).map_while(|(_, pooled)| {
+            remaining_count = remaining_count.checked_sub(pooled.get_transaction_count())?;
+            Some(pooled.clone())
+        });
+        selected.collect()
+    }
+
+    /// Iterates over the pending batches that no executed block names.
+    pub(crate) fn iterate_unexecuted(&self) -> impl Iterator<Item = &Arc<PooledBatch>> {
+        self.queues.values().flat_map(|queue| &queue.pending).filter(|pooled| !pooled.is_executed())
+    }
+
+    /// Ends the pending state of `final_batches`, of invalid batches, and of batches that have expired at `now_ms`.
+    pub(crate) fn finalize_batches(&mut self, final_batches: Vec<Arc<PooledBatch>>, now_ms: u64) {
+        let final_digests: HashSet<Hash> = final_batches.iter().map(|pooled| pooled.batch.get_digest()).collect();
+        let is_pending = |pooled: &Arc<PooledBatch>| {
+            let is_expired = pooled.arrival_ms + MAX_VALIDITY_MS < now_ms;
+            !is_expired && pooled.get_validity() != Some(false) && !final_digests.contains(&pooled.batch.get_digest())
+        };
+        self.queues.retain(|_, queue| {
+            queue.unverified.retain(is_pending);
+            for removed in queue.pending.iter().filter(|pooled| !is_pending(pooled)) {
+                removed.mark_executed();
+                queue.transaction_count -= removed.get_transaction_count();
+                self.batches.remove(&removed.batch.get_digest());
+            }
+            queue.pending.retain(is_pending);
+            !queue.pending.is_empty()
+        });
+        self.batches.extend(final_batches.iter().map(|pooled| (pooled.batch.get_digest(), pooled.clone())));
+        self.recent_blocks.push_back(final_batches);
+        while self.recent_blocks.len() > MAX_RECENT_BLOCK_COUNT || self.count_recent() > MAX_RECENT_TRANSACTION_COUNT {
+            for pooled in self.recent_blocks.pop_front().into_iter().flatten() {
+                self.batches.remove(&pooled.batch.get_digest());
+            }
+        }
+    }
+
+    fn count_recent(&self) -> usize {
+        self.recent_blocks.iter().flatten().map(|pooled| pooled.get_transaction_count()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mempool::fixtures::build_entries;
+
+    fn insert_valid(pool: &mut BatchPool, origin: u8, salts: std::ops::Range<u64>) -> Arc<PooledBatch> {
+        let pooled =
+            Arc::new(PooledBatch::new(Batch::new(build_entries(0, salts)).unwrap(), NetworkKey([origin; 32]), 0));
+        pool.insert_batch(&pooled, false);
+        pooled.mark_valid();
+        pooled
+    }
+
+    fn collect_digests<'a>(batches: impl IntoIterator<Item = &'a Arc<PooledBatch>>) -> Vec<Hash> {
+        batches.into_iter().map(|pooled| pooled.batch.get_digest()).collect()
+    }
+
+    #[test]
+    fn full_block_is_shared_between_origins() {
+        let mut pool = BatchPool::new(100);
+        let heavy: Vec<_> = (0..5).map(|index| insert_valid(&mut pool, 1, index * 4..index * 4 + 4)).collect();
+        let light = insert_valid(&mut pool, 2, 100..102);
+        assert_eq!(collect_digests(&pool.select_batches(&HashSet::new(), 7)), collect_digests([&light, &heavy[0]]));
+        let excluded = HashSet::from([heavy[0].batch.get_digest()]);
+        assert_eq!(collect_digests(&pool.select_batches(&excluded, 7)), collect_digests([&light, &heavy[1]]));
+    }
+
+    #[test]
+    fn full_pool_evicts_from_the_largest_origin() {
+        let mut pool = BatchPool::new(9);
+        let heavy = [insert_valid(&mut pool, 1, 0..4), insert_valid(&mut pool, 1, 4..8)];
+        let light = insert_valid(&mut pool, 2, 100..102);
+        assert_eq!(collect_digests(pool.iterate_unexecuted()), collect_digests([&heavy[0], &light]));
+    }
+
+    #[test]
+    fn unverified_batch_is_not_selected() {
+        let mut pool = BatchPool::new(9);
+        let pooled = Arc::new(PooledBatch::new(Batch::new(build_entries(0, 0..2)).unwrap(), NetworkKey::ZERO, 0));
+        pool.insert_batch(&pooled, true);
+        assert_eq!(pool.select_batches(&HashSet::new(), 9).len(), 0);
+        assert!(pool.take_unverified(1)[0].verify_signatures());
+        assert_eq!(pool.select_batches(&HashSet::new(), 9).len(), 1);
+    }
+
+    #[test]
+    fn final_batch_is_served_but_never_selected_again() {
+        let mut pool = BatchPool::new(9);
+        let pooled = insert_valid(&mut pool, 1, 0..2);
+        pool.finalize_batches(vec![pooled.clone()], 0);
+        pool.insert_batch(&pooled, false);
+        assert!(pool.get_batch(&pooled.batch.get_digest()).is_some());
+        assert_eq!(pool.select_batches(&HashSet::new(), 9).len(), 0);
+    }
+}

@@ -1,0 +1,75 @@
+//! Checks the transactions that clients submit, and refuses them under overload.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use tilbury_types::{BatchEntry, Transaction, TransactionError, TransactionId, verify_signatures};
+
+use crate::SubmitError;
+use crate::clock::get_time_ms;
+use crate::context::Context;
+
+/// Number of transactions up to which verification is quicker than a switch to another thread is worth.
+const MAX_INLINE_COUNT: usize = 16;
+/// Number of transactions that are verified together. Submissions take turns at this granularity.
+const CHUNK_SIZE: usize = 512;
+
+type SubmitResult = Result<TransactionId, SubmitError>;
+
+pub(crate) async fn submit_transactions(context: &Arc<Context>, transactions: Vec<Transaction>) -> Vec<SubmitResult> {
+    if transactions.len() <= MAX_INLINE_COUNT {
+        return admit_chunk(context, transactions);
+    }
+    let mut results = Vec::with_capacity(transactions.len());
+    let mut transactions = transactions.into_iter();
+    while transactions.len() > 0 {
+        let chunk: Vec<_> = transactions.by_ref().take(CHUNK_SIZE).collect();
+        let (chunk_length, task_context) = (chunk.len(), context.clone());
+        let _permit = context.mempool.verification_permits.acquire().await;
+        let chunk_results = tokio::task::spawn_blocking(move || admit_chunk(&task_context, chunk)).await;
+        // The task fails only if the runtime is shutting down.
+        results.extend(chunk_results.unwrap_or_else(|_| vec![Err(SubmitError::NotCaughtUp); chunk_length]));
+    }
+    results
+}
+
+fn admit_chunk(context: &Context, transactions: Vec<Transaction>) -> Vec<SubmitResult> {
+    if let Err(error) = check_capacity(context) {
+        return vec![Err(error); transactions.len()];
+    }
+    let entries = verify_transactions(context, transactions);
+    let mut admission = context.mempool.admission.lock();
+    let admit_entry = |entry: Result<BatchEntry, TransactionError>| {
+        let entry = entry?;
+        let id = *entry.get_id();
+        admission.push_entry(entry).map(|()| id).map_err(|_| SubmitError::Overloaded)
+    };
+    let results = entries.into_iter().map(admit_entry).collect();
+    context.mempool.admission_signal.notify_one();
+    results
+}
+
+fn check_capacity(context: &Context) -> Result<(), SubmitError> {
+    if !context.status.borrow().is_caught_up {
+        return Err(SubmitError::NotCaughtUp);
+    }
+    // At full blocks the backlog peaks at one block plus what arrives while that block travels and executes.
+    let max_backlog_count = context.genesis.parameters.max_block_transaction_count as usize * 3 / 2;
+    match context.mempool.backlog_count.load(Ordering::Relaxed) < max_backlog_count {
+        true => Ok(()),
+        false => Err(SubmitError::Overloaded),
+    }
+}
+
+fn verify_transactions(context: &Context, transactions: Vec<Transaction>) -> Vec<Result<BatchEntry, TransactionError>> {
+    let now_ms = get_time_ms();
+    let check_transaction = |transaction: Transaction| {
+        let entry = BatchEntry::new(&context.chain_id, transaction)?;
+        entry.get_transaction().body.check_window(now_ms).map(|()| entry)
+    };
+    let entries: Vec<_> = transactions.into_iter().map(check_transaction).collect();
+    if entries.len() > 1 && verify_signatures(entries.iter().flatten(), rand::rng()).is_ok() {
+        return entries;
+    }
+    entries.into_iter().map(|entry| entry.and_then(|entry| entry.verify_signature().map(|()| entry))).collect()
+}

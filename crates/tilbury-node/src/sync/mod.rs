@@ -1,0 +1,182 @@
+//! Catches up with peers, trusting none of them.
+//!
+//! A node downloads blocks where peers retain them and that is quicker, and a snapshot otherwise. It verifies both with
+//! the light client before the driver applies them.
+
+mod backfill;
+mod blocks;
+mod protocol;
+mod server;
+mod snapshot;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+use tilbury_light::LightClient;
+use tilbury_types::{ChainParameters, Header, Height, NetworkKey, Term};
+use tokio::sync::{mpsc, oneshot};
+
+pub(crate) use self::blocks::VerifiedBlocks;
+use self::protocol::{MAX_REQUESTED_BLOCK_COUNT, SyncError};
+pub(crate) use self::server::serve_requests;
+pub(crate) use self::snapshot::DownloadedSnapshot;
+use crate::NodeError;
+use crate::chain_store::Archives;
+use crate::context::Context;
+
+/// Number of transactions that one import should contain. It bounds memory and the pause of consensus.
+const IMPORT_TRANSACTION_TARGET: u64 = 100_000;
+/// Number of peers from which batches are downloaded.
+const MAX_SOURCE_COUNT: usize = 4;
+/// Number of blocks from which loading a snapshot is quicker than executing them.
+const SNAPSHOT_GAP_THRESHOLD: u64 = 500;
+/// Time between attempts of a node that has no state to start from.
+const BOOTSTRAP_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What sync hands to the driver. The driver replies once it has applied the data.
+pub(crate) enum SyncEvent {
+    Blocks(VerifiedBlocks, oneshot::Sender<()>),
+    Snapshot(Box<DownloadedSnapshot>, oneshot::Sender<()>),
+    Finished { failed_peers: Vec<NetworkKey> },
+}
+
+#[derive(Clone)]
+pub(crate) struct SyncTask {
+    pub(crate) context: Arc<Context>,
+    pub(crate) archives: Arc<Mutex<Archives>>,
+    pub(crate) events: mpsc::Sender<SyncEvent>,
+}
+
+impl SyncTask {
+    /// Syncs towards `target_height` in the background, and ends with [`SyncEvent::Finished`].
+    pub(crate) fn start_sync(&self, mut peers: Vec<NetworkKey>, target_height: Height) {
+        let task = self.clone();
+        self.context.spawn_task(async move {
+            peers.sort_by_cached_key(|peer| task.context.network.get_round_trip(*peer).unwrap_or(Duration::MAX));
+            let mut failed_peers = Vec::new();
+            for (index, peer) in peers.iter().enumerate() {
+                match task.sync_from(&peers[index..peers.len().min(index + MAX_SOURCE_COUNT)], target_height).await {
+                    Ok(()) => break,
+                    Err(SyncError::Local(error)) => return task.context.record_failure(error),
+                    Err(error) => {
+                        tracing::info!(%peer, %error, "sync from a peer failed");
+                        failed_peers.push(*peer);
+                    }
+                }
+            }
+            let _ = task.events.send(SyncEvent::Finished { failed_peers }).await;
+        });
+    }
+
+    fn get_finalized_height(&self) -> Height {
+        self.context.status.borrow().finalized.height
+    }
+
+    /// Syncs from `peers[0]` for as long as it has more. Fails if it advances this node by no block.
+    async fn sync_from(&self, peers: &[NetworkKey], target_height: Height) -> Result<(), SyncError> {
+        let start_height = self.get_finalized_height();
+        // A gateway prefers blocks, because a snapshot would leave a gap in its receipts.
+        if self.context.is_validator() && target_height.0.saturating_sub(start_height.0) > SNAPSHOT_GAP_THRESHOLD {
+            let min_height = Height(start_height.0 + SNAPSHOT_GAP_THRESHOLD / 2);
+            match self.sync_snapshot(peers[0], min_height).await {
+                Ok(()) | Err(SyncError::Unavailable) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        match self.sync_blocks(peers, target_height).await {
+            Err(SyncError::Unavailable) if self.get_finalized_height() > start_height => Ok(()),
+            Err(SyncError::Unavailable) => self.sync_snapshot(peers[0], start_height).await,
+            result => result,
+        }
+    }
+
+    async fn sync_blocks(&self, peers: &[NetworkKey], target_height: Height) -> Result<(), SyncError> {
+        let mut parent = self.context.stores.read_header(self.get_finalized_height())?;
+        let mut block_count = 2;
+        let mut previous_import = None;
+        while parent.height < target_height {
+            // The download overlaps the import of the previous range, unless it needs the set that the import yields.
+            let term = self.context.genesis.parameters.get_open_term(parent.height);
+            if term.0 >= self.context.stores.terms.get_root_count() {
+                wait_for_import(previous_import.take()).await?;
+            }
+            let download = blocks::download_blocks(&self.context, peers, &parent, block_count).await;
+            wait_for_import(previous_import.take()).await?;
+            let verified = download?;
+            let batches = verified.blocks.iter().flat_map(|stored| &stored.batches);
+            let transaction_count: u64 = batches.map(|batch| batch.get_entries().len() as u64).sum();
+            let target_count = IMPORT_TRANSACTION_TARGET * verified.blocks.len() as u64 / transaction_count.max(1);
+            block_count = target_count.clamp(1, (4 * block_count).min(MAX_REQUESTED_BLOCK_COUNT));
+            parent = verified.proof.get_proven_header().clone();
+            let (reply, imported) = oneshot::channel();
+            self.events.send(SyncEvent::Blocks(verified, reply)).await.map_err(|_| NodeError::Stopped)?;
+            previous_import = Some(imported);
+        }
+        wait_for_import(previous_import).await
+    }
+
+    async fn sync_snapshot(&self, peer: NetworkKey, min_height: Height) -> Result<(), SyncError> {
+        let Self { context, archives, .. } = self.clone();
+        let download =
+            tokio::task::spawn_blocking(move || snapshot::download_snapshot(&context, &archives, peer, min_height));
+        let snapshot = download.await.map_err(|_| NodeError::Stopped)??;
+        let (reply, imported) = oneshot::channel();
+        self.events.send(SyncEvent::Snapshot(Box::new(snapshot), reply)).await.map_err(|_| NodeError::Stopped)?;
+        wait_for_import(Some(imported)).await
+    }
+}
+
+async fn wait_for_import(import: Option<oneshot::Receiver<()>>) -> Result<(), SyncError> {
+    let Some(imported) = import else { return Ok(()) };
+    Ok(imported.await.map_err(|_| NodeError::Stopped)?)
+}
+
+/// Blocks until some peer has supplied a snapshot above `min_height`, for a node that has no state to start from.
+pub(crate) fn bootstrap_from_snapshot(
+    context: &Arc<Context>,
+    archives: &Mutex<Archives>,
+    min_height: Height,
+) -> Result<DownloadedSnapshot, NodeError> {
+    tracing::info!(
+        "there is no usable snapshot and no allocations_file with all blocks; waiting for a peer's snapshot"
+    );
+    while !context.stop_token.is_cancelled() {
+        if let Some(&peer) = context.network.get_peers().choose(&mut rand::rng()) {
+            match snapshot::download_snapshot(context, archives, peer, min_height) {
+                Ok(snapshot) => return Ok(snapshot),
+                Err(SyncError::Local(error)) => return Err(error),
+                Err(error) => tracing::debug!(%peer, %error, "snapshot download failed"),
+            }
+        }
+        std::thread::sleep(BOOTSTRAP_RETRY_INTERVAL);
+    }
+    Err(NodeError::Stopped)
+}
+
+/// Returns a light client at the root of `term`, which must be archived.
+///
+/// It has no trusting period: a node accepts a proof of any age, because it acts only once peers with a quorum of the
+/// latest proven set show nothing higher.
+fn create_verifier(context: &Context, term: Term) -> Result<LightClient, NodeError> {
+    let parameters = ChainParameters { trusting_period_ms: u64::MAX, ..context.genesis.parameters };
+    let root = context.stores.read_header(parameters.get_root_height(term))?;
+    let set = context.stores.read_validator_set(term)?;
+    LightClient::from_trusted_root(context.chain_id, parameters, root, set)
+        .ok_or_else(|| NodeError::InconsistentData(format!("the root of term {term} does not name its set")))
+}
+
+/// Checks that `headers` is a non-empty chain from the child of `parent` to `proven`.
+fn check_header_chain<'a>(
+    parent: &'a Header,
+    headers: impl IntoIterator<Item = &'a Header>,
+    proven: &Header,
+) -> Result<(), SyncError> {
+    let link_header =
+        |previous: &Header, header: &'a Header| (header.parent_hash == previous.compute_hash()).then_some(header);
+    match headers.into_iter().try_fold(parent, link_header) {
+        Some(last) if last == proven && last.height > parent.height => Ok(()),
+        _ => Err(SyncError::from_peer("the headers do not connect this node's chain to the proven block")),
+    }
+}

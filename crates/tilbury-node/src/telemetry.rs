@@ -1,0 +1,87 @@
+//! Prometheus metrics. `docs/operations.md` lists them.
+
+use std::sync::LazyLock;
+
+use metrics::{counter, gauge};
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use tilbury_consensus::Status;
+use tilbury_types::NetworkKey;
+
+use crate::context::Context;
+
+const DURATION_BUCKETS_S: [f64; 10] = [0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0];
+
+/// The process-wide recorder, installed at first use.
+pub(crate) static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
+    let builder = PrometheusBuilder::new().set_buckets(&DURATION_BUCKETS_S).expect("the bucket list is not empty");
+    let recorder = builder.build_recorder();
+    let handle = recorder.handle();
+    if metrics::set_global_recorder(recorder).is_err() {
+        tracing::warn!("another metrics recorder is installed, so the metrics endpoint is empty");
+    }
+    handle
+});
+
+pub(crate) fn report_invalid_message(peer: NetworkKey, reason: &str) {
+    counter!("tilbury_invalid_messages_total").increment(1);
+    tracing::debug!(%peer, reason, "dropped an invalid message");
+}
+
+pub(crate) fn record_consensus_status(status: &Status) {
+    for (name, value) in [
+        ("tilbury_head_height", status.head.height.0),
+        ("tilbury_justified_height", status.justified.height.0),
+        ("tilbury_finality_lag_blocks", status.get_lag()),
+        ("tilbury_term", status.term.0),
+        ("tilbury_seated", status.seat.is_some().into()),
+        ("tilbury_reachable_stake", status.reachable_stake.0),
+        ("tilbury_total_stake", status.total_stake.0),
+    ] {
+        gauge!(name).set(value as f64);
+    }
+    let counters = &status.counters;
+    for (name, value) in [
+        ("tilbury_votes_total", counters.vote_count),
+        ("tilbury_fast_votes_total", counters.fast_vote_count),
+        ("tilbury_missed_votes_total", counters.missed_vote_count),
+        ("tilbury_proposals_total", counters.proposal_count),
+        ("tilbury_backup_proposals_total", counters.backup_proposal_count),
+        ("tilbury_recovery_proposals_total", counters.recovery_proposal_count),
+        ("tilbury_invalid_consensus_messages_total", counters.invalid_message_count),
+        ("tilbury_evidence_total", counters.evidence_count),
+    ] {
+        counter!(name).absolute(value);
+    }
+}
+
+/// Samples the node's gauges, and returns all metrics in the Prometheus text format.
+pub(crate) fn render_metrics(context: &Context) -> String {
+    let status = context.status.borrow().clone();
+    let staking = context.get_finalized_state().map(|state| state.get_staking_view());
+    let candidate = staking.iter().flat_map(|view| &view.candidates).find(|it| Some(it.vote_key) == status.vote_key);
+    let network = context.network.get_metrics();
+    for (name, value) in [
+        ("tilbury_finalized_height", status.finalized.height.0),
+        ("tilbury_finalized_age_milliseconds", crate::admin::get_finalized_age_ms(context)),
+        ("tilbury_caught_up", status.is_caught_up.into()),
+        ("tilbury_fenced", status.is_fenced.into()),
+        ("tilbury_candidate_ready", candidate.is_some_and(|candidate| candidate.is_ready).into()),
+        ("tilbury_candidate_jailed", candidate.is_some_and(|candidate| candidate.is_jailed).into()),
+        ("tilbury_peers", network.peer_count),
+        ("tilbury_block_log_bytes", context.stores.blocks.get_total_size()),
+        ("tilbury_mempool_backlog_transactions", context.mempool.count_backlog() as u64),
+    ] {
+        gauge!(name).set(value as f64);
+    }
+    counter!("tilbury_missed_slots_total").absolute(status.finalized_slot.0 - status.finalized.height.0);
+    for (channel, traffic) in [("consensus", network.consensus), ("bulk", network.bulk), ("requests", network.requests)]
+    {
+        let labels = [("channel", channel)];
+        counter!("tilbury_network_sent_bytes_total", &labels).absolute(traffic.sent_byte_count);
+        counter!("tilbury_network_received_bytes_total", &labels).absolute(traffic.received_byte_count);
+        counter!("tilbury_network_dropped_frames_total", &labels).absolute(traffic.dropped_frame_count);
+        gauge!("tilbury_network_send_queue_bytes", &labels).set(traffic.send_queue_size as f64);
+        gauge!("tilbury_network_receive_queue_bytes", &labels).set(traffic.receive_queue_size as f64);
+    }
+    RECORDER.render()
+}
