@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::BufMut;
@@ -12,10 +13,11 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::error::ConnectionError;
 use crate::frame::{FRAME_HEADER_SIZE, Frame, FrameKind, Route};
+use crate::limits::MAX_DUPLICATED_MESSAGE_SIZE;
 use crate::session::Session;
 use crate::shared::{ENDPOINT_EXCHANGE_INTERVAL, Shared};
 use crate::tls::Stream;
-use crate::{Event, Message, Request, RequestError};
+use crate::{Event, Message, Permit, Request, RequestError};
 
 /// A peer may send this much time's worth of its frame rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
@@ -39,10 +41,13 @@ async fn write_frames(
     mut output: WriteHalf<Stream>,
 ) -> Result<Infallible, ConnectionError> {
     let counters = &shared.counters.traffic[route as usize];
-    let mut frames = Vec::new();
+    let (mut frames, mut next_message_id) = (Vec::new(), 0);
     loop {
         session.send_queues[route as usize].pop_released(&mut frames).await;
         shared.wait_until_unblocked(&session.peer).await;
+        if route == Route::Consensus {
+            number_and_duplicate_messages(shared, session, &mut frames, &mut next_message_id);
+        }
         let headers: Vec<_> = frames.iter().map(Frame::encode_header).collect();
         let parts = headers.iter().zip(&frames).flat_map(|(header, frame)| [&header[..], &frame.payload]);
         let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
@@ -56,6 +61,20 @@ async fn write_frames(
         output.flush().await?;
         counters.sent_frames.add(frames.len());
         counters.sent_bytes.add(frames.drain(..).map(|frame| frame.payload.len()).sum());
+    }
+}
+
+/// Assigns IDs in the order of sending, which differs from the order of queuing if a message had an extra delay.
+fn number_and_duplicate_messages(shared: &Shared, session: &Session, frames: &mut [Frame], next_id: &mut u32) {
+    let queue = &session.send_queues[Route::Requests as usize];
+    for frame in frames.iter_mut().filter(|frame| frame.kind == FrameKind::Message) {
+        frame.id = std::mem::replace(next_id, next_id.wrapping_add(1));
+        // A duplicate that waits behind a response would arrive after its original.
+        if shared.duplicates_consensus.load(Ordering::Relaxed)
+            && frame.payload.len().max(queue.get_size()) <= MAX_DUPLICATED_MESSAGE_SIZE
+        {
+            queue.push(Frame { kind: FrameKind::Duplicate, ..frame.clone() }, Duration::ZERO, Duration::ZERO);
+        }
     }
 }
 
@@ -80,6 +99,11 @@ async fn read_frames(
             FrameKind::Ping => drop(session.send(route, Frame::new_empty(FrameKind::Pong, frame.id))),
             FrameKind::Pong => session.record_pong(frame.id),
             FrameKind::Message => deliver_message(shared, session, route, frame).await,
+            FrameKind::Duplicate => {
+                if let Some(permit) = session.budget.try_acquire(Route::Consensus, frame.payload.len()) {
+                    deliver_consensus_message(shared, session, frame, permit);
+                }
+            }
             FrameKind::Request => drop(Request::admit(session, frame).map(|request| shared.requests.send(request))),
             FrameKind::Response => session.pending_requests.complete(frame.id, Ok(frame.payload)),
             FrameKind::Decline => session.pending_requests.complete(frame.id, Err(RequestError::Declined)),
@@ -124,15 +148,21 @@ async fn deliver_message(shared: &Shared, session: &Session, route: Route, frame
         Some(permit) => permit,
         None => session.pause_reading(route, session.budget.acquire(route, size)).await,
     };
-    let message = Message { peer: session.peer, payload: frame.payload, permit };
-    // A send fails only if the application has dropped the receiver, and so does not use these messages.
     if route == Route::Bulk {
-        let _ = shared.bulk.send(message);
+        // A send fails only if the application has dropped the receiver, and so does not use these messages.
+        let _ = shared.bulk.send(Message { peer: session.peer, payload: frame.payload, permit });
     } else {
-        // The lock orders this message before the session's `Disconnected` event.
-        let _peers = shared.peers.read();
-        if !session.closed.is_cancelled() {
-            let _ = shared.events.send(Event::Message(message));
-        }
+        deliver_consensus_message(shared, session, frame, permit);
+    }
+}
+
+/// Delivers `frame` if it is the next message. Any other frame is a second copy, or a duplicate ahead of its turn.
+fn deliver_consensus_message(shared: &Shared, session: &Session, frame: Frame, permit: Permit) {
+    // This lock orders the message before the session's `Disconnected` event.
+    let _peers = shared.peers.read();
+    let mut next_id = session.next_message_id.lock();
+    if frame.id == *next_id && !session.closed.is_cancelled() {
+        *next_id = next_id.wrapping_add(1);
+        let _ = shared.events.send(Event::Message(Message { peer: session.peer, payload: frame.payload, permit }));
     }
 }

@@ -7,7 +7,8 @@ use crate::Channel;
 use crate::error::ConnectionError;
 use crate::limits::{
     BULK_LIMITS, CONSENSUS_LIMITS, ConnectionLimits, MAX_ADDRESS_LENGTH, MAX_BULK_MESSAGE_SIZE,
-    MAX_CONSENSUS_MESSAGE_SIZE, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_REQUEST_SIZE, MAX_RESPONSE_SIZE, REQUEST_LIMITS,
+    MAX_CONSENSUS_MESSAGE_SIZE, MAX_DUPLICATED_MESSAGE_SIZE, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_REQUEST_SIZE,
+    MAX_RESPONSE_SIZE, REQUEST_LIMITS,
 };
 
 pub(crate) const FRAME_HEADER_SIZE: usize = 9;
@@ -48,6 +49,7 @@ pub(crate) enum FrameKind {
     /// Asks for a `Pong` with the same ID.
     Ping,
     Pong,
+    /// On the consensus connection, the ID counts the session's messages from zero.
     Message,
     Request,
     /// Answers the request with the same ID.
@@ -56,6 +58,8 @@ pub(crate) enum FrameKind {
     Decline,
     /// A `Vec<Endpoint>`: the addresses that the sender's peers advertise.
     Endpoints,
+    /// A copy of the consensus message with the same ID.
+    Duplicate,
 }
 
 impl FrameKind {
@@ -67,6 +71,7 @@ impl FrameKind {
             }
             (Self::Message, Route::Consensus) => size <= MAX_CONSENSUS_MESSAGE_SIZE,
             (Self::Message, Route::Bulk) => size <= MAX_BULK_MESSAGE_SIZE,
+            (Self::Duplicate, Route::Requests) => size <= MAX_DUPLICATED_MESSAGE_SIZE,
             (Self::Request, Route::Requests) => size <= MAX_REQUEST_SIZE,
             (Self::Response, Route::Requests) => size <= MAX_RESPONSE_SIZE,
             (Self::Endpoints, Route::Requests) => size <= 4 + MAX_EXCHANGED_ENDPOINT_COUNT * (36 + MAX_ADDRESS_LENGTH),

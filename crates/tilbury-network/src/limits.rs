@@ -8,6 +8,8 @@ const MIB: usize = 1 << 20;
 pub const MAX_CONSENSUS_MESSAGE_SIZE: usize = MIB;
 /// Maximum size of a message on [`crate::Channel::Bulk`]: a batch and the node's header.
 pub const MAX_BULK_MESSAGE_SIZE: usize = tilbury_types::MAX_BATCH_SIZE + 1024;
+/// Maximum size of a consensus message that [`crate::Network::set_consensus_duplication`] sends twice.
+pub const MAX_DUPLICATED_MESSAGE_SIZE: usize = 16 << 10;
 /// Maximum size of a request.
 pub const MAX_REQUEST_SIZE: usize = MIB;
 /// Maximum size of a response.

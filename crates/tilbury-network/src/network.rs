@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -88,6 +89,7 @@ impl Network {
             peers: Default::default(),
             address_book: Default::default(),
             conditions: Default::default(),
+            duplicates_consensus: false.into(),
             counters: Arc::default(),
             events: event_sender,
             bulk: bulk_sender,
@@ -171,6 +173,14 @@ impl Network {
     /// Returns the latest measured round trip to `peer`, injected delays included.
     pub fn get_round_trip(&self, peer: NetworkKey) -> Option<Duration> {
         self.get_session(&peer)?.get_round_trip()
+    }
+
+    /// Sets whether small consensus messages are also sent on the request connection. The peer delivers the first copy.
+    ///
+    /// A lost packet then costs no retransmission delay. It is off by default because it doubles the packets and the
+    /// CPU time of consensus traffic. Turn it on where links lose packets. See `journal/transport-under-loss.md`.
+    pub fn set_consensus_duplication(&self, is_enabled: bool) {
+        self.shared.duplicates_consensus.store(is_enabled, Ordering::Relaxed);
     }
 
     /// Replaces the injected link conditions. It is for test networks only.

@@ -36,6 +36,8 @@ pub(crate) struct Session {
     pub(crate) send_queues: [SendQueue; Route::COUNT],
     pub(crate) budget: Arc<ReceiveBudget>,
     pub(crate) pending_requests: PendingRequests,
+    /// The ID of the next consensus message to deliver.
+    pub(crate) next_message_id: Mutex<u32>,
     pub(crate) closed: CancellationToken,
     /// When each connection last received bytes, or `None` while this node itself has paused reading.
     receive_times: [Mutex<Option<Instant>>; Route::COUNT],
@@ -58,6 +60,7 @@ impl Session {
             send_queues: Route::ALL.map(|route| SendQueue::new(route.get_limits().send_queue_size)),
             budget,
             pending_requests: PendingRequests::default(),
+            next_message_id: Mutex::new(0),
             closed: shared.shutdown.child_token(),
             receive_times: Route::ALL.map(|_| Mutex::new(Some(Instant::now()))),
             ping: Mutex::default(),

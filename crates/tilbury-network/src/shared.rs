@@ -1,6 +1,7 @@
 //! The state that all tasks share, and the rules that admit and close sessions.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -83,6 +84,7 @@ pub(crate) struct Shared {
     pub(crate) peers: RwLock<Peers>,
     pub(crate) address_book: Mutex<AddressBook>,
     pub(crate) conditions: watch::Sender<LinkConditions>,
+    pub(crate) duplicates_consensus: AtomicBool,
     pub(crate) counters: Arc<Counters>,
     pub(crate) events: UnboundedSender<Event>,
     pub(crate) bulk: UnboundedSender<Message>,

@@ -325,3 +325,18 @@ async fn blocked_link_times_out_and_heals() {
     second.network.broadcast(Channel::Consensus, "vote".into());
     assert_eq!(first.receive_consensus().await, "vote");
 }
+
+#[tokio::test]
+async fn delivers_duplicated_messages_once_and_in_order() {
+    let (first, mut second) = start_pair().await;
+    first.network.set_consensus_duplication(true);
+    let sizes = [1, 2, MAX_CONSENSUS_MESSAGE_SIZE, 3, MAX_DUPLICATED_MESSAGE_SIZE + 1, 4];
+    for _ in 0..10 {
+        sizes.into_iter().for_each(|size| first.network.broadcast(Channel::Consensus, build_payload(size)));
+        for size in sizes {
+            assert_eq!(second.receive_consensus().await.len(), size);
+        }
+    }
+    wait_until(|| second.network.get_metrics().requests.received_frame_count > 40).await;
+    assert!(second.receivers.events.is_empty());
+}

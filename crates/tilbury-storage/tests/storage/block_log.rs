@@ -1,0 +1,268 @@
+//! The block log.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use tempfile::tempdir;
+use tilbury_storage::*;
+use tilbury_types::Height;
+
+use crate::fixtures::*;
+
+const UNLIMITED_SIZE: u64 = u64::MAX;
+const FIRST_SEGMENT: &str = "000000000000.log";
+const REMOVE_ALL: RetentionPolicy = RetentionPolicy { max_age: None, max_total_size: Some(0) };
+
+fn open_log(directory: &Path, segment_size: u64) -> (BlockLog, RecoveredLog) {
+    BlockLog::open(directory, CHAIN_ID, segment_size).unwrap()
+}
+
+fn append_block(log: &mut BlockLog, stored: &StoredBlock) {
+    log.append_block(&stored.block, &stored.batches).unwrap();
+}
+
+fn finalize_blocks(log: &mut BlockLog, blocks: &[StoredBlock]) -> Result<(), StorageError> {
+    let ids: Vec<_> = blocks.iter().map(|stored| stored.block.header.compute_id()).collect();
+    log.append_finalized(&ids, &build_tip(blocks.last().unwrap()).proof)
+}
+
+fn build_tip(stored: &StoredBlock) -> FinalizedTip {
+    FinalizedTip { id: stored.block.header.compute_id(), proof: build_proof(&stored.block.header) }
+}
+
+/// Appends and syncs each block of `chain` with a state, and finalizes its grandparent.
+fn write_chain(log: &mut BlockLog, chain: &[StoredBlock]) {
+    for (index, stored) in chain.iter().enumerate() {
+        append_block(log, stored);
+        log.append_state(&[index as u8]).unwrap();
+        if index >= 2 {
+            finalize_blocks(log, &chain[index - 2..index - 1]).unwrap();
+        }
+        log.sync().unwrap();
+    }
+}
+
+fn assert_retained(reader: &BlockLogReader, expected: &[StoredBlock]) {
+    let (first_height, last_height) = (expected[0].block.header.height, expected.last().unwrap().block.header.height);
+    assert_eq!(reader.get_retained_range(), Some(first_height..=last_height));
+    for stored in expected {
+        let height = stored.block.header.height;
+        assert_eq!(reader.read_stored_block(height).unwrap().as_ref(), Some(stored));
+        assert_eq!(reader.read_proof(height).unwrap(), Some(build_tip(stored).proof));
+    }
+    for height in [first_height.previous().unwrap(), last_height.next(), Height(u64::MAX)] {
+        assert_eq!(reader.read_block(height).unwrap(), None);
+    }
+}
+
+#[test]
+fn recovers_same_content_at_every_segment_size() {
+    let chain = build_chain(20);
+    for segment_size in [1, 5000, UNLIMITED_SIZE] {
+        let directory = tempdir().unwrap();
+        let (mut log, recovered) = open_log(directory.path(), segment_size);
+        assert_eq!(recovered, RecoveredLog { finalized: None, unfinalized_blocks: Vec::new(), state: None });
+        write_chain(&mut log, &chain);
+        assert_retained(log.get_reader(), &chain[..18]);
+        assert!(matches!(BlockLog::open(directory.path(), CHAIN_ID, segment_size), Err(StorageError::Locked(_))));
+        drop(log);
+
+        let (log, recovered) = open_log(directory.path(), segment_size);
+        let expected = RecoveredLog {
+            finalized: Some(build_tip(&chain[17])),
+            unfinalized_blocks: chain[18..].to_vec(),
+            state: Some(vec![19]),
+        };
+        assert_eq!(recovered, expected);
+        assert_retained(log.get_reader(), &chain[..18]);
+        let file_sizes =
+            list_file_names(directory.path()).into_iter().map(|name| get_file_size(&directory.path().join(name)));
+        assert_eq!(log.get_reader().get_total_size(), file_sizes.sum::<usize>() as u64);
+    }
+}
+
+#[test]
+fn shows_finalized_blocks_only_after_sync() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(3));
+    let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
+    chain.iter().for_each(|stored| append_block(&mut log, stored));
+    finalize_blocks(&mut log, &chain).unwrap();
+    assert_eq!(log.get_reader().get_retained_range(), None);
+    log.sync().unwrap();
+    let reader = log.get_reader();
+    assert_eq!(reader.read_proof(Height(1)).unwrap(), Some(build_tip(&chain[2]).proof));
+    let batches: Vec<_> = chain[0].batches.iter().map(|batch| batch.as_bytes().to_vec()).collect();
+    for (first_index, max_size, expected) in
+        [(0, usize::MAX, &batches[..]), (0, 1, &batches[..1]), (1, 1, &batches[1..]), (9, 1, &[])]
+    {
+        assert_eq!(reader.read_batch_bytes(Height(1), first_index, max_size).unwrap().unwrap(), expected);
+    }
+}
+
+#[test]
+fn refuses_inconsistent_appends_and_ignores_repeats() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(4));
+    let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
+    write_chain(&mut log, &chain[..3]);
+    let size = log.get_reader().get_total_size();
+    chain[..3].iter().for_each(|stored| append_block(&mut log, stored));
+    finalize_blocks(&mut log, &chain[..1]).unwrap();
+    assert!(matches!(log.append_block(&chain[3].block, &chain[2].batches), Err(StorageError::InvalidAppend(_))));
+    assert!(matches!(finalize_blocks(&mut log, &chain[2..3]), Err(StorageError::Gap { found: 3, expected: 2, .. })));
+    assert!(matches!(finalize_blocks(&mut log, &chain), Err(StorageError::InvalidAppend(_))));
+    let result = log.append_finalized(&[build_tip(&chain[1]).id], &build_tip(&chain[2]).proof);
+    assert!(matches!(result, Err(StorageError::InvalidAppend(_))));
+    assert_eq!(log.get_reader().get_total_size(), size);
+}
+
+#[test]
+fn writes_shared_batch_once_and_drops_rival_fork() {
+    let (directory, chain, batch) = (tempdir().unwrap(), build_chain(1), build_batch(99, 1000));
+    let rival = build_child(&chain[0].block.header, vec![batch.clone()]);
+    let rival_child = build_child(&rival.block.header, Vec::new());
+    let winner = build_child(&chain[0].block.header, vec![build_batch(98, 1), batch.clone()]);
+    let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
+    [&chain[0], &rival, &rival_child, &winner].into_iter().for_each(|stored| append_block(&mut log, stored));
+    finalize_blocks(&mut log, &[chain[0].clone(), winner.clone()]).unwrap();
+    assert_eq!(log.get_reader().get_total_size() / batch.as_bytes().len() as u64, 1);
+    drop(log);
+    let (log, recovered) = open_log(directory.path(), UNLIMITED_SIZE);
+    assert_eq!(recovered.unfinalized_blocks, []);
+    assert_eq!(log.get_reader().read_stored_block(Height(2)).unwrap(), Some(winner));
+}
+
+#[test]
+fn recovers_from_cut_at_every_unsynced_byte() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(4));
+    let path = directory.path().join(FIRST_SEGMENT);
+    let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
+    write_chain(&mut log, &chain[..3]);
+    let synced_size = get_file_size(&path);
+    append_block(&mut log, &chain[3]);
+    let block_end = get_file_size(&path);
+    finalize_blocks(&mut log, &chain[1..2]).unwrap();
+    drop(log);
+    let original = fs::read(&path).unwrap();
+    for size in synced_size..=original.len() {
+        fs::write(&path, &original[..size]).unwrap();
+        let (finalized_count, block_count) =
+            (1 + usize::from(size == original.len()), 3 + usize::from(size >= block_end));
+        let (_, recovered) = open_log(directory.path(), UNLIMITED_SIZE);
+        assert_eq!(recovered.finalized, Some(build_tip(&chain[finalized_count - 1])));
+        assert_eq!(recovered.unfinalized_blocks, chain[finalized_count..block_count]);
+    }
+}
+
+#[test]
+fn reports_damage_to_last_synced_record() {
+    let directory = tempdir().unwrap();
+    write_chain(&mut open_log(directory.path(), UNLIMITED_SIZE).0, &build_chain(3));
+    modify_file(&directory.path().join(FIRST_SEGMENT), |bytes| *bytes.last_mut().unwrap() ^= 1);
+    assert!(matches!(BlockLog::open(directory.path(), CHAIN_ID, UNLIMITED_SIZE), Err(StorageError::Corrupt { .. })));
+}
+
+#[test]
+fn reports_damage_to_sealed_segment_when_it_is_read() {
+    let directory = tempdir().unwrap();
+    write_chain(&mut open_log(directory.path(), 1).0, &build_chain(6));
+    modify_file(&directory.path().join(FIRST_SEGMENT), |bytes| bytes[200] ^= 1);
+    let (log, _) = open_log(directory.path(), 1);
+    assert!(matches!(log.get_reader().read_stored_block(Height(1)), Err(StorageError::Corrupt { .. })));
+}
+
+#[test]
+fn stays_failed_and_recovers_from_interrupted_sealing() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(6));
+    let obstacle = directory.path().join("000000000001.log.tmp");
+    let (mut log, _) = open_log(directory.path(), 1);
+    fs::create_dir(&obstacle).unwrap();
+    append_block(&mut log, &chain[0]);
+    assert!(matches!(log.sync(), Err(StorageError::Io { operation: "create", .. })));
+    fs::remove_dir(&obstacle).unwrap();
+    assert!(matches!(log.append_state(b""), Err(StorageError::WriterFailed(_))));
+    drop(log);
+    let (mut log, recovered) = open_log(directory.path(), 1);
+    assert_eq!(recovered.unfinalized_blocks, chain[..1]);
+    write_chain(&mut log, &chain);
+    assert_retained(log.get_reader(), &chain[..4]);
+}
+
+#[test]
+fn prunes_by_age_and_size_up_to_required_height() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(20));
+    let (mut log, _) = open_log(directory.path(), 1);
+    write_chain(&mut log, &chain);
+    let size = log.get_reader().get_total_size();
+    log.prune(RetentionPolicy { max_age: Some(Duration::from_secs(3600)), max_total_size: Some(size) }, Height(99))
+        .unwrap();
+    assert_retained(log.get_reader(), &chain[..18]);
+    log.prune(RetentionPolicy { max_age: None, max_total_size: Some(size - 1) }, Height(99)).unwrap();
+    assert_retained(log.get_reader(), &chain[1..18]);
+    log.prune(RetentionPolicy { max_age: Some(Duration::ZERO), max_total_size: None }, Height(7)).unwrap();
+    assert_retained(log.get_reader(), &chain[6..18]);
+    log.prune(REMOVE_ALL, Height(99)).unwrap();
+    drop(log);
+    let (log, recovered) = open_log(directory.path(), 1);
+    assert_retained(log.get_reader(), &chain[17..18]);
+    assert_eq!(recovered.unfinalized_blocks, chain[18..]);
+    assert_eq!(list_file_names(directory.path())[0], "000000000017.index");
+}
+
+#[test]
+fn reads_concurrently_with_sealing_and_pruning() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(100));
+    let (mut log, _) = open_log(directory.path(), 3000);
+    let reader = log.get_reader().clone();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for stored in chain.chunks(1) {
+                append_block(&mut log, &stored[0]);
+                finalize_blocks(&mut log, stored).unwrap();
+                log.sync().unwrap();
+                log.prune(REMOVE_ALL, Height(stored[0].block.header.height.0.saturating_sub(5))).unwrap();
+            }
+        });
+        while !writer.is_finished() {
+            for expected in &chain {
+                assert!(
+                    reader
+                        .read_stored_block(expected.block.header.height)
+                        .unwrap()
+                        .is_none_or(|stored| stored == *expected)
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn reset_replaces_blocks_even_if_old_segments_remain() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(30));
+    let (mut log, _) = open_log(directory.path(), 1);
+    write_chain(&mut log, &chain[..6]);
+    let old_segment = fs::read(directory.path().join(FIRST_SEGMENT)).unwrap();
+    let mut reset_log = |stored: &StoredBlock| log.reset(&stored.block, &stored.batches, &build_tip(stored).proof);
+    assert!(matches!(reset_log(&chain[2]), Err(StorageError::InvalidAppend(_))));
+    reset_log(&chain[24]).unwrap();
+    assert_retained(log.get_reader(), &chain[24..25]);
+    drop(log);
+
+    fs::write(directory.path().join(FIRST_SEGMENT), old_segment).unwrap();
+    let (mut log, recovered) = open_log(directory.path(), 1);
+    assert_eq!(
+        recovered,
+        RecoveredLog { finalized: Some(build_tip(&chain[24])), unfinalized_blocks: Vec::new(), state: Some(vec![5]) }
+    );
+    assert_eq!(list_file_names(directory.path()), ["000000000007.log", "lock"]);
+    write_chain(&mut log, &chain[25..]);
+    assert_retained(log.get_reader(), &chain[24..28]);
+}
+
+#[test]
+fn reports_deleted_inner_segment() {
+    let directory = tempdir().unwrap();
+    write_chain(&mut open_log(directory.path(), 1).0, &build_chain(3));
+    fs::remove_file(directory.path().join("000000000001.log")).unwrap();
+    assert!(matches!(BlockLog::open(directory.path(), CHAIN_ID, 1), Err(StorageError::Io { operation: "open", .. })));
+}

@@ -1,0 +1,8 @@
+//! Recovery and format tests of all stores, on temporary directories.
+
+mod block_log;
+mod files;
+mod fixtures;
+mod history;
+mod snapshot;
+mod term_archive;

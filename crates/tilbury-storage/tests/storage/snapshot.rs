@@ -1,0 +1,62 @@
+//! The snapshot store.
+
+use std::io::{Read, Write};
+
+use tempfile::tempdir;
+use tilbury_storage::*;
+use tilbury_types::Height;
+
+use crate::fixtures::*;
+
+fn write_snapshot(store: &SnapshotStore, height: u64, bytes: &[u8]) {
+    let mut writer = store.create_writer(Height(height)).unwrap();
+    bytes.chunks(70_001).for_each(|part| writer.write_all(part).unwrap());
+    writer.publish().unwrap();
+}
+
+#[test]
+fn reads_stream_and_chunks_at_chunk_boundaries() {
+    let directory = tempdir().unwrap();
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    for (size, chunk_count) in
+        [(0, 1), (1, 1), (SNAPSHOT_CHUNK_SIZE, 1), (SNAPSHOT_CHUNK_SIZE + 1, 2), (9 * SNAPSHOT_CHUNK_SIZE, 9)]
+    {
+        let expected: Vec<_> = (0..size).map(|index| (index % 251) as u8).collect();
+        write_snapshot(&store, 1, &expected);
+        let mut reader = store.open_reader(Height(1)).unwrap().unwrap();
+        assert_eq!((reader.get_size(), reader.get_chunk_count()), (size as u64, chunk_count));
+        let chunks: Vec<_> = (0..).map_while(|index| reader.read_chunk(index).unwrap()).collect();
+        let mut streamed = Vec::new();
+        reader.read_to_end(&mut streamed).unwrap();
+        assert!(chunks.concat() == expected && streamed == expected);
+    }
+}
+
+#[test]
+fn keeps_newest_published_snapshots_only() {
+    let directory = tempdir().unwrap();
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    [30, 10, 200].into_iter().for_each(|height| write_snapshot(&store, height, b"state"));
+    drop(store.create_writer(Height(300)).unwrap());
+    std::mem::forget(store.create_writer(Height(400)).unwrap());
+    let pruned_reader = store.open_reader(Height(10)).unwrap().unwrap();
+    store.prune(2).unwrap();
+    assert_eq!(store.list_heights().unwrap(), [Height(30), Height(200)]);
+    assert!(store.open_reader(Height(10)).unwrap().is_none());
+    assert_eq!(pruned_reader.read_chunk(0).unwrap().unwrap(), b"state");
+    drop(store);
+    SnapshotStore::open(directory.path()).unwrap();
+    assert_eq!(list_file_names(directory.path()), ["000000000030.snapshot", "000000000200.snapshot", "lock"]);
+}
+
+#[test]
+fn reports_damaged_and_truncated_snapshot() {
+    let directory = tempdir().unwrap();
+    let (store, path) =
+        (SnapshotStore::open(directory.path()).unwrap(), directory.path().join("000000000001.snapshot"));
+    write_snapshot(&store, 1, b"state");
+    modify_file(&path, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    assert!(matches!(store.open_reader(Height(1)).unwrap().unwrap().read_chunk(0), Err(StorageError::Corrupt { .. })));
+    modify_file(&path, |bytes| bytes.truncate(bytes.len() - 1));
+    assert!(matches!(store.open_reader(Height(1)), Err(StorageError::Corrupt { .. })));
+}

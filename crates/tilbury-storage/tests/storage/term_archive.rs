@@ -1,0 +1,73 @@
+//! The term archive.
+
+use std::fs;
+
+use tempfile::tempdir;
+use tilbury_storage::*;
+use tilbury_types::*;
+
+use crate::fixtures::*;
+
+fn build_record(term: u8) -> TermRecord {
+    let root = build_header(u64::from(term) * 200, Hash::ZERO);
+    let difference = SetDifference { seat_count: 1, changes: Vec::new() };
+    let handoff = (term > 0).then(|| HandoffProof { finality: build_proof(&root), difference });
+    let election = TermElection { seats: vec![Seat { vote_key: BlsPublicKey([term; 48]), stake: Stake(1) }], handoff };
+    let signatures = (0..3).map(|index| (BlsPublicKey([index; 48]), BlsSignature([term; 96]))).collect();
+    TermRecord { election, root: Some(root), signatures }
+}
+
+/// Appends `records` in the order of a running chain: a term's last signature follows the next election.
+fn write_records(archive: &mut TermArchive, records: &[TermRecord]) {
+    for (term, record) in (0..).map(Term).zip(records) {
+        archive.append_election(term, &record.election).unwrap();
+        if let Some(previous) = term.previous() {
+            archive.append_signatures(previous, &records[previous.0 as usize].signatures).unwrap();
+        }
+        archive.append_root(term, record.root.as_ref().unwrap()).unwrap();
+        let signature_count = if records.last() == Some(record) { 3 } else { 2 };
+        archive.append_signatures(term, &record.signatures[..signature_count]).unwrap();
+    }
+}
+
+fn read_records(archive: &TermArchive) -> Vec<TermRecord> {
+    (0..).map_while(|term| archive.get_reader().read_record(Term(term)).unwrap()).collect()
+}
+
+#[test]
+fn backfills_from_records_and_refuses_gaps() {
+    let directory = tempdir().unwrap();
+    let mut archive = TermArchive::open(directory.path()).unwrap();
+    let rootless = TermRecord { root: None, signatures: Vec::new(), ..build_record(1) };
+    assert!(matches!(archive.append_record(Term(1), &rootless), Err(StorageError::Gap { found: 1, expected: 0, .. })));
+    assert!(matches!(archive.append_root(Term(0), &build_header(0, Hash::ZERO)), Err(StorageError::InvalidAppend(_))));
+    archive.append_record(Term(0), &build_record(0)).unwrap();
+    archive.append_record(Term(1), &rootless).unwrap();
+    assert!(matches!(archive.append_signatures(Term(1), &[]), Err(StorageError::InvalidAppend(_))));
+    assert_eq!((archive.get_reader().get_election_count(), archive.get_reader().get_root_count()), (2, 1));
+    assert_eq!(read_records(&archive), [build_record(0), rootless]);
+    archive.append_record(Term(1), &build_record(1)).unwrap();
+    assert_eq!(read_records(&archive), [build_record(0), build_record(1)]);
+}
+
+#[test]
+fn repeated_appends_restore_any_combination_of_torn_tails() {
+    let (directory, records) = (tempdir().unwrap(), [0, 1, 2].map(build_record));
+    write_records(&mut TermArchive::open(directory.path()).unwrap(), &records);
+    let paths = ["terms.log", "elections.index", "roots.index"].map(|name| directory.path().join(name));
+    let originals = paths.clone().map(|path| fs::read(path).unwrap());
+    let list_sizes = |index: usize, step| (FIRST_RECORD_OFFSET as usize..=originals[index].len()).rev().step_by(step);
+    for log_size in list_sizes(0, 150) {
+        for (elections_size, roots_size) in
+            list_sizes(1, 25).flat_map(|size| list_sizes(2, 25).map(move |other| (size, other)))
+        {
+            for (index, size) in [log_size, elections_size, roots_size].into_iter().enumerate() {
+                fs::write(&paths[index], &originals[index][..size]).unwrap();
+            }
+            let mut archive = TermArchive::open(directory.path()).unwrap();
+            write_records(&mut archive, &records);
+            assert_eq!(read_records(&archive), records);
+            assert_eq!(paths.each_ref().map(|path| get_file_size(path)), originals.each_ref().map(Vec::len));
+        }
+    }
+}
