@@ -294,6 +294,11 @@ impl Ledger {
         self.finalized.get_header()
     }
 
+    /// See [`FinalizedState::get_history`].
+    pub fn get_finalized_history(&self) -> MerkleFrontier {
+        self.finalized.get_history().clone()
+    }
+
     /// See [`FinalizedState::get_account`].
     pub fn get_account(&self, address: &Address) -> Option<AccountRecord> {
         self.finalized.get_account(address)
