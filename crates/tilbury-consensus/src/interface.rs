@@ -9,19 +9,19 @@ use tilbury_types::{
     Genesis, Hash, Header, Height, NetworkKey, Operation, Slot, ValidatorSet, ValidatorSetError,
 };
 
-use crate::{BlsScheme, Message, SignatureScheme, SignerState};
+use crate::{AckCertificate, BlsScheme, Message, SignatureScheme, SignerState};
 
 /// The rounds of acks that precede a vote. `journal/ack-rounds.md` has the measurements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum AckPolicy {
-    /// Vote after one round if almost every seat acks, and after the locking round otherwise.
+    /// Vote on an ack certificate that forms within its own slot, and after the locking round otherwise.
     #[default]
     Adaptive,
     /// Vote on receipt. Saves one network delay, but one equivocating proposer raises the lag above 3. For
     /// measurements only.
     NoRound,
-    /// Vote on a quorum of acks. Saves one network delay while seats are down, but colluding seats can raise the lag
-    /// above 3. For measurements only.
+    /// Vote on a quorum of acks. Saves a slot after an equivocation, but colluding seats can raise the lag above
+    /// 3. For measurements only.
     OneRound,
     /// Always wait for the locking round. Costs one network delay on every block. For measurements only.
     TwoRounds,
@@ -101,6 +101,8 @@ impl FinalizedTip {
 pub struct DurableState {
     /// The attestations that justify blocks above the finalized block.
     pub attestations: Vec<Attestation>,
+    /// The ack certificate that led to the latest vote.
+    pub certificate: Option<AckCertificate>,
 }
 
 /// What the driver read from disk at start.
@@ -155,7 +157,7 @@ pub enum Input {
     BlockInvalid(Hash),
     /// Answers [`Effect::BuildBlock`] with an unsigned block whose batches the driver holds. [`Effect::ExecuteBlock`] or
     /// [`Effect::DiscardBlocks`] follows for it.
-    BlockBuilt(Block),
+    BlockBuilt(Box<Block>),
     /// Answers [`Effect::BuildBlock`]: no block was built for this slot.
     BuildFailed(Slot),
     /// This [`Effect::Persist`], and every earlier `Persist` and [`Effect::Finalize`], is on disk.
@@ -203,12 +205,7 @@ pub enum Effect {
         block: Arc<Block>,
     },
     /// Build a block on an executed parent.
-    BuildBlock {
-        /// The fields that consensus chooses.
-        template: BlockTemplate,
-        /// Whether to leave out batches, because the block only extends a branch for recovery.
-        is_empty: bool,
-    },
+    BuildBlock(BlockTemplate),
     /// Append `blocks` with their batches and `state` to the log and sync it, together with every earlier
     /// [`Effect::Finalize`]. Then replace the signer file. Then submit [`Input::Persisted`].
     ///
@@ -233,7 +230,7 @@ pub enum Effect {
         proof: FinalityProof,
     },
     /// A commit certificate for an executed block that is not yet finalized. The block and its ancestors were in an
-    /// earlier [`Effect::Persist`]. Heights ascend, and may have gaps.
+    /// earlier [`Effect::Persist`]. Heights ascend, and may have gaps. Only a node without a vote key emits it.
     Committed(FinalityProof),
     /// Add an operation to the pool and gossip it, unless the ledger reports that it has no effect. It may be repeated.
     SubmitOperation(Operation),

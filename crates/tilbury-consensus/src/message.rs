@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{
-    Attestation, Block, BlockId, BlsSignature, CommitVote, FinalityProof, Hash, Height, Slot, Statement, Vote,
+    Ack, Attestation, Block, BlockId, BlsSignature, CommitVote, Hash, Height, QuorumSignature, Slot, Statement, Vote,
 };
+
+use crate::VoteWatermark;
 
 /// Maximum size of an encoded [`Message`]. The driver drops larger ones.
 pub const MAX_MESSAGE_SIZE: usize = 1 << 20;
@@ -28,13 +30,13 @@ pub struct StatementSignature {
     pub signature: BlsSignature,
 }
 
-/// A validator's support for a block and its ancestors in one slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct Ack {
-    /// The slot in which the block was proposed or announced again.
-    pub slot: Slot,
-    /// The block.
-    pub block: BlockId,
+/// A quorum of signatures on one [`Ack`]. A term has at most one per slot.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AckCertificate {
+    /// The signed message.
+    pub ack: Ack,
+    /// Signers from the set of `ack.term`.
+    pub signature: QuorumSignature,
 }
 
 /// A node's periodic summary. Nothing in it is trusted.
@@ -42,12 +44,14 @@ pub struct Ack {
 pub struct PeerStatus {
     /// Whether the sender is caught up and allowed to sign, so that it acks and votes if it is seated.
     pub is_active: bool,
+    /// The current slot on the sender's clock.
+    pub slot: Slot,
     /// The sender's finalized height.
     pub finalized_height: Height,
-    /// The sender's highest justified block in its open term.
-    pub justified: BlockId,
-    /// The sender's latest vote.
-    pub latest_vote: Option<SignedVote>,
+    /// The height of the sender's highest justified block in its open term.
+    pub justified_height: Height,
+    /// The watermark of the sender's signer, which shows the blocks that it can still vote for.
+    pub vote_watermark: Option<VoteWatermark>,
 }
 
 /// A consensus message. Variants are kind tags: append new ones and never reorder them.
@@ -56,11 +60,23 @@ pub enum Message {
     /// The sender's own new block.
     Proposal(Arc<Block>),
     /// The slot's proposer asks for new acks on an existing block.
-    Announcement(Ack),
+    Announcement {
+        /// The proposer's slot.
+        slot: Slot,
+        /// The block.
+        block: BlockId,
+    },
     /// The first round: the sender accepts the slot's proposal.
-    Ack(Ack),
-    /// The second round: the sender has seen a quorum of acks.
-    Lock(Ack),
+    Ack {
+        /// The ack.
+        ack: Ack,
+        /// The signature of [`Statement::Ack`] by the sender's vote key.
+        signature: BlsSignature,
+    },
+    /// The second round: the sender acks no block that conflicts with this certificate, until it holds a later one.
+    Lock(AckCertificate),
+    /// Relays a certificate on which the sender cannot lock.
+    Certificate(AckCertificate),
     /// The sender's vote.
     Vote(SignedVote),
     /// The sender's commit vote.
@@ -78,8 +94,6 @@ pub enum Message {
     Block(Arc<Block>),
     /// An attestation that the recipient's status shows to be missing.
     Attestation(Attestation),
-    /// A finality proof that the recipient's status shows to be missing.
-    Finality(Box<FinalityProof>),
     /// Asks for the latest statements that the sender's own vote key signed.
     SignatureRequest {
         /// A random value that the response repeats.
@@ -95,10 +109,10 @@ pub enum Message {
 }
 
 impl Message {
-    /// Returns whether this is an ack, a lock, a vote or a commit vote, or repeats one. A test that delays votes
-    /// delays these messages. Statuses repeat a vote only while nothing is being justified, and are not included.
+    /// Returns whether this is an ack, an ack certificate, a vote or a commit vote. A test that delays votes delays
+    /// these messages.
     pub fn is_vote_traffic(&self) -> bool {
-        matches!(self, Self::Ack(_) | Self::Lock(_) | Self::Vote(_) | Self::Commit { .. })
+        matches!(self, Self::Ack { .. } | Self::Lock(_) | Self::Certificate(_) | Self::Vote(_) | Self::Commit { .. })
     }
 
     /// Returns the slashable statement that the sender signed for this message. Every such statement first leaves a

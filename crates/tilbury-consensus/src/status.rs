@@ -55,7 +55,7 @@ pub struct Status {
     pub term: Term,
     /// This node's seat in `term`.
     pub seat: Option<SeatIndex>,
-    /// Whether peers with a quorum of stake have shown no higher finalized block.
+    /// Whether peers with a quorum of stake have shown no higher finalized block, and the start-up checks are done.
     pub is_caught_up: bool,
     /// Whether an [`crate::Effect::Sync`] is outstanding.
     pub is_syncing: bool,

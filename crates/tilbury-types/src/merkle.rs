@@ -173,6 +173,11 @@ impl MerkleFrontier {
         self.leaf_count += 1;
     }
 
+    /// Returns the roots of the complete subtrees, from the largest to the smallest.
+    pub fn get_peaks(&self) -> &[Hash] {
+        &self.peaks
+    }
+
     /// Returns whether there is one peak per set bit of the leaf count.
     pub fn is_well_formed(&self) -> bool {
         self.peaks.len() == self.leaf_count.count_ones() as usize

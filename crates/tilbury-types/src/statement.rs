@@ -47,6 +47,17 @@ pub struct CommitVote {
     pub block: BlockId,
 }
 
+/// A validator's support for a block and its ancestors in one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Ack {
+    /// The term whose set counts the ack.
+    pub term: Term,
+    /// The slot in which the block was proposed or announced again.
+    pub slot: Slot,
+    /// The block.
+    pub block: BlockId,
+}
+
 /// The claim that `root` is final and opens `term` with the named set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
@@ -86,12 +97,7 @@ pub enum Statement {
     /// The random nonce of a fenced validator.
     FenceNonce(Hash),
     /// The signer acknowledges a block. Acks affect liveness only.
-    Ack {
-        /// The slot in which the ack is sent.
-        slot: Slot,
-        /// The acknowledged block.
-        block_hash: Hash,
-    },
+    Ack(Ack),
     /// The signer's node uses this network key.
     NetworkKey(NetworkKey),
 }

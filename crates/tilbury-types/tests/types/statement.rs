@@ -48,7 +48,10 @@ fn detects_every_slashable_pair() {
 
 #[test]
 fn allows_every_pair_that_an_honest_signer_can_produce() {
-    let build_ack = |fork_tag| Statement::Ack { slot: Slot(1), block_hash: Hash([fork_tag; 32]) };
+    let build_ack = |fork_tag| {
+        let block = tilbury_types::BlockId { height: tilbury_types::Height(1), hash: Hash([fork_tag; 32]) };
+        Statement::Ack(tilbury_types::Ack { term: tilbury_types::Term(0), slot: Slot(1), block })
+    };
     for (first, second) in [
         (build_vote(1, 1, 4, 5), build_vote(1, 1, 5, 6)),
         (build_vote(1, 1, 4, 5), build_vote(1, 2, 4, 6)),
