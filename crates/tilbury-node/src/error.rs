@@ -33,6 +33,9 @@ pub enum NodeError {
         /// The key of the candidate whose endpoint has this node's network key.
         registered: Box<tilbury_types::BlsPublicKey>,
     },
+    /// A signer command cannot proceed. The signer file is unchanged.
+    #[error("{0}")]
+    SignerRecovery(String),
     /// A listener cannot be opened.
     #[error("cannot listen on {address}: {reason}")]
     Listen {

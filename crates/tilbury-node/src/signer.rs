@@ -1,12 +1,35 @@
 //! The signer file of a data directory.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 
-use tilbury_consensus::SignerState;
+use serde::{Deserialize, Serialize};
+use tilbury_consensus::{Fence, SignerState};
 use tilbury_storage::{SignerContent, SignerFile};
-use tilbury_types::{decode, encode};
+use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, decode, encode};
 
-use crate::{NodeConfig, NodeError};
+use crate::{NodeConfig, NodeError, read_genesis_file};
+
+const EXPORT_FORMAT_VERSION: u16 = 1;
+
+/// The JSON document in which watermarks move between machines.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignerExport {
+    format_version: u16,
+    chain_id: ChainId,
+    vote_key: BlsPublicKey,
+    state: SignerState,
+}
+
+impl SignerExport {
+    fn new(config: &NodeConfig, state: SignerState) -> Result<Self, NodeError> {
+        let chain_id = read_genesis_file(&config.genesis_file)?.compute_chain_id();
+        let vote_key = read_vote_key(config)?.get_public_key();
+        Ok(Self { format_version: EXPORT_FORMAT_VERSION, chain_id, vote_key, state })
+    }
+}
 
 /// Returns the path of the signer file. Backups must exclude its directory.
 pub fn get_signer_path(config: &NodeConfig) -> PathBuf {
@@ -18,8 +41,51 @@ pub fn get_signer_path(config: &NodeConfig) -> PathBuf {
 /// # Errors
 /// Returns [`NodeError::Storage`] if the file exists or cannot be written.
 pub fn init_signer(config: &NodeConfig) -> Result<(), NodeError> {
+    read_vote_key(config)?;
     SignerFile::create_new(&get_signer_path(config), &encode(&SignerState::default()))?;
     Ok(())
+}
+
+/// Creates the file `path` with the watermarks of a stopped node, and fences that node.
+///
+/// # Errors
+/// Returns [`NodeError`] if the node is running, its signer file is unusable, or `path` exists.
+pub fn export_signer(config: &NodeConfig, path: &Path) -> Result<SignerExport, NodeError> {
+    let (mut file, state) = open_signer(config)?;
+    let state = state.ok_or_else(|| NodeError::SignerRecovery("the signer file is missing or corrupt".into()))?;
+    let export = SignerExport::new(config, state)?;
+    let write_export = || {
+        let mut export_file = File::create_new(path)?;
+        export_file.write_all(&serde_json::to_vec_pretty(&export)?)?;
+        export_file.sync_all()
+    };
+    write_export().map_err(|error| NodeError::from_file(path, error))?;
+    file.write(&encode(&SignerState { fence: Some(Fence::AwaitingNonce), ..state }))?;
+    Ok(export)
+}
+
+/// Merges `export` into the signer file of a stopped node, and returns the result.
+///
+/// # Errors
+/// Returns [`NodeError`] if the node is running, or `export` is for another format version, chain or key.
+pub fn import_signer(config: &NodeConfig, export: &SignerExport) -> Result<SignerState, NodeError> {
+    let expected = SignerExport::new(config, export.state)?;
+    if *export != expected {
+        let SignerExport { chain_id, vote_key, .. } = expected;
+        return Err(NodeError::SignerRecovery(format!(
+            "the export must have format_version {EXPORT_FORMAT_VERSION}, chain_id {chain_id} and vote_key {vote_key}"
+        )));
+    }
+    let (mut file, state) = open_signer(config)?;
+    let mut state = state.unwrap_or_default();
+    state.import(&export.state);
+    file.write(&encode(&state))?;
+    Ok(state)
+}
+
+pub(crate) fn read_vote_key(config: &NodeConfig) -> Result<BlsSecretKey, NodeError> {
+    let missing_key = || NodeError::SignerRecovery("the configuration has no vote_key_file".into());
+    Ok(tilbury_keys::read_vote_key(config.vote_key_file.as_ref().ok_or_else(missing_key)?)?)
 }
 
 /// Locks and reads the signer file. The state is `None` if the file is missing or corrupt.

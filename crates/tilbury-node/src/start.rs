@@ -21,7 +21,7 @@ use crate::mempool::{self, Mempool, PooledBatch};
 use crate::restore::{self, RestoredLedger};
 use crate::snapshots::SnapshotScheduler;
 use crate::storage_worker::{StorageJob, StorageWorker};
-use crate::sync::{self, SyncTask};
+use crate::sync::{self, SignatureQuery, SyncTask};
 use crate::trace::TraceFile;
 use crate::{
     ChainEvent, ChainWriter, NodeConfig, NodeError, NodeHandle, NodeStatus, TraceEvent, admin, peers, signer, telemetry,
@@ -29,6 +29,8 @@ use crate::{
 
 /// Number of jobs that the driver can queue for the storage thread before it blocks.
 const STORAGE_QUEUE_LENGTH: usize = 1024;
+/// Number of requests for `signer recover` that can wait for the driver. Further ones are declined.
+const SIGNATURE_QUERY_QUEUE_LENGTH: usize = 256;
 
 /// Reads and validates the genesis document in `path`.
 ///
@@ -68,6 +70,7 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
         recovered.finalized.as_ref().map_or(genesis.build_header(), |tip| tip.proof.get_proven_header().clone());
     let status = build_initial_status(chain_id, &finalized, &network_key, vote_key.as_ref());
     let (awaited_batch_sender, awaited_batches) = mpsc::unbounded_channel();
+    let (signature_query_sender, signature_queries) = mpsc::channel(SIGNATURE_QUERY_QUEUE_LENGTH);
     let context = Arc::new(Context {
         chain_id,
         runtime: Handle::current(),
@@ -87,12 +90,12 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
     });
     admin::apply_conditions(&context, &testing.conditions);
     admin::start_admin_server(&context).await?;
-    context.spawn_task(sync::serve_requests(context.clone(), receivers.requests));
+    context.spawn_task(sync::serve_requests(context.clone(), receivers.requests, signature_query_sender));
     mempool::start_mempool(&context, &network_runtime, receivers.bulk)?;
 
     let block_export = TraceFile::open(testing.block_export_file.as_deref())?;
     let network_events = receivers.events;
-    let parts = ChainParts { writer, recovered, signer, vote_key, block_export, network_events, awaited_batches };
+    let parts = ChainParts { writer, recovered, signer, vote_key, block_export, network_events, awaited_batches, signature_queries };
     let driver_thread = context.spawn_thread("driver", move |context| run_chain(context, parts))?;
     Ok(NodeHandle { context, driver_thread: Arc::new(Mutex::new(Some(driver_thread))) })
 }
@@ -110,7 +113,7 @@ fn start_network_thread(stop_token: CancellationToken) -> Result<Handle, NodeErr
     Ok(handle)
 }
 
-fn start_network(
+pub(crate) fn start_network(
     runtime: &Handle,
     config: &NodeConfig,
     chain_id: ChainId,
@@ -166,11 +169,12 @@ struct ChainParts {
     block_export: TraceFile,
     network_events: mpsc::UnboundedReceiver<tilbury_network::Event>,
     awaited_batches: mpsc::UnboundedReceiver<Arc<PooledBatch>>,
+    signature_queries: mpsc::Receiver<SignatureQuery>,
 }
 
 /// Loads the ledger, starts the executor and storage threads, and runs the driver until the node stops.
 fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError> {
-    let ChainParts { mut writer, recovered, signer, vote_key, block_export, network_events, awaited_batches } = parts;
+    let ChainParts { mut writer, recovered, signer, vote_key, block_export, network_events, awaited_batches, signature_queries } = parts;
     let RestoredLedger { ledger, snapshot_height } = restore::restore_or_download_ledger(context, &mut writer)?;
     check_vote_key(context, &ledger.get_staking_view())?;
     let tip = restore::build_tip(context, &ledger)?;
@@ -206,7 +210,7 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     };
     let config = tilbury_consensus::Config::new(&context.genesis, vote_key, rand::random());
     let consensus = Consensus::new(config, restored, get_time_ms());
-    let inbox = DriverInbox { network_events, awaited_batches, executor_results, persisted_ids, sync_events };
+    let inbox = DriverInbox { network_events, awaited_batches, executor_results, persisted_ids, sync_events, signature_queries };
     let outbox = DriverOutbox { executor: executor_sender, storage: storage_sender.clone(), sync };
     let mut driver = Driver::new(context.clone(), consensus, inbox, outbox, blocks);
     let result = build_single_thread_runtime()?.block_on(driver.run_loop());

@@ -1,5 +1,6 @@
 //! The driver thread: it feeds events to the consensus state machine and executes the effects.
 
+mod clock_offset;
 mod effects;
 mod held_blocks;
 mod import;
@@ -10,19 +11,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::Sender;
-use tilbury_consensus::{Consensus, Input, PersistId, Status};
+use tilbury_consensus::{Consensus, Input, Message, PersistId, Status};
 use tilbury_network::Event;
 use tilbury_storage::StoredBlock;
-use tilbury_types::{Block, NetworkKey, decode};
+use tilbury_types::{Block, NetworkKey, Slot, decode, encode};
 use tokio::sync::mpsc;
 
+use self::clock_offset::ClockOffsetEstimator;
 use self::held_blocks::HeldBlocks;
 use crate::clock::{get_time_ms, get_time_us};
 use crate::context::Context;
 use crate::executor::{ExecutorJob, ExecutorResult};
 use crate::mempool::PooledBatch;
 use crate::storage_worker::StorageJob;
-use crate::sync::{SyncEvent, SyncTask};
+use crate::sync::{SignatureQuery, SignatureReport, SyncEvent, SyncTask};
 use crate::{ChainEvent, NodeError};
 
 /// Longest sleep. It bounds the delay of a timer after the wall clock jumps forward.
@@ -35,6 +37,7 @@ pub(crate) struct DriverInbox {
     pub(crate) executor_results: mpsc::UnboundedReceiver<ExecutorResult>,
     pub(crate) persisted_ids: mpsc::UnboundedReceiver<PersistId>,
     pub(crate) sync_events: mpsc::Receiver<SyncEvent>,
+    pub(crate) signature_queries: mpsc::Receiver<SignatureQuery>,
 }
 
 /// The components to which the driver sends work.
@@ -53,6 +56,7 @@ pub(crate) struct Driver {
     /// Inputs that effects produced at once.
     inputs: VecDeque<Input>,
     published_status: Option<Status>,
+    clock_offset: ClockOffsetEstimator,
 }
 
 impl Driver {
@@ -69,7 +73,7 @@ impl Driver {
             let batches = batches.into_iter().map(|batch| Arc::new(PooledBatch::new(batch, NetworkKey::ZERO, 0)));
             held.insert_with_batches(block.header.compute_hash(), Arc::new(block), batches);
         }
-        Self { context, consensus, inbox, outbox, held, inputs: VecDeque::new(), published_status: None }
+        Self { context, consensus, inbox, outbox, held, inputs: VecDeque::new(), published_status: None, clock_offset: Default::default() }
     }
 
     /// Runs until the node stops.
@@ -92,6 +96,7 @@ impl Driver {
                 Some(event) = inbox.sync_events.recv() => self.handle_sync_event(event).await?,
                 () = std::future::ready(()), if timeout.is_zero() => self.handle_timer(),
                 Some(event) = inbox.network_events.recv() => self.handle_network_event(event),
+                Some(query) = inbox.signature_queries.recv() => self.answer_signature_query(query),
                 () = tokio::time::sleep(timeout.min(MAX_SLEEP)) => self.handle_timer(),
             }
             while let Some(input) = self.inputs.pop_front() {
@@ -112,7 +117,7 @@ impl Driver {
 
     fn handle_network_event(&mut self, event: Event) {
         let context = &self.context;
-        self.inputs.push_back(match event {
+        let input = match event {
             Event::Connected(hello) => {
                 let vote_key = context.peers.verify_hello(&context.chain_id, hello.peer, &hello.payload);
                 Input::PeerConnected { peer: hello.peer, vote_key }
@@ -122,7 +127,24 @@ impl Driver {
                 Ok(message) => Input::Message { from: inbound.peer, message },
                 Err(error) => return crate::telemetry::report_invalid_message(inbound.peer, &error.to_string()),
             },
-        });
+        };
+        if let Input::Message { from, message: Message::Proposal(block) } = &input {
+            self.record_clock_offset(*from, block.header.slot);
+        }
+        self.inputs.push_back(input);
+    }
+
+    fn record_clock_offset(&mut self, proposer: NetworkKey, slot: Slot) {
+        let Some(round_trip) = self.context.network.get_round_trip(proposer) else { return };
+        let send_time_ms = get_time_ms().saturating_sub(round_trip.as_millis() as u64 / 2);
+        let offset_ms = send_time_ms.wrapping_sub(self.context.genesis.parameters.get_slot_start_ms(slot)) as i64;
+        metrics::gauge!("tilbury_clock_offset_milliseconds").set(self.clock_offset.add_sample(offset_ms) as f64);
+    }
+
+    fn answer_signature_query(&self, (vote_key, responder): SignatureQuery) {
+        let statements = self.consensus.get_latest_signatures(&vote_key);
+        let report = SignatureReport { statements, highest_attestation: self.consensus.get_highest_attestation() };
+        responder.respond(encode(&Some(report)).into());
     }
 
     fn handle_executor_result(&mut self, result: ExecutorResult) -> Result<(), NodeError> {

@@ -64,7 +64,7 @@ impl<'a> Backfill<'a> {
     }
 
     fn send_request<T: borsh::BorshDeserialize>(&self, request: SyncRequest) -> Result<T, SyncError> {
-        self.context.runtime.block_on(send_request(self.context, self.peer, request))
+        self.context.runtime.block_on(send_request(&self.context.network, self.peer, request))
     }
 
     /// Stores the headers up to `proven`, a final header of `term`, and the root and `signatures` of `term`.

@@ -31,7 +31,7 @@ pub(super) async fn download_blocks(
     let term = parameters.get_open_term(parent.height);
     let last_height = Height(parent.height.0 + block_count).min(parameters.get_last_height(term));
     let request = SyncRequest::Blocks { first_height: parent.height.next(), last_height };
-    let BlockRange { blocks, proof } = send_request(context, peers[0], request).await?;
+    let BlockRange { blocks, proof } = send_request(&context.network, peers[0], request).await?;
     if blocks.len() as u64 > MAX_RANGE_BLOCK_COUNT {
         return Err(SyncError::from_peer("the block range is too long"));
     }
@@ -64,7 +64,7 @@ pub(super) async fn download_batches(
     let mut batches = Vec::with_capacity(digests.len());
     while batches.len() < digests.len() {
         let request = SyncRequest::Batches { height: block.header.height, first_index: batches.len() as u32 };
-        let page: Vec<Vec<u8>> = send_request(context, peer, request).await?;
+        let page: Vec<Vec<u8>> = send_request(&context.network, peer, request).await?;
         if page.is_empty() {
             return Err(SyncError::Unavailable);
         }

@@ -20,7 +20,8 @@ use tokio::sync::{mpsc, oneshot};
 
 pub(crate) use self::blocks::VerifiedBlocks;
 use self::protocol::{MAX_REQUESTED_BLOCK_COUNT, SyncError};
-pub(crate) use self::server::serve_requests;
+pub(crate) use self::protocol::{SignatureReport, request_signatures};
+pub(crate) use self::server::{SignatureQuery, serve_requests};
 pub(crate) use self::snapshot::DownloadedSnapshot;
 use crate::NodeError;
 use crate::chain_store::Archives;

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_consensus::StatementSignature;
+use tilbury_network::Network;
 use tilbury_storage::StorageError;
-use tilbury_types::{Block, FinalityProof, Height, NetworkKey, Term, decode, encode};
+use tilbury_types::{Attestation, Block, BlsPublicKey, FinalityProof, Height, NetworkKey, Term, decode, encode};
 
 use crate::NodeError;
-use crate::context::Context;
 
 /// Time in which a peer must answer one request.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
@@ -39,6 +40,15 @@ pub(super) enum SyncRequest {
     Snapshot,
     /// A `Vec<u8>`: one chunk of the snapshot at `height`.
     SnapshotChunk { height: Height, index: u64 },
+    /// The [`SignatureReport`] for a vote key.
+    Signatures(BlsPublicKey),
+}
+
+/// What a node holds that bounds the lost watermarks of a vote key.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct SignatureReport {
+    pub(crate) statements: Vec<StatementSignature>,
+    pub(crate) highest_attestation: Option<Attestation>,
 }
 
 /// Consecutive final blocks of one term, and the proof of the last.
@@ -81,12 +91,20 @@ impl From<StorageError> for SyncError {
     }
 }
 
+pub(crate) async fn request_signatures(
+    network: &Network,
+    peer: NetworkKey,
+    vote_key: BlsPublicKey,
+) -> Result<SignatureReport, SyncError> {
+    send_request(network, peer, SyncRequest::Signatures(vote_key)).await
+}
+
 pub(super) async fn send_request<T: BorshDeserialize>(
-    context: &Context,
+    network: &Network,
     peer: NetworkKey,
     request: SyncRequest,
 ) -> Result<T, SyncError> {
-    let response = context.network.request(peer, encode(&request).into(), REQUEST_TIMEOUT).await;
+    let response = network.request(peer, encode(&request).into(), REQUEST_TIMEOUT).await;
     let bytes = response.map_err(|error| SyncError::Peer(format!("{request:?} failed: {error}")))?;
     decode::<Option<T>>(&bytes).map_err(SyncError::from_peer)?.ok_or(SyncError::Unavailable)
 }

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
-use tilbury_network::Request;
+use tilbury_network::{Request, Responder};
 use tilbury_storage::StorageError;
-use tilbury_types::{Height, Term, decode, encode};
+use tilbury_types::{BlsPublicKey, Height, Term, decode, encode};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::protocol::*;
@@ -15,12 +15,27 @@ use crate::{ChainStores, telemetry};
 /// Maximum number of requests that read the disk at once.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 2;
 
-pub(crate) async fn serve_requests(context: Arc<Context>, mut requests: mpsc::UnboundedReceiver<Request>) {
+/// A request that only the driver can answer, with an `Option<SignatureReport>`.
+pub(crate) type SignatureQuery = (BlsPublicKey, Responder);
+
+pub(crate) async fn serve_requests(
+    context: Arc<Context>,
+    mut requests: mpsc::UnboundedReceiver<Request>,
+    signature_queries: mpsc::Sender<SignatureQuery>,
+) {
     let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT));
     while let Some(inbound) = requests.recv().await {
-        let Ok(request) = decode(&inbound.payload) else {
-            telemetry::report_invalid_message(inbound.peer, "malformed sync request");
-            continue;
+        let request = match decode(&inbound.payload) {
+            Ok(SyncRequest::Signatures(vote_key)) => {
+                // A full queue drops the responder, which declines the request.
+                let _ = signature_queries.try_send((vote_key, inbound.responder));
+                continue;
+            }
+            Ok(request) => request,
+            Err(error) => {
+                telemetry::report_invalid_message(inbound.peer, &error.to_string());
+                continue;
+            }
         };
         let (permit, context) = (permits.clone().acquire_owned().await, context.clone());
         tokio::task::spawn_blocking(move || {
@@ -45,6 +60,7 @@ fn build_response(stores: &ChainStores, request: SyncRequest) -> Result<Vec<u8>,
         SyncRequest::Terms { first_term } => {
             encode(&read_page(first_term.0, MAX_TERM_COUNT, |index| stores.terms.read_record(Term(index)))?)
         }
+        SyncRequest::Signatures(_) => unreachable!("serve_requests passes this request to the driver"),
         SyncRequest::Snapshot => encode(&read_snapshot_offer(stores)?),
         SyncRequest::SnapshotChunk { height, index } => match stores.snapshots.open_reader(height)? {
             Some(reader) => encode(&reader.read_chunk(index)?),

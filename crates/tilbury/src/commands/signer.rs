@@ -1,0 +1,74 @@
+//! `tilbury signer`: inspects, moves and recovers a validator's watermarks.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use tilbury_node::{NodeConfig, SignerExport};
+
+use crate::output::Output;
+
+/// Export, import or recover the signer file of a stopped validator. No command lowers a watermark.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tilbury signer export --config validator.toml --output signer.json")]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write the watermarks to a file for another machine, and fence this one.
+    #[command(after_help = "Example:\n  tilbury signer export --config validator.toml --output signer.json")]
+    Export {
+        /// The node's TOML configuration.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The file to create.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Merge exported watermarks into the signer file, and create it if it is missing.
+    #[command(after_help = "Example:\n  tilbury signer import --config validator.toml --input signer.json")]
+    Import {
+        /// The node's TOML configuration.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The file that `signer export` wrote.
+        #[arg(long, value_name = "FILE")]
+        input: PathBuf,
+    },
+    /// End a fence at once, with watermarks from the signatures that peers hold. Use it only if the chain has halted.
+    #[command(after_help = "Example:\n  tilbury signer recover --config validator.toml")]
+    Recover {
+        /// The node's TOML configuration.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Time for connecting to peers.
+        #[arg(long, default_value_t = 3, value_name = "SECONDS")]
+        connection_time_s: u64,
+    },
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    match arguments.action {
+        Action::Export { config, output: path } => {
+            let export = tilbury_node::export_signer(&NodeConfig::read_file(&config)?, &path)?;
+            let text = format!("Wrote {}. Do not start this node again.", path.display());
+            output.print_result(&export, text)
+        }
+        Action::Import { config, input } => {
+            let read_export = || anyhow::Ok(serde_json::from_str::<SignerExport>(&std::fs::read_to_string(&input)?)?);
+            let export = read_export().with_context(|| format!("cannot read {}", input.display()))?;
+            let state = tilbury_node::import_signer(&NodeConfig::read_file(&config)?, &export)?;
+            output.print_result(&state, format!("Imported the watermarks: {}", serde_json::to_string(&state)?))
+        }
+        Action::Recover { config, connection_time_s } => {
+            let config = NodeConfig::read_file(&config)?;
+            let recovery = tilbury_node::recover_signer(&config, Duration::from_secs(connection_time_s));
+            let report = tokio::runtime::Runtime::new()?.block_on(recovery)?;
+            let state = serde_json::to_string(&report.state)?;
+            output.print_result(&report, format!("Recovered from {} nodes: {state}", report.responder_count))
+        }
+    }
+}
