@@ -24,8 +24,8 @@ const PARALLEL_VERIFICATION_THRESHOLD: usize = 4096;
 pub(crate) enum ExecutorJob {
     /// Validates and executes a peer's block.
     Execute { hash: Hash, block: Arc<Block>, batches: Vec<Arc<PooledBatch>> },
-    /// Builds a block from the pending batches outside `excluded_digests`, or from none if that is `None`.
-    Build { template: BlockTemplate, excluded_digests: Option<HashSet<Hash>> },
+    /// Builds a block from the pending batches outside `excluded_digests`.
+    Build { template: BlockTemplate, excluded_digests: HashSet<Hash> },
     /// Drops unfinalized blocks.
     Discard(Vec<Hash>),
     /// Finalizes the block that this stored proof proves.
@@ -132,11 +132,11 @@ impl Executor {
             .map_err(|error| error.to_string())
     }
 
-    fn build_block(&mut self, template: BlockTemplate, excluded_digests: Option<HashSet<Hash>>) -> ExecutorResult {
+    fn build_block(&mut self, template: BlockTemplate, excluded_digests: HashSet<Hash>) -> ExecutorResult {
         let slot = template.slot;
         let mempool = &self.context.mempool;
         let max_count = self.context.genesis.parameters.max_block_transaction_count as usize;
-        let batches = excluded_digests.map(|excluded| mempool.select_batches(&excluded, max_count)).unwrap_or_default();
+        let batches = mempool.select_batches(&excluded_digests, max_count);
         let candidates = mempool.operations.lock().list_operations();
         let operations = self.ledger.filter_operations(&template.parent.hash, candidates);
         match self.ledger.build_block(template, operations, &unwrap_batches(&batches)) {

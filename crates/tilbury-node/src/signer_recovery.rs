@@ -36,7 +36,8 @@ pub async fn recover_signer(config: &NodeConfig, connection_time: Duration) -> R
     let chain_id = genesis.compute_chain_id();
     let vote_key = signer::read_vote_key(config)?.get_public_key();
     let (mut signer_file, state) = signer::open_signer(config)?;
-    let (ChainWriter { stores, .. }, _) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
+    let (ChainWriter { stores, .. }, _) =
+        ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
     let network_key = tilbury_keys::read_network_key(&config.network_key_file)?;
     let runtime = tokio::runtime::Handle::current();
     let (network, mut receivers) = start::start_network(&runtime, config, chain_id, &network_key, None)?;
@@ -105,7 +106,8 @@ fn verify_report(
     if let Some(attestation) = &report.highest_attestation {
         let (term, statement) = (attestation.vote.term, Statement::Vote(attestation.vote));
         if term.0 >= stores.terms.get_election_count() {
-            let reason = format!("a peer is in term {term}, which this node has not reached; run it until it has caught up");
+            let reason =
+                format!("a peer is in term {term}, which this node has not reached; run it until it has caught up");
             return Err(NodeError::SignerRecovery(reason));
         }
         if stores.read_validator_set(term)?.verify_quorum(chain_id, &statement, &attestation.signature).is_ok() {

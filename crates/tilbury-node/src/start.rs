@@ -95,7 +95,16 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
 
     let block_export = TraceFile::open(testing.block_export_file.as_deref())?;
     let network_events = receivers.events;
-    let parts = ChainParts { writer, recovered, signer, vote_key, block_export, network_events, awaited_batches, signature_queries };
+    let parts = ChainParts {
+        writer,
+        recovered,
+        signer,
+        vote_key,
+        block_export,
+        network_events,
+        awaited_batches,
+        signature_queries,
+    };
     let driver_thread = context.spawn_thread("driver", move |context| run_chain(context, parts))?;
     Ok(NodeHandle { context, driver_thread: Arc::new(Mutex::new(Some(driver_thread))) })
 }
@@ -174,7 +183,16 @@ struct ChainParts {
 
 /// Loads the ledger, starts the executor and storage threads, and runs the driver until the node stops.
 fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError> {
-    let ChainParts { mut writer, recovered, signer, vote_key, block_export, network_events, awaited_batches, signature_queries } = parts;
+    let ChainParts {
+        mut writer,
+        recovered,
+        signer,
+        vote_key,
+        block_export,
+        network_events,
+        awaited_batches,
+        signature_queries,
+    } = parts;
     let RestoredLedger { ledger, snapshot_height } = restore::restore_or_download_ledger(context, &mut writer)?;
     check_vote_key(context, &ledger.get_staking_view())?;
     let tip = restore::build_tip(context, &ledger)?;
@@ -210,7 +228,14 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     };
     let config = tilbury_consensus::Config::new(&context.genesis, vote_key, rand::random());
     let consensus = Consensus::new(config, restored, get_time_ms());
-    let inbox = DriverInbox { network_events, awaited_batches, executor_results, persisted_ids, sync_events, signature_queries };
+    let inbox = DriverInbox {
+        network_events,
+        awaited_batches,
+        executor_results,
+        persisted_ids,
+        sync_events,
+        signature_queries,
+    };
     let outbox = DriverOutbox { executor: executor_sender, storage: storage_sender.clone(), sync };
     let mut driver = Driver::new(context.clone(), consensus, inbox, outbox, blocks);
     let result = build_single_thread_runtime()?.block_on(driver.run_loop());

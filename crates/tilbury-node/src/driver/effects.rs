@@ -37,8 +37,8 @@ impl Driver {
                 let batches = held.list_batches();
                 self.send_to_executor(ExecutorJob::Execute { hash, block, batches })?;
             }
-            Effect::BuildBlock { template, is_empty } => {
-                let excluded_digests = (!is_empty).then(|| self.held.collect_branch_digests(&template.parent.hash));
+            Effect::BuildBlock(template) => {
+                let excluded_digests = self.held.collect_branch_digests(&template.parent.hash);
                 self.send_to_executor(ExecutorJob::Build { template, excluded_digests })?;
             }
             Effect::Persist { id, blocks, state, signer_state } => {

@@ -73,7 +73,16 @@ impl Driver {
             let batches = batches.into_iter().map(|batch| Arc::new(PooledBatch::new(batch, NetworkKey::ZERO, 0)));
             held.insert_with_batches(block.header.compute_hash(), Arc::new(block), batches);
         }
-        Self { context, consensus, inbox, outbox, held, inputs: VecDeque::new(), published_status: None, clock_offset: Default::default() }
+        Self {
+            context,
+            consensus,
+            inbox,
+            outbox,
+            held,
+            inputs: VecDeque::new(),
+            published_status: None,
+            clock_offset: Default::default(),
+        }
     }
 
     /// Runs until the node stops.
@@ -160,7 +169,7 @@ impl Driver {
             ExecutorResult::Invalid(hash) => Input::BlockInvalid(hash),
             ExecutorResult::Built { block, batches } => {
                 self.held.insert_with_batches(block.header.compute_hash(), Arc::new(Block::clone(&block)), batches);
-                Input::BlockBuilt(*block)
+                Input::BlockBuilt(block)
             }
             ExecutorResult::BuildFailed(slot) => Input::BuildFailed(slot),
         };

@@ -66,7 +66,8 @@ fn request_chunks(context: &Arc<Context>, peer: NetworkKey, height: Height, chun
     let (sender, receiver) = mpsc::channel(CONCURRENT_CHUNK_COUNT);
     let task_context = context.clone();
     context.spawn_task(async move {
-        let request_chunk = |index| send_request(&task_context.network, peer, SyncRequest::SnapshotChunk { height, index });
+        let request_chunk =
+            |index| send_request(&task_context.network, peer, SyncRequest::SnapshotChunk { height, index });
         let mut chunks = stream::iter(0..chunk_count).map(request_chunk).buffered(CONCURRENT_CHUNK_COUNT);
         while let Some(chunk) = chunks.next().await {
             if sender.send(chunk).await.is_err() {
