@@ -1,0 +1,211 @@
+//! Builds, executes and stores the blocks of a generated chain.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tilbury_consensus::rank_proposers;
+use tilbury_ledger::fixture::{SEATED_STAKE, STANDBY_STAKE, derive_owner_key};
+use tilbury_ledger::{ExecutedBlock, Ledger};
+use tilbury_node::{ChainWriter, StorageSection};
+use tilbury_types::{
+    Action, Allocation, Attestation, Batch, BatchEntry, Block, BlockId, BlockTemplate, BlsSignature, ChainId,
+    ChainParameters, Checkpoint, CheckpointSignature, FinalityCertificate, FinalityProof, Genesis, Height,
+    MAX_BLOCK_OPERATION_COUNT, Operation, QuorumSignature, SeatIndex, SignerBitmap, Slot, Statement, Term, Transaction,
+    ValidatorSet, Vote,
+};
+
+use crate::Churn;
+use crate::candidates::Candidates;
+
+/// Distance from a term's root to the block with the staking transactions for the next election.
+const STAKING_OFFSET: u64 = 2;
+/// Distance from a term's root to the block with its checkpoint signatures, which follow the keys' registration.
+const CHECKPOINT_OFFSET: u64 = 3;
+
+/// What to generate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryOptions {
+    /// Number of elections.
+    pub epoch_count: u32,
+    /// Who joins and leaves.
+    pub churn: Churn,
+    /// Seed of the choice of leavers and newcomers.
+    pub seed: u64,
+}
+
+impl HistoryOptions {
+    /// Returns the height of the last final block, which holds the checkpoint signatures of the last term.
+    ///
+    /// Every block's slot equals its height.
+    pub fn get_final_height(&self, parameters: &ChainParameters) -> Height {
+        Height(parameters.get_root_height(Term(self.epoch_count.into())).0 + CHECKPOINT_OFFSET)
+    }
+}
+
+/// Writes the chain of `genesis` to the new `data_directory`, and passes each term's set to `visit_set`, in order.
+///
+/// `genesis` must come from [`tilbury_ledger::fixture::GenesisBuilder`] with its default stakes.
+///
+/// # Errors
+/// Fails if `genesis` has other stakes or too few or too many candidates, or a write fails.
+pub fn write_history(
+    genesis: &Genesis,
+    allocations: &[Allocation],
+    options: HistoryOptions,
+    data_directory: &Path,
+    mut visit_set: impl FnMut(&ValidatorSet),
+) -> Result<()> {
+    check_candidates(genesis)?;
+    let (parameters, chain_id) = (genesis.parameters, genesis.compute_chain_id());
+    let (mut writer, _) = ChainWriter::open(data_directory, genesis, StorageSection::default().segment_bytes)?;
+    let mut generator = Generator {
+        parameters,
+        chain_id,
+        ledger: Ledger::from_genesis(genesis, allocations)?,
+        candidates: Candidates::new(options.churn, options.seed, parameters, chain_id, genesis.validators.len()),
+        checkpoint: Checkpoint::from_root(Term(0), &genesis.build_header()),
+        unrecorded_attestations: Vec::new(),
+    };
+    visit_set(&genesis.build_validator_set()?);
+
+    let final_height = options.get_final_height(&parameters);
+    let mut current = generator.build_child(genesis.build_header().compute_id())?;
+    loop {
+        let BuiltBlock { executed, .. } = &current;
+        let (height, child) = (executed.id.height, generator.build_child(executed.id)?);
+        let is_election = height == parameters.get_election_height(parameters.get_elected_term(height));
+        let proof =
+            (is_election || height == final_height).then(|| generator.prove_finality(executed, child.executed.id));
+        let proof = proof.transpose()?;
+        generator.ledger.finalize(&executed.id.hash)?;
+        writer.archive_block(executed, proof.as_ref())?;
+        if is_election {
+            check_swap_count(&parameters, executed)?;
+            visit_set(&executed.elected_set);
+        }
+        if let Some(proof) = proof.filter(|_| height == final_height) {
+            return generator.write_last_block(&mut writer, current, &proof);
+        }
+        current = child;
+    }
+}
+
+fn check_candidates(genesis: &Genesis) -> Result<()> {
+    let seat_count = usize::from(genesis.parameters.seat_count);
+    let allowed_counts = seat_count + usize::from(genesis.parameters.max_swap_count)..=MAX_BLOCK_OPERATION_COUNT;
+    let candidate_count = genesis.validators.len();
+    ensure!(
+        allowed_counts.contains(&candidate_count),
+        "genesis has {candidate_count} candidates, expected {allowed_counts:?}"
+    );
+    for (index, validator) in genesis.validators.iter().enumerate() {
+        let expected_stake = if index < seat_count { SEATED_STAKE } else { STANDBY_STAKE };
+        ensure!(
+            validator.stake == expected_stake,
+            "validator {index} has stake {}, expected {expected_stake}",
+            validator.stake
+        );
+    }
+    Ok(())
+}
+
+fn check_swap_count(parameters: &ChainParameters, block: &ExecutedBlock) -> Result<()> {
+    let elected_seats = block.elected_set.get_seats().iter();
+    let swap_count = elected_seats.filter(|seat| block.validator_set.find_seat(&seat.vote_key).is_none()).count();
+    let expected_count = usize::from(parameters.max_swap_count);
+    ensure!(
+        swap_count == expected_count,
+        "election at height {} swapped {swap_count} seats, expected {expected_count}",
+        block.id.height
+    );
+    Ok(())
+}
+
+struct BuiltBlock {
+    block: Block,
+    executed: Arc<ExecutedBlock>,
+}
+
+struct Generator {
+    parameters: ChainParameters,
+    chain_id: ChainId,
+    ledger: Ledger,
+    candidates: Candidates,
+    /// The checkpoint of the latest root.
+    checkpoint: Checkpoint,
+    unrecorded_attestations: Vec<Attestation>,
+}
+
+impl Generator {
+    fn build_child(&mut self, parent: BlockId) -> Result<BuiltBlock> {
+        let (height, term) = (parent.height.next(), self.checkpoint.term);
+        let (slot, root_distance) = (Slot(height.0), height.0 - self.checkpoint.root.height.0);
+        let batches = if root_distance == STAKING_OFFSET { self.sign_staking_batch(slot)? } else { None };
+        let operations = if root_distance == CHECKPOINT_OFFSET { self.sign_checkpoint() } else { Vec::new() };
+        let proposer = rank_proposers(slot, self.parameters.seat_count.into()).next().context("the set is empty")?;
+        let attestations = std::mem::take(&mut self.unrecorded_attestations);
+        let template = BlockTemplate { parent, slot, source: parent, proposer, attestations };
+        let (block, executed) = self.ledger.build_block(template, operations, batches.as_slice())?;
+        if height == self.parameters.get_last_height(term) {
+            self.checkpoint = Checkpoint::from_root(term.next(), &block.header);
+        }
+        Ok(BuiltBlock { block, executed })
+    }
+
+    fn sign_staking_batch(&mut self, slot: Slot) -> Result<Option<Arc<Batch>>> {
+        let time_ms = self.parameters.get_slot_start_ms(slot);
+        let actions = self.candidates.prepare_election(time_ms - self.parameters.genesis_time_ms);
+        let sign_action = |(owner, action)| {
+            let (key, action) = (derive_owner_key(owner), Action::Staking(action));
+            BatchEntry::new(&self.chain_id, Transaction::sign(&self.chain_id, &key, 0, time_ms, action))
+        };
+        let entries: Vec<_> = actions.into_par_iter().map(sign_action).collect::<Result<_, _>>()?;
+        Ok((!entries.is_empty()).then(|| Batch::new(entries).map(Arc::new)).transpose()?)
+    }
+
+    fn sign_checkpoint(&self) -> Vec<Operation> {
+        let checkpoint = self.checkpoint;
+        let message = Statement::Checkpoint(checkpoint).to_message(&self.chain_id);
+        let keys = self.candidates.get_running_keys().into_par_iter();
+        keys.map(|(vote_key, key)| CheckpointSignature { checkpoint, vote_key, signature: key.sign(&message) })
+            .map(Operation::CheckpointSignature)
+            .collect()
+    }
+
+    fn sign_as_seat(&self, set: &ValidatorSet, seat: SeatIndex, statement: &Statement) -> Result<BlsSignature> {
+        let vote_key = set.get_seat(seat).context("the seat does not exist")?.vote_key;
+        let key = *self.candidates.get_running_keys().get(&vote_key).context("a seated validator has departed")?;
+        Ok(key.sign(&statement.to_message(&self.chain_id)))
+    }
+
+    /// Attests the link from `block` to `child` with the smallest quorum.
+    fn prove_finality(&mut self, block: &ExecutedBlock, child: BlockId) -> Result<FinalityProof> {
+        let vote = Vote { term: self.parameters.get_term(block.id.height), source: block.id, target: child };
+        let signers: Vec<_> = (0..=self.parameters.seat_count * 2 / 3).map(SeatIndex).collect();
+        let sign_vote = |seat: &SeatIndex| self.sign_as_seat(&block.validator_set, *seat, &Statement::Vote(vote));
+        let signatures: Vec<_> = signers.par_iter().map(sign_vote).collect::<Result<_>>()?;
+        let signature = QuorumSignature {
+            signers: SignerBitmap::from_signers(self.parameters.seat_count.into(), signers),
+            aggregate: BlsSignature::aggregate(&signatures)?,
+        };
+        let attestation = Attestation { vote, signature };
+        let certificate = FinalityCertificate::from_attestation(&attestation).context("the link is not direct")?;
+        self.unrecorded_attestations.push(attestation);
+        Ok(FinalityProof { header: block.header.clone(), certificate, ancestor: None })
+    }
+
+    fn write_last_block(&self, writer: &mut ChainWriter, last: BuiltBlock, proof: &FinalityProof) -> Result<()> {
+        let BuiltBlock { mut block, executed } = last;
+        block.proposer_signature =
+            self.sign_as_seat(&executed.validator_set, block.header.proposer, &block.to_proposal())?;
+        writer.sync_archives()?;
+        let mut snapshot_writer = writer.stores.snapshots.create_writer(executed.id.height)?;
+        self.ledger.take_snapshot().context("no block is final")?.write_to(&mut snapshot_writer)?;
+        snapshot_writer.publish()?;
+        writer.log.reset(&block, &[], proof)?;
+        Ok(writer.log.sync()?)
+    }
+}
