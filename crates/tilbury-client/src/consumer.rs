@@ -149,8 +149,19 @@ impl StateStore for ConsumerDatabase {
 }
 
 fn check_role<H: PaymentHandler>(database: &Connection) -> Result<(), StorageError> {
-    let role: String = database.query_row("SELECT role FROM consumer", [], |row| row.get(0))?;
-    storage::check_field("role", role.as_str(), H::ROLE)
+    storage::check_field("role", read_role(database)?.as_str(), H::ROLE)
+}
+
+fn read_role(database: &Connection) -> rusqlite::Result<String> {
+    database.query_row("SELECT role FROM consumer", [], |row| row.get(0))
+}
+
+/// Returns the [`PaymentHandler::ROLE`] of the database at `path`.
+///
+/// # Errors
+/// Returns [`StorageError`] if `path` is not a readable database of a consumer.
+pub fn read_consumer_role(path: &Path) -> Result<String, StorageError> {
+    Ok(read_role(&storage::open_database(path, DatabaseKind::Consumer)?)?)
 }
 
 /// Opens the existing database of the application `H` without its lock, for access to the application's own tables.

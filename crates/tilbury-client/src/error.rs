@@ -8,6 +8,9 @@ use tilbury_light::{Recovery, StateError, VerifyError};
 use tilbury_types::{ChainId, DecodeError, Height, TransactionId};
 use tokio_tungstenite::tungstenite;
 
+/// Maximum number of characters of a gateway's message that an error repeats.
+const MAX_QUOTED_MESSAGE_LENGTH: usize = 300;
+
 /// One gateway failed. Another gateway, or a later attempt, can succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GatewayError {
@@ -18,7 +21,7 @@ pub enum GatewayError {
     #[error("no answer within {0:?}")]
     Timeout(Duration),
     /// The gateway refused the request.
-    #[error("request refused: {0}")]
+    #[error("request refused: {}", describe_refusal(.0))]
     Refused(ApiError),
     /// The gateway's answer is not of the expected type.
     #[error("malformed answer: {0}")]
@@ -72,6 +75,12 @@ pub enum GatewayError {
         /// The limit.
         max_age_ms: u64,
     },
+}
+
+/// Describes `error` with a bounded length and without control characters, because a gateway chose its message.
+pub(crate) fn describe_refusal(error: &ApiError) -> String {
+    let printable_characters = error.message.chars().filter(|character| !character.is_control());
+    format!("{}: {}", error.code, printable_characters.take(MAX_QUOTED_MESSAGE_LENGTH).collect::<String>())
 }
 
 impl GatewayError {

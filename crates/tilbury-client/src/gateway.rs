@@ -16,6 +16,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use rustls::pki_types::CertificateDer;
 use serde::de::DeserializeOwned;
 use tilbury_api::{BINARY_MEDIA_TYPE, MAX_RESPONSE_BODY_SIZE, MAX_SERVER_MESSAGE_SIZE, Status, paths};
+use tilbury_light::{LightClient, MAX_PAGE_SIZE};
 use tilbury_types::{decode, encode};
 use tokio::net::TcpStream;
 use tokio_tungstenite::WebSocketStream;
@@ -27,6 +28,9 @@ use crate::GatewayError;
 /// Size of a WebSocket's read buffer. It holds a typical payment proof, and is small because a process can have
 /// thousands of subscriptions.
 const READ_BUFFER_SIZE: usize = 4096;
+
+/// Maximum size of an HTTP connection's buffer. It keeps catch-up within the memory of a terminal.
+const MAX_HTTP_BUFFER_SIZE: usize = 16 << 10;
 
 pub(crate) type WebSocket = WebSocketStream<TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>>;
 
@@ -83,8 +87,10 @@ impl GatewayPool {
         root_certificates: Vec<CertificateDer<'static>>,
     ) -> Result<Self, GatewayConfigError> {
         let connector = build_connector(root_certificates);
-        let http_client =
-            HttpClient::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector.clone());
+        let http_client = HttpClient::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .http1_max_buf_size(MAX_HTTP_BUFFER_SIZE)
+            .build(connector.clone());
         let create_gateway = |GatewayConfig { url, injected_delay }| {
             let (http_client, connector) = (http_client.clone(), connector.clone());
             Ok(Arc::new(Gateway { base_url: parse_base_url(url)?, injected_delay, http_client, connector }))
@@ -189,7 +195,7 @@ impl Gateway {
     /// # Errors
     /// As [`Gateway::fetch_bytes`].
     pub async fn post_binary<T: BorshDeserialize>(&self, path: &str, body: Vec<u8>) -> Result<T, GatewayError> {
-        Ok(decode(&self.send_request(Method::POST, path, body.into()).await?)?)
+        Ok(decode(&self.send_request(Method::POST, path, body.into(), MAX_RESPONSE_BODY_SIZE).await?)?)
     }
 
     /// Sends a `GET` request for `path_and_query`, and returns the response body.
@@ -197,10 +203,23 @@ impl Gateway {
     /// # Errors
     /// Returns [`GatewayError`] if the connection fails, or the response is an error, oversized or malformed.
     pub async fn fetch_bytes(&self, path_and_query: &str) -> Result<Bytes, GatewayError> {
-        self.send_request(Method::GET, path_and_query, Bytes::new()).await
+        self.send_request(Method::GET, path_and_query, Bytes::new(), MAX_RESPONSE_BODY_SIZE).await
     }
 
-    async fn send_request(&self, method: Method, path_and_query: &str, body: Bytes) -> Result<Bytes, GatewayError> {
+    /// Returns the encoding of the next catch-up page for `light_client`.
+    pub(crate) async fn fetch_page(&self, light_client: &LightClient) -> Result<Bytes, GatewayError> {
+        let (term, height) = (light_client.get_known_term(), light_client.get_finalized_height());
+        let path_and_query = format!("{}?term={term}&height={height}", paths::CATCH_UP);
+        self.send_request(Method::GET, &path_and_query, Bytes::new(), MAX_PAGE_SIZE).await
+    }
+
+    async fn send_request(
+        &self,
+        method: Method,
+        path_and_query: &str,
+        body: Bytes,
+        max_response_size: usize,
+    ) -> Result<Bytes, GatewayError> {
         let request = (Request::builder().method(method).uri(format!("{}{path_and_query}", self.base_url)))
             .header(CONTENT_TYPE, BINARY_MEDIA_TYPE)
             .body(Full::new(body))
@@ -208,7 +227,7 @@ impl Gateway {
         self.inject_delay(1).await;
         let response = self.http_client.request(request).await.map_err(|error| GatewayError::from_transport(&error))?;
         let status = response.status();
-        let body = Limited::new(response.into_body(), MAX_RESPONSE_BODY_SIZE).collect().await;
+        let body = Limited::new(response.into_body(), max_response_size).collect().await;
         let body = body.map_err(|error| GatewayError::from_transport(&*error))?.to_bytes();
         self.inject_delay(1).await;
         if status.is_success() { Ok(body) } else { Err(GatewayError::from_response(status.as_u16(), &body)) }

@@ -30,7 +30,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use bridge::{Bridge, PartnerBalance};
 pub use consumer::{
-    Consumer, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, read_payment_records,
+    Consumer, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, read_consumer_role,
+    read_payment_records,
 };
 pub use error::{ClientError, GatewayError, StorageError};
 pub use gateway::{Gateway, GatewayConfig, GatewayConfigError, GatewayPool, limit_response_time};
@@ -38,7 +39,7 @@ pub use query::{CatchUpStatistics, QueryClient, QueryConfig};
 pub use rusqlite;
 pub use storage::{StateFile, StateStore, open_state_store, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
-pub use subscription::{Event, EventKind, Subscription, SubscriptionConfig};
+pub use subscription::{Event, EventKind, Subscription, SubscriptionConfig, to_finality_rule};
 pub use terminal::{Invoice, Terminal};
 use tilbury_types::{AssetId, AssetRecord};
 

@@ -204,9 +204,7 @@ impl QueryClient {
         self.light_client.check_usable(get_unix_time_ms())?;
         let response_timeout = self.failover.scale_timeout(self.config.response_timeout);
         loop {
-            let (term, height) = (self.light_client.get_known_term(), self.light_client.get_finalized_height());
-            let path = format!("{}?term={term}&height={height}", paths::CATCH_UP);
-            let bytes = limit_response_time(response_timeout, gateway.fetch_bytes(&path)).await?;
+            let bytes = limit_response_time(response_timeout, gateway.fetch_page(&self.light_client)).await?;
             self.statistics.round_trip_count += 1;
             self.statistics.downloaded_bytes += bytes.len();
             let progress = self.light_client.verify_page(&CatchUpPage::from_bytes(&bytes)?, get_unix_time_ms())?;

@@ -17,6 +17,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::error::describe_refusal;
 use crate::failover::check_age;
 use crate::gateway::{Gateway, GatewayPool, limit_response_time};
 use crate::{GatewayError, get_unix_time_ms};
@@ -59,7 +60,7 @@ impl Default for SubmitterConfig {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RefusalReason {
     /// Every gateway refused the transaction, or the overload retries are exhausted.
-    #[error("the gateway refused the transaction: {0}")]
+    #[error("the gateway refused the transaction: {}", describe_refusal(.0))]
     Gateway(ApiError),
     /// The transaction's validity ended before a gateway that follows the chain accepted it.
     #[error("valid_until_ms passed before a gateway that follows the chain accepted the transaction")]

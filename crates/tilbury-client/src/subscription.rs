@@ -57,6 +57,14 @@ impl Default for SubscriptionConfig {
     }
 }
 
+/// Returns the light client's rule that accepts the proofs which a gateway sends in `mode`.
+pub fn to_finality_rule(mode: FinalityMode) -> FinalityRule {
+    match mode {
+        FinalityMode::DirectChild => FinalityRule::DirectChild,
+        FinalityMode::Commit => FinalityRule::Commit,
+    }
+}
+
 /// Something that happened to a subscription.
 #[derive(Clone, Debug)]
 pub struct Event {
@@ -119,10 +127,7 @@ impl Subscription {
         next_sequence: u64,
         config: SubscriptionConfig,
     ) -> Self {
-        let finality_rule = match config.finality {
-            FinalityMode::DirectChild => FinalityRule::DirectChild,
-            FinalityMode::Commit => FinalityRule::Commit,
-        };
+        let finality_rule = to_finality_rule(config.finality);
         let settings = Settings { finality_rule, ..*light_client.get_settings() };
         let light_client = light_client.with_settings(settings);
         let failover = Failover::new(pool, config.gateway_index);

@@ -18,6 +18,15 @@ impl Output {
         Ok(writeln!(std::io::stdout(), "{line}")?)
     }
 
+    /// Prints `message` to standard error.
+    pub(crate) fn print_warning(self, message: impl Display) {
+        if self.is_json {
+            eprintln!("{}", serde_json::json!({ "warning": message.to_string() }));
+        } else {
+            eprintln!("warning: {message}");
+        }
+    }
+
     /// Prints `error` and its causes to standard error.
     pub(crate) fn print_error(self, error: &anyhow::Error) {
         if self.is_json {

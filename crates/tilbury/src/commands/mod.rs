@@ -1,12 +1,38 @@
 //! The subcommands. Each module has an `Arguments` type and a `run_command` function.
 
+mod balance;
+mod bridge;
+mod client_arguments;
+mod consumer;
+mod invoice;
+mod light;
+mod payments;
+mod terminal;
+mod transfer;
+
 use crate::output::Output;
 
 #[derive(clap::Subcommand)]
-pub(crate) enum Command {}
+pub(crate) enum Command {
+    Transfer(Box<transfer::Arguments>),
+    Balance(balance::Arguments),
+    Terminal(terminal::Arguments),
+    Invoice(invoice::Arguments),
+    Bridge(bridge::Arguments),
+    Payments(payments::Arguments),
+    Light(light::Arguments),
+}
 
 impl Command {
     pub(crate) fn run(self, output: Output) -> anyhow::Result<()> {
-        match self {}
+        match self {
+            Self::Transfer(arguments) => transfer::run_command(*arguments, output),
+            Self::Balance(arguments) => balance::run_command(arguments, output),
+            Self::Terminal(arguments) => terminal::run_command(arguments, output),
+            Self::Invoice(arguments) => invoice::run_command(arguments, output),
+            Self::Bridge(arguments) => bridge::run_command(arguments, output),
+            Self::Payments(arguments) => payments::run_command(arguments, output),
+            Self::Light(arguments) => light::run_command(arguments, output),
+        }
     }
 }

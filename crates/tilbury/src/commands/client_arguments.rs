@@ -1,0 +1,138 @@
+//! Arguments and error reporting that the commands of payers and verifiers share.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tilbury_api::FinalityMode;
+use tilbury_client::payment_file::{PaymentRow, ReadOptions, read_payment_file};
+use tilbury_client::{
+    ClientError, GatewayPool, QueryClient, QueryConfig, find_asset, open_state_store, read_small_file,
+};
+use tilbury_light::{LightClient, VerifyError};
+use tilbury_types::{Amount, AssetId, Genesis, Lane, MAX_LANE_COUNT};
+
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(super) struct GenesisArguments {
+    /// The chain's genesis document, from a source that you trust.
+    #[arg(long, value_name = "FILE")]
+    pub(super) genesis: PathBuf,
+}
+
+impl GenesisArguments {
+    pub(super) fn read_genesis(&self) -> anyhow::Result<Genesis> {
+        serde_json::from_slice(&read_small_file(&self.genesis)?)
+            .with_context(|| format!("{} is not a genesis document", self.genesis.display()))
+    }
+}
+
+#[derive(clap::Args)]
+pub(super) struct GatewayArguments {
+    /// A gateway's http or https URL. Repeat it, or separate URLs with commas, for failover.
+    #[arg(long = "gateway", value_name = "URL", required = true, value_delimiter = ',')]
+    urls: Vec<String>,
+}
+
+impl GatewayArguments {
+    pub(super) fn create_pool(&self) -> anyhow::Result<GatewayPool> {
+        Ok(GatewayPool::new(&self.urls)?)
+    }
+}
+
+/// The trusted state of a command that runs once.
+#[derive(clap::Args)]
+pub(super) struct TrustArguments {
+    /// A state file from `tilbury light init`, which the command advances. Without one, verification starts from the
+    /// genesis document, which works only during the chain's first trusting period.
+    #[arg(long, value_name = "FILE")]
+    pub(super) state: Option<PathBuf>,
+}
+
+impl TrustArguments {
+    /// Returns a client of the chain of `genesis`. It holds the lock of the state file until it is dropped.
+    pub(super) fn open_client(&self, genesis: &Genesis, pool: GatewayPool) -> anyhow::Result<QueryClient> {
+        let Some(path) = &self.state else {
+            return Ok(QueryClient::new(pool, LightClient::from_genesis(genesis)?, QueryConfig::default()));
+        };
+        let client = QueryClient::with_store(pool, open_state_store(path)?, QueryConfig::default())?;
+        let (chain_id, expected_chain_id) = (*client.get_light_client().get_chain_id(), genesis.compute_chain_id());
+        ensure!(
+            chain_id == expected_chain_id,
+            "{} is for chain {chain_id}, expected {expected_chain_id}",
+            path.display()
+        );
+        Ok(client)
+    }
+}
+
+pub(super) fn create_runtime() -> anyhow::Result<tokio::runtime::Runtime> {
+    Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?)
+}
+
+pub(super) fn create_finality_parser() -> impl TypedValueParser<Value = FinalityMode> {
+    PossibleValuesParser::new(["direct-child", "commit"]).try_map(|name| name.parse::<FinalityMode>())
+}
+
+pub(super) fn create_lane_parser() -> impl TypedValueParser<Value = Lane> {
+    clap::value_parser!(u16).range(..i64::from(MAX_LANE_COUNT)).map(Lane)
+}
+
+/// Returns the asset with `code` or, without a `code`, the chain's only asset. Returns `None` if it has several.
+pub(super) fn select_asset(genesis: &Genesis, code: Option<&str>) -> anyhow::Result<Option<AssetId>> {
+    let Some(code) = code else {
+        return Ok((genesis.assets.len() == 1).then_some(AssetId(0)));
+    };
+    let asset = find_asset(&genesis.assets, code);
+    asset.map(Some).ok_or_else(|| anyhow!("--asset {code:?} is not one of {}", list_asset_codes(genesis)))
+}
+
+/// Returns the asset of [`select_asset`] with the base units of the decimal `amount`.
+pub(super) fn parse_price(genesis: &Genesis, code: Option<&str>, amount: &str) -> anyhow::Result<(AssetId, Amount)> {
+    let asset = select_asset(genesis, code)?.with_context(|| {
+        format!("--asset is required, because the chain has the assets {}", list_asset_codes(genesis))
+    })?;
+    let amount = tilbury_api::parse_amount(amount, genesis.assets[usize::from(asset.0)].decimals)?;
+    ensure!(amount.0 > 0, "--amount must be above zero");
+    Ok((asset, amount))
+}
+
+fn list_asset_codes(genesis: &Genesis) -> String {
+    genesis.assets.iter().map(|asset| asset.code.as_str()).collect::<Vec<_>>().join(", ")
+}
+
+/// Adds the recovery commands to an `error` that reports the expired or frozen state at `state_path`.
+pub(super) fn explain_error(error: ClientError, state_path: Option<&Path>) -> anyhow::Error {
+    let ClientError::Unusable(cause) = &error else {
+        return error.into();
+    };
+    let Some(state) = state_path.map(Path::display) else {
+        return anyhow!(
+            "{cause}. Create a state file with `tilbury light init --checkpoint FILE`, and pass it as --state"
+        );
+    };
+    let import_command = format!("`tilbury light import-checkpoint --state {state} FILE`");
+    match cause {
+        VerifyError::Expired { .. } => anyhow!("{cause}. Run {import_command}"),
+        _ => {
+            anyhow!("{cause}. Run `tilbury light export-evidence --state {state} --output FILE`, then {import_command}")
+        }
+    }
+}
+
+/// Reads the payment file at `path`, and warns about the columns that it ignores.
+pub(super) fn read_payment_rows(
+    path: &Path,
+    genesis: &Genesis,
+    options: ReadOptions,
+    output: Output,
+) -> anyhow::Result<Vec<PaymentRow>> {
+    let read_file = || read_payment_file(File::open(path)?, &genesis.assets, options);
+    let file = read_file().with_context(|| path.display().to_string())?;
+    if !file.ignored_columns.is_empty() {
+        output.print_warning(format_args!("ignoring the columns {:?}", file.ignored_columns));
+    }
+    Ok(file.rows)
+}

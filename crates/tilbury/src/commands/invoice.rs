@@ -1,0 +1,45 @@
+//! `tilbury invoice`
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use serde_json::json;
+use tilbury_api::AmountView;
+use tilbury_client::{Invoice, Terminal};
+use tilbury_types::ShortBytes;
+
+use super::client_arguments::{GenesisArguments, parse_price};
+use crate::output::Output;
+
+/// Add an invoice to a terminal, which can be running.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tilbury invoice --genesis genesis.json --state till.db --reference INV-1 --amount 12.50 --asset USD")]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    genesis: GenesisArguments,
+    /// The terminal's database.
+    #[arg(long, value_name = "FILE")]
+    state: PathBuf,
+    /// The identifier that the payer passes to `transfer --reference`.
+    #[arg(long, value_name = "TEXT")]
+    reference: String,
+    /// The price, such as 12.50.
+    #[arg(long)]
+    amount: String,
+    /// The asset's code. It is optional if the chain has one asset.
+    #[arg(long, value_name = "CODE")]
+    asset: Option<String>,
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let genesis = arguments.genesis.read_genesis()?;
+    let (asset, amount) = parse_price(&genesis, arguments.asset.as_deref(), &arguments.amount)?;
+    let reference = ShortBytes::new(arguments.reference.as_bytes()).context("--reference")?;
+    Terminal::add_invoices(&arguments.state, &[Invoice { reference, asset, amount }])?;
+    let AmountView { asset, value } = AmountView::new(&genesis.assets, asset, amount);
+    output.print_result(
+        &json!({ "reference": arguments.reference, "asset": asset, "amount": value }),
+        format_args!("invoice {:?}: {value} {asset}", arguments.reference),
+    )
+}

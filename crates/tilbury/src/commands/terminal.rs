@@ -1,0 +1,56 @@
+//! `tilbury terminal`
+
+use std::path::{Path, PathBuf};
+
+use tilbury_client::payment_file::ReadOptions;
+use tilbury_client::{Invoice, Terminal};
+use tilbury_types::{Genesis, Reference};
+
+use super::client_arguments::{read_payment_rows, select_asset};
+use super::consumer::ConsumerArguments;
+use crate::output::Output;
+
+/// Run a merchant terminal, which releases goods exactly once for each final payment that matches an invoice.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tilbury terminal --genesis genesis.json --gateway http://127.0.0.1:8080 --state till.db --address til1...
+  tilbury invoice --genesis genesis.json --state till.db --reference INV-1 --amount 12.50")]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    consumer: ConsumerArguments,
+    /// A CSV file in the format of `transfer --file`. Each row for this address and lane is an invoice.
+    #[arg(long, value_name = "FILE")]
+    invoices: Option<PathBuf>,
+    /// Release goods for a payment that names no stored invoice, too. This is for load tests.
+    #[arg(long)]
+    accept_any_invoice: bool,
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let Arguments { consumer, invoices, accept_any_invoice } = arguments;
+    let genesis = consumer.genesis.read_genesis()?;
+    let invoices = invoices.map(|path| read_invoices(&path, &genesis, &consumer, output)).transpose()?;
+    let database = consumer.open_database::<Terminal>(&genesis)?;
+    if let Some(invoices) = invoices {
+        Terminal::add_invoices(&consumer.state, &invoices)?;
+    }
+    consumer.run_consumer(&genesis, database, Terminal { accepts_any_invoice: accept_any_invoice }, output)
+}
+
+fn read_invoices(
+    path: &Path,
+    genesis: &Genesis,
+    consumer: &ConsumerArguments,
+    output: Output,
+) -> anyhow::Result<Vec<Invoice>> {
+    let options = ReadOptions { default_asset: select_asset(genesis, None)?, decimal_separator: None };
+    let rows = read_payment_rows(path, genesis, options, output)?.into_iter();
+    rows.filter(|row| (row.transfer.recipient, row.transfer.lane) == (consumer.address, consumer.lane))
+        .map(|row| match row.transfer.reference {
+            Reference::Invoice(reference) => {
+                Ok(Invoice { reference, asset: row.transfer.asset, amount: row.transfer.amount })
+            }
+            _ => anyhow::bail!("{}: line {}: an invoice needs a reference", path.display(), row.line_number),
+        })
+        .collect()
+}
