@@ -1,0 +1,12 @@
+//! Tests of the ledger through its public API.
+
+mod blocks;
+mod election;
+mod genesis;
+mod operations;
+mod properties;
+mod snapshot;
+mod staking;
+mod test_chain;
+mod transfers;
+mod vectors;

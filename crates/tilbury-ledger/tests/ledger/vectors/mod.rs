@@ -1,0 +1,38 @@
+//! Generates the files in `test-vectors/` and compares them with the committed ones.
+//!
+//! After a deliberate protocol change, run the tests with `UPDATE_TEST_VECTORS=1`.
+
+mod chain;
+mod encodings;
+mod proofs;
+
+use std::path::Path;
+
+use borsh::BorshSerialize;
+use serde_json::Value;
+
+fn encode_hex<T: BorshSerialize + ?Sized>(value: &T) -> String {
+    hex::encode(tilbury_types::encode(value))
+}
+
+fn assert_matches_file(file_name: &str, vectors: &Value) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../test-vectors").join(file_name);
+    let text = format!("{vectors:#}\n");
+    if std::env::var_os("UPDATE_TEST_VECTORS").is_some() {
+        std::fs::write(&path, &text).unwrap();
+    }
+    let committed: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert!(committed == *vectors, "{file_name} differs from the generated vectors: the protocol has changed");
+}
+
+#[test]
+fn encoding_vectors_are_unchanged() {
+    assert_matches_file("encodings.json", &encodings::build_vectors());
+}
+
+#[test]
+fn chain_and_proof_vectors_are_unchanged() {
+    let scenario = chain::run_scenario();
+    assert_matches_file("chain.json", &chain::build_vectors(&scenario));
+    assert_matches_file("proofs.json", &proofs::build_vectors(&scenario));
+}
