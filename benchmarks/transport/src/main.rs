@@ -4,9 +4,23 @@ mod loss;
 mod mesh;
 mod sample;
 
+use std::time::Duration;
+
 use clap::Parser;
 
 #[derive(Parser)]
+struct Arguments {
+    /// Number of runtime threads.
+    #[arg(long, global = true, default_value_t = 1)]
+    worker_count: usize,
+    /// The runtime's coalescing interval.
+    #[arg(long, global = true, default_value_t = 0)]
+    coalescing_ms: u64,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
 enum Command {
     /// Receives consensus traffic over each transport, and prints its latency.
     Receive(loss::Arguments),
@@ -16,11 +30,14 @@ enum Command {
     Mesh(mesh::Arguments),
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn main() -> anyhow::Result<()> {
-    match Command::parse() {
-        Command::Receive(arguments) => loss::run_receiver(arguments).await,
-        Command::Send(arguments) => loss::run_sender(arguments).await,
-        Command::Mesh(arguments) => mesh::run_mesh(arguments).await,
-    }
+fn main() -> anyhow::Result<()> {
+    let Arguments { worker_count, coalescing_ms, command } = Arguments::parse();
+    let runtime = tilbury_network::build_runtime(worker_count, Duration::from_millis(coalescing_ms))?;
+    runtime.block_on(runtime.spawn(async {
+        match command {
+            Command::Receive(arguments) => loss::run_receiver(arguments).await,
+            Command::Send(arguments) => loss::run_sender(arguments).await,
+            Command::Mesh(arguments) => mesh::run_mesh(arguments).await,
+        }
+    }))?
 }

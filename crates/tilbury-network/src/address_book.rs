@@ -15,7 +15,7 @@ use crate::limits::{
 /// A learned endpoint is removed when no peer has listed it for this long.
 const LEARNED_ENDPOINT_LIFETIME: Duration = Duration::from_secs(600);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
-const MAX_CONFIGURED_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MAX_CONFIGURED_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_LEARNED_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 /// How a dial ended.
@@ -115,5 +115,51 @@ impl AddressBook {
         entry.next_dial_time =
             Some(now + max_delay.min(MIN_RETRY_DELAY * (1 << entry.failure_count.saturating_sub(1).min(8))));
         entry.failure_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_endpoints(indices: std::ops::Range<usize>) -> Vec<Endpoint> {
+        indices.map(|index| Endpoint { network_key: NetworkKey::ZERO, address: format!("127.0.0.1:{index}") }).collect()
+    }
+
+    #[test]
+    fn bounds_learned_endpoints_and_dials_but_not_configured_ones() {
+        let (mut book, now) = (AddressBook::default(), Instant::now());
+        book.learn_endpoints(build_endpoints(0..1000), now);
+        assert_eq!(book.entries.len(), MAX_EXCHANGED_ENDPOINT_COUNT);
+        (1..9).for_each(|page| book.learn_endpoints(build_endpoints(page * 1000..page * 1000 + 1000), now));
+        book.set_configured_endpoints(build_endpoints(50_000..50_100), now);
+        assert_eq!(book.entries.len(), MAX_LEARNED_ENDPOINT_COUNT + 100);
+        assert_eq!(book.start_due_dials(now, |_| true).len(), MAX_LEARNED_DIAL_COUNT + 100);
+        assert_eq!(book.start_due_dials(now, |_| true), []);
+    }
+
+    #[test]
+    fn replaces_failing_endpoint_when_full_and_expires_the_rest() {
+        let (mut book, now) = (AddressBook::default(), Instant::now());
+        (0..4).for_each(|page| book.learn_endpoints(build_endpoints(page * 256..page * 256 + 256), now));
+        book.finish_dial(&build_endpoints(5..6)[0], DialOutcome::Refused, now);
+        book.learn_endpoints(build_endpoints(2000..2002), now);
+        let contains_port = |port| book.entries.contains_key(&(NetworkKey::ZERO, format!("127.0.0.1:{port}")));
+        assert_eq!([5, 2000, 2001].map(contains_port), [false, true, false]);
+        book.start_due_dials(now + LEARNED_ENDPOINT_LIFETIME, |_| true);
+        assert!(book.entries.is_empty());
+    }
+
+    #[test]
+    fn backs_off_from_refusing_peer_but_not_from_unreachable_peer() {
+        let (mut book, now, endpoints) = (AddressBook::default(), Instant::now(), build_endpoints(0..1));
+        book.set_configured_endpoints(endpoints.clone(), now);
+        let get_delay_ms = |outcome| {
+            book.finish_dial(&endpoints[0], outcome, now);
+            (book.entries.values().next().unwrap().next_dial_time.unwrap() - now).as_millis()
+        };
+        use DialOutcome::{Connected, Refused, Unreachable};
+        let outcomes = [Refused, Refused, Refused, Refused, Unreachable, Connected, Refused];
+        assert_eq!(outcomes.map(get_delay_ms), [200, 400, 800, 1000, 0, 0, 200]);
     }
 }

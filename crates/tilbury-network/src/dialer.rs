@@ -1,15 +1,16 @@
 //! Outbound sessions.
 
-use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, iter};
 
 use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tilbury_types::{Endpoint, NetworkKey};
 use tokio::net::{TcpStream, lookup_host};
-use tokio::time::{Instant, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use crate::address_book::DialOutcome;
 use crate::error::{ConnectionError, Refusal};
@@ -20,7 +21,6 @@ use crate::shared::{Role, Shared};
 
 /// The kernel repeats a SYN only after a second, so a new socket is tried at this interval.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Dials `endpoint` once, and schedules the next dial.
 pub(crate) async fn run_dial(shared: Arc<Shared>, endpoint: Endpoint) {
@@ -44,12 +44,14 @@ pub(crate) async fn run_dial(shared: Arc<Shared>, endpoint: Endpoint) {
     }
 }
 
-/// Connects to `address`, trying each of its IP addresses in turn, until all have refused.
-async fn connect_socket(address: &str) -> io::Result<TcpStream> {
-    let addresses: Vec<_> = lookup_host(address).await?.collect();
-    let (mut next_addresses, mut refusal_count) = (addresses.iter().cycle(), 0);
-    let (mut attempts, mut ticks) = (FuturesUnordered::new(), interval(CONNECT_INTERVAL));
-    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+/// Connects to one of `addresses`, trying them in turn until all have refused.
+async fn connect_socket(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    // The first attempt has no shorter timeout than the dial, so that any round trip within that can succeed.
+    let attempt_timeouts = iter::once(HANDSHAKE_TIMEOUT).chain(iter::repeat(2 * CONNECT_INTERVAL));
+    let start_attempt = |(duration, address)| timeout(duration, TcpStream::connect(address));
+    let mut next_attempts = attempt_timeouts.zip(addresses.iter().copied().cycle()).map(start_attempt);
+    let (mut attempts, mut ticks, mut refusal_count) = (FuturesUnordered::new(), interval(CONNECT_INTERVAL), 0);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while refusal_count < addresses.len() {
         tokio::select! {
             biased;
@@ -58,7 +60,7 @@ async fn connect_socket(address: &str) -> io::Result<TcpStream> {
                 Ok(Err::<_, io::Error>(error)) if error.kind() == io::ErrorKind::ConnectionRefused => refusal_count += 1,
                 _ => {}
             },
-            _ = ticks.tick() => attempts.extend(next_addresses.next().map(|address| timeout(CONNECT_TIMEOUT, TcpStream::connect(address)))),
+            _ = ticks.tick() => attempts.extend(next_attempts.next()),
         }
     }
     Err(io::ErrorKind::ConnectionRefused.into())
@@ -85,25 +87,23 @@ impl Drop for OfferGuard<'_> {
 }
 
 async fn dial_session(shared: &Arc<Shared>, endpoint: &Endpoint) -> Result<(), ConnectionError> {
-    // One socket probes the address, so that an unreachable peer does not cost a socket per route and attempt.
-    let socket = timeout(HANDSHAKE_TIMEOUT, connect_socket(&endpoint.address)).await??;
-    timeout(HANDSHAKE_TIMEOUT, offer_session(shared, endpoint.network_key, socket)).await?
+    let connect_sockets = async {
+        let addresses: Vec<_> = lookup_host(&endpoint.address).await?.collect();
+        try_join_all(Route::ALL.map(|_| connect_socket(&addresses))).await
+    };
+    let sockets = timeout(HANDSHAKE_TIMEOUT, connect_sockets).await??;
+    timeout(HANDSHAKE_TIMEOUT, offer_session(shared, endpoint.network_key, sockets)).await?
 }
 
-async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, socket: TcpStream) -> Result<(), ConnectionError> {
+async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, sockets: Vec<TcpStream>) -> Result<(), ConnectionError> {
     if shared.peers.read().has_responsive_session(&peer) {
         return Ok(());
     }
-    let (address, mut first_socket) = (socket.peer_addr()?, Some(socket));
-    let connect_stream = async |socket: Option<TcpStream>| {
-        let socket = match socket {
-            Some(socket) => socket,
-            None => TcpStream::connect(address).await?,
-        };
+    let connect_stream = async |socket| {
         let (stream, key) = shared.tls.connect(socket).await?;
         if key == peer { Ok(stream) } else { Err(ConnectionError::UnexpectedKey(key)) }
     };
-    let mut streams = try_join_all(Route::ALL.map(|_| connect_stream(first_socket.take()))).await?;
+    let mut streams = try_join_all(sockets.into_iter().map(connect_stream)).await?;
     shared.wait_until_unblocked(&peer).await;
     let Some(_guard) = OfferGuard::acquire(shared, peer) else { return Ok(()) };
     let session_id = rand::random();

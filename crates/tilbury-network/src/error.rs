@@ -96,3 +96,20 @@ impl From<tokio::time::error::Elapsed> for ConnectionError {
         Self::Timeout
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chain_mismatch_names_both_chains() {
+        let error =
+            ConnectionError::from(Refusal::ChainMismatch { dialer: ChainId::ZERO, listener: ChainId([0x11; 32]) });
+        let expected = format!(
+            "session refused: the dialer is on chain {}, but the listener is on chain {}",
+            "0".repeat(64),
+            "1".repeat(64)
+        );
+        assert_eq!((error.to_string(), error.is_misconfiguration()), (expected, true));
+    }
+}

@@ -112,3 +112,41 @@ impl Frame {
         Ok((allowed_kind.ok_or(ConnectionError::InvalidFrame { kind, size })?, id, size))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn decode_header(size: usize, kind: u8, route: Route) -> Option<(FrameKind, u32, usize)> {
+        let [a, b, c, d] = (size as u32).to_le_bytes();
+        Frame::decode_header(&[a, b, c, d, kind, 7, 0, 0, 0], route).ok()
+    }
+
+    #[test]
+    fn encodes_header() {
+        let frame = Frame { kind: FrameKind::Response, id: 0x0102, payload: "abc".into() };
+        assert_eq!(frame.encode_header(), [3, 0, 0, 0, 5, 2, 1, 0, 0]);
+    }
+
+    #[test]
+    fn refuses_oversized_frames() {
+        for (route, kind, limit) in [
+            (Route::Consensus, FrameKind::Heartbeat, 0),
+            (Route::Consensus, FrameKind::Message, MAX_CONSENSUS_MESSAGE_SIZE),
+            (Route::Bulk, FrameKind::Message, MAX_BULK_MESSAGE_SIZE),
+            (Route::Requests, FrameKind::Request, MAX_REQUEST_SIZE),
+            (Route::Requests, FrameKind::Response, MAX_RESPONSE_SIZE),
+            (Route::Requests, FrameKind::Duplicate, MAX_DUPLICATED_MESSAGE_SIZE),
+        ] {
+            assert_eq!(decode_header(limit, kind as u8, route), Some((kind, 7, limit)));
+            assert_eq!(decode_header(limit + 1, kind as u8, route), None);
+        }
+    }
+
+    #[test]
+    fn refuses_unknown_kinds_and_kinds_of_other_routes() {
+        let list_allowed_kinds =
+            |route| (0..=u8::MAX).filter(|kind| decode_header(0, *kind, route).is_some()).collect::<Vec<_>>();
+        assert_eq!(Route::ALL.map(list_allowed_kinds), [vec![0, 1, 2, 3], vec![0, 3], vec![0, 4, 5, 6, 7, 8]]);
+    }
+}

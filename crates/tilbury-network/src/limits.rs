@@ -17,7 +17,7 @@ pub const MAX_RESPONSE_SIZE: usize = 16 * MIB;
 /// Maximum size of [`crate::NetworkConfig::hello`].
 pub const MAX_HELLO_SIZE: usize = 1024;
 /// Maximum length of a `host:port` address that a peer advertises.
-pub const MAX_ADDRESS_LENGTH: usize = 260;
+pub const MAX_ADDRESS_LENGTH: usize = tilbury_types::MAX_ENDPOINT_ADDRESS_LENGTH;
 
 /// Maximum number of peers that are neither seeds nor known peers. Those two kinds are always admitted.
 pub const MAX_OTHER_PEER_COUNT: usize = 256;
@@ -32,7 +32,7 @@ pub const MAX_EXCHANGED_ENDPOINT_COUNT: usize = 256;
 /// Maximum number of unanswered requests from one peer. Further requests are declined.
 pub const MAX_CONCURRENT_REQUEST_COUNT: usize = 32;
 
-/// Time within which a dial, or an inbound connection's handshake, must complete.
+/// Time within which each stage of a dial, or of an inbound connection's handshake, must complete.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Silence on the consensus connection after which a replacement session is dialed.
 pub const REDIAL_SILENCE: Duration = Duration::from_millis(800);
@@ -63,7 +63,7 @@ pub const CONSENSUS_LIMITS: ConnectionLimits = ConnectionLimits {
     receive_queue_size: 2 * MIB,
     frames_per_second: 2_000,
     heartbeat_interval: Duration::from_millis(300),
-    silence_timeout: Duration::from_secs(2),
+    silence_timeout: Duration::from_secs(3),
 };
 
 /// The limits of the bulk connection.

@@ -34,7 +34,7 @@ struct PartialSession {
     streams: [Option<Stream>; Route::COUNT],
 }
 
-/// The result of a task: a connection that completed its TLS handshake, or nothing after a reply.
+/// A task that reads an offer returns the connection. A task that replies to an offer returns `None`.
 type TaskResult = Result<Option<OfferedStream>, ConnectionError>;
 
 struct Listener {
@@ -87,8 +87,10 @@ pub(crate) async fn run_listener(shared: Arc<Shared>, socket: TcpListener) {
 impl Listener {
     fn spawn_handshake(&mut self, task: impl Future<Output = TaskResult> + Send + 'static) {
         self.task_handles.retain(|handle| !handle.is_finished());
-        if self.task_handles.len() >= MAX_INBOUND_HANDSHAKE_COUNT {
-            self.task_handles.pop_front().inspect(|handle| handle.abort());
+        if self.task_handles.len() >= MAX_INBOUND_HANDSHAKE_COUNT
+            && let Some(oldest) = self.task_handles.pop_front()
+        {
+            oldest.abort();
         }
         self.task_handles.push_back(self.tasks.spawn(async { timeout(HANDSHAKE_TIMEOUT, task).await? }));
     }
@@ -104,7 +106,9 @@ impl Listener {
         }
         if self.partial_sessions.len() >= MAX_INBOUND_HANDSHAKE_COUNT / Route::COUNT {
             let oldest = self.partial_sessions.iter().min_by_key(|(_, partial)| partial.start_time);
-            oldest.map(|(key, _)| *key).map(|key| self.partial_sessions.remove(&key));
+            if let Some((&oldest_key, _)) = oldest {
+                self.partial_sessions.remove(&oldest_key);
+            }
         }
         self.partial_sessions.insert(key, partial);
     }

@@ -80,12 +80,15 @@ impl Session {
         if !is_allowed {
             tracing::error!(?route, ?kind, size, "outbound frame exceeds the size limit and is dropped");
         }
-        let link_delay = self.conditions.borrow().delays.get(&self.peer).copied().unwrap_or_default();
-        let is_queued = is_allowed && self.send_queues[route as usize].push(frame, link_delay, extra_delay);
+        let is_queued = is_allowed && self.send_queues[route as usize].push(frame, self.get_link_delay(), extra_delay);
         if !is_queued {
             self.counters.traffic[route as usize].dropped_frames.add(1);
         }
         is_queued
+    }
+
+    fn get_link_delay(&self) -> Duration {
+        self.conditions.borrow().delays.get(&self.peer).copied().unwrap_or_default()
     }
 
     pub(crate) fn record_receipt(&self, route: Route) {
@@ -106,7 +109,8 @@ impl Session {
 
     /// Returns whether the peer was heard recently enough that the session needs no replacement.
     pub(crate) fn is_responsive(&self) -> bool {
-        self.get_silence(Route::Consensus, Instant::now()) < REDIAL_SILENCE
+        // An injected delay does not apply to the handshake, so each new session starts with that much silence.
+        self.get_silence(Route::Consensus, Instant::now()) < REDIAL_SILENCE + self.get_link_delay()
     }
 
     pub(crate) fn has_timed_out(&self, now: Instant) -> bool {

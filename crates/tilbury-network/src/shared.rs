@@ -210,3 +210,33 @@ impl Shared {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_key(index: usize) -> NetworkKey {
+        let mut key = NetworkKey::ZERO;
+        key.0[..8].copy_from_slice(&(index as u64).to_le_bytes());
+        key
+    }
+
+    #[test]
+    fn admits_reserved_peers_above_limit_of_other_peers() {
+        let (reserved_key, other_key) = (NetworkKey([1; 32]), NetworkKey([2; 32]));
+        let mut peers = Peers { reserved_keys: HashSet::from([reserved_key]), ..Peers::default() };
+        let mut budgets: Vec<_> =
+            (0..MAX_OTHER_PEER_COUNT).map(|index| peers.get_or_create_budget(build_key(index)).unwrap()).collect();
+        assert_eq!(peers.get_or_create_budget(other_key).unwrap_err(), Refusal::AtCapacity);
+        let _reserved_budget = peers.get_or_create_budget(reserved_key).unwrap();
+        budgets.pop();
+        peers.get_or_create_budget(other_key).unwrap();
+    }
+
+    #[test]
+    fn reconnecting_peer_keeps_its_unreleased_permits() {
+        let mut peers = Peers::default();
+        let _permit = peers.get_or_create_budget(build_key(0)).unwrap().try_acquire(Route::Bulk, 1000).unwrap();
+        assert_eq!(peers.get_or_create_budget(build_key(0)).unwrap().get_used_size(Route::Bulk), 1128);
+    }
+}

@@ -340,3 +340,20 @@ async fn delivers_duplicated_messages_once_and_in_order() {
     wait_until(|| second.network.get_metrics().requests.received_frame_count > 40).await;
     assert!(second.receivers.events.is_empty());
 }
+
+#[tokio::test]
+async fn keeps_session_with_link_delay_above_redial_silence() {
+    let (first, mut second) = start_pair().await;
+    first.set_delay(second.key, REDIAL_SILENCE + Duration::from_millis(200));
+    second.set_delay(first.key, REDIAL_SILENCE + Duration::from_millis(200));
+    first.network.broadcast(Channel::Consensus, "vote".into());
+    assert_eq!(second.receive_consensus().await, "vote");
+}
+
+#[test]
+fn sends_from_thread_outside_coalescing_runtime() {
+    let runtime = build_runtime(1, DEFAULT_COALESCING_INTERVAL).unwrap();
+    let (first, mut second) = runtime.block_on(start_pair());
+    first.network.broadcast(Channel::Bulk, "batch".into());
+    assert_eq!(second.receivers.bulk.blocking_recv().unwrap().payload, "batch");
+}
