@@ -7,14 +7,21 @@
 
 #![forbid(unsafe_code)]
 
+mod ack_state;
+mod block_tree;
 mod engine;
+mod history;
 mod interface;
 mod message;
+mod peers;
 pub mod rules;
 mod schedule;
+mod signature_pool;
 mod signature_scheme;
 mod signer;
 mod status;
+mod term_state;
+mod timing;
 
 pub use engine::Consensus;
 pub use interface::*;

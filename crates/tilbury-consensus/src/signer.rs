@@ -25,7 +25,7 @@ pub struct VoteWatermark {
 }
 
 impl VoteWatermark {
-    fn from_vote(vote: &Vote) -> Self {
+    pub(crate) fn from_vote(vote: &Vote) -> Self {
         Self {
             term: vote.term,
             source_height: vote.source.height,
@@ -37,6 +37,13 @@ impl VoteWatermark {
     fn from_commit(commit: &CommitVote) -> Self {
         let height = commit.block.height;
         Self { term: commit.term, source_height: height, target_height: height, message_hash: Hash::ZERO }
+    }
+
+    /// Returns whether `vote` is in a higher term, or has at least this source height and a higher target height, or
+    /// is the vote that set this watermark.
+    pub fn allows(&self, vote: &Vote) -> bool {
+        let next = Self::from_vote(vote);
+        next == *self || (next.covers(self) && (next.term, next.target_height) > (self.term, self.target_height))
     }
 
     /// Returns whether `self` refuses every new vote that `other` refuses.
@@ -110,19 +117,13 @@ impl SignerState {
     /// Allows `vote` and raises the watermark to it.
     ///
     /// # Errors
-    /// Returns [`SignerError`] unless the vote is in a higher term, or has at least the watermark's source height and
-    /// a higher target height, or is identical to the last vote.
+    /// Returns [`SignerError`] unless [`VoteWatermark::allows`] holds.
     pub fn record_vote(&mut self, vote: &Vote) -> Result<(), SignerError> {
         self.check_fence()?;
-        let next = VoteWatermark::from_vote(vote);
-        if let Some(current) = self.vote_watermark {
-            let is_above =
-                next.covers(&current) && (next.term, next.target_height) > (current.term, current.target_height);
-            if !is_above && next != current {
-                return Err(SignerError::BelowVoteWatermark(current));
-            }
+        if let Some(current) = self.vote_watermark.filter(|current| !current.allows(vote)) {
+            return Err(SignerError::BelowVoteWatermark(current));
         }
-        self.vote_watermark = Some(next);
+        self.vote_watermark = Some(VoteWatermark::from_vote(vote));
         Ok(())
     }
 

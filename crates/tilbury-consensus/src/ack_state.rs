@@ -1,0 +1,182 @@
+//! Agreement on the branch to vote for, within one term.
+//!
+//! A validator has one vote per height, and votes that split force a recovery with a lag above 3. So validators first
+//! agree, and vote only on a *decided* block:
+//!
+//! - **Hold.** A validator that acked a block in slot `s` acks only descendants of that block in slot `s + 1`.
+//! - **Lock.** A validator acks only descendants of the block of its latest certificate, and relays that certificate.
+//! - **Fast decision.** A certificate that a validator obtains within its own slot `s` decides its block. Honest seats
+//!   with more than a third of the stake are held during `s + 1`, and are locked by the relay before `s + 2`.
+//! - **Slow decision.** A quorum of [`Message::Lock`]s for one certificate decides its block, whatever the delays.
+
+use std::collections::BTreeMap;
+
+use tilbury_types::{Ack, BlockId, Slot};
+
+use crate::block_tree::{BlockTree, Stage};
+use crate::timing::{Clock, InstantMs, Timeouts};
+use crate::{AckCertificate, AckPolicy, Message};
+
+/// Number of slots for which own acks, certificates and decisions are kept.
+const MAX_RETAINED_SLOT_COUNT: usize = 32;
+
+#[derive(Debug)]
+pub(crate) struct HeldCertificate {
+    pub(crate) certificate: AckCertificate,
+    pub(crate) received_at: InstantMs,
+    /// The slot whose proposer may not know the certificate. If it bound the ack of that slot, colluding seats could
+    /// fail every honest proposal by releasing a withheld certificate to one validator just before it.
+    exempt_slot: Option<Slot>,
+    is_relayed: bool,
+    is_lock_sent: bool,
+}
+
+impl HeldCertificate {
+    /// Returns the message that spreads the certificate.
+    pub(crate) fn to_message(&self) -> Message {
+        let certificate = self.certificate.clone();
+        if self.is_lock_sent { Message::Lock(certificate) } else { Message::Certificate(certificate) }
+    }
+}
+
+/// The state of the node against which locks and holds are evaluated.
+#[derive(Clone, Copy)]
+pub(crate) struct AckContext<'a> {
+    pub(crate) tree: &'a BlockTree,
+    pub(crate) justified: BlockId,
+    pub(crate) clock: &'a Clock,
+    pub(crate) timeouts: &'a Timeouts,
+    pub(crate) policy: AckPolicy,
+}
+
+impl AckContext<'_> {
+    /// Returns the block that a branch must extend because of `held`. A block that nobody serves stops binding.
+    fn resolve_certificate(&self, held: &HeldCertificate) -> Option<BlockId> {
+        let block = self.tree.resolve_commitment(held.certificate.ack.block, self.justified)?;
+        let is_recent = self.clock.get_elapsed_ms(held.received_at) < self.timeouts.retention_ms;
+        (is_recent || self.tree.has_reached(block, Stage::Available)).then_some(block)
+    }
+
+    fn satisfies(&self, block: BlockId, required: Option<BlockId>) -> bool {
+        required.is_none_or(|required| self.tree.extends(block, required))
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct AckState {
+    own_acks: BTreeMap<Slot, BlockId>,
+    certificates: BTreeMap<Slot, HeldCertificate>,
+    decisions: BTreeMap<Slot, BlockId>,
+}
+
+fn insert_bounded<T>(map: &mut BTreeMap<Slot, T>, slot: Slot, value: T) {
+    map.insert(slot, value);
+    if map.len() > MAX_RETAINED_SLOT_COUNT {
+        map.pop_first();
+    }
+}
+
+impl AckState {
+    pub(crate) fn get_latest_certificate(&self) -> Option<&HeldCertificate> {
+        self.certificates.values().next_back()
+    }
+
+    /// Returns whether a certificate of `slot` would be the latest one.
+    pub(crate) fn is_latest_slot(&self, slot: Slot) -> bool {
+        self.certificates.keys().next_back().is_none_or(|latest_slot| slot > *latest_slot)
+    }
+
+    /// Returns the latest certificate whose block is in the log or about to be.
+    pub(crate) fn find_durable_certificate(&self, tree: &BlockTree) -> Option<&AckCertificate> {
+        let mut certificates = self.certificates.values().rev().map(|held| &held.certificate);
+        certificates.find(|certificate| tree.has_reached(certificate.ack.block, Stage::Stored))
+    }
+
+    /// Returns the block above the justified block that the latest certificate requires.
+    pub(crate) fn get_certified_block(&self, context: AckContext<'_>) -> Option<BlockId> {
+        context.resolve_certificate(self.get_latest_certificate()?)
+    }
+
+    /// Iterates over the decided blocks, from the latest decision.
+    pub(crate) fn iterate_decisions(&self) -> impl Iterator<Item = BlockId> {
+        self.decisions.values().rev().copied()
+    }
+
+    /// Returns the highest acked slot. Acks of future slots predate a backward jump of the clock, and do not count.
+    pub(crate) fn get_last_ack_slot(&self, clock: &Clock) -> Option<Slot> {
+        self.own_acks.range(..=clock.get_slot().next()).next_back().map(|(slot, _)| *slot)
+    }
+
+    /// Returns whether the lock and the hold allow an ack of `block` in `slot`.
+    pub(crate) fn allows_ack(&self, context: AckContext<'_>, slot: Slot, block: BlockId) -> bool {
+        let lock = self.certificates.values().rfind(|held| held.exempt_slot != Some(slot));
+        let satisfies_lock = [lock, self.get_latest_certificate()]
+            .into_iter()
+            .any(|held| context.satisfies(block, held.and_then(|held| context.resolve_certificate(held))));
+        satisfies_lock && !self.own_acks.contains_key(&slot) && context.satisfies(block, self.find_hold(context, slot))
+    }
+
+    /// Returns the block that an ack in `slot` must extend because it may have been decided in the previous slot.
+    fn find_hold(&self, context: AckContext<'_>, slot: Slot) -> Option<BlockId> {
+        let previous_slot = slot.previous().filter(|_| context.policy == AckPolicy::Adaptive)?;
+        let acked = *self.own_acks.get(&previous_slot)?;
+        // The lock replaces the hold. A certificate one slot earlier held enough seats to exclude a conflicting one.
+        let earlier = previous_slot.previous().and_then(|earlier_slot| self.certificates.get(&earlier_slot));
+        let is_released = self.certificates.contains_key(&previous_slot)
+            || !context.satisfies(acked, earlier.and_then(|held| context.resolve_certificate(held)));
+        context.tree.resolve_commitment(acked, context.justified).filter(|_| !is_released)
+    }
+
+    pub(crate) fn record_own_ack(&mut self, ack: &Ack, policy: AckPolicy) {
+        insert_bounded(&mut self.own_acks, ack.slot, ack.block);
+        if policy == AckPolicy::NoRound {
+            self.record_decision(ack);
+        }
+    }
+
+    pub(crate) fn is_decided(&self, slot: Slot) -> bool {
+        self.decisions.contains_key(&slot)
+    }
+
+    pub(crate) fn record_decision(&mut self, ack: &Ack) {
+        insert_bounded(&mut self.decisions, ack.slot, ack.block);
+    }
+
+    /// Adds a verified certificate that is the latest one. Returns whether it decides its block.
+    pub(crate) fn record_certificate(&mut self, context: AckContext<'_>, certificate: AckCertificate) -> bool {
+        let (ack, clock) = (certificate.ack, context.clock);
+        let is_decided = match context.policy {
+            AckPolicy::Adaptive => clock.get_slot() <= ack.slot,
+            AckPolicy::OneRound => true,
+            AckPolicy::NoRound | AckPolicy::TwoRounds => false,
+        } && self.are_later_acks_compatible(context.tree, &ack);
+        if is_decided {
+            self.record_decision(&ack);
+        }
+        let upcoming_slot = clock.get_slot_after(context.timeouts.lock_margin_ms);
+        let exempt_slot = (ack.slot.next() < upcoming_slot).then_some(upcoming_slot);
+        let received_at = clock.get_now();
+        let held = HeldCertificate { certificate, received_at, exempt_slot, is_relayed: false, is_lock_sent: false };
+        insert_bounded(&mut self.certificates, ack.slot, held);
+        is_decided
+    }
+
+    /// Returns the message to broadcast for the latest certificate: a lock as soon as it is allowed, and a plain relay
+    /// if the certificate is new and the lock is not allowed yet.
+    pub(crate) fn take_certificate_message(&mut self, context: AckContext<'_>) -> Option<Message> {
+        let held = self.get_latest_certificate().filter(|held| !held.is_lock_sent)?;
+        let is_binding = (held.exempt_slot)
+            .is_none_or(|slot| slot < context.clock.get_slot() || self.own_acks.range(slot..).next().is_some());
+        let may_lock = is_binding && self.are_later_acks_compatible(context.tree, &held.certificate.ack);
+        let held = self.certificates.values_mut().next_back().filter(|held| may_lock || !held.is_relayed)?;
+        held.is_relayed = true;
+        if may_lock {
+            (held.is_lock_sent, held.exempt_slot) = (true, None);
+        }
+        Some(held.to_message())
+    }
+
+    fn are_later_acks_compatible(&self, tree: &BlockTree, ack: &Ack) -> bool {
+        self.own_acks.range(ack.slot.next()..).all(|(_, acked)| tree.extends(*acked, ack.block))
+    }
+}

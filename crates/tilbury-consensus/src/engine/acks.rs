@@ -1,0 +1,148 @@
+//! Sends and counts acks, certificates and locks. [`crate::ack_state`] has the rules.
+
+use tilbury_types::{Ack, BlockId, BlsPublicKey, BlsSignature, Slot, Statement, Term};
+
+use super::{Consensus, Sender};
+use crate::ack_state::{AckContext, AckState};
+use crate::{AckCertificate, AckPolicy, Message, StatementSignature};
+
+impl Consensus {
+    pub(super) fn get_ack_context(&self) -> AckContext<'_> {
+        AckContext {
+            tree: &self.tree,
+            justified: self.get_justified(),
+            clock: &self.clock,
+            timeouts: &self.timeouts,
+            policy: self.config.ack_policy,
+        }
+    }
+
+    fn update_ack_state<T>(&mut self, term: Term, update: impl FnOnce(&mut AckState, AckContext<'_>) -> T) -> T {
+        let mut ack_state = std::mem::take(&mut self.get_term_mut(term).ack_state);
+        let result = update(&mut ack_state, self.get_ack_context());
+        self.get_term_mut(term).ack_state = ack_state;
+        result
+    }
+
+    /// Returns whether this node has a seat in a live term. Other nodes need votes only, and ignore acks.
+    fn is_counting_acks(&self) -> bool {
+        self.iterate_live_terms().any(|(_, state)| state.own_seat.is_some())
+    }
+
+    /// Returns whether a certificate of `ack` would be of use.
+    fn is_certificate_needed(&self, ack: &Ack) -> bool {
+        self.is_counting_acks()
+            && !self.is_future_slot(ack.slot)
+            && self.get_live_term(ack.term).is_some_and(|state| state.ack_state.is_latest_slot(ack.slot))
+    }
+
+    pub(super) fn receive_ack(&mut self, vote_key: Option<BlsPublicKey>, ack: Ack, signature: BlsSignature) {
+        if !self.is_certificate_needed(&ack) {
+            return;
+        }
+        let Some(seat) = self.find_live_seat(ack.term, vote_key) else { return };
+        let (statement, acks) = (Statement::Ack(ack), &self.terms[&ack.term].acks);
+        if acks
+            .get_statements(seat)
+            .iter()
+            .any(|other| matches!(other, Statement::Ack(other) if other.slot == ack.slot))
+        {
+            return;
+        }
+        self.is_dirty |= acks.get_tally(&statement).is_none() && self.tree.get_entry(ack.block).is_none();
+        if self.pool_signature(ack.term, seat, &StatementSignature { statement, signature })
+            && let Some(signature) = self.aggregate_quorum(ack.term, &statement)
+        {
+            self.store_certificate(AckCertificate { ack, signature });
+        }
+    }
+
+    pub(super) fn receive_certificate(&mut self, sender: Sender, certificate: AckCertificate) {
+        let AckCertificate { ack, signature } = &certificate;
+        if self.is_certificate_needed(ack)
+            && self.verify_from(sender, |node| {
+                node.verify_quorum(&node.terms[&ack.term].set, &Statement::Ack(*ack), signature)
+            })
+        {
+            self.store_certificate(certificate);
+        }
+    }
+
+    pub(super) fn store_certificate(&mut self, certificate: AckCertificate) {
+        let ack = certificate.ack;
+        if self.get_live_term(ack.term).is_some() {
+            if self.update_ack_state(ack.term, |state, context| state.record_certificate(context, certificate)) {
+                self.voter.fast_decision = Some(ack.block);
+            }
+            self.is_dirty = true;
+        }
+    }
+
+    pub(super) fn receive_lock(&mut self, sender: Sender, certificate: AckCertificate) {
+        let ack = certificate.ack;
+        self.receive_certificate(sender, certificate);
+        self.count_lock(sender.vote_key, ack);
+    }
+
+    fn count_lock(&mut self, vote_key: Option<BlsPublicKey>, ack: Ack) {
+        let is_needed = self.is_counting_acks() && !self.is_future_slot(ack.slot);
+        let Some(seat) = self.find_live_seat(ack.term, vote_key).filter(|_| is_needed) else { return };
+        let state = self.get_term_mut(ack.term);
+        if state.ack_state.is_decided(ack.slot) {
+            return;
+        }
+        let lock = StatementSignature { statement: Statement::Ack(ack), signature: BlsSignature::ZERO };
+        if state.locks.insert(seat, state.get_stake(seat), &lock).is_some_and(|stake| state.set.is_quorum(stake)) {
+            state.ack_state.record_decision(&ack);
+            self.is_dirty = true;
+        }
+    }
+
+    /// Sends the ack and the lock that are due in each term in which this node has a seat.
+    pub(super) fn send_acks(&mut self) {
+        if !self.is_active() {
+            return;
+        }
+        let seated_terms = self.iterate_live_terms().filter(|(_, state)| state.own_seat.is_some());
+        for term in seated_terms.map(|(term, _)| term).collect::<Vec<_>>() {
+            if let Some((slot, block)) = self.select_ack(term) {
+                self.send_ack(Ack { term, slot, block });
+            }
+            if let Some(message) = self.update_ack_state(term, AckState::take_certificate_message) {
+                if let Message::Lock(certificate) = &message {
+                    self.count_lock(self.own_key, certificate.ack);
+                }
+                self.broadcast_message(message);
+            }
+        }
+    }
+
+    fn send_ack(&mut self, ack: Ack) {
+        let policy = self.config.ack_policy;
+        self.get_term_mut(ack.term).ack_state.record_own_ack(&ack, policy);
+        if policy != AckPolicy::NoRound {
+            let signature = self.sign_statement(&Statement::Ack(ack));
+            self.broadcast_message(Message::Ack { ack, signature });
+            self.receive_ack(self.own_key, ack, signature);
+        }
+    }
+
+    /// Returns the acceptable proposal of the latest slot that is open for acks in `term`.
+    fn select_ack(&self, term: Term) -> Option<(Slot, BlockId)> {
+        let (ack_state, context) = (&self.terms[&term].ack_state, self.get_ack_context());
+        let last_ack_slot = ack_state.get_last_ack_slot(&self.clock);
+        let proposals = self.tree.iter().filter_map(|entry| Some((entry.proposed_slot?, entry.id)));
+        proposals
+            .filter(|(slot, _)| Some(*slot) > last_ack_slot && self.clock.is_within(*slot, self.timeouts.ack_window_ms))
+            .filter(|(slot, block)| self.is_admissible(*block) && ack_state.allows_ack(context, *slot, *block))
+            .filter(|(_, block)| term <= self.get_voting_term() || self.is_votable_after_handoff(term, *block))
+            .max()
+    }
+
+    /// Returns whether the set of `term`, whose root is not final yet, can vote along the branch of `block`.
+    fn is_votable_after_handoff(&self, term: Term, block: BlockId) -> bool {
+        let root_height = self.parameters.get_root_height(term);
+        let mut entries = self.tree.iterate_branch(block).take_while(|entry| entry.id.height > root_height);
+        block.height > root_height && entries.all(|entry| !entry.is_recovery())
+    }
+}

@@ -1,0 +1,258 @@
+//! Detects a signer file that is lost or old, and a second process with the same vote key.
+//!
+//! At start a node asks a quorum for its own latest signatures, waits for one new final block or a timeout, and asks
+//! again. At any time, a signature of its key that its watermarks do not cover fences it. If that signature is on a
+//! block from after the node's start, another process made it.
+
+use tilbury_types::{Attestation, BlsPublicKey, Domain, Hash, Height, Operation, Slot, Statement, Term, hash_value};
+
+use super::{Consensus, Sender};
+use crate::timing::{InstantMs, RetryTimer};
+use crate::{Effect, Fence, Message, PeerStatus, SigningStatus, StatementSignature, VerificationKey, VoteWatermark};
+
+/// A response holds a vote, a commit vote and a proposal for each of three terms.
+const MAX_RESPONSE_STATEMENT_COUNT: usize = 9;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum StartupPhase {
+    FirstQuery,
+    /// Messages that were in transit arrive, and a second process signs something new.
+    Waiting {
+        finalized_height: Height,
+        end: InstantMs,
+    },
+    SecondQuery,
+    Complete,
+}
+
+#[derive(Debug)]
+pub(super) struct FencingState {
+    random_seed: [u8; 32],
+    random_count: u64,
+    phase: StartupPhase,
+    request_id: Option<Hash>,
+    request_timer: RetryTimer,
+    nonce: Option<Hash>,
+    nonce_timer: RetryTimer,
+    /// The last slot in which an earlier run of this node can have signed. Known once a quorum confirms the clock.
+    last_earlier_slot: Option<Slot>,
+    is_duplicate: bool,
+}
+
+impl FencingState {
+    pub(super) fn new(random_seed: [u8; 32]) -> Self {
+        Self {
+            random_seed,
+            random_count: 0,
+            phase: StartupPhase::FirstQuery,
+            request_id: None,
+            request_timer: RetryTimer::default(),
+            nonce: None,
+            nonce_timer: RetryTimer::default(),
+            last_earlier_slot: None,
+            is_duplicate: false,
+        }
+    }
+
+    fn generate_random_hash(&mut self) -> Hash {
+        self.random_count += 1;
+        hash_value(Domain::Statement, &(self.random_seed, self.random_count))
+    }
+
+    /// Replaces the nonce, because the block that holds it may have been skipped.
+    pub(super) fn forget_nonce(&mut self) {
+        (self.nonce, self.nonce_timer) = (None, RetryTimer::default());
+    }
+}
+
+impl Consensus {
+    /// Returns the latest statements of `vote_key` that this node holds. Their signatures are not verified.
+    pub fn get_latest_signatures(&self, vote_key: &BlsPublicKey) -> Vec<StatementSignature> {
+        let seats = self.terms.values().filter_map(|state| Some((state, state.find_seat(vote_key)?)));
+        seats.flat_map(|(state, seat)| state.find_slashable(seat, |_| true)).collect()
+    }
+
+    pub(super) fn get_signing_status(&self) -> SigningStatus {
+        match self.own_key {
+            None => SigningStatus::NoVoteKey,
+            Some(_) if self.fencing.is_duplicate => SigningStatus::DuplicateKey,
+            Some(_) if self.signer.fence.is_some() => SigningStatus::Fenced,
+            Some(_) if self.fencing.phase != StartupPhase::Complete => SigningStatus::Starting,
+            Some(_) => SigningStatus::Active,
+        }
+    }
+
+    pub(super) fn get_fence_end_term(&self) -> Option<Term> {
+        match self.signer.fence? {
+            Fence::UntilTerm(term) => Some(term),
+            Fence::AwaitingNonce => None,
+        }
+    }
+
+    pub(super) fn start_fence(&mut self, reason: &str) {
+        if self.signer.fence != Some(Fence::AwaitingNonce) {
+            tracing::error!(reason, "signer is fenced: no vote or proposal until a term starts after its nonce");
+            self.signer.fence = Some(Fence::AwaitingNonce);
+            self.fencing.forget_nonce();
+        }
+    }
+
+    fn stop_duplicate(&mut self) {
+        if !std::mem::replace(&mut self.fencing.is_duplicate, true) {
+            tracing::error!("another process signs with this vote key: this process signs nothing until it restarts");
+            self.is_dirty = true;
+        }
+    }
+
+    /// Handles `statement`, on which this node's key has a verified signature.
+    pub(super) fn check_own_statement(&mut self, statement: &Statement) {
+        if self.signer.covers(statement) {
+            return;
+        }
+        let get_slot = |block| self.tree.get_header(block).map(|header| header.slot);
+        let (term, slot) = match statement {
+            Statement::Vote(vote) => (Some(vote.term), get_slot(vote.target)),
+            Statement::Commit(commit) => (Some(commit.term), get_slot(commit.block)),
+            Statement::Proposal { slot, .. } => (None, Some(*slot)),
+            _ => return,
+        };
+        let is_recent = self.fencing.last_earlier_slot.is_some_and(|last_earlier_slot| slot > Some(last_earlier_slot));
+        if is_recent {
+            self.stop_duplicate();
+        }
+        self.signer.raise_to(statement);
+        if is_recent || self.get_fence_end_term().is_none_or(|end_term| term >= Some(end_term)) {
+            self.start_fence("the vote key signed a statement above the watermarks of the signer file");
+        }
+        self.is_dirty = true;
+    }
+
+    pub(super) fn check_attestation_signers(&mut self, Attestation { vote, signature }: &Attestation) {
+        let own_seat = self.terms.get(&vote.term).and_then(|state| state.own_seat);
+        if own_seat.is_some_and(|seat| signature.signers.contains(seat)) {
+            self.check_own_statement(&Statement::Vote(*vote));
+        }
+    }
+
+    /// Yields to a connected process that already signs with this node's key.
+    pub(super) fn check_peer_key(&mut self, sender: Sender, status: &PeerStatus) {
+        if status.is_active && sender.vote_key.is_some() && sender.vote_key == self.own_key {
+            self.stop_duplicate();
+        }
+    }
+
+    pub(super) fn serve_signatures(&mut self, sender: Sender, request_id: Hash) {
+        if let Some(vote_key) = sender.vote_key {
+            let statements = self.get_latest_signatures(&vote_key);
+            self.send_response(sender, Message::SignatureResponse { request_id, statements });
+        }
+    }
+
+    pub(super) fn receive_own_signatures(
+        &mut self,
+        sender: Sender,
+        request_id: Hash,
+        statements: &[StatementSignature],
+    ) {
+        let Some(vote_key) = self.own_key.filter(|_| self.fencing.request_id == Some(request_id)) else { return };
+        let Ok(point) = vote_key.decompress() else { return };
+        for StatementSignature { statement, signature } in statements.iter().take(MAX_RESPONSE_STATEMENT_COUNT) {
+            if self.signer.covers(statement) {
+                continue;
+            }
+            let (message, key) =
+                (statement.to_message(&self.config.chain_id), VerificationKey { vote_key: &vote_key, point: &point });
+            if !self.verify_from(sender, |node| node.config.signature_scheme.verify(&message, signature, &[key])) {
+                return;
+            }
+            self.check_own_statement(statement);
+        }
+        if let Some(peer) = self.peers.get_peer_mut(&sender.peer) {
+            self.is_dirty |= !std::mem::replace(&mut peer.has_sent_signatures, true);
+        }
+    }
+
+    pub(super) fn update_fencing(&mut self) {
+        let Some(vote_key) = self.own_key.filter(|_| !self.fencing.is_duplicate) else { return };
+        if self.fencing.last_earlier_slot.is_none() && self.is_quorum_reachable() {
+            self.fencing.last_earlier_slot =
+                Some(Slot(self.clock.get_slot().0 + 2 * self.timeouts.clock_tolerance_slots));
+        }
+        while let Some(phase) = self.poll_startup_phase() {
+            (self.fencing.phase, self.fencing.request_id) = (phase, None);
+        }
+        match self.signer.fence {
+            Some(Fence::AwaitingNonce) if self.sync.is_caught_up => self.submit_nonce(vote_key),
+            Some(Fence::UntilTerm(term)) if term <= self.get_open_term() && self.sync.is_caught_up => {
+                self.end_fence(term)
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the next phase if the current one is complete.
+    fn poll_startup_phase(&mut self) -> Option<StartupPhase> {
+        let current_height = self.tree.get_finalized().height;
+        match self.fencing.phase {
+            StartupPhase::FirstQuery => self.poll_signature_query().then(|| StartupPhase::Waiting {
+                finalized_height: current_height,
+                end: self.clock.get_now() + self.timeouts.startup_wait_ms,
+            }),
+            StartupPhase::Waiting { finalized_height, end } => (current_height > finalized_height
+                || self.clock.poll_deadline(end))
+            .then_some(StartupPhase::SecondQuery),
+            StartupPhase::SecondQuery => self.poll_signature_query().then_some(StartupPhase::Complete),
+            StartupPhase::Complete => None,
+        }
+    }
+
+    /// Asks the peers that have not answered. Returns whether a quorum of the latest set has answered.
+    fn poll_signature_query(&mut self) -> bool {
+        let request_id = self.fencing.request_id.unwrap_or_else(|| {
+            self.peers.iter_mut().for_each(|peer| peer.has_sent_signatures = false);
+            self.fencing.request_timer = RetryTimer::default();
+            self.fencing.generate_random_hash()
+        });
+        self.fencing.request_id = Some(request_id);
+        if self.fencing.request_timer.poll_attempt(&mut self.clock, self.timeouts.fetch_retry_ms) {
+            let pending_peers = self.peers.iter().filter(|(_, peer)| !peer.has_sent_signatures);
+            let to_request = |(to, _)| Effect::Send { to, message: Message::SignatureRequest { request_id } };
+            self.effects.extend(pending_peers.map(to_request));
+        }
+        let (state, peer_keys) =
+            (self.get_open_term_state(), self.peers.select_vote_keys(|peer| peer.has_sent_signatures));
+        self.sync.is_caught_up && state.set.is_quorum(state.sum_stake(peer_keys.chain(self.own_key)))
+    }
+
+    fn submit_nonce(&mut self, vote_key: BlsPublicKey) {
+        if self.fencing.nonce_timer.poll_attempt(&mut self.clock, self.timeouts.operation_retry_ms) {
+            let nonce = self.fencing.nonce.unwrap_or_else(|| self.fencing.generate_random_hash());
+            self.fencing.nonce = Some(nonce);
+            let signature = self.sign_statement(&Statement::FenceNonce(nonce));
+            self.effects.push(Effect::SubmitOperation(Operation::FenceNonce { nonce, vote_key, signature }));
+        }
+    }
+
+    /// Handles an operation of the final block at `height`.
+    pub(super) fn record_final_nonce(&mut self, operation: &Operation, height: Height) {
+        if let Operation::FenceNonce { nonce, .. } = operation
+            && self.fencing.nonce == Some(*nonce)
+        {
+            let end_term = self.parameters.get_term(height).next();
+            tracing::info!(%end_term, "fence nonce is final");
+            self.signer.fence = Some(Fence::UntilTerm(end_term));
+            self.fencing.forget_nonce();
+        }
+    }
+
+    /// The root of `term` descends from the nonce, so no earlier run of this node signed in `term`.
+    fn end_fence(&mut self, term: Term) {
+        tracing::info!(%term, "fence ended");
+        let watermark =
+            VoteWatermark { term, source_height: Height(0), target_height: Height(0), message_hash: Hash::ZERO };
+        let floor =
+            crate::SignerState { vote_watermark: Some(watermark), proposal_slot: self.clock.get_slot(), fence: None };
+        self.signer.import(&floor);
+        self.signer.fence = None;
+    }
+}

@@ -1,0 +1,179 @@
+//! Decides which blocks the node needs, and requests the missing ones from the peers that name them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tilbury_types::{Block, BlockId, Hash, NetworkKey, SeatIndex, Statement, Term};
+
+use super::sync::MAX_FETCH_DEPTH;
+use super::{Consensus, Sender};
+use crate::timing::RetryTimer;
+use crate::{Effect, Message};
+
+/// Number of peers that one attempt asks for a block.
+const BLOCK_REQUEST_FANOUT: usize = 3;
+/// Number of peers in one [`Effect::FetchBatches`].
+const BATCH_PEER_COUNT: usize = 4;
+
+/// The peers that claim to hold a block.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Holders {
+    /// The peer that sent or announced a descendant.
+    Peer(Option<NetworkKey>),
+    /// The seats of a term that sent a pooled statement.
+    Signers(Term, Statement),
+    /// A quorum holds the block, so any seat is likely to.
+    Quorum,
+}
+
+/// The blocks that something refers to, with their ancestors.
+#[derive(Debug, Default)]
+pub(super) struct NeededBlocks {
+    pub(super) known: BTreeMap<BlockId, Holders>,
+    missing: BTreeMap<BlockId, Holders>,
+}
+
+#[derive(Debug)]
+struct BlockRequest {
+    timer: RetryTimer,
+    attempt_count: usize,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct FetchState {
+    requests: BTreeMap<BlockId, BlockRequest>,
+}
+
+impl Consensus {
+    /// The best-supported references come first, so that their holders are the ones that are asked.
+    pub(super) fn collect_needed_blocks(&self) -> NeededBlocks {
+        let mut needed = NeededBlocks::default();
+        let finalized_height = self.tree.get_finalized().height;
+        for attestation in self.iterate_counted_attestations() {
+            if attestation.vote.target.height.0 <= finalized_height.0 + MAX_FETCH_DEPTH || !self.sync.is_running {
+                self.add_needed_branch(&mut needed, attestation.vote.target, Holders::Quorum);
+            }
+        }
+        for (term, state) in self.iterate_live_terms() {
+            let certified = state.ack_state.get_latest_certificate().map(|held| held.certificate.ack.block);
+            for block in certified.into_iter().chain(state.ack_state.iterate_decisions().take(2)) {
+                self.add_needed_branch(&mut needed, block, Holders::Quorum);
+            }
+            for (statement, tally) in state.votes.iter().chain(state.acks.iter()) {
+                let (holders, is_blocking) = (Holders::Signers(term, *statement), state.is_blocking_stake(tally.stake));
+                match statement {
+                    Statement::Vote(vote) if is_blocking => self.add_needed_branch(&mut needed, vote.target, holders),
+                    Statement::Ack(ack) if self.clock.is_within(ack.slot, self.timeouts.stall_ms) => {
+                        self.add_claimed_block(&mut needed, ack.block, holders);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        for announcement in self.proposer.announcements.values() {
+            self.add_claimed_block(&mut needed, announcement.block, Holders::Peer(Some(announcement.peer)));
+        }
+        let highest_height = needed.known.keys().next_back().map_or(finalized_height, |id| id.height);
+        for entry in self.tree.iter().rev() {
+            let is_recently_proposed = entry.id.height.0 <= highest_height.0 + MAX_FETCH_DEPTH
+                && entry.proposed_slot.is_some_and(|slot| self.clock.is_within(slot, self.timeouts.retention_ms));
+            if is_recently_proposed || entry.is_restored || entry.has_own_vote {
+                self.add_needed_branch(&mut needed, entry.id, Holders::Peer(entry.origin));
+            }
+        }
+        needed
+    }
+
+    fn add_needed_branch(&self, needed: &mut NeededBlocks, id: BlockId, holders: Holders) {
+        for entry in self.tree.iterate_branch(id) {
+            if needed.known.contains_key(&entry.id) {
+                return;
+            }
+            needed.known.insert(entry.id, holders);
+        }
+        if let Some(missing) = self.tree.find_missing_block(id) {
+            needed.missing.entry(missing).or_insert(holders);
+        }
+    }
+
+    /// Adds a block that one seat may have made up. Its ancestors and batches are needed only once it is accepted as
+    /// the proposal of a slot.
+    fn add_claimed_block(&self, needed: &mut NeededBlocks, id: BlockId, holders: Holders) {
+        match self.tree.get_entry(id) {
+            Some(entry) if entry.proposed_slot.is_none() => {}
+            _ => self.add_needed_branch(needed, id, holders),
+        }
+    }
+
+    /// Returns up to `count` holders. Each attempt continues where the previous one ended, and nodes start at
+    /// different holders.
+    fn select_holders(&self, holders: &Holders, attempt_count: usize, count: usize) -> Vec<NetworkKey> {
+        let is_signer = |term: &Term, statement: &Statement, seat: SeatIndex| {
+            let state = &self.terms[term];
+            [&state.votes, &state.acks].iter().any(|pool| pool.get_statements(seat).contains(statement))
+        };
+        let candidates = self.peers.iter().filter(|(key, peer)| match holders {
+            Holders::Peer(holder) if attempt_count == 0 => Some(*key) == *holder,
+            Holders::Signers(term, statement) => {
+                self.find_live_seat(*term, peer.vote_key).is_some_and(|seat| is_signer(term, statement, seat))
+            }
+            _ => self.is_heard(peer) && self.is_seated(peer.vote_key),
+        });
+        let mut keys: Vec<NetworkKey> = candidates.map(|(key, _)| key).collect();
+        if keys.is_empty() {
+            keys = self.peers.iter().map(|(key, _)| key).collect();
+        }
+        let offset = (usize::from(self.config.random_seed[0]) + attempt_count * count) % keys.len().max(1);
+        keys.rotate_left(offset);
+        keys.truncate(count);
+        keys
+    }
+
+    pub(super) fn request_missing_blocks(&mut self, needed_blocks: &NeededBlocks) {
+        let mut previous_requests = std::mem::take(&mut self.fetch.requests);
+        for (&id, holders) in &needed_blocks.missing {
+            if id.height <= self.tree.get_finalized().height {
+                continue;
+            }
+            let mut request = previous_requests.remove(&id).unwrap_or_else(|| {
+                let delay_ms = if matches!(holders, Holders::Signers(..)) { self.timeouts.fetch_delay_ms } else { 0 };
+                BlockRequest { timer: RetryTimer::starting_at(self.clock.get_now() + delay_ms), attempt_count: 0 }
+            });
+            if request.timer.poll_attempt(&mut self.clock, self.timeouts.fetch_retry_ms) {
+                for peer in self.select_holders(holders, request.attempt_count, BLOCK_REQUEST_FANOUT) {
+                    self.send_message(peer, Message::BlockRequest(id.hash));
+                }
+                request.attempt_count += 1;
+            }
+            self.fetch.requests.insert(id, request);
+        }
+    }
+
+    pub(super) fn request_batches(&mut self, id: BlockId, holders: &Holders) {
+        let Some(entry) = self.tree.get_entry_mut(id) else { return };
+        if entry.batch_timer.poll_attempt(&mut self.clock, self.timeouts.fetch_retry_ms) {
+            let (block, origin, attempt_count) = (entry.block.clone(), entry.origin, entry.batch_attempt_count);
+            entry.batch_attempt_count += 1;
+            let mut peers = self.select_holders(holders, attempt_count, BATCH_PEER_COUNT);
+            if let Some(origin) = origin {
+                peers.retain(|peer| *peer != origin);
+                peers.insert(if attempt_count == 0 { 0 } else { peers.len() }, origin);
+            }
+            self.effects.push(Effect::FetchBatches { hash: id.hash, block, peers });
+        }
+    }
+
+    pub(super) fn receive_requested_block(&mut self, sender: Sender, block: Arc<Block>) {
+        let id = block.header.compute_id();
+        if self.fetch.requests.contains_key(&id) {
+            self.insert_block(sender, id, block);
+        }
+    }
+
+    pub(super) fn serve_block(&mut self, sender: Sender, hash: &Hash) {
+        let unfinalized = self.tree.find_id(hash).and_then(|id| self.tree.get_entry(id)).map(|entry| &entry.block);
+        if let Some(block) = unfinalized.or_else(|| self.finality.find_recent_block(hash)).cloned() {
+            self.send_response(sender, Message::Block(block));
+        }
+    }
+}
