@@ -1,0 +1,37 @@
+//! A terminal that releases goods exactly once for each final payment to lane 0 of an account.
+//!
+//! `cargo run -p tilbury-client --example terminal -- GENESIS_FILE DATABASE_FILE ADDRESS GATEWAY_URL...`
+
+use std::path::Path;
+
+use tilbury_client::{Consumer, ConsumerDatabase, ConsumerSetup, GatewayPool, Invoice, Outcome, Terminal};
+use tilbury_light::LightClient;
+use tilbury_types::{Amount, AssetId, Lane, ShortBytes};
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [genesis_path, database_path, address, gateway_urls @ ..] = arguments.as_slice() else {
+        return Err("usage: terminal GENESIS_FILE DATABASE_FILE ADDRESS GATEWAY_URL...".into());
+    };
+    // The genesis document is the only trusted input, and only the first run uses its validator set.
+    let light_client = LightClient::from_genesis(&serde_json::from_slice(&std::fs::read(genesis_path)?)?)?;
+    let setup = ConsumerSetup { light_client, address: address.parse()?, lane: Lane(0), first_sequence: 1 };
+    let database = ConsumerDatabase::open_or_create::<Terminal>(Path::new(database_path), &setup)?;
+
+    let invoice = Invoice { reference: ShortBytes::new(b"INV-1")?, asset: AssetId(0), amount: Amount(1250) };
+    Terminal::add_invoices(Path::new(database_path), &[invoice])?;
+
+    let mut consumer =
+        Consumer::new(database, Terminal::default(), GatewayPool::new(gateway_urls)?, Default::default())?;
+    loop {
+        // Each record is verified and durable. A failed or lying gateway is replaced by the next one.
+        let (_event, records) = consumer.process_event().await?;
+        for record in records {
+            match record.outcome {
+                Outcome::Fulfilled => println!("released the goods for payment {}", record.payment.sequence),
+                Outcome::Parked(reason) => println!("parked payment {}: {reason}", record.payment.sequence),
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+use std::time::Duration;
+
+use tilbury_client::{
+    ClientError, GatewayConfigError, GatewayError, GatewayPool, QueryClient, QueryConfig, StateFile, StorageError,
+    open_state_store,
+};
+use tilbury_light::{StateError, VerifyError};
+use tilbury_types::fixtures::{FEE, INITIAL_BALANCE};
+use tilbury_types::{Amount, AssetId, Term};
+
+use crate::limit_time;
+use crate::mock_chain::{INITIAL_TERM_COUNT, MockChain, PAGE_STEP_COUNT, build_transfer, get_address};
+use crate::mock_gateway::{Fault, MockGateway, create_pool};
+
+const SINGLE_ATTEMPT: QueryConfig = QueryConfig {
+    response_timeout: crate::TEST_TIMEOUT,
+    retry_timeout: Duration::ZERO,
+    max_staleness: crate::TEST_TIMEOUT,
+};
+
+fn get_only_error<T: std::fmt::Debug>(result: Result<T, ClientError>) -> GatewayError {
+    match result {
+        Err(ClientError::Unavailable(mut errors)) if errors.len() == 1 => errors.remove(0).1,
+        result => panic!("expected one gateway's error, got {result:?}"),
+    }
+}
+
+/// Catches up through a gateway whose second page has `fault`, and resumes from the state file through an honest one.
+async fn find_page_error(fault: Fault) -> GatewayError {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    chain.append_blocks(2);
+    let path = directory.path().join("light.state");
+    drop(StateFile::create(&path, &chain.create_client()).unwrap());
+    let [lying_gateway, honest_gateway] = [fault, Fault::None].map(|fault| MockGateway::start(&chain, fault));
+    let open_client =
+        |gateway| QueryClient::with_store(create_pool([gateway]), open_state_store(&path).unwrap(), SINGLE_ATTEMPT);
+
+    let error = get_only_error(open_client(&lying_gateway).unwrap().catch_up().await);
+    let mut expected_state = chain.create_client();
+    expected_state.verify_page(&chain.lock().build_page(Term(0)), tilbury_client::get_unix_time_ms()).unwrap();
+    let mut client = open_client(&honest_gateway).unwrap();
+    assert_eq!(client.get_light_client().to_bytes(), expected_state.to_bytes());
+
+    client.catch_up().await.unwrap();
+    assert_eq!(client.get_light_client().get_finalized_height(), chain.lock().get_finalized_height());
+    assert_eq!(client.get_statistics().signature_check_count, INITIAL_TERM_COUNT as usize - PAGE_STEP_COUNT + 1);
+    assert_eq!(client.get_statistics().round_trip_count, 3);
+    error
+}
+
+#[tokio::test]
+async fn refuses_reordered_dropped_and_replayed_steps() {
+    for (fault, signer_term, known_term) in
+        [(Fault::ReorderedSteps, 5, 4), (Fault::DroppedStep, 5, 4), (Fault::ReplayedPage, 0, 3)]
+    {
+        let expected = VerifyError::StepOutOfOrder { signer_term: Term(signer_term), known_term: Term(known_term) };
+        assert_eq!(find_page_error(fault).await, GatewayError::InvalidProof(expected), "{fault:?}");
+    }
+}
+
+#[tokio::test]
+async fn refuses_truncated_and_endless_pages() {
+    assert!(matches!(find_page_error(Fault::TruncatedPage).await, GatewayError::InvalidProof(VerifyError::Decode(_))));
+    assert_eq!(find_page_error(Fault::EmptyPages).await, GatewayError::InvalidProof(VerifyError::EmptyPage));
+    assert_eq!(find_page_error(Fault::EndlessPage).await, GatewayError::Transport("length limit exceeded".into()));
+}
+
+#[tokio::test]
+async fn one_call_passes_foreign_stale_and_lying_gateways() {
+    let chain = MockChain::new();
+    let stale_gateway = MockGateway::start(&chain.fork(), Fault::None);
+    let chain = chain.start_blocks();
+    let foreign_chain = loop {
+        let candidate = MockChain::start();
+        if candidate.create_client().get_chain_id() != chain.create_client().get_chain_id() {
+            break candidate;
+        }
+    };
+    let foreign_gateway = MockGateway::start(&foreign_chain, Fault::None);
+    let create_client = |gateways: &[&MockGateway]| {
+        QueryClient::new(create_pool(gateways.iter().copied()), chain.create_client(), SINGLE_ATTEMPT)
+    };
+    assert!(matches!(
+        get_only_error(create_client(&[&foreign_gateway]).catch_up().await),
+        GatewayError::ForeignChain { .. }
+    ));
+    assert!(matches!(get_only_error(create_client(&[&stale_gateway]).catch_up().await), GatewayError::Stale { .. }));
+
+    let [lying_gateway, honest_gateway] =
+        [Fault::ReplayedPage, Fault::None].map(|fault| MockGateway::start(&chain, fault));
+    let minimum_height = chain.lock().get_finalized_height();
+    let mut client = create_client(&[&foreign_gateway, &lying_gateway, &stale_gateway, &honest_gateway]);
+    client.catch_up().await.unwrap();
+    assert!(client.get_light_client().get_finalized_height() >= minimum_height);
+}
+
+#[tokio::test]
+async fn proves_the_requested_account_or_its_absence() {
+    let chain = MockChain::start();
+    chain.execute_transfers([build_transfer(500, "")]);
+    let gateways = [Fault::ForeignAccount, Fault::None].map(|fault| MockGateway::start(&chain, fault));
+    let mut client = QueryClient::new(create_pool(&gateways), chain.create_client(), QueryConfig::default());
+    let (account, _) = limit_time(client.fetch_settled_account(&get_address(0))).await.unwrap();
+    assert_eq!(account.get_record().unwrap().get_balance(AssetId(0)), Amount(INITIAL_BALANCE.0 - 500 - FEE.0));
+    assert_eq!(client.fetch_account(&get_address(3)).await.unwrap().0.get_record(), None);
+}
+
+#[tokio::test]
+async fn cross_check_freezes_the_stored_state_on_a_fork() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let fork = chain.fork();
+    chain.execute_transfers([build_transfer(1, "")]);
+    fork.execute_transfers([build_transfer(2, "")]);
+    let gateways = [&chain, &fork].map(|chain| MockGateway::start(chain, Fault::None));
+    let path = directory.path().join("light.state");
+    let store = Box::new(StateFile::create(&path, &chain.create_client()).unwrap());
+    let mut client = QueryClient::with_store(create_pool(&gateways), store, SINGLE_ATTEMPT).unwrap();
+    client.catch_up().await.unwrap();
+    let error = client.cross_check_gateways().await.unwrap_err();
+    assert!(matches!(error, ClientError::Unusable(VerifyError::ConflictDetected { .. })), "{error}");
+    drop(client);
+
+    let stored_client = open_state_store(&path).unwrap().load_light_client().unwrap();
+    let (conflict, height) = (stored_client.get_conflict().unwrap(), chain.lock().get_finalized_height());
+    assert_eq!(&conflict.trusted.header, chain.lock().blocks.get_header(height));
+    assert_eq!(&conflict.conflicting.header, fork.lock().blocks.get_header(height));
+}
+
+#[test]
+fn state_file_is_never_replaced_or_read_when_damaged() {
+    let (light_client, directory) = (MockChain::new().create_client(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("light.state");
+    drop(StateFile::create(&path, &light_client).unwrap());
+    let result = StateFile::create(&path, &light_client);
+    assert!(matches!(result, Err(StorageError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::AlreadyExists));
+    std::fs::write(&path, &light_client.to_bytes()[..100]).unwrap();
+    assert!(matches!(
+        open_state_store(&path).unwrap().load_light_client(),
+        Err(StorageError::State(StateError::Corrupt))
+    ));
+}
+
+#[test]
+fn refuses_invalid_gateway_urls() {
+    for url in [
+        "",
+        "127.0.0.1:0",
+        "ws://127.0.0.1:0",
+        "http://",
+        "http://a b",
+        "http://127.0.0.1:0/?a",
+        "http://u:p@127.0.0.1:0",
+    ] {
+        assert_eq!(GatewayPool::new([url]).err(), Some(GatewayConfigError::InvalidUrl(url.into())));
+    }
+    assert_eq!(GatewayPool::new(Vec::<String>::new()).err(), Some(GatewayConfigError::NoGateways));
+}

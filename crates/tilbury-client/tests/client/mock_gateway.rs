@@ -1,0 +1,259 @@
+//! A gateway that serves a [`MockChain`] with one chosen fault.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use tilbury_api::{
+    ApiError, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery, ReceiptStream, Refusal, ServerMessage, Status,
+    SubscriptionQuery, paths,
+};
+use tilbury_client::GatewayPool;
+use tilbury_types::{Address, Hash, HeaderProof, Height, Proof, ReceiptDetail, Term, Transaction, decode, encode};
+use tokio::runtime::Runtime;
+
+use crate::mock_chain::{ChainState, MockChain, PAGE_STEP_COUNT, get_address};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    None,
+    /// Accepts a subscription and sends nothing.
+    Silent,
+    /// Sends heartbeats without a pause, and nothing else.
+    EndlessHeartbeats,
+    /// Sends bytes that are not a message.
+    MalformedMessages,
+    /// Starts a stream at the second requested receipt.
+    SkippedReceipt,
+    /// Starts a stream one receipt before the requested one.
+    RepeatedReceipt,
+    /// Sends no receipts, and answers audits.
+    WithheldReceipts,
+    /// Raises the amount in each receipt.
+    ForgedAmount,
+    /// Sends the receipts, or the account, of account 2.
+    ForeignAccount,
+    /// Proves receipts with commit certificates, whatever the subscriber accepts.
+    UnrequestedCommit,
+    /// Swaps two steps of the second page.
+    ReorderedSteps,
+    /// Omits a step of the second page.
+    DroppedStep,
+    /// Repeats the first page for ever.
+    ReplayedPage,
+    /// Omits the last byte of the second page.
+    TruncatedPage,
+    /// Sends a second page without steps or a head, however often it is requested.
+    EmptyPages,
+    /// Sends a second page whose body never ends.
+    EndlessPage,
+    /// Accepts transactions and passes them to nobody.
+    DiscardedTransactions,
+    /// Refuses each transaction with this code.
+    RefusedTransactions(ErrorCode),
+}
+
+struct Server {
+    chain: MockChain,
+    fault: Fault,
+    received_count: AtomicUsize,
+}
+
+/// A running gateway. Dropping it closes all of its connections at once, as the death of a process does.
+pub(crate) struct MockGateway {
+    pub(crate) address: SocketAddr,
+    server: Arc<Server>,
+    runtime: Option<Runtime>,
+}
+
+impl MockGateway {
+    pub(crate) fn start(chain: &MockChain, fault: Fault) -> Self {
+        let server = Arc::new(Server { chain: chain.clone(), fault, received_count: AtomicUsize::new(0) });
+        let router = Router::new()
+            .route(paths::STATUS, get(serve_status))
+            .route(paths::TRANSACTIONS, post(accept_transactions))
+            .route(paths::CATCH_UP, get(serve_page))
+            .route(paths::ACCOUNT_PROOF, get(serve_account))
+            .route(paths::FINALITY_PROOF, get(serve_finality))
+            .route(paths::SUBSCRIPTION, get(accept_subscription))
+            .with_state(server.clone());
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        runtime.spawn(async { axum::serve(tokio::net::TcpListener::from_std(listener).unwrap(), router).await });
+        Self { address, server, runtime: Some(runtime) }
+    }
+
+    pub(crate) fn get_url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    /// Returns the number of submitted transactions, with repetitions.
+    pub(crate) fn get_received_count(&self) -> usize {
+        self.server.received_count.load(Ordering::SeqCst)
+    }
+}
+
+impl Drop for MockGateway {
+    fn drop(&mut self) {
+        self.runtime.take().unwrap().shutdown_background();
+    }
+}
+
+pub(crate) fn create_pool<'a>(gateways: impl IntoIterator<Item = &'a MockGateway>) -> GatewayPool {
+    GatewayPool::new(gateways.into_iter().map(MockGateway::get_url)).unwrap()
+}
+
+type SharedServer = State<Arc<Server>>;
+
+async fn serve_status(State(server): SharedServer) -> Json<Status> {
+    let state = server.chain.lock();
+    let (height, timestamp_ms) = (state.get_finalized_height(), state.get_finalized_time_ms());
+    Json(Status {
+        chain_id: state.blocks.get_genesis().compute_chain_id(),
+        network_name: "test".into(),
+        is_caught_up: true,
+        head_height: height,
+        head_timestamp_ms: timestamp_ms,
+        justified_height: height,
+        finalized_height: height,
+        finalized_hash: Hash::ZERO,
+        finalized_timestamp_ms: timestamp_ms,
+        finality_latency_ms: 0,
+        term: state.get_finalized_term(),
+        first_receipt_height: Height(0),
+        subscriber_count: 0,
+    })
+}
+
+async fn accept_transactions(State(server): SharedServer, body: Bytes) -> Vec<u8> {
+    let transactions: Vec<Transaction> = decode(&body).unwrap();
+    let (transaction_count, mut refusals) = (transactions.len(), Vec::new());
+    match server.fault {
+        Fault::DiscardedTransactions => {}
+        Fault::RefusedTransactions(code) => refusals.extend(
+            (0..transaction_count as u32).map(|index| Refusal { index, error: ApiError::new(code, "refused") }),
+        ),
+        _ => server.chain.lock().queued_transactions.extend(transactions),
+    }
+    server.received_count.fetch_add(transaction_count, Ordering::SeqCst);
+    encode(&refusals)
+}
+
+/// Returns the encoding of the page for `known_term`, and the term that it leads to.
+fn encode_page(state: &ChainState, fault: Fault, known_term: Term) -> (Vec<u8>, Term) {
+    let fault = if known_term == Term(PAGE_STEP_COUNT as u64) { fault } else { Fault::None };
+    let mut page = state.build_page(if fault == Fault::ReplayedPage { Term(0) } else { known_term });
+    let reached_term = Term(known_term.0 + page.steps.len() as u64);
+    match fault {
+        Fault::ReorderedSteps => page.steps.swap(1, 2),
+        Fault::DroppedStep => drop(page.steps.remove(1)),
+        Fault::EmptyPages => page.steps.clear(),
+        _ => {}
+    }
+    let mut bytes = encode(&page);
+    bytes.truncate(bytes.len() - usize::from(fault == Fault::TruncatedPage));
+    (bytes, reached_term)
+}
+
+async fn serve_page(State(server): SharedServer, Query(query): Query<CatchUpQuery>) -> Body {
+    if server.fault == Fault::EndlessPage && query.term > Term(0) {
+        return Body::from_stream(futures_util::stream::repeat(Ok::<_, Infallible>(vec![0; 4096])));
+    }
+    encode_page(&server.chain.lock(), server.fault, query.term).0.into()
+}
+
+async fn serve_account(State(server): SharedServer, Path(address): Path<Address>) -> Vec<u8> {
+    let address = if server.fault == Fault::ForeignAccount { get_address(2) } else { address };
+    encode(&Proof::Account(server.chain.lock().prove_account(address)))
+}
+
+async fn serve_finality(State(server): SharedServer, Query(query): Query<FinalityQuery>) -> Response {
+    let (state, height) = (server.chain.lock(), query.height.unwrap());
+    if height > state.get_finalized_height() {
+        return (axum::http::StatusCode::NOT_FOUND, Json(ApiError::new(ErrorCode::NotFinal, height))).into_response();
+    }
+    encode(&Proof::Finality(state.prove_block(height))).into_response()
+}
+
+async fn accept_subscription(
+    State(server): SharedServer,
+    Query(query): Query<SubscriptionQuery>,
+    upgrade: WebSocketUpgrade,
+) -> Response {
+    upgrade.on_upgrade(move |socket| async move { drop(serve_subscription(&server, query, socket).await) })
+}
+
+async fn serve_subscription(
+    server: &Server,
+    mut query: SubscriptionQuery,
+    mut socket: WebSocket,
+) -> Result<(), axum::Error> {
+    match server.fault {
+        Fault::Silent => std::future::pending().await,
+        Fault::MalformedMessages => socket.send(Message::binary(vec![255])).await?,
+        Fault::EndlessHeartbeats => {
+            for finalized_height in (0..u64::MAX).map(Height) {
+                socket.send(Message::binary(encode(&ServerMessage::Heartbeat { finalized_height }))).await?;
+            }
+        }
+        Fault::SkippedReceipt => query.from_sequence += 1,
+        Fault::RepeatedReceipt => query.from_sequence -= 1,
+        Fault::ForeignAccount => query.address = get_address(2),
+        _ => {}
+    }
+    let mut is_audit_requested = false;
+    loop {
+        let messages = build_messages(&server.chain.lock(), server.fault, &mut query, is_audit_requested);
+        for message in messages {
+            socket.send(Message::binary(encode(&message))).await?;
+        }
+        is_audit_requested = match tokio::time::timeout(Duration::from_millis(20), socket.recv()).await {
+            Ok(Some(message)) => matches!(message?, Message::Binary(_)),
+            Ok(None) => return Ok(()),
+            Err(_) => false,
+        };
+    }
+}
+
+/// Returns the messages that make the subscriber current, and advances `query` to the subscriber's state after them.
+fn build_messages(
+    state: &ChainState,
+    fault: Fault,
+    query: &mut SubscriptionQuery,
+    is_audit_requested: bool,
+) -> Vec<ServerMessage> {
+    let mut messages = Vec::new();
+    while query.term < state.get_finalized_term() {
+        let (page, reached_term) = encode_page(state, fault, query.term);
+        messages.push(ServerMessage::CatchUp(page));
+        query.term = reached_term;
+    }
+    let stream: ReceiptStream = query.get_stream();
+    while let Some(mut proof) =
+        state.prove_receipts(stream, query.from_sequence).filter(|_| fault != Fault::WithheldReceipts)
+    {
+        query.from_sequence += proof.receipts.len() as u64;
+        if let (Fault::ForgedAmount, ReceiptDetail::Transfer { transfer, .. }) =
+            (fault, &mut proof.receipts[0].receipt.detail)
+        {
+            transfer.amount.0 += 1;
+        }
+        if fault == Fault::UnrequestedCommit || query.finality == FinalityMode::Commit {
+            proof.header = HeaderProof::Finality(state.blocks.prove_commit(proof.header.get_proven_header().height));
+        }
+        messages.push(ServerMessage::Payment(proof));
+    }
+    messages.push(ServerMessage::Heartbeat { finalized_height: state.get_finalized_height() });
+    messages.extend(is_audit_requested.then(|| ServerMessage::Account(state.prove_account(query.address))));
+    messages
+}

@@ -1,0 +1,83 @@
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tilbury_api::{ApiError, ErrorCode};
+use tilbury_client::{GatewayPool, QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
+
+use crate::mock_chain::{MockChain, build_transfer};
+use crate::mock_gateway::{Fault, MockGateway, create_pool};
+use crate::wait_until;
+
+type Refusals = Arc<Mutex<Vec<Refusal>>>;
+
+fn start_submitter(chain: &MockChain, pool: &GatewayPool, config: SubmitterConfig) -> (Submitter, Refusals) {
+    let (refusals, parameters) = (Refusals::default(), *chain.create_client().get_parameters());
+    let reported_refusals = refusals.clone();
+    (Submitter::start(pool, parameters, config, move |refusal| reported_refusals.lock().push(refusal)), refusals)
+}
+
+fn submit_amount(chain: &MockChain, submitter: &Submitter, amount: u64) -> Result<(), QueueFullError> {
+    submitter.submit_transaction(&chain.sign_transfer(build_transfer(amount, ""), 120_000), 0, amount)
+}
+
+#[tokio::test]
+async fn transfer_survives_the_death_of_the_gateway_that_accepted_it() {
+    let chain = MockChain::start();
+    // This gateway's chain does not advance, so nothing that it accepts is settled before it dies.
+    let first_gateway = MockGateway::start(&chain.fork(), Fault::DiscardedTransactions);
+    let second_gateway = MockGateway::start(&chain, Fault::None);
+    let config = SubmitterConfig { response_timeout: crate::TEST_TIMEOUT, ..Default::default() };
+    let (submitter, refusals) = start_submitter(&chain, &create_pool([&first_gateway, &second_gateway]), config);
+    (1..=3).for_each(|amount| submit_amount(&chain, &submitter, amount).unwrap());
+    wait_until(|| first_gateway.get_received_count() == 3).await;
+    drop(first_gateway);
+    wait_until(|| submitter.get_pending_count() == 0).await;
+    assert_eq!((chain.list_paid_amounts(), second_gateway.get_received_count()), (vec![1, 2, 3], 3));
+    assert_eq!(*refusals.lock(), []);
+}
+
+#[tokio::test]
+async fn resubmits_past_disconnected_overloaded_and_lying_gateways() {
+    let chain = MockChain::start();
+    let gateways = [
+        MockGateway::start(&chain.fork(), Fault::None),
+        MockGateway::start(&chain, Fault::RefusedTransactions(ErrorCode::Overloaded)),
+        MockGateway::start(&chain, Fault::RefusedTransactions(ErrorCode::InvalidSignature)),
+        MockGateway::start(&chain, Fault::None),
+    ];
+    let (submitter, refusals) = start_submitter(&chain, &create_pool(&gateways), SubmitterConfig::default());
+    submit_amount(&chain, &submitter, 7).unwrap();
+    wait_until(|| submitter.get_pending_count() == 0).await;
+    assert_eq!((chain.list_paid_amounts(), refusals.lock().clone()), (vec![7], vec![]));
+}
+
+#[tokio::test]
+async fn reports_a_transaction_that_every_gateway_refuses() {
+    for (code, expected_attempt_count) in [(ErrorCode::CannotPayFee, 2), (ErrorCode::Overloaded, 4)] {
+        let chain = MockChain::start();
+        let gateways = [(); 2].map(|()| MockGateway::start(&chain, Fault::RefusedTransactions(code)));
+        let config = SubmitterConfig {
+            max_overload_retry_count: 3,
+            response_timeout: crate::TEST_TIMEOUT,
+            ..Default::default()
+        };
+        let (submitter, refusals) = start_submitter(&chain, &create_pool(&gateways), config);
+        submit_amount(&chain, &submitter, 7).unwrap();
+        wait_until(|| submitter.get_pending_count() == 0).await;
+        let reason = RefusalReason::Gateway(ApiError::new(code, "refused"));
+        assert_eq!(*refusals.lock(), [Refusal { tag: 7, was_accepted: false, reason }]);
+        assert_eq!(gateways.iter().map(MockGateway::get_received_count).sum::<usize>(), expected_attempt_count);
+    }
+}
+
+#[tokio::test]
+async fn bounds_its_queue_and_gives_up_at_expiry() {
+    let chain = MockChain::new();
+    let gateway = MockGateway::start(&chain, Fault::RefusedTransactions(ErrorCode::NotCaughtUp));
+    let config = SubmitterConfig { max_pending_count: 1, ..Default::default() };
+    let (submitter, refusals) = start_submitter(&chain, &create_pool([&gateway]), config);
+    submitter.submit_transaction(&chain.sign_transfer(build_transfer(1, ""), 300), 0, 1).unwrap();
+    assert_eq!(submit_amount(&chain, &submitter, 2), Err(QueueFullError(1)));
+    wait_until(|| submitter.get_pending_count() == 0).await;
+    assert_eq!(*refusals.lock(), [Refusal { tag: 1, was_accepted: false, reason: RefusalReason::Expired }]);
+}
