@@ -1,0 +1,173 @@
+//! Measures loading, execution, state hashing and snapshots. It reads CPU time and memory from Linux's `/proc`.
+//!
+//! ```text
+//! taskset -c 0-3 cargo run --release -p tilbury-ledger --example ledger_benchmark -- --transfers 105000
+//! ```
+//!
+//! Senders and recipients follow Zipf's law with exponent 1. Transfers are unsigned, because the ledger does not verify
+//! signatures. Finality lags by two blocks.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::Seek;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_keyless_address};
+use tilbury_ledger::{Ledger, write_allocations};
+use tilbury_types::{
+    Action, Amount, Authorization, Batch, BatchEntry, BlockTemplate, ChainId, Ed25519Signature, Genesis, Lane,
+    Reference, SeatIndex, ShortBytes, Slot, Transaction, TransactionBody, Transfer,
+};
+
+const BATCH_LENGTH: usize = 1000;
+const FINALITY_LAG: usize = 2;
+
+#[derive(Parser)]
+struct Arguments {
+    /// Number of accounts.
+    #[arg(long, default_value_t = 10_000_000)]
+    accounts: usize,
+    /// Number of transfers per block.
+    #[arg(long, default_value_t = 2250)]
+    transfers: usize,
+    /// Number of blocks.
+    #[arg(long, default_value_t = 40)]
+    blocks: u64,
+    /// Distance from a block's timestamp to the expiry of its transfers.
+    #[arg(long, default_value_t = 60_000)]
+    validity_ms: u64,
+    /// Skips writing and loading a snapshot.
+    #[arg(long)]
+    skip_snapshot: bool,
+}
+
+/// The wall times and the total CPU time of each stage, in milliseconds.
+#[derive(Default)]
+struct Timings(BTreeMap<&'static str, (Vec<f64>, f64)>);
+
+impl Timings {
+    fn measure<T>(&mut self, stage_name: &'static str, run_stage: impl FnOnce() -> T) -> Result<T> {
+        let (initial_cpu_ms, start) = (read_cpu_ms()?, Instant::now());
+        let output = run_stage();
+        let (wall_times_ms, cpu_ms) = self.0.entry(stage_name).or_default();
+        wall_times_ms.push(start.elapsed().as_secs_f64() * 1e3);
+        *cpu_ms += read_cpu_ms()? - initial_cpu_ms;
+        Ok(output)
+    }
+
+    fn print(self) {
+        for (stage_name, (mut wall_times_ms, cpu_ms)) in self.0 {
+            wall_times_ms.sort_by(f64::total_cmp);
+            let count = wall_times_ms.len();
+            let (median_ms, max_ms, mean_cpu_ms) =
+                (wall_times_ms[count / 2], wall_times_ms[count - 1], cpu_ms / count as f64);
+            println!("{stage_name:<15} median {median_ms:9.3} ms, max {max_ms:9.3} ms, mean CPU {mean_cpu_ms:7.1} ms");
+        }
+    }
+}
+
+/// Returns the CPU time of all threads. The kernel updates a running thread's value once per tick.
+fn read_cpu_ms() -> Result<f64> {
+    let read_thread_ns = |task: std::io::Result<fs::DirEntry>| -> Result<f64> {
+        let statistics = fs::read_to_string(task?.path().join("schedstat"))?;
+        Ok(statistics.split(' ').next().context("schedstat is empty")?.parse()?)
+    };
+    Ok(fs::read_dir("/proc/self/task")?.map(read_thread_ns).sum::<Result<f64>>()? / 1e6)
+}
+
+/// Prints the peak resident memory since the last call.
+fn print_peak_memory(phase_name: &str) -> Result<()> {
+    let status = fs::read_to_string("/proc/self/status")?;
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("status has no VmHWM")?;
+    println!("peak memory, {phase_name}: {}", peak.trim());
+    Ok(fs::write("/proc/self/clear_refs", "5")?)
+}
+
+fn generate_batches(
+    arguments: &Arguments,
+    chain_id: &ChainId,
+    time_ms: u64,
+    random_source: &mut StdRng,
+) -> Result<Vec<Arc<Batch>>> {
+    let mut generate_entry = || {
+        let [sender_rank, recipient_rank] =
+            [(); 2].map(|()| (arguments.accounts as f64).powf(random_source.random()) as usize);
+        let transfer = Transfer {
+            recipient: derive_keyless_address(arguments.accounts - recipient_rank),
+            lane: Lane(0),
+            asset: PAYMENT_ASSET,
+            amount: Amount(random_source.random_range(1..10_000)),
+            reference: Reference::Invoice(ShortBytes::new(&random_source.random::<[u8; 16]>())?),
+        };
+        let body = TransactionBody {
+            chain_prefix: chain_id.get_prefix(),
+            sender: derive_keyless_address(sender_rank - 1),
+            salt: random_source.random(),
+            valid_until_ms: time_ms + arguments.validity_ms - random_source.random_range(0..750),
+            action: Action::Transfer(transfer),
+        };
+        Ok(BatchEntry::new(
+            chain_id,
+            Transaction { body, authorization: Authorization::Ed25519(Ed25519Signature::ZERO) },
+        )?)
+    };
+    let build_batch = |first_index: usize| {
+        let entries = (first_index..arguments.transfers).take(BATCH_LENGTH).map(|_| generate_entry());
+        Ok(Arc::new(Batch::new(entries.collect::<Result<_>>()?)?))
+    };
+    (0..arguments.transfers).step_by(BATCH_LENGTH).map(build_batch).collect()
+}
+
+fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, timings: &mut Timings) -> Result<()> {
+    let (chain_id, mut random_source) = (genesis.compute_chain_id(), StdRng::seed_from_u64(0));
+    let mut ids = vec![genesis.build_header().compute_id(); FINALITY_LAG];
+    for slot in (1..=arguments.blocks).map(Slot) {
+        let batches =
+            generate_batches(arguments, &chain_id, genesis.parameters.get_slot_start_ms(slot), &mut random_source)?;
+        let parent = ids[ids.len() - 1];
+        let template = BlockTemplate { parent, slot, source: parent, proposer: SeatIndex(0), attestations: Vec::new() };
+        let (_, executed) = timings.measure("execute", || ledger.build_block(template, Vec::new(), &batches))??;
+        ensure!(executed.receipts.iter().filter_map(|receipt| receipt.get_payment()).count() == arguments.transfers);
+        timings.measure("state root", || ledger.prepare_state_root(&executed.id.hash))?;
+        timings.measure("finalize", || ledger.finalize(&ids[ids.len() - FINALITY_LAG].hash))??;
+        ids.push(executed.id);
+    }
+    println!("last block: {}", ids[ids.len() - 1].hash);
+    Ok(())
+}
+
+fn main() -> Result<()> {
+    let (arguments, mut timings) = (Arguments::parse(), Timings::default());
+    let mut builder = GenesisBuilder::new(45, 15, 0);
+    builder.keyless_account_count = arguments.accounts;
+    let (genesis, allocations) = builder.build();
+    let mut file = tempfile::tempfile()?;
+    write_allocations(&allocations, &file)?;
+    drop(allocations);
+    file.rewind()?;
+    print_peak_memory("generating genesis")?;
+
+    let mut ledger = timings.measure("load genesis", || Ledger::from_genesis_file(&genesis, file))??;
+    print_peak_memory("loading genesis")?;
+    run_blocks(&arguments, &genesis, &mut ledger, &mut timings)?;
+    print_peak_memory("executing blocks")?;
+
+    if !arguments.skip_snapshot {
+        let mut file = tempfile::tempfile()?;
+        let snapshot = timings.measure("take snapshot", || ledger.take_snapshot())?.context("no block is final")?;
+        timings.measure("write snapshot", || snapshot.write_to(&file))??;
+        println!("snapshot: {} bytes", file.stream_position()?);
+        print_peak_memory("writing a snapshot")?;
+        let header = snapshot.get_header().clone();
+        drop((ledger, snapshot));
+        file.rewind()?;
+        timings.measure("load snapshot", || Ledger::from_snapshot(&genesis, file, &header))??;
+    }
+    timings.print();
+    Ok(())
+}
