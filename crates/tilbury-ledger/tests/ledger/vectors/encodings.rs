@@ -5,8 +5,8 @@ use tilbury_ledger::fixture::{derive_account_key, derive_vote_key};
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{
-    Action, BlockId, ChainId, Checkpoint, CommitVote, Hash, Height, NetworkKey, Reference, ShortBytes, Slot, Stake,
-    StakingAction, Statement, Term, Transaction, Transfer, Vote,
+    Ack, Action, BlockId, ChainId, Checkpoint, CommitVote, Hash, Height, NetworkKey, Reference, ShortBytes, Slot,
+    Stake, StakingAction, Statement, Term, Transaction, Transfer, Vote,
 };
 
 use super::encode_hex;
@@ -52,7 +52,7 @@ pub(super) fn build_vectors() -> Value {
         ("Proposal", Statement::Proposal { slot, block_hash }),
         ("Checkpoint", Statement::Checkpoint(checkpoint)),
         ("FenceNonce", Statement::FenceNonce(Hash([7; 32]))),
-        ("Ack", Statement::Ack { slot, block_hash }),
+        ("Ack", Statement::Ack(Ack { term, slot, block: build_id(5) })),
         ("NetworkKey", Statement::NetworkKey(NetworkKey([8; 32]))),
     ];
     let (address, vote_key) = (get_address(0), derive_vote_key(0));
