@@ -22,6 +22,8 @@ pub const TRANSACTIONS: &str = "/v1/transactions";
 pub const TRANSACTION: &str = "/v1/transactions/{id}";
 /// `POST`: a binary [`crate::LookupRequest`] yields a binary `Vec<`[`crate::TransactionState`]`>`.
 pub const TRANSACTION_LOOKUP: &str = "/v1/transaction-lookup";
+/// `POST`: a binary [`tilbury_types::Evidence`] yields an empty response.
+pub const EVIDENCE: &str = "/v1/evidence";
 /// WebSocket: each binary [`crate::SubmitMessage`] is answered by a binary [`crate::SubmitReply`].
 pub const SUBMISSION_STREAM: &str = "/v1/submit";
 /// WebSocket with a [`crate::SubscriptionQuery`]: binary [`crate::ServerMessage`]s and [`crate::ClientMessage`]s.
@@ -42,8 +44,6 @@ pub const ACCOUNT_PROOF: &str = "/v1/proofs/account/{address}";
 
 /// `GET`: the OpenAPI document.
 pub const OPENAPI: &str = "/v1/openapi.json";
-/// `GET`: the gateway's metrics in the Prometheus text format.
-pub const METRICS: &str = "/metrics";
 
 /// Returns `path` with its `{parameter}` replaced by `value`.
 ///

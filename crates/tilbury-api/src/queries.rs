@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tilbury_types::{Address, Block, Height, Lane, PaymentProof, Receipt, Term};
+use tilbury_types::{AccountRecord, Address, Block, Height, Lane, PaymentProof, Receipt, Term};
 use utoipa::IntoParams;
 
 /// A gapless sequence of receipts, numbered from 1.
@@ -46,6 +46,11 @@ impl ReceiptStream {
         }
     }
 
+    /// Returns the number of receipts in this stream according to the account's `record`, if the account exists.
+    pub fn get_counter(&self, record: Option<&AccountRecord>) -> u64 {
+        record.map_or(0, |record| self.get_lane().map_or(record.outgoing_sequence, |lane| record.get_incoming_sequence(lane)))
+    }
+
     /// Iterates over the streams that contain `receipt`, each with the receipt's sequence number in it.
     pub fn list_positions(receipt: &Receipt) -> impl Iterator<Item = (Self, u64)> {
         let incoming = (receipt.get_payment()).map(|(transfer, sequence)| {
@@ -78,8 +83,9 @@ pub struct CatchUpQuery {
     /// The highest term whose validator set the client trusts.
     #[param(value_type = u64)]
     pub term: Term,
-    /// The height of the client's finalized header.
-    #[param(value_type = u64)]
+    /// The height of the client's finalized header. A gateway that is behind it refuses the request.
+    #[serde(default)]
+    #[param(value_type = Option<u64>)]
     pub height: Height,
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tilbury_types::{
     Address, Amount, AssetId, AssetRecord, BlsPublicKey, ChainId, Hash, Height, Lane, NetworkKey, Receipt,
-    ReceiptDetail, Reference, STAKING_ASSET, Slot, Term, TransactionId,
+    ReceiptDetail, Reference, STAKING_ASSET, SeatIndex, Slot, Term, TransactionId,
 };
 use utoipa::ToSchema;
 
@@ -267,12 +267,9 @@ pub struct CandidateView {
     /// The candidate's ID and cold account.
     #[schema(value_type = String)]
     pub owner: Address,
-    /// Its vote key.
+    /// Its latest vote key. After a rotation, its seat keeps the previous key until an election.
     #[schema(value_type = String)]
     pub vote_key: BlsPublicKey,
-    /// The vote key that replaces `vote_key` at a later election.
-    #[schema(value_type = Option<String>)]
-    pub pending_vote_key: Option<BlsPublicKey>,
     /// The key that authenticates its node.
     #[schema(value_type = String)]
     pub network_key: NetworkKey,
@@ -286,4 +283,10 @@ pub struct CandidateView {
     pub is_jailed: bool,
     /// Whether its checkpoint signature for the current term is on chain.
     pub is_ready: bool,
+    /// Its index in `seats`.
+    #[schema(value_type = Option<u16>)]
+    pub seat: Option<SeatIndex>,
+    /// Its index in `elected_seats`.
+    #[schema(value_type = Option<u16>)]
+    pub elected_seat: Option<SeatIndex>,
 }

@@ -1,0 +1,69 @@
+//! What a gateway needs from its node, besides the [`tilbury_node::ChainEvent`]s.
+
+use std::sync::Arc;
+
+use futures_util::future::BoxFuture;
+use tilbury_ledger::StakingView;
+use tilbury_node::{ChainStores, NodeHandle, SubmitError};
+use tilbury_types::state::StatePath;
+use tilbury_types::{Address, Evidence, FinalityProof, Height, Transaction, TransactionId};
+
+/// How far a node has followed the chain.
+#[derive(Clone, Copy, Debug)]
+pub struct NodeProgress {
+    /// Whether the node holds the highest finality proof that its peers could show.
+    pub is_caught_up: bool,
+    /// The highest justified block.
+    pub justified_height: Height,
+    /// The highest final block.
+    pub finalized_height: Height,
+}
+
+/// A node that follows the chain. Tests implement it with a scripted chain.
+pub trait ChainNode: Send + Sync {
+    /// Returns the node's progress.
+    fn get_progress(&self) -> NodeProgress;
+    /// Returns the readers of the finalized chain.
+    fn get_stores(&self) -> &ChainStores;
+    /// Returns the staking state, once the node has a ledger.
+    fn get_staking_view(&self) -> Option<Arc<StakingView>>;
+    /// Verifies `transactions` and passes the valid ones to peers. Returns one result per transaction.
+    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<TransactionId, SubmitError>>>;
+    /// Verifies `evidence` and passes it to peers.
+    fn submit_evidence(&self, evidence: Evidence) -> BoxFuture<'_, Result<(), SubmitError>>;
+    /// Returns the proof of the finalized header, and the path of `address` to that header's state root.
+    fn prove_account(&self, address: Address) -> BoxFuture<'_, Result<(Arc<FinalityProof>, StatePath), SubmitError>>;
+}
+
+impl ChainNode for NodeHandle {
+    fn get_progress(&self) -> NodeProgress {
+        // Unlike `get_status`, this does not list the peers. Every heartbeat calls it.
+        let receiver = self.watch_status();
+        let status = receiver.borrow();
+        NodeProgress {
+            is_caught_up: status.is_caught_up,
+            justified_height: status.justified.height,
+            finalized_height: status.finalized.height,
+        }
+    }
+
+    fn get_stores(&self) -> &ChainStores {
+        NodeHandle::get_stores(self)
+    }
+
+    fn get_staking_view(&self) -> Option<Arc<StakingView>> {
+        NodeHandle::get_staking_view(self)
+    }
+
+    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<TransactionId, SubmitError>>> {
+        Box::pin(NodeHandle::submit(self, transactions))
+    }
+
+    fn submit_evidence(&self, evidence: Evidence) -> BoxFuture<'_, Result<(), SubmitError>> {
+        Box::pin(NodeHandle::submit_evidence(self, evidence))
+    }
+
+    fn prove_account(&self, address: Address) -> BoxFuture<'_, Result<(Arc<FinalityProof>, StatePath), SubmitError>> {
+        Box::pin(NodeHandle::prove_account(self, address))
+    }
+}

@@ -1,0 +1,137 @@
+//! The newest blocks that the gateway knows: finalized, committed, and executed but not final.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use hashbrown::HashSet;
+use parking_lot::Mutex;
+use tilbury_api::{ErrorCode, FinalityMode};
+use tilbury_ledger::ExecutedBlock;
+use tilbury_types::{FinalityProof, Header, HeaderProof, Height, TransactionId, encode};
+use tokio::sync::watch;
+
+use crate::failure::{Failure, Result};
+
+/// Maximum time for which a request waits for a height that the client or the node has already seen.
+const HEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The highest block that one kind of certificate proves.
+pub(crate) struct Tip {
+    pub(crate) header: Header,
+    /// Absent for the genesis block.
+    proof: Option<Arc<FinalityProof>>,
+    /// The encoding of `HeaderProof::Finality(proof)`, which all pushes of this block share.
+    pub(crate) encoded_header_proof: Vec<u8>,
+    /// Time from the start of the block's slot to the arrival of the proof.
+    pub(crate) latency_ms: u64,
+}
+
+impl Tip {
+    pub(crate) fn new(proof: Arc<FinalityProof>, latency_ms: u64) -> Self {
+        let encoded_header_proof = encode(&HeaderProof::Finality((*proof).clone()));
+        Self { header: proof.get_proven_header().clone(), proof: Some(proof), encoded_header_proof, latency_ms }
+    }
+
+    pub(crate) fn get_proof(&self) -> Result<&Arc<FinalityProof>> {
+        self.proof.as_ref().ok_or_else(|| Failure::new(ErrorCode::NotFinal, "no block after genesis is final yet"))
+    }
+}
+
+/// An executed block that is not final.
+pub(crate) struct PendingBlock {
+    pub(crate) executed: Arc<ExecutedBlock>,
+    /// Built by the first look-up, so that pushes never wait for it.
+    transaction_ids: OnceLock<HashSet<TransactionId>>,
+}
+
+impl PendingBlock {
+    pub(crate) fn new(executed: Arc<ExecutedBlock>) -> Self {
+        Self { executed, transaction_ids: OnceLock::new() }
+    }
+
+    pub(crate) fn contains_transaction(&self, id: &TransactionId) -> bool {
+        let collect_ids = || self.executed.receipts.iter().map(|receipt| receipt.id).collect();
+        self.transaction_ids.get_or_init(collect_ids).contains(id)
+    }
+}
+
+/// The state that the push thread and the receipt writer publish. No height in it ever decreases.
+pub(crate) struct ChainTips {
+    finalized: watch::Sender<Arc<Tip>>,
+    /// The finalized block, or its child once that has a commit certificate.
+    committed: watch::Sender<Arc<Tip>>,
+    /// The height up to which the receipt store is complete.
+    pub(crate) stored_height: watch::Sender<Height>,
+    pub(crate) pending_blocks: Mutex<Vec<Arc<PendingBlock>>>,
+}
+
+impl ChainTips {
+    pub(crate) fn new(genesis_header: Header) -> Self {
+        let tip = Arc::new(Tip { header: genesis_header, proof: None, encoded_header_proof: Vec::new(), latency_ms: 0 });
+        Self {
+            finalized: watch::Sender::new(tip.clone()),
+            committed: watch::Sender::new(tip),
+            stored_height: watch::Sender::new(Height(0)),
+            pending_blocks: Mutex::default(),
+        }
+    }
+
+    fn get_channel(&self, mode: FinalityMode) -> &watch::Sender<Arc<Tip>> {
+        match mode {
+            FinalityMode::DirectChild => &self.finalized,
+            FinalityMode::Commit => &self.committed,
+        }
+    }
+
+    pub(crate) fn get_finalized_tip(&self) -> Arc<Tip> {
+        self.finalized.borrow().clone()
+    }
+
+    pub(crate) fn get_finalized_height(&self) -> Height {
+        self.finalized.borrow().header.height
+    }
+
+    /// Makes `tip` the tip of `mode` if it is higher.
+    pub(crate) fn raise_tip(&self, mode: FinalityMode, tip: &Arc<Tip>) {
+        self.get_channel(mode).send_if_modified(|current| {
+            let is_higher = tip.header.height > current.header.height;
+            if is_higher {
+                *current = tip.clone();
+            }
+            is_higher
+        });
+    }
+
+    /// Makes `tip`, which has a direct-child certificate, the tip of both modes if it is higher.
+    pub(crate) fn raise_finalized_tip(&self, tip: &Arc<Tip>) {
+        self.raise_tip(FinalityMode::Commit, tip);
+        self.raise_tip(FinalityMode::DirectChild, tip);
+    }
+
+    /// Returns the tip of `mode` once it is at `height` or above.
+    pub(crate) async fn wait_for_tip(&self, mode: FinalityMode, height: Height) -> Result<Arc<Tip>> {
+        wait_for_value(self.get_channel(mode), |tip| tip.header.height >= height).await.ok_or_else(|| {
+            let message = format!("height {height} is above finalized height {}", self.get_finalized_height());
+            Failure::new(ErrorCode::NotFinal, message)
+        })
+    }
+
+    /// Returns the finalized tip once the receipt store holds its block.
+    pub(crate) async fn wait_for_stored_tip(&self) -> Result<Arc<Tip>> {
+        let tip = self.get_finalized_tip();
+        let height = tip.header.height;
+        match wait_for_value(&self.stored_height, |stored_height| *stored_height >= height).await {
+            Some(_) => Ok(tip),
+            None => Err(Failure::new(ErrorCode::Overloaded, format!("receipts of height {height} are not stored yet"))),
+        }
+    }
+}
+
+async fn wait_for_value<T: Clone>(channel: &watch::Sender<T>, is_ready: impl Fn(&T) -> bool) -> Option<T> {
+    let value = channel.borrow().clone();
+    if is_ready(&value) {
+        return Some(value);
+    }
+    let wait = async { Some(channel.subscribe().wait_for(is_ready).await.ok()?.clone()) };
+    Box::pin(tokio::time::timeout(HEIGHT_TIMEOUT, wait)).await.ok()?
+}

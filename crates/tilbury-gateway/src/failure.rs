@@ -1,0 +1,93 @@
+//! The conversion of every failure into an [`ApiError`].
+
+use std::fmt::Display;
+
+use axum::Json;
+use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
+use axum::extract::ws::rejection::WebSocketUpgradeRejection;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use tilbury_api::{ApiError, ErrorCode, MAX_REQUEST_BODY_SIZE};
+use tilbury_light::PlanError;
+use tilbury_node::SubmitError;
+use tilbury_storage::StorageError;
+use tilbury_types::DecodeError;
+
+/// An [`ApiError`] that can be an HTTP response.
+#[derive(Debug)]
+pub(crate) struct Failure(pub(crate) ApiError);
+
+pub(crate) type Result<T> = std::result::Result<T, Failure>;
+
+impl Failure {
+    pub(crate) fn new(code: ErrorCode, message: impl Display) -> Self {
+        Self(ApiError::new(code, message))
+    }
+
+    /// Logs `cause`, which can name local paths, and returns a failure that does not.
+    pub(crate) fn new_internal(cause: impl Display) -> Self {
+        tracing::error!(%cause, "request failed");
+        Self::new(ErrorCode::Internal, "the gateway cannot read its data; its log names the cause")
+    }
+
+    /// Counts the failure in the metrics, and returns the error to send.
+    pub(crate) fn report(self) -> ApiError {
+        metrics::counter!("tilbury_gateway_refusals_total", "code" => self.0.code.to_string()).increment(1);
+        self.0
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.code.get_http_status()).expect("every code has a valid status");
+        (status, Json(self.report())).into_response()
+    }
+}
+
+impl From<StorageError> for Failure {
+    fn from(error: StorageError) -> Self {
+        Self::new_internal(error)
+    }
+}
+
+impl From<PlanError<StorageError>> for Failure {
+    fn from(error: PlanError<StorageError>) -> Self {
+        match error {
+            PlanError::ClientAhead { .. } => Self::new(ErrorCode::NotFinal, error),
+            PlanError::MissingTerm(_) => Self::new(ErrorCode::NotCaughtUp, error),
+            PlanError::CorruptSignature(_) | PlanError::Source(_) => Self::new_internal(error),
+        }
+    }
+}
+
+impl From<SubmitError> for Failure {
+    fn from(error: SubmitError) -> Self {
+        match error {
+            SubmitError::Invalid(cause) => Self(cause.into()),
+            SubmitError::InvalidEvidence(_) => Self::new(ErrorCode::InvalidEvidence, error),
+            SubmitError::Overloaded => Self::new(ErrorCode::Overloaded, error),
+            SubmitError::NotCaughtUp => Self::new(ErrorCode::NotCaughtUp, error),
+        }
+    }
+}
+
+impl From<BytesRejection> for Failure {
+    fn from(rejection: BytesRejection) -> Self {
+        if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE {
+            return Self::new(ErrorCode::RequestTooLarge, format!("body exceeds {MAX_REQUEST_BODY_SIZE} bytes"));
+        }
+        Self::new(ErrorCode::MalformedRequest, rejection)
+    }
+}
+
+macro_rules! convert_to_malformed_request {
+    ($($error:ty),*) => {$(
+        impl From<$error> for Failure {
+            fn from(error: $error) -> Self {
+                Self::new(ErrorCode::MalformedRequest, error)
+            }
+        }
+    )*};
+}
+
+convert_to_malformed_request!(DecodeError, PathRejection, QueryRejection, WebSocketUpgradeRejection, serde_json::Error);

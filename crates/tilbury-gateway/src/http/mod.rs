@@ -1,0 +1,165 @@
+//! The routes of the API, and the checks that precede every handler.
+
+mod chain;
+mod listener;
+mod openapi;
+mod proofs;
+mod submission;
+mod subscription;
+mod transactions;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::body::{Bytes, HttpBody};
+use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, MatchedPath, Request, State};
+use axum::http::request::Parts;
+use axum::http::{Method, Uri, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Router};
+use borsh::BorshSerialize;
+use serde::de::DeserializeOwned;
+use tilbury_api::{BINARY_MEDIA_TYPE, ErrorCode, MAX_REQUEST_BODY_SIZE, paths};
+use tokio::sync::OwnedSemaphorePermit;
+use tower_http::cors::CorsLayer;
+
+pub(crate) use self::listener::start_server;
+use crate::failure::{Failure, Result};
+use crate::state::GatewayState;
+
+/// Maximum time for which a client may take to send a request body.
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+type SharedState = State<Arc<GatewayState>>;
+
+/// A client's connection. It counts against the connection limit while any clone exists.
+#[derive(Clone)]
+struct Connection {
+    client_address: IpAddr,
+    _permit: Arc<OwnedSemaphorePermit>,
+}
+
+fn build_router(state: Arc<GatewayState>) -> Router {
+    let chain_routes = Router::new()
+        .route(paths::VALIDATORS, get(chain::get_validators))
+        .route(paths::ACCOUNT, get(chain::get_account))
+        .route(paths::BLOCK, get(chain::get_block))
+        .route(paths::BLOCK_CONTENTS, get(chain::get_block_contents))
+        .route(paths::TRANSACTIONS, post(submission::submit_transactions))
+        .route(paths::SUBMISSION_STREAM, get(submission::open_submission_stream))
+        .route(paths::EVIDENCE, post(submission::submit_evidence))
+        .route(paths::TRANSACTION, get(transactions::get_transaction))
+        .route(paths::TRANSACTION_LOOKUP, post(transactions::look_up_transactions))
+        .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
+        .route(paths::FINALITY_PROOF, get(proofs::get_finality_proof))
+        .route(paths::HANDOFF_PROOF, get(proofs::get_handoff_proof))
+        .route(paths::CATCH_UP, get(proofs::get_catch_up_page))
+        .route(paths::PAYMENT_PROOF, get(proofs::get_payment_proof))
+        .route(paths::RECEIPT_PROOFS, get(proofs::get_receipt_proofs))
+        .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
+        .route_layer(middleware::from_fn_with_state(state.clone(), require_caught_up));
+    Router::new()
+        .route(paths::STATUS, get(chain::get_status))
+        .route(paths::GENESIS, get(chain::get_genesis))
+        .route(paths::OPENAPI, get(openapi::get_document))
+        .merge(chain_routes)
+        .fallback(async |uri: Uri| Failure::new(ErrorCode::NotFound, format!("no such path: {}", uri.path())))
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            Failure::new(ErrorCode::MalformedRequest, format!("{} does not support {method}", uri.path()))
+        })
+        .layer(middleware::from_fn_with_state(state.clone(), admit_request))
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BODY_SIZE))
+        // The API is public and uses no credentials, so any web page may call it.
+        .layer(CorsLayer::permissive())
+        .with_state(state)
+}
+
+/// Applies the client's rate limit, and measures the request.
+async fn admit_request(
+    State(state): SharedState,
+    Extension(connection): Extension<Connection>,
+    path: Option<MatchedPath>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    state.limits.check_request_rate(connection.client_address)?;
+    let start_time = Instant::now();
+    let response = next.run(request).await;
+    if let Some(path) = path {
+        metrics::histogram!("tilbury_gateway_request_seconds", "path" => path.as_str().to_owned()).record(start_time.elapsed());
+    }
+    Ok(response)
+}
+
+async fn require_caught_up(State(state): SharedState, request: Request, next: Next) -> Result<Response> {
+    state.check_caught_up()?;
+    Ok(next.run(request).await)
+}
+
+/// A path parameter. Unlike axum's extractor, it is refused with an `ApiError`.
+struct Path<T>(T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        Ok(Self(axum::extract::Path::from_request_parts(parts, state).await?.0))
+    }
+}
+
+/// The query parameters. Unlike axum's extractor, they are refused with an `ApiError`.
+struct Query<T>(T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        Ok(Self(axum::extract::Query::try_from_uri(&parts.uri)?.0))
+    }
+}
+
+/// A request body that counts against the limit of buffered bytes.
+struct BufferedBody {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl FromRequest<Arc<GatewayState>> for BufferedBody {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &Arc<GatewayState>) -> Result<Self> {
+        let declared_size = request.body().size_hint().upper().unwrap_or(u64::MAX);
+        let permit = state.limits.buffered_bytes.reserve(declared_size.min(MAX_REQUEST_BODY_SIZE as u64) as usize)?;
+        let Ok(bytes) = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await else {
+            let message = format!("body did not arrive within {} s", BODY_TIMEOUT.as_secs());
+            return Err(Failure::new(ErrorCode::MalformedRequest, message));
+        };
+        Ok(Self { bytes: bytes?, _permit: permit })
+    }
+}
+
+/// A response in the Borsh encoding.
+struct Binary(Bytes);
+
+impl Binary {
+    fn encode(value: &impl BorshSerialize) -> Self {
+        Self(tilbury_types::encode(value).into())
+    }
+}
+
+impl IntoResponse for Binary {
+    fn into_response(self) -> Response {
+        ([(header::CONTENT_TYPE, BINARY_MEDIA_TYPE)], self.0).into_response()
+    }
+}
+
+/// Refuses a list of `count` items above `limit`.
+fn check_item_count(item_name: &str, count: usize, limit: usize) -> Result<()> {
+    if count <= limit {
+        return Ok(());
+    }
+    Err(Failure::new(ErrorCode::RequestTooLarge, format!("request has {count} {item_name}, above the limit of {limit}")))
+}

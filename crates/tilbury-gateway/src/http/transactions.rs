@@ -1,0 +1,76 @@
+//! Look-ups of transactions by ID.
+
+use axum::Json;
+use axum::extract::State;
+use tilbury_api::{LookupRequest, MAX_LOOKUP_ID_COUNT, ReceiptView, TransactionState, TransactionStatus, paths};
+use tilbury_types::{Height, Receipt, TransactionId, decode};
+
+use super::openapi::BinaryBody;
+use super::{Binary, BufferedBody, Path, SharedState, check_item_count};
+use crate::failure::Result;
+use crate::prover::read_header;
+use crate::state::GatewayState;
+
+/// Number of IDs per turn on a reader thread, so that a large look-up delays other requests only briefly.
+const LOOKUP_CHUNK_SIZE: usize = 256;
+
+enum Outcome {
+    Unknown,
+    Pending,
+    Final(Height, Box<Receipt>),
+}
+
+async fn find_transactions(state: &GatewayState, ids: Vec<TransactionId>, from_height: Height) -> Result<Vec<Outcome>> {
+    // A block leaves this list only after it is final, so reading the list first cannot miss it.
+    let pending_blocks = state.tips.pending_blocks.lock().clone();
+    let outcomes = state.read_receipts(move |reader, _| {
+        let find_outcome = |id| {
+            Ok(match reader.find_receipt(id, from_height)? {
+                Some((height, receipt)) => Outcome::Final(height, Box::new(receipt)),
+                None if pending_blocks.iter().any(|block| block.contains_transaction(id)) => Outcome::Pending,
+                None => Outcome::Unknown,
+            })
+        };
+        ids.iter().map(find_outcome).collect()
+    });
+    outcomes.await
+}
+
+/// Returns what the gateway knows about a transaction. Only its payment proof is verifiable.
+#[utoipa::path(get, path = paths::TRANSACTION, tag = "transactions", params(("id" = String, Path)),
+    responses((status = 200, body = TransactionStatus)))]
+pub(super) async fn get_transaction(
+    State(state): SharedState,
+    Path(id): Path<TransactionId>,
+) -> Result<Json<TransactionStatus>> {
+    Ok(Json(match find_transactions(&state, vec![id], Height(0)).await?.remove(0) {
+        Outcome::Unknown => TransactionStatus::Unknown,
+        Outcome::Pending => TransactionStatus::Pending,
+        Outcome::Final(height, receipt) => {
+            let history = state.get_history();
+            let header = state.limits.bulk_reads.run_read(move || read_header(&history, height)).await?;
+            let timestamp_ms = state.genesis.parameters.get_slot_start_ms(header.slot);
+            let receipt = Box::new(ReceiptView::new(&state.genesis.assets, &receipt));
+            TransactionStatus::Final { height, timestamp_ms, receipt }
+        }
+    }))
+}
+
+/// Returns the state of each of up to 8,192 transactions.
+#[utoipa::path(post, path = paths::TRANSACTION_LOOKUP, tag = "transactions",
+    request_body(description = "Borsh `LookupRequest`", content = BinaryBody, content_type = "application/octet-stream"),
+    responses((status = 200, description = "Borsh `Vec<TransactionState>`", body = BinaryBody, content_type = "application/octet-stream")))]
+pub(super) async fn look_up_transactions(State(state): SharedState, body: BufferedBody) -> Result<Binary> {
+    let LookupRequest { from_height, ids } = decode(&body.bytes)?;
+    check_item_count("IDs", ids.len(), MAX_LOOKUP_ID_COUNT)?;
+    let mut states = Vec::with_capacity(ids.len());
+    for chunk in ids.chunks(LOOKUP_CHUNK_SIZE) {
+        let outcomes = find_transactions(&state, chunk.to_vec(), from_height).await?;
+        states.extend(outcomes.into_iter().map(|outcome| match outcome {
+            Outcome::Unknown => TransactionState::Unknown,
+            Outcome::Pending => TransactionState::Pending,
+            Outcome::Final(height, receipt) => TransactionState::Final { height, code: receipt.code },
+        }));
+    }
+    Ok(Binary::encode(&states))
+}

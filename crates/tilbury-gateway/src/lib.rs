@@ -1,0 +1,30 @@
+//! The gateway: it accepts transactions, stores and indexes receipts, and serves and pushes proofs.
+//!
+//! A gateway holds no key that anyone trusts. It runs beside a node that has no vote key, and has four parts:
+//!
+//! - The `push` thread consumes the node's events. It prepares each subscriber's receipts and Merkle paths when a block
+//!   is executed, so that finalization only costs the socket writes.
+//! - The writer thread appends finalized blocks to the [`receipt_store`]. No push waits for it.
+//! - One task per subscription replays the backlog from the store, then forwards what the push thread queues.
+//! - The `http` handlers run on a runtime of their own, so that clients never delay the node's peer connections.
+//!
+//! `docs/api.md` describes the API.
+
+#![forbid(unsafe_code)]
+
+mod chain_node;
+mod chain_tips;
+mod config;
+mod failure;
+mod gateway;
+mod http;
+mod limits;
+mod prover;
+mod push;
+pub mod receipt_store;
+mod receipt_writer;
+mod state;
+
+pub use chain_node::{ChainNode, NodeProgress};
+pub use config::GatewayConfig;
+pub use gateway::{Gateway, GatewayError};

@@ -1,0 +1,110 @@
+//! The resources that clients share, each with a bound.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use governor::{DefaultKeyedRateLimiter, Quota};
+use tilbury_api::ErrorCode;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::GatewayConfig;
+use crate::failure::{Failure, Result};
+
+/// File descriptors that clients cannot use, so that the node can always open its files and peer connections.
+const RESERVED_FILE_COUNT: usize = 1024;
+/// Subscriptions leave one connection in this many to other requests.
+const REQUEST_CONNECTION_DIVISOR: usize = 32;
+const MAX_SUBMISSION_STREAM_COUNT: usize = 1024;
+/// Maximum total size of the request bodies, submissions and block contents in memory.
+const MAX_BUFFERED_SIZE: usize = 256 << 20;
+/// Maximum time for which a request waits for a reader thread.
+const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A counted resource whose exhaustion is a refusal.
+pub(crate) struct Capacity {
+    unit_name: &'static str,
+    limit: usize,
+    permits: Arc<Semaphore>,
+}
+
+impl Capacity {
+    fn new(unit_name: &'static str, limit: usize) -> Self {
+        Self { unit_name, limit, permits: Arc::new(Semaphore::new(limit)) }
+    }
+
+    /// Reserves `count` units until the permit is dropped.
+    pub(crate) fn reserve(&self, count: usize) -> Result<OwnedSemaphorePermit> {
+        self.permits.clone().try_acquire_many_owned(count.try_into().unwrap_or(u32::MAX)).map_err(|_| {
+            Failure::new(ErrorCode::Overloaded, format!("gateway is at its limit of {} {}", self.limit, self.unit_name))
+        })
+    }
+
+    pub(crate) fn get_used_count(&self) -> usize {
+        self.limit - self.permits.available_permits()
+    }
+}
+
+/// Runs blocking reads on a bounded number of threads, in the order of their arrival.
+pub(crate) struct ReadQueue(Arc<Semaphore>);
+
+impl ReadQueue {
+    pub(crate) async fn run_read<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Ok(Ok(permit)) = tokio::time::timeout(READ_QUEUE_TIMEOUT, self.0.clone().acquire_owned()).await else {
+            let message = format!("no reader thread was free within {} ms", READ_QUEUE_TIMEOUT.as_millis());
+            return Err(Failure::new(ErrorCode::Overloaded, message));
+        };
+        let task = tokio::task::spawn_blocking(move || (read(), drop(permit)).0);
+        task.await.map_err(|_| Failure::new(ErrorCode::Internal, "the gateway is shutting down"))?
+    }
+}
+
+pub(crate) struct Limits {
+    pub(crate) connections: Capacity,
+    pub(crate) subscriptions: Capacity,
+    pub(crate) submission_streams: Capacity,
+    pub(crate) buffered_bytes: Capacity,
+    /// Reads of receipts and blocks, and catch-up planning.
+    pub(crate) bulk_reads: ReadQueue,
+    /// The small reads that a push can wait for. They never queue behind `bulk_reads`.
+    pub(crate) header_reads: ReadQueue,
+    request_rates: DefaultKeyedRateLimiter<IpAddr>,
+    max_requests_per_second: u32,
+}
+
+impl Limits {
+    pub(crate) fn new(config: &GatewayConfig) -> Self {
+        let file_limit = rlimit::Resource::NOFILE.get_soft().map_or(usize::MAX, |limit| limit as usize);
+        let available_file_count = file_limit - RESERVED_FILE_COUNT.min(file_limit / 2);
+        let connection_limit = config.max_connections.get().min(available_file_count).min(u32::MAX as usize);
+        tracing::info!(connection_limit, file_limit, "client connection limit");
+        let subscription_limit = connection_limit - connection_limit / REQUEST_CONNECTION_DIVISOR;
+        let create_queue = || ReadQueue(Arc::new(Semaphore::new(config.get_worker_thread_count())));
+        Self {
+            connections: Capacity::new("connections", connection_limit),
+            subscriptions: Capacity::new("subscriptions", subscription_limit),
+            submission_streams: Capacity::new("submission streams", MAX_SUBMISSION_STREAM_COUNT),
+            buffered_bytes: Capacity::new("buffered bytes", MAX_BUFFERED_SIZE),
+            bulk_reads: create_queue(),
+            header_reads: create_queue(),
+            request_rates: DefaultKeyedRateLimiter::keyed(Quota::per_second(config.max_requests_per_second)),
+            max_requests_per_second: config.max_requests_per_second.get(),
+        }
+    }
+
+    /// Counts one request or message of `client`.
+    pub(crate) fn check_request_rate(&self, client: IpAddr) -> Result<()> {
+        self.request_rates.check_key(&client).map_err(|_| {
+            let message = format!("{client} exceeds {} requests per second", self.max_requests_per_second);
+            Failure::new(ErrorCode::RateLimited, message)
+        })
+    }
+
+    /// Forgets the clients that are below their rate, which bounds the table by the clients of about one second.
+    pub(crate) fn prune_request_rates(&self) {
+        self.request_rates.retain_recent();
+    }
+}

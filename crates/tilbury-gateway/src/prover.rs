@@ -1,0 +1,198 @@
+//! Builds proofs from the node's stores and the receipt store.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use tilbury_api::{ErrorCode, FinalityMode, MAX_PAGE_RECEIPT_COUNT, ReceiptStream};
+use tilbury_light::{CatchUpPage, CatchUpPlanner, SignedRoot, TermSource};
+use tilbury_storage::{HistoryReader, StorageError, TermArchiveReader};
+use tilbury_types::{
+    AncestryProof, ChainParameters, FinalityProof, HandoffProof, Header, HeaderProof, Height, MAX_LANE_COUNT,
+    PaymentProof, Term, ValidatorSet,
+};
+
+use crate::chain_tips::Tip;
+use crate::failure::{Failure, Result};
+use crate::receipt_store::{BlockReceiptProofs, ReceiptReader};
+use crate::state::GatewayState;
+
+const MAX_CACHED_ANCESTRY_PROOF_COUNT: usize = 8192;
+const MAX_CACHED_HANDOFF_COUNT: usize = 16;
+const MAX_CACHED_PAGE_COUNT: usize = 256;
+
+/// Proofs that many clients request at once. Concurrent requests for one key share one read.
+pub(crate) struct ProofCaches {
+    /// By height and anchor height.
+    ancestry_proofs: Cache<(Height, Height), Arc<AncestryProof>>,
+    handoffs: Cache<Term, Arc<HandoffProof>>,
+    /// By the client's term and the finalized height.
+    pages: Cache<(Term, Height), Arc<CatchUpPage>>,
+    planner: Arc<Mutex<CatchUpPlanner>>,
+}
+
+impl ProofCaches {
+    pub(crate) fn new(parameters: ChainParameters) -> Self {
+        Self {
+            ancestry_proofs: Cache::new(MAX_CACHED_ANCESTRY_PROOF_COUNT),
+            handoffs: Cache::new(MAX_CACHED_HANDOFF_COUNT),
+            pages: Cache::new(MAX_CACHED_PAGE_COUNT),
+            planner: Arc::new(Mutex::new(CatchUpPlanner::new(parameters))),
+        }
+    }
+}
+
+struct ArchivedTerms(TermArchiveReader);
+
+impl TermSource for ArchivedTerms {
+    type Error = StorageError;
+
+    fn read_validator_set(&self, term: Term) -> std::result::Result<Option<Arc<ValidatorSet>>, StorageError> {
+        Ok(self.0.read_election(term)?.and_then(|election| ValidatorSet::new(election.seats).ok()).map(Arc::new))
+    }
+
+    fn read_handoff(&self, term: Term) -> std::result::Result<Option<HandoffProof>, StorageError> {
+        Ok(self.0.read_election(term)?.and_then(|election| election.handoff))
+    }
+
+    fn read_signed_root(&self, term: Term) -> std::result::Result<Option<SignedRoot>, StorageError> {
+        let Some(root) = self.0.read_root(term)? else { return Ok(None) };
+        Ok(Some(SignedRoot { root, signatures: self.0.read_signatures(term)?.into_iter().collect() }))
+    }
+}
+
+fn report_missing_header(height: Height) -> Failure {
+    Failure::new(ErrorCode::NotFinal, format!("header {height} is not final on this gateway"))
+}
+
+pub(crate) fn read_header(history: &HistoryReader, height: Height) -> Result<Header> {
+    history.read_header(height)?.ok_or_else(|| report_missing_header(height))
+}
+
+/// Proves the header at `height` against the header at `anchor_height`, which is not lower.
+pub(crate) fn build_ancestry_proof(history: &HistoryReader, height: Height, anchor_height: Height) -> Result<AncestryProof> {
+    if height == anchor_height {
+        return Ok(AncestryProof { header: read_header(history, height)?, path: Vec::new() });
+    }
+    history.build_ancestry_proof(height, anchor_height)?.ok_or_else(|| report_missing_header(anchor_height))
+}
+
+/// Proves the header at `height` with the certificate of `tip`.
+pub(crate) fn build_finality_proof(history: &HistoryReader, tip: &Tip, height: Height) -> Result<FinalityProof> {
+    let proof = FinalityProof::clone(tip.get_proof()?);
+    if height == tip.header.height {
+        return Ok(proof);
+    }
+    if height > tip.header.height {
+        return Err(report_missing_header(height));
+    }
+    // If a term's root became final through a later link, the certified header is not in the history, and this fails
+    // until the next block is final.
+    let ancestor = build_ancestry_proof(history, height, proof.header.height)?;
+    if proof.ancestor.is_some() && read_header(history, proof.header.height)? != proof.header {
+        return Err(report_missing_header(proof.header.height));
+    }
+    Ok(FinalityProof { ancestor: Some(Box::new(ancestor)), ..proof })
+}
+
+/// Completes `block` with an ancestry proof if it is at or below `anchor_height`, and with `tip`'s certificate otherwise.
+pub(crate) fn build_payment_proof(
+    history: &HistoryReader,
+    tip: &Tip,
+    anchor_height: Option<Height>,
+    block: BlockReceiptProofs,
+) -> Result<PaymentProof> {
+    let header = match anchor_height.filter(|anchor_height| block.height <= *anchor_height) {
+        Some(anchor_height) => HeaderProof::Ancestry(build_ancestry_proof(history, block.height, anchor_height)?),
+        None => HeaderProof::Finality(build_finality_proof(history, tip, block.height)?),
+    };
+    Ok(PaymentProof { header, receipt_count: block.receipt_count, receipts: block.receipts })
+}
+
+/// Checks the query parameters that select receipts.
+pub(crate) fn check_stream_position(stream: &ReceiptStream, from_sequence: u64) -> Result<()> {
+    let message = match stream.get_lane() {
+        Some(lane) if lane.0 >= MAX_LANE_COUNT => format!("lane {lane} is not below {MAX_LANE_COUNT}"),
+        _ if from_sequence == 0 => "from_sequence must be at least 1".to_owned(),
+        _ => return Ok(()),
+    };
+    Err(Failure::new(ErrorCode::MalformedRequest, message))
+}
+
+impl GatewayState {
+    pub(crate) fn get_history(&self) -> HistoryReader {
+        self.node.get_stores().history.clone()
+    }
+
+    /// Waits until the history tree of the header at `anchor_height` is known. A client can be slightly ahead.
+    pub(crate) async fn wait_for_anchor(&self, anchor_height: Height) -> Result<()> {
+        let parent_height = anchor_height.previous().unwrap_or_default();
+        self.tips.wait_for_tip(FinalityMode::DirectChild, parent_height).await.map(drop)
+    }
+
+    /// Proves the finalized header at `height` against the header at `anchor_height`, which is not lower.
+    pub(crate) async fn prove_ancestry(&self, height: Height, anchor_height: Height) -> Result<Arc<AncestryProof>> {
+        let read_proof = async {
+            self.wait_for_anchor(anchor_height).await?;
+            let history = self.get_history();
+            let read = move || build_ancestry_proof(&history, height, anchor_height).map(Arc::new);
+            self.limits.header_reads.run_read(read).await
+        };
+        self.caches.ancestry_proofs.get_or_insert_async(&(height, anchor_height), read_proof).await
+    }
+
+    pub(crate) async fn prove_handoff(&self, term: Term) -> Result<Arc<HandoffProof>> {
+        let terms = ArchivedTerms(self.node.get_stores().terms.clone());
+        let read = move || match terms.read_handoff(term)? {
+            Some(proof) => Ok(Arc::new(proof)),
+            None if term == Term(0) => Err(Failure::new(ErrorCode::NotFound, "genesis defines the set of term 0")),
+            None => Err(Failure::new(ErrorCode::NotFinal, format!("election of term {term} is not final"))),
+        };
+        self.caches.handoffs.get_or_insert_async(&term, self.limits.header_reads.run_read(read)).await
+    }
+
+    /// Returns the next page for a client whose newest set is that of `known_term`.
+    pub(crate) async fn plan_catch_up_page(&self, known_term: Term) -> Result<Arc<CatchUpPage>> {
+        let tip = self.tips.get_finalized_tip();
+        let key = (known_term, tip.header.height);
+        let (planner, terms) = (self.caches.planner.clone(), ArchivedTerms(self.node.get_stores().terms.clone()));
+        let plan = move || Ok(Arc::new(planner.lock().plan_page(&terms, known_term, tip.get_proof()?)?));
+        self.caches.pages.get_or_insert_async(&key, self.limits.bulk_reads.run_read(plan)).await
+    }
+
+    /// Calls `read` on a reader thread with the receipts up to the finalized tip, and that tip.
+    pub(crate) async fn read_receipts<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&mut ReceiptReader, Arc<Tip>) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let tip = self.tips.wait_for_stored_tip().await?;
+        let source = self.receipts.clone();
+        self.limits.bulk_reads.run_read(move || read(&mut source.create_reader(tip.header.height), tip)).await
+    }
+
+    /// Returns one page of the final receipts of `stream` from `from_sequence` to `to_sequence`, and the tip it covers.
+    pub(crate) async fn read_stream_page(
+        &self,
+        stream: ReceiptStream,
+        from_sequence: u64,
+        to_sequence: u64,
+    ) -> Result<(Vec<BlockReceiptProofs>, Arc<Tip>)> {
+        let sequences = from_sequence..=to_sequence.min(from_sequence.saturating_add(MAX_PAGE_RECEIPT_COUNT as u64 - 1));
+        let (blocks, tip) = self.read_receipts(move |reader, tip| Ok((reader.prove_stream(&stream, sequences)?, tip))).await?;
+        if blocks.is_empty() && self.receipts.get_first_height() > Height(1) {
+            // Only the account's counter distinguishes a deleted receipt from a future one.
+            let (proof, path) = self.node.prove_account(stream.get_address()).await?;
+            let is_state_stored = proof.get_proven_header().height <= tip.header.height.next();
+            if is_state_stored && stream.get_counter(path.get_record(&stream.get_address())) >= from_sequence {
+                return Err(self.report_pruned_receipt(from_sequence));
+            }
+        }
+        Ok((blocks, tip))
+    }
+
+    pub(crate) fn report_pruned_receipt(&self, sequence: u64) -> Failure {
+        let first_height = self.receipts.get_first_height();
+        let message = format!("receipt {sequence} is below height {first_height}, the first that this gateway retains");
+        Failure::new(ErrorCode::Pruned, message)
+    }
+}

@@ -1,0 +1,122 @@
+//! The push thread: it turns the node's events into tips, deliveries and commands for the receipt writer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{SendError, SyncSender};
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use tilbury_api::FinalityMode;
+use tilbury_ledger::ExecutedBlock;
+use tilbury_node::ChainEvent;
+use tilbury_types::{BlockId, ChainParameters, FinalityProof};
+use tokio::sync::mpsc;
+
+use super::SubscriberRegistry;
+use super::registry::PreparedBlock;
+use crate::chain_tips::{ChainTips, PendingBlock, Tip};
+use crate::receipt_writer::WriterCommand;
+
+/// Maximum number of blocks that are prepared and not final. A further block is prepared when it is finalized.
+const MAX_PREPARED_BLOCK_COUNT: usize = 16;
+
+pub(crate) struct Dispatcher {
+    parameters: ChainParameters,
+    tips: Arc<ChainTips>,
+    subscribers: Arc<SubscriberRegistry>,
+    writer: SyncSender<WriterCommand>,
+    prepared_blocks: BTreeMap<BlockId, PreparedBlock>,
+    deferred_commit: Option<Arc<FinalityProof>>,
+}
+
+impl Dispatcher {
+    pub(crate) fn new(
+        parameters: ChainParameters,
+        tips: Arc<ChainTips>,
+        subscribers: Arc<SubscriberRegistry>,
+        writer: SyncSender<WriterCommand>,
+    ) -> Self {
+        Self { parameters, tips, subscribers, writer, prepared_blocks: BTreeMap::new(), deferred_commit: None }
+    }
+
+    /// Handles `events` until the channel closes, the writer fails, or a flush finds `is_stopping` set.
+    pub(crate) fn run(mut self, mut events: mpsc::Receiver<ChainEvent>, is_stopping: &AtomicBool) {
+        while let Some(event) = events.blocking_recv() {
+            let is_last = matches!(event, ChainEvent::Flush(_)) && is_stopping.load(Ordering::Relaxed);
+            if self.handle_event(event).is_err() || is_last {
+                return;
+            }
+        }
+    }
+
+    fn handle_event(&mut self, event: ChainEvent) -> Result<(), SendError<WriterCommand>> {
+        match event {
+            ChainEvent::Executed(block) => self.prepare_block(block),
+            ChainEvent::Committed(proof) => self.publish_commit(proof),
+            ChainEvent::Finalized { blocks, proof } => self.publish_finalized(blocks, proof)?,
+            ChainEvent::Flush(reply) => self.writer.send(WriterCommand::Flush(reply))?,
+        }
+        Ok(())
+    }
+
+    fn prepare_block(&mut self, executed: Arc<ExecutedBlock>) {
+        let is_new = executed.id.height > self.tips.get_finalized_height() && !self.prepared_blocks.contains_key(&executed.id);
+        if !is_new || self.prepared_blocks.len() >= MAX_PREPARED_BLOCK_COUNT {
+            return;
+        }
+        let start_time = Instant::now();
+        self.tips.pending_blocks.lock().push(Arc::new(PendingBlock::new(executed.clone())));
+        let block = self.prepared_blocks.entry(executed.id).or_insert(PreparedBlock::new(executed));
+        self.subscribers.prepare_deliveries(block);
+        metrics::histogram!("tilbury_gateway_prepare_block_seconds").record(start_time.elapsed());
+    }
+
+    /// Pushes a committed child of the finalized block. A higher block waits until its parent is final, because the
+    /// history store cannot prove its ancestors before.
+    fn publish_commit(&mut self, proof: Arc<FinalityProof>) {
+        let (proof_time, id) = (Instant::now(), proof.get_proven_header().compute_id());
+        match id.height.cmp(&self.tips.get_finalized_height().next()) {
+            std::cmp::Ordering::Less => return,
+            std::cmp::Ordering::Equal => {}
+            std::cmp::Ordering::Greater => { self.deferred_commit = Some(proof); return; }
+        }
+        let tip = self.create_tip(proof);
+        if let Some(block) = self.prepared_blocks.get_mut(&id) {
+            self.tips.raise_tip(FinalityMode::Commit, &tip);
+            self.subscribers.publish_block(block, FinalityMode::Commit, proof_time);
+        }
+    }
+
+    fn publish_finalized(
+        &mut self,
+        blocks: Vec<Arc<ExecutedBlock>>,
+        proof: Option<Arc<FinalityProof>>,
+    ) -> Result<(), SendError<WriterCommand>> {
+        let proof_time = Instant::now();
+        let proven_height = proof.as_ref().map(|proof| proof.get_proven_header().height);
+        if let Some(proof) = proof {
+            self.tips.raise_finalized_tip(&self.create_tip(proof));
+            metrics::gauge!("tilbury_gateway_finalized_height").set(self.tips.get_finalized_height().0 as f64);
+        }
+        for executed in &blocks {
+            let prepared = self.prepared_blocks.remove(&executed.id);
+            let mut block = prepared.unwrap_or_else(|| PreparedBlock::new(executed.clone()));
+            self.subscribers.publish_block(&mut block, FinalityMode::DirectChild, proof_time);
+        }
+        if let Some(proof) = self.deferred_commit.take() {
+            self.publish_commit(proof);
+        }
+        blocks.into_iter().try_for_each(|block| self.writer.send(WriterCommand::Append(block)))?;
+        proven_height.into_iter().try_for_each(|height| self.writer.send(WriterCommand::Complete(height)))?;
+        let height = self.tips.get_finalized_height();
+        self.prepared_blocks.retain(|id, _| id.height > height);
+        self.tips.pending_blocks.lock().retain(|block| block.executed.id.height > height);
+        Ok(())
+    }
+
+    fn create_tip(&self, proof: Arc<FinalityProof>) -> Arc<Tip> {
+        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |duration| duration.as_millis() as u64);
+        let latency_ms = now_ms.saturating_sub(self.parameters.get_slot_start_ms(proof.get_proven_header().slot));
+        Arc::new(Tip::new(proof, latency_ms))
+    }
+}

@@ -1,0 +1,182 @@
+//! The subscribers of each stream, and the deliveries that are prepared and queued for them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use hashbrown::HashMap;
+use parking_lot::Mutex;
+use tilbury_api::{FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, ReceiptStream};
+use tilbury_ledger::ExecutedBlock;
+use tilbury_types::{Header, Height, encode_into};
+use tokio::sync::mpsc;
+
+/// Maximum number of blocks that wait for one subscriber.
+const SUBSCRIBER_QUEUE_CAPACITY: usize = 8;
+/// Number of receipts that are matched per acquisition of the lock, which new subscriptions wait for.
+const MATCH_CHUNK_SIZE: usize = 1024;
+/// Typical encoded size of a receipt with its path.
+const ESTIMATED_RECEIPT_PROOF_SIZE: usize = 768;
+
+/// All receipts of one stream in one block, encoded for all of that stream's subscribers.
+pub(super) struct Delivery {
+    pub(super) header: Arc<Header>,
+    pub(super) first_sequence: u64,
+    pub(super) last_sequence: u64,
+    /// The fields of a `PaymentProof` after its header, for each [`MAX_MESSAGE_RECEIPT_COUNT`] receipts.
+    pub(super) encoded_parts: Vec<Vec<u8>>,
+}
+
+/// The deliveries of one block.
+pub(super) struct PreparedBlock {
+    pub(super) executed: Arc<ExecutedBlock>,
+    /// The streams up to this generation have been matched against the block.
+    generation: u64,
+    /// Each delivery with its stream and the generation of that stream's entry.
+    deliveries: Vec<(ReceiptStream, u64, Arc<Delivery>)>,
+}
+
+impl PreparedBlock {
+    pub(super) fn new(executed: Arc<ExecutedBlock>) -> Self {
+        Self { executed, generation: 0, deliveries: Vec::new() }
+    }
+}
+
+struct Subscriber {
+    mode: FinalityMode,
+    /// Each delivery with the time at which its block's proof arrived.
+    queue: mpsc::Sender<(Arc<Delivery>, Instant)>,
+    queued_height: Height,
+    dropped_height: Arc<AtomicU64>,
+}
+
+struct StreamEntry {
+    /// The number of entries created up to this one.
+    generation: u64,
+    subscribers: Vec<Subscriber>,
+}
+
+#[derive(Default)]
+struct StreamTable {
+    generation: u64,
+    entries: HashMap<ReceiptStream, StreamEntry>,
+}
+
+#[derive(Default)]
+pub(crate) struct SubscriberRegistry(Mutex<StreamTable>);
+
+/// A subscriber's end of the registry. Dropping it unsubscribes.
+pub(super) struct Registration {
+    pub(super) queue: mpsc::Receiver<(Arc<Delivery>, Instant)>,
+    /// The highest block whose delivery found the queue full, or zero.
+    dropped_height: Arc<AtomicU64>,
+    stream: ReceiptStream,
+    registry: Arc<SubscriberRegistry>,
+}
+
+impl Registration {
+    pub(super) fn get_dropped_height(&self) -> Height {
+        Height(self.dropped_height.load(Ordering::Relaxed))
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let mut table = self.registry.0.lock();
+        let entry = table.entries.get_mut(&self.stream).expect("a registered stream has an entry");
+        entry.subscribers.retain(|subscriber| !Arc::ptr_eq(&subscriber.dropped_height, &self.dropped_height));
+        if entry.subscribers.is_empty() {
+            table.entries.remove(&self.stream);
+        }
+    }
+}
+
+impl SubscriberRegistry {
+    pub(super) fn register_subscriber(self: &Arc<Self>, stream: ReceiptStream, mode: FinalityMode) -> Registration {
+        let (sender, queue) = mpsc::channel(SUBSCRIBER_QUEUE_CAPACITY);
+        let dropped_height = Arc::new(AtomicU64::new(0));
+        let subscriber = Subscriber { mode, queue: sender, queued_height: Height(0), dropped_height: dropped_height.clone() };
+        let StreamTable { generation, entries } = &mut *self.0.lock();
+        let entry = entries.entry(stream).or_insert_with(|| {
+            *generation += 1;
+            StreamEntry { generation: *generation, subscribers: Vec::with_capacity(1) }
+        });
+        entry.subscribers.push(subscriber);
+        Registration { queue, dropped_height, stream, registry: self.clone() }
+    }
+
+    /// Adds to `block` the deliveries of the streams that were subscribed since its last preparation.
+    pub(super) fn prepare_deliveries(&self, block: &mut PreparedBlock) {
+        let new_generations = block.generation + 1..=self.0.lock().generation;
+        if new_generations.is_empty() {
+            return;
+        }
+        block.generation = *new_generations.end();
+        let receipts = &block.executed.receipts;
+        // Sorting groups the matches by stream, in the order of the block.
+        let mut matches: Vec<(u64, u32, ReceiptStream, u64)> = Vec::new();
+        for (first_index, chunk) in (0..).step_by(MATCH_CHUNK_SIZE).zip(receipts.chunks(MATCH_CHUNK_SIZE)) {
+            let table = self.0.lock();
+            for (index, receipt) in (first_index..).zip(chunk) {
+                ReceiptStream::list_positions(receipt).for_each(|(stream, sequence)| {
+                    let generation = table.entries.get(&stream).map(|entry| entry.generation);
+                    if let Some(generation) = generation.filter(|generation| new_generations.contains(generation)) {
+                        matches.push((generation, index, stream, sequence));
+                    }
+                });
+            }
+        }
+        matches.sort_unstable_by_key(|(generation, index, ..)| (*generation, *index));
+        let header = Arc::new(block.executed.header.clone());
+        for group in matches.chunk_by(|first, second| first.0 == second.0) {
+            let (generation, _, stream, first_sequence) = group[0];
+            let encoded_parts = (group.chunks(MAX_MESSAGE_RECEIPT_COUNT))
+                .map(|part| encode_part(&block.executed, part.iter().map(|(_, index, ..)| *index)))
+                .collect();
+            let last_sequence = first_sequence + group.len() as u64 - 1;
+            let delivery = Delivery { header: header.clone(), first_sequence, last_sequence, encoded_parts };
+            block.deliveries.push((stream, generation, Arc::new(delivery)));
+        }
+    }
+
+    /// Queues the deliveries of `block`, whose proof of the kind `mode` arrived at `proof_time`.
+    pub(super) fn publish_block(&self, block: &mut PreparedBlock, mode: FinalityMode, proof_time: Instant) {
+        let (height, prepared_count) = (block.executed.header.height, block.deliveries.len());
+        self.queue_deliveries(&block.deliveries, height, mode, proof_time);
+        // Streams that were subscribed after the block's execution come second, so that they delay no other.
+        self.prepare_deliveries(block);
+        self.queue_deliveries(&block.deliveries[prepared_count..], height, mode, proof_time);
+    }
+
+    fn queue_deliveries(
+        &self,
+        deliveries: &[(ReceiptStream, u64, Arc<Delivery>)],
+        height: Height,
+        mode: FinalityMode,
+        proof_time: Instant,
+    ) {
+        for (stream, generation, delivery) in deliveries {
+            let mut table = self.0.lock();
+            let entry = table.entries.get_mut(stream).filter(|entry| entry.generation == *generation);
+            for subscriber in entry.into_iter().flat_map(|entry| &mut entry.subscribers) {
+                let accepts_proof = mode == FinalityMode::DirectChild || subscriber.mode == mode;
+                if accepts_proof && subscriber.queued_height < height {
+                    match subscriber.queue.try_send((delivery.clone(), proof_time)) {
+                        Ok(()) => subscriber.queued_height = height,
+                        Err(_) => subscriber.dropped_height.store(height.0, Ordering::Relaxed),
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Encodes `receipt_count` and `receipts` of the `PaymentProof` for the receipts of `block` at `indices`.
+fn encode_part(block: &ExecutedBlock, indices: impl ExactSizeIterator<Item = u32>) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(indices.len() * ESTIMATED_RECEIPT_PROOF_SIZE);
+    encode_into(&(block.receipts.len() as u32, indices.len() as u32), &mut bytes);
+    for index in indices {
+        encode_into(&(&block.receipts[index as usize], index, block.receipt_tree.build_path(index.into())), &mut bytes);
+    }
+    bytes
+}

@@ -1,0 +1,298 @@
+//! The append-only log of receipts, in numbered segment files.
+//!
+//! A block is one block record, then its group records, then its chunk records. A chunk holds 16 receipts, a group the
+//! top nodes of 64 chunks, and the block record the top nodes of its groups. A Merkle path therefore costs three small
+//! reads and about 100 hashes, and the tree takes 2 bytes per receipt.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_storage::{
+    FIRST_RECORD_OFFSET, FileFormat, IoContext, RecordFile, RecordReader, StorageError, get_numbered_path,
+    ignore_not_found, list_file_numbers, remove_file,
+};
+use tilbury_types::merkle::MerkleTree;
+use tilbury_types::{Hash, Height, Receipt, encode, encode_into};
+
+use super::{ReceiptRetention, Result};
+
+const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRCPT", version: 1 };
+const EXTENSION: &str = "log";
+const BLOCK_KIND: u8 = 0;
+const GROUP_KIND: u8 = 1;
+const CHUNK_KIND: u8 = 2;
+const CHUNK_LEVEL: usize = 4;
+const GROUP_LEVEL: usize = 10;
+/// Number of receipts in a full chunk.
+pub(super) const CHUNK_RECEIPT_COUNT: usize = 1 << CHUNK_LEVEL;
+/// Number of chunks in a full group.
+pub(super) const GROUP_CHUNK_COUNT: usize = 1 << (GROUP_LEVEL - CHUNK_LEVEL);
+/// A segment spans at most the retention period divided by this, so that a quiet chain is pruned too.
+const MIN_SEGMENTS_PER_RETENTION: u64 = 8;
+
+/// The position of a record: the segment number in the high half, and the offset in the low half.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(super) struct Position(pub(super) u64);
+
+impl Position {
+    pub(super) fn new(segment_number: u64, offset: u64) -> Self {
+        Self(segment_number << 32 | u64::from(u32::try_from(offset).expect("a segment is smaller than 4 GiB")))
+    }
+
+    pub(super) fn get_segment_number(self) -> u64 {
+        self.0 >> 32
+    }
+
+    pub(super) fn get_offset(self) -> u64 {
+        self.0 & u64::from(u32::MAX)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct BlockSummary {
+    pub(super) height: Height,
+    pub(super) timestamp_ms: u64,
+    /// The first height after the latest gap, which a snapshot sync leaves.
+    pub(super) contiguous_height: Height,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct BlockRecord {
+    pub(super) summary: BlockSummary,
+    pub(super) receipt_count: u32,
+    pub(super) group_nodes: Vec<Hash>,
+}
+
+/// The start of a chunk record. The chunk's `Vec<Receipt>` follows.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct ChunkHeader {
+    pub(super) height: Height,
+    pub(super) block_offset: u32,
+    pub(super) group_offset: u32,
+    /// The chunk's index in its block.
+    pub(super) chunk_index: u32,
+}
+
+/// Where a block is in the log.
+pub(super) struct Placement {
+    pub(super) chunk_positions: Vec<Position>,
+    pub(super) end_position: Position,
+}
+
+pub(super) struct RecoveredBlock {
+    pub(super) summary: BlockSummary,
+    pub(super) receipts: Vec<Receipt>,
+    pub(super) placement: Placement,
+}
+
+/// The segments as readers see them.
+#[derive(Clone)]
+pub(super) struct LogView {
+    directory: Arc<Path>,
+    active_number: u64,
+    active_file: RecordReader,
+}
+
+impl LogView {
+    /// Opens segment `number`, or returns `None` if it was pruned.
+    pub(super) fn open_segment(&self, number: u64) -> Result<Option<RecordReader>> {
+        if number == self.active_number {
+            return Ok(Some(self.active_file.clone()));
+        }
+        ignore_not_found(RecordReader::open(&get_segment_path(&self.directory, number), FORMAT))
+    }
+}
+
+fn get_segment_path(directory: &Path, number: u64) -> PathBuf {
+    get_numbered_path(directory, number, EXTENSION)
+}
+
+fn read_first_block(file: &RecordReader) -> Result<Option<BlockSummary>> {
+    let is_empty = file.get_length() == FIRST_RECORD_OFFSET;
+    Ok(if is_empty { None } else { Some(file.read_value::<BlockRecord>(FIRST_RECORD_OFFSET)?.summary) })
+}
+
+struct SealedSegment {
+    number: u64,
+    size: u64,
+    /// Read when pruning first needs it, so that opening does not read every segment.
+    first_block: Option<BlockSummary>,
+}
+
+pub(super) struct ReceiptLog {
+    directory: Arc<Path>,
+    retention: ReceiptRetention,
+    sealed_segments: VecDeque<SealedSegment>,
+    sealed_size: u64,
+    active_number: u64,
+    active_file: RecordFile,
+    active_first_block: Option<BlockSummary>,
+}
+
+impl ReceiptLog {
+    /// Opens the log. The caller must call [`Self::recover_blocks`] before it appends.
+    pub(super) fn open(directory: &Path, retention: ReceiptRetention) -> Result<Self> {
+        let mut numbers = list_file_numbers(directory, EXTENSION)?;
+        let active_number = numbers.pop().unwrap_or(0);
+        let inspect_segment = |number| {
+            let path = get_segment_path(directory, number);
+            Ok(SealedSegment { number, size: path.metadata().add_context("inspect", &path)?.len(), first_block: None })
+        };
+        let sealed_segments: VecDeque<_> = numbers.into_iter().map(inspect_segment).collect::<Result<_>>()?;
+        Ok(Self {
+            directory: directory.into(),
+            retention,
+            sealed_size: sealed_segments.iter().map(|segment| segment.size).sum(),
+            sealed_segments,
+            active_number,
+            active_file: RecordFile::open(&get_segment_path(directory, active_number), FORMAT)?,
+            active_first_block: None,
+        })
+    }
+
+    /// Passes each complete block from `start` on to `visit_block`, and removes an incomplete last block.
+    pub(super) fn recover_blocks(
+        &mut self,
+        start: Position,
+        mut visit_block: impl FnMut(RecoveredBlock) -> Result<()>,
+    ) -> Result<()> {
+        let start = start.max(self.get_position_range().start);
+        let view = self.get_view();
+        for number in start.get_segment_number()..=self.active_number {
+            let Some(file) = view.open_segment(number)? else { continue };
+            let mut offset = if number == start.get_segment_number() { start.get_offset() } else { FIRST_RECORD_OFFSET };
+            while offset < file.get_length() {
+                match read_block(&file, number, offset)? {
+                    Some(block) => {
+                        offset = block.placement.end_position.get_offset();
+                        visit_block(block)?;
+                    }
+                    None if number == self.active_number => self.active_file.truncate(offset)?,
+                    None => return Err(StorageError::new_corrupt(file.get_path(), offset, "block is incomplete")),
+                }
+            }
+        }
+        self.active_first_block = read_first_block(self.active_file.get_reader())?;
+        self.load_first_block(0).map(drop)
+    }
+
+    pub(super) fn get_view(&self) -> LogView {
+        let active_file = self.active_file.get_reader().clone();
+        LogView { directory: self.directory.clone(), active_number: self.active_number, active_file }
+    }
+
+    /// Returns the positions of the retained records.
+    pub(super) fn get_position_range(&self) -> Range<Position> {
+        let first_number = self.sealed_segments.front().map_or(self.active_number, |segment| segment.number);
+        Position::new(first_number, FIRST_RECORD_OFFSET)
+            ..Position::new(self.active_number, self.active_file.get_reader().get_length())
+    }
+
+    /// Returns the lowest retained height.
+    pub(super) fn get_first_height(&self) -> Option<Height> {
+        let first_block = self.sealed_segments.front().map_or(self.active_first_block, |segment| segment.first_block);
+        first_block.map(|block| block.height)
+    }
+
+    /// Returns the first block of the retained segment at `index`, where the active segment is the last.
+    fn load_first_block(&mut self, index: usize) -> Result<Option<BlockSummary>> {
+        let Some(segment) = self.sealed_segments.get_mut(index) else { return Ok(self.active_first_block) };
+        if segment.first_block.is_none() {
+            let file = RecordReader::open(&get_segment_path(&self.directory, segment.number), FORMAT)?;
+            segment.first_block = read_first_block(&file)?;
+        }
+        Ok(segment.first_block)
+    }
+
+    pub(super) fn append_block(
+        &mut self,
+        summary: BlockSummary,
+        receipts: &[Receipt],
+        tree: &MerkleTree,
+    ) -> Result<Placement> {
+        self.start_segment_if_due(summary.timestamp_ms)?;
+        self.active_first_block.get_or_insert(summary);
+        let get_nodes = |level: usize| &tree.get_levels()[level.min(tree.get_levels().len() - 1)];
+        let record =
+            BlockRecord { summary, receipt_count: receipts.len() as u32, group_nodes: get_nodes(GROUP_LEVEL).clone() };
+        let block_offset = self.active_file.append(BLOCK_KIND, &encode(&record))? as u32;
+        let groups: Vec<_> = get_nodes(CHUNK_LEVEL).chunks(GROUP_CHUNK_COUNT).map(encode).collect();
+        let group_offsets = self.active_file.append_all(GROUP_KIND, &Vec::from_iter(groups.iter().map(Vec::as_slice)))?;
+
+        let mut chunk_positions = Vec::with_capacity(receipts.len().div_ceil(CHUNK_RECEIPT_COUNT));
+        let mut buffers = vec![Vec::new(); GROUP_CHUNK_COUNT];
+        for (group, group_offset) in receipts.chunks(CHUNK_RECEIPT_COUNT * GROUP_CHUNK_COUNT).zip(group_offsets) {
+            let chunks = (chunk_positions.len() as u32..).zip(group.chunks(CHUNK_RECEIPT_COUNT));
+            let payloads = chunks.zip(&mut buffers).map(|((chunk_index, chunk), buffer)| {
+                let group_offset = group_offset as u32;
+                let header = ChunkHeader { height: summary.height, block_offset, group_offset, chunk_index };
+                buffer.clear();
+                encode_into(&(header, chunk), buffer);
+                &buffer[..]
+            });
+            let offsets = self.active_file.append_all(CHUNK_KIND, &Vec::from_iter(payloads))?;
+            chunk_positions.extend(offsets.into_iter().map(|offset| Position::new(self.active_number, offset)));
+        }
+        Ok(Placement { chunk_positions, end_position: self.get_position_range().end })
+    }
+
+    fn start_segment_if_due(&mut self, timestamp_ms: u64) -> Result<()> {
+        let Some(first_block) = self.active_first_block else { return Ok(()) };
+        let size = self.active_file.get_reader().get_length();
+        let max_span_ms = self.retention.max_age_ms.map_or(u64::MAX, |age_ms| age_ms / MIN_SEGMENTS_PER_RETENTION);
+        if size < self.retention.segment_size && timestamp_ms.saturating_sub(first_block.timestamp_ms) <= max_span_ms {
+            return Ok(());
+        }
+        self.active_file.sync()?;
+        self.active_file.sync_header()?;
+        self.active_file = RecordFile::open(&get_segment_path(&self.directory, self.active_number + 1), FORMAT)?;
+        let first_block = self.active_first_block.take();
+        self.sealed_segments.push_back(SealedSegment { number: self.active_number, size, first_block });
+        self.sealed_size += size;
+        self.active_number += 1;
+        Ok(())
+    }
+
+    /// Deletes the oldest sealed segments while they exceed a retention limit at `timestamp_ms`.
+    pub(super) fn prune_segments(&mut self, timestamp_ms: u64) -> Result<()> {
+        let oldest_timestamp_ms = self.retention.max_age_ms.map_or(0, |age_ms| timestamp_ms.saturating_sub(age_ms));
+        while let Some(&SealedSegment { number, size, .. }) = self.sealed_segments.front() {
+            let total_size = self.sealed_size + self.active_file.get_reader().get_length();
+            let is_too_large = self.retention.max_total_size.is_some_and(|limit| total_size > limit);
+            let is_too_old = self.load_first_block(1)?.is_some_and(|next| next.timestamp_ms <= oldest_timestamp_ms);
+            if !(is_too_large || is_too_old) {
+                break;
+            }
+            remove_file(&get_segment_path(&self.directory, number))?;
+            self.sealed_segments.pop_front();
+            self.sealed_size -= size;
+        }
+        Ok(())
+    }
+
+    pub(super) fn sync(&mut self) -> Result<()> {
+        self.active_file.sync()
+    }
+}
+
+/// Reads the block at `offset` of segment `number`, or returns `None` if the file ends within it.
+fn read_block(file: &RecordReader, number: u64, offset: u64) -> Result<Option<RecoveredBlock>> {
+    let mut record = file.read(offset)?;
+    let BlockRecord { summary, receipt_count, .. } = file.decode(&record)?;
+    let (mut receipts, mut chunk_positions) = (Vec::new(), Vec::new());
+    while receipts.len() < receipt_count as usize {
+        if record.get_end_offset() == file.get_length() {
+            return Ok(None);
+        }
+        record = file.read(record.get_end_offset())?;
+        if record.kind == CHUNK_KIND {
+            receipts.append(&mut file.decode::<(ChunkHeader, Vec<Receipt>)>(&record)?.1);
+            chunk_positions.push(Position::new(number, record.offset));
+        }
+    }
+    let placement = Placement { chunk_positions, end_position: Position::new(number, record.get_end_offset()) };
+    Ok(Some(RecoveredBlock { summary, receipts, placement }))
+}

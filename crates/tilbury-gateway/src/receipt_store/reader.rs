@@ -1,0 +1,181 @@
+//! Look-ups of receipts and their Merkle paths.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tilbury_api::ReceiptStream;
+use tilbury_storage::RecordReader;
+use tilbury_types::merkle::MerkleTree;
+use tilbury_types::{Height, Receipt, ReceiptProof, TransactionId};
+
+use super::Result;
+use super::index::IndexView;
+use super::key::{BUCKET_SIZE, Entry};
+use super::log::{BlockRecord, CHUNK_RECEIPT_COUNT, ChunkHeader, GROUP_CHUNK_COUNT, LogView, Position};
+use super::run::select_entries;
+
+/// Receipts of one block with their paths, in ascending order of index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockReceiptProofs {
+    /// The block's height.
+    pub height: Height,
+    /// Number of receipts in the block.
+    pub receipt_count: u32,
+    /// The selected receipts.
+    pub receipts: Vec<ReceiptProof>,
+}
+
+/// The most recently read value of one kind. Consecutive look-ups mostly hit the same records.
+struct LastValue<K, V>(Option<(K, V)>);
+
+impl<K: PartialEq, V> LastValue<K, V> {
+    fn get_or_load(&mut self, key: K, load: impl FnOnce() -> Result<V>) -> Result<&V> {
+        let pair = match self.0.take().filter(|(cached_key, _)| *cached_key == key) {
+            Some(pair) => pair,
+            None => (key, load()?),
+        };
+        Ok(&self.0.insert(pair).1)
+    }
+}
+
+/// A receipt with its position in the log.
+struct LocatedReceipt {
+    entry: Entry,
+    chunk_header: ChunkHeader,
+    receipt: Receipt,
+    file: RecordReader,
+}
+
+/// Reads one state of a [`super::ReceiptStore`]. A method fails only if a file is unreadable.
+pub struct ReceiptReader {
+    log: LogView,
+    index: Arc<IndexView>,
+    max_height: Height,
+    segment: LastValue<u64, Option<RecordReader>>,
+    chunk: LastValue<Position, (ChunkHeader, Vec<Receipt>)>,
+    chunk_tree: LastValue<Position, MerkleTree>,
+    group_tree: LastValue<Position, MerkleTree>,
+    block_tree: LastValue<Height, (u32, MerkleTree)>,
+}
+
+impl ReceiptReader {
+    pub(super) fn new(log: LogView, index: Arc<IndexView>, max_height: Height) -> Self {
+        Self {
+            log,
+            index,
+            max_height,
+            segment: LastValue(None),
+            chunk: LastValue(None),
+            chunk_tree: LastValue(None),
+            group_tree: LastValue(None),
+            block_tree: LastValue(None),
+        }
+    }
+
+    /// Returns the receipt of transaction `id` and its block's height. Blocks below `from_height` may be skipped.
+    pub fn find_receipt(&mut self, id: &TransactionId, from_height: Height) -> Result<Option<(Height, Receipt)>> {
+        Ok(self.locate_id(id, from_height)?.map(|located| (located.chunk_header.height, located.receipt)))
+    }
+
+    /// Returns the receipt of transaction `id` with its path.
+    pub fn prove_receipt(&mut self, id: &TransactionId) -> Result<Option<BlockReceiptProofs>> {
+        self.locate_id(id, Height(0))?.map(|located| self.build_proof(located)).transpose()
+    }
+
+    /// Returns the receipts of `stream` with the numbers `sequences`, up to the first one that is not stored.
+    pub fn prove_stream(
+        &mut self,
+        stream: &ReceiptStream,
+        sequences: RangeInclusive<u64>,
+    ) -> Result<Vec<BlockReceiptProofs>> {
+        let mut blocks: Vec<BlockReceiptProofs> = Vec::new();
+        let mut bucket_entries = Vec::new();
+        for sequence in sequences.clone() {
+            let key = self.index.hasher.compute_stream_key(stream, sequence);
+            if sequence == *sequences.start() || sequence % BUCKET_SIZE == 0 {
+                bucket_entries = self.find_entries(&(key..=key | (BUCKET_SIZE - 1)))?;
+            }
+            let candidates = select_entries(&bucket_entries, &(key..=key));
+            let is_match = |receipt: &Receipt| stream.get_sequence(receipt) == Some(sequence);
+            let Some(located) = self.locate_match(candidates, is_match)? else { break };
+            let mut block = self.build_proof(located)?;
+            match blocks.last_mut().filter(|last| last.height == block.height) {
+                Some(last) => last.receipts.append(&mut block.receipts),
+                None => blocks.push(block),
+            }
+        }
+        Ok(blocks)
+    }
+
+    /// Returns all entries whose key is in `keys`, sorted.
+    fn find_entries(&self, keys: &RangeInclusive<u64>) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        self.index.runs.iter().try_for_each(|run| run.find_entries(keys, &mut entries))?;
+        entries.extend(self.index.memory_runs.iter().flat_map(|run| select_entries(&run.entries, keys)));
+        entries.sort_unstable();
+        Ok(entries)
+    }
+
+    /// Searches from the newest block backwards, because most look-ups are for recent transactions.
+    fn locate_id(&mut self, id: &TransactionId, from_height: Height) -> Result<Option<LocatedReceipt>> {
+        let index = self.index.clone();
+        let key = index.hasher.compute_id_key(id);
+        let is_match = |receipt: &Receipt| receipt.id == *id;
+        for run in index.memory_runs.iter().rev().take_while(|run| run.height >= from_height) {
+            if let Some(located) = self.locate_match(select_entries(&run.entries, &(key..=key)), is_match)? {
+                return Ok(Some(located));
+            }
+        }
+        for run in index.runs.iter().rev().take_while(|run| run.summary.last_block.height >= from_height) {
+            let mut entries = Vec::new();
+            run.find_entries(&(key..=key), &mut entries)?;
+            if let Some(located) = self.locate_match(&entries, is_match)? {
+                return Ok(Some(located));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the first retained receipt among `candidates` that satisfies `is_match`.
+    fn locate_match(
+        &mut self,
+        candidates: &[Entry],
+        is_match: impl Fn(&Receipt) -> bool,
+    ) -> Result<Option<LocatedReceipt>> {
+        for &entry in candidates {
+            let position = entry.get_chunk_position();
+            let number = position.get_segment_number();
+            let Some(file) = self.segment.get_or_load(number, || self.log.open_segment(number))? else { continue };
+            let (header, receipts) = self.chunk.get_or_load(position, || file.read_value(position.get_offset()))?;
+            let receipt = receipts.get(entry.get_index_in_chunk());
+            if let Some(receipt) = receipt.filter(|receipt| header.height <= self.max_height && is_match(receipt)) {
+                let (chunk_header, receipt, file) = (*header, receipt.clone(), file.clone());
+                return Ok(Some(LocatedReceipt { entry, chunk_header, receipt, file }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Joins the receipt's paths in its chunk, its group and its block, each of which is a subtree of the next.
+    fn build_proof(&mut self, located: LocatedReceipt) -> Result<BlockReceiptProofs> {
+        let LocatedReceipt { entry, chunk_header, receipt, file } = located;
+        let ChunkHeader { height, block_offset, group_offset, chunk_index } = chunk_header;
+        let position = entry.get_chunk_position();
+        let (_, receipts) = self.chunk.get_or_load(position, || file.read_value(position.get_offset()))?;
+        let build_chunk_tree = || Ok(MerkleTree::new(receipts.iter().map(Receipt::compute_leaf).collect()));
+        let chunk_tree = self.chunk_tree.get_or_load(position, build_chunk_tree)?;
+        let group_position = Position::new(position.get_segment_number(), group_offset.into());
+        let group_tree =
+            self.group_tree.get_or_load(group_position, || file.read_value(group_offset.into()).map(MerkleTree::new))?;
+        let (receipt_count, block_tree) = self.block_tree.get_or_load(height, || {
+            let record: BlockRecord = file.read_value(block_offset.into())?;
+            Ok((record.receipt_count, MerkleTree::new(record.group_nodes)))
+        })?;
+        let mut path = chunk_tree.build_path(entry.get_index_in_chunk() as u64);
+        path.extend(group_tree.build_path(u64::from(chunk_index) % GROUP_CHUNK_COUNT as u64));
+        path.extend(block_tree.build_path(u64::from(chunk_index) / GROUP_CHUNK_COUNT as u64));
+        let index = chunk_index * CHUNK_RECEIPT_COUNT as u32 + entry.get_index_in_chunk() as u32;
+        let receipts = vec![ReceiptProof { receipt, index, path }];
+        Ok(BlockReceiptProofs { height, receipt_count: *receipt_count, receipts })
+    }
+}

@@ -1,0 +1,130 @@
+//! Immutable files of sorted index entries: a summary record, then pages of fixed size.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
+use tilbury_storage::{FIRST_RECORD_OFFSET, FileFormat, RECORD_HEADER_SIZE, RecordFile, RecordReader, StorageError};
+use tilbury_types::encode;
+
+use super::Result;
+use super::key::Entry;
+use super::log::{BlockSummary, Position};
+
+const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRIDX", version: 1 };
+const ENTRY_SIZE: usize = size_of::<u128>();
+const PAGE_ENTRY_COUNT: usize = 256;
+const PAGE_SIZE: usize = PAGE_ENTRY_COUNT * ENTRY_SIZE;
+/// Number of pages per write.
+const WRITE_PAGE_COUNT: usize = 64;
+/// Number of bytes between fsyncs while a run is written. One large fsync would delay the node's own.
+const SYNC_INTERVAL_SIZE: usize = 16 << 20;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct RunSummary {
+    /// The run indexes the log from this position.
+    pub(super) start_position: Position,
+    /// The position after its last block.
+    pub(super) end_position: Position,
+    pub(super) last_block: BlockSummary,
+    /// Number of merges that its entries went through.
+    pub(super) level: u8,
+    pub(super) entry_count: u64,
+}
+
+pub(super) struct Run {
+    pub(super) summary: RunSummary,
+    file: RecordReader,
+    first_page_offset: u64,
+}
+
+impl Run {
+    pub(super) fn open(path: &Path) -> Result<Self> {
+        let file = RecordReader::open(path, FORMAT)?;
+        let record = file.read(FIRST_RECORD_OFFSET)?;
+        Ok(Self { summary: file.decode(&record)?, first_page_offset: record.get_end_offset(), file })
+    }
+
+    /// Writes the sorted `entries` to `path` atomically. Returns `None` if they end before `summary.entry_count`.
+    pub(super) fn write(
+        path: &Path,
+        summary: RunSummary,
+        mut entries: impl Iterator<Item = std::result::Result<Entry, Box<StorageError>>>,
+    ) -> Result<Option<Self>> {
+        let mut file = RecordFile::create_unpublished(path, FORMAT)?;
+        file.append(0, &encode(&summary))?;
+        let (mut buffer, mut written_size) = (Vec::with_capacity(WRITE_PAGE_COUNT * PAGE_SIZE), 0);
+        while written_size < summary.entry_count as usize * ENTRY_SIZE {
+            buffer.clear();
+            for entry in entries.by_ref().take(WRITE_PAGE_COUNT * PAGE_ENTRY_COUNT) {
+                buffer.extend_from_slice(&entry.map_err(|error| *error)?.0.to_le_bytes());
+            }
+            if buffer.is_empty() {
+                return Ok(None);
+            }
+            file.append_all(0, &buffer.chunks(PAGE_SIZE).collect_vec())?;
+            written_size += buffer.len();
+            if written_size % SYNC_INTERVAL_SIZE == 0 {
+                file.sync()?;
+            }
+        }
+        file.publish()?;
+        Self::open(path).map(Some)
+    }
+
+    pub(super) fn get_path(&self) -> &Path {
+        self.file.get_path()
+    }
+
+    fn get_page_count(&self) -> u64 {
+        self.summary.entry_count.div_ceil(PAGE_ENTRY_COUNT as u64)
+    }
+
+    /// Returns the entries of page `index`, of which there is at least one.
+    fn read_page(&self, index: u64) -> Result<Vec<Entry>> {
+        let record = self.file.read(self.first_page_offset + index * (RECORD_HEADER_SIZE + PAGE_SIZE as u64))?;
+        Ok(record.payload.as_chunks().0.iter().map(|bytes| Entry(u128::from_le_bytes(*bytes))).collect())
+    }
+
+    /// Iterates over all entries in order. The error is boxed to keep the items of a merge small.
+    pub(super) fn iterate_entries(&self) -> impl Iterator<Item = std::result::Result<Entry, Box<StorageError>>> {
+        (0..self.get_page_count()).map(|index| self.read_page(index).map_err(Box::new)).flatten_ok()
+    }
+
+    /// Appends the entries whose key is in `keys` to `matches`. It typically reads two or three pages.
+    pub(super) fn find_entries(&self, keys: &RangeInclusive<u64>, matches: &mut Vec<Entry>) -> Result<()> {
+        let key = *keys.start();
+        // Keys in pages below `low` are below `key`, and keys in pages from `high` on are not.
+        let (mut low, mut high, mut low_key, mut high_key) = (0, self.get_page_count(), 0, u64::MAX);
+        let mut page_at_high = None;
+        while low < high {
+            let scaled_distance = u128::from(key - low_key) * u128::from(high - low);
+            let index = low + (scaled_distance / (u128::from(high_key - low_key) + 1)) as u64;
+            let page = self.read_page(index)?;
+            let (first_key, last_key) = (page[0].get_key(), page[page.len() - 1].get_key());
+            if last_key < key {
+                (low, low_key) = (index + 1, last_key);
+            } else {
+                (high, high_key, page_at_high) = (index, first_key.max(key), Some(page));
+                if first_key < key {
+                    break;
+                }
+            }
+        }
+        for index in high..self.get_page_count() {
+            let page = page_at_high.take().map_or_else(|| self.read_page(index), Ok)?;
+            matches.extend_from_slice(select_entries(&page, keys));
+            if page[page.len() - 1].get_key() > *keys.end() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns those of the sorted `entries` whose key is in `keys`.
+pub(super) fn select_entries<'a>(entries: &'a [Entry], keys: &RangeInclusive<u64>) -> &'a [Entry] {
+    let entries = &entries[entries.partition_point(|entry| entry.get_key() < *keys.start())..];
+    &entries[..entries.iter().take_while(|entry| entry.get_key() <= *keys.end()).count()]
+}

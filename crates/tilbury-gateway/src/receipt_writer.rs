@@ -1,0 +1,54 @@
+//! The thread that appends finalized blocks to the receipt store.
+
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::Instant;
+
+use tilbury_ledger::ExecutedBlock;
+use tilbury_storage::StorageError;
+use tilbury_types::{ChainParameters, Height};
+use tokio::sync::oneshot;
+
+use crate::chain_tips::ChainTips;
+use crate::receipt_store::{BlockReceipts, ReceiptStore};
+
+/// Maximum number of queued commands. A full queue delays finalization, which bounds the blocks in memory.
+pub(crate) const WRITER_QUEUE_CAPACITY: usize = 32;
+
+pub(crate) enum WriterCommand {
+    Append(Arc<ExecutedBlock>),
+    /// No block up to this height follows.
+    Complete(Height),
+    /// Reply once all earlier blocks are durable.
+    Flush(oneshot::Sender<()>),
+}
+
+/// Executes `commands` until the channel closes, then syncs `store`.
+pub(crate) fn run_writer(
+    mut store: ReceiptStore,
+    commands: Receiver<WriterCommand>,
+    tips: &ChainTips,
+    parameters: &ChainParameters,
+) -> Result<(), StorageError> {
+    for command in commands {
+        match command {
+            WriterCommand::Append(block) => {
+                let start_time = Instant::now();
+                store.append_block(BlockReceipts {
+                    height: block.header.height,
+                    timestamp_ms: parameters.get_slot_start_ms(block.header.slot),
+                    receipts: &block.receipts,
+                    tree: &block.receipt_tree,
+                })?;
+                metrics::histogram!("tilbury_gateway_store_block_seconds").record(start_time.elapsed());
+            }
+            WriterCommand::Complete(height) => tips.stored_height.send_modify(|stored| *stored = height.max(*stored)),
+            WriterCommand::Flush(reply) => {
+                store.sync()?;
+                // The requester may have stopped waiting.
+                let _ = reply.send(());
+            }
+        }
+    }
+    store.sync()
+}

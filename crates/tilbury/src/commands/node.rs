@@ -1,0 +1,89 @@
+//! `tilbury node`: runs one validator or gateway.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use tilbury_gateway::{Gateway, GatewayConfig};
+use tilbury_node::NodeConfig;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::output::Output;
+
+/// Number of threads for sync and the admin API. Consensus, peers and gateway clients have threads of their own.
+const WORKER_THREAD_COUNT: usize = 2;
+
+/// Run a validator or, with a `[gateway]` section, a gateway, until SIGTERM or SIGINT.
+///
+/// Logs go to standard error, as JSON lines with --json. RUST_LOG sets their level; the default is `info`.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tilbury node --config validator.toml --init\n  tilbury node --config validator.toml")]
+pub(crate) struct Arguments {
+    /// The node's TOML configuration.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Create the signer file of a vote key that has never signed, and exit.
+    #[arg(long)]
+    init: bool,
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let config = NodeConfig::read_file(&arguments.config)?;
+    let gateway_config: Option<GatewayConfig> = (config.gateway.clone().map(|section| section.try_into()).transpose())
+        .with_context(|| format!("{}: invalid [gateway] section", arguments.config.display()))?;
+    if arguments.init {
+        tilbury_node::init_signer(&config)?;
+        let text = format!("Created the signer file in {}", config.data_directory.display());
+        return output.print_result(&serde_json::json!({ "data_directory": config.data_directory }), text);
+    }
+    start_logging(output);
+    rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
+    let result = runtime.block_on(run_node(config, gateway_config));
+    runtime.shutdown_background();
+    result
+}
+
+fn start_logging(output: Output) {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    if output.is_json {
+        logger.json().flatten_event(true).init();
+    } else {
+        logger.with_ansi(std::io::stderr().is_terminal()).init();
+    }
+}
+
+async fn run_node(config: NodeConfig, gateway_config: Option<GatewayConfig>) -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let open_gateway = |gateway_config| -> anyhow::Result<_> {
+        let genesis = Arc::new(tilbury_node::read_genesis_file(&config.genesis_file)?);
+        Ok(Gateway::open(gateway_config, genesis, &config.data_directory)?)
+    };
+    let mut gateway = gateway_config.map(open_gateway).transpose()?;
+    let node = tilbury_node::start_node(config, gateway.as_ref().map(Gateway::get_event_sender)).await?;
+    let run_gateway = async {
+        let Some(gateway) = &mut gateway else { return std::future::pending().await };
+        let address = gateway.serve(Arc::new(node.clone()))?;
+        tracing::info!(%address, "gateway is listening");
+        Err(gateway.wait_for_failure().await)
+    };
+    let result: anyhow::Result<()> = tokio::select! {
+        // A gateway's failure also stops its node, so it is the cause if both have failed.
+        biased;
+        result = run_gateway => result.map_err(Into::into),
+        error = node.wait_for_failure() => Err(error.into()),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    };
+    tracing::info!("shutting down");
+    gateway.iter_mut().for_each(Gateway::stop_serving);
+    node.shut_down().await;
+    if let Some(gateway) = gateway {
+        gateway.shut_down().await?;
+    }
+    result
+}
