@@ -60,7 +60,8 @@ impl ErrorCode {
             | Self::InvalidSignature
             | Self::Expired
             | Self::ValidityTooLong
-            | Self::CannotPayFee | Self::InvalidEvidence => 422,
+            | Self::CannotPayFee
+            | Self::InvalidEvidence => 422,
             Self::RateLimited => 429,
             Self::Internal => 500,
             Self::NotCaughtUp | Self::Overloaded => 503,

@@ -48,7 +48,9 @@ impl ReceiptStream {
 
     /// Returns the number of receipts in this stream according to the account's `record`, if the account exists.
     pub fn get_counter(&self, record: Option<&AccountRecord>) -> u64 {
-        record.map_or(0, |record| self.get_lane().map_or(record.outgoing_sequence, |lane| record.get_incoming_sequence(lane)))
+        record.map_or(0, |record| {
+            self.get_lane().map_or(record.outgoing_sequence, |lane| record.get_incoming_sequence(lane))
+        })
     }
 
     /// Iterates over the streams that contain `receipt`, each with the receipt's sequence number in it.

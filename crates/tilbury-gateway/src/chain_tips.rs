@@ -67,7 +67,8 @@ pub(crate) struct ChainTips {
 
 impl ChainTips {
     pub(crate) fn new(genesis_header: Header) -> Self {
-        let tip = Arc::new(Tip { header: genesis_header, proof: None, encoded_header_proof: Vec::new(), latency_ms: 0 });
+        let tip =
+            Arc::new(Tip { header: genesis_header, proof: None, encoded_header_proof: Vec::new(), latency_ms: 0 });
         Self {
             finalized: watch::Sender::new(tip.clone()),
             committed: watch::Sender::new(tip),

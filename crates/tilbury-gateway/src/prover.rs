@@ -70,7 +70,11 @@ pub(crate) fn read_header(history: &HistoryReader, height: Height) -> Result<Hea
 }
 
 /// Proves the header at `height` against the header at `anchor_height`, which is not lower.
-pub(crate) fn build_ancestry_proof(history: &HistoryReader, height: Height, anchor_height: Height) -> Result<AncestryProof> {
+pub(crate) fn build_ancestry_proof(
+    history: &HistoryReader,
+    height: Height,
+    anchor_height: Height,
+) -> Result<AncestryProof> {
     if height == anchor_height {
         return Ok(AncestryProof { header: read_header(history, height)?, path: Vec::new() });
     }
@@ -177,8 +181,10 @@ impl GatewayState {
         from_sequence: u64,
         to_sequence: u64,
     ) -> Result<(Vec<BlockReceiptProofs>, Arc<Tip>)> {
-        let sequences = from_sequence..=to_sequence.min(from_sequence.saturating_add(MAX_PAGE_RECEIPT_COUNT as u64 - 1));
-        let (blocks, tip) = self.read_receipts(move |reader, tip| Ok((reader.prove_stream(&stream, sequences)?, tip))).await?;
+        let sequences =
+            from_sequence..=to_sequence.min(from_sequence.saturating_add(MAX_PAGE_RECEIPT_COUNT as u64 - 1));
+        let (blocks, tip) =
+            self.read_receipts(move |reader, tip| Ok((reader.prove_stream(&stream, sequences)?, tip))).await?;
         if blocks.is_empty() && self.receipts.get_first_height() > Height(1) {
             // Only the account's counter distinguishes a deleted receipt from a future one.
             let (proof, path) = self.node.prove_account(stream.get_address()).await?;

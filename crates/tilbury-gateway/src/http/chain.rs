@@ -88,7 +88,8 @@ pub(super) async fn get_validators(State(state): SharedState) -> Result<Json<Val
 pub(super) async fn get_account(State(state): SharedState, Path(address): Path<Address>) -> Result<Json<AccountView>> {
     let (proof, path) = state.node.prove_account(address).await?;
     let record = path.get_record(&address).cloned().unwrap_or_default();
-    let balances = record.balances.iter().map(|(asset, amount)| AmountView::new(&state.genesis.assets, *asset, *amount));
+    let balances =
+        record.balances.iter().map(|(asset, amount)| AmountView::new(&state.genesis.assets, *asset, *amount));
     let lanes = record.incoming_sequences.iter().map(|&(lane, incoming_sequence)| LaneView { lane, incoming_sequence });
     Ok(Json(AccountView {
         address,
@@ -145,7 +146,8 @@ pub(super) async fn get_block_contents(State(state): SharedState, Path(height): 
     let reader_state = state.clone();
     let read_contents = move || {
         let blocks = &reader_state.node.get_stores().blocks;
-        let Some((block, batches)) = blocks.read_block(height)?.zip(blocks.read_batch_bytes(height, 0, usize::MAX)?) else {
+        let Some((block, batches)) = blocks.read_block(height)?.zip(blocks.read_batch_bytes(height, 0, usize::MAX)?)
+        else {
             return Err(Failure::new(ErrorCode::Pruned, format!("gateway does not retain the body of block {height}")));
         };
         let bytes = encode(&BlockContents { block, batches });

@@ -89,7 +89,8 @@ async fn admit_request(
     let start_time = Instant::now();
     let response = next.run(request).await;
     if let Some(path) = path {
-        metrics::histogram!("tilbury_gateway_request_seconds", "path" => path.as_str().to_owned()).record(start_time.elapsed());
+        metrics::histogram!("tilbury_gateway_request_seconds", "path" => path.as_str().to_owned())
+            .record(start_time.elapsed());
     }
     Ok(response)
 }
@@ -161,5 +162,8 @@ fn check_item_count(item_name: &str, count: usize, limit: usize) -> Result<()> {
     if count <= limit {
         return Ok(());
     }
-    Err(Failure::new(ErrorCode::RequestTooLarge, format!("request has {count} {item_name}, above the limit of {limit}")))
+    Err(Failure::new(
+        ErrorCode::RequestTooLarge,
+        format!("request has {count} {item_name}, above the limit of {limit}"),
+    ))
 }

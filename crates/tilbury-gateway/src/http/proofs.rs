@@ -14,7 +14,10 @@ use crate::prover::{build_finality_proof, build_payment_proof, check_stream_posi
 /// Proves that a block is final.
 #[utoipa::path(get, path = paths::FINALITY_PROOF, tag = "proofs", params(FinalityQuery),
     responses((status = 200, description = "Borsh `Proof::Finality`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn get_finality_proof(State(state): SharedState, Query(query): Query<FinalityQuery>) -> Result<Binary> {
+pub(super) async fn get_finality_proof(
+    State(state): SharedState,
+    Query(query): Query<FinalityQuery>,
+) -> Result<Binary> {
     let (tip, history) = (state.tips.get_finalized_tip(), state.get_history());
     let proof = match query.height {
         None => (**tip.get_proof()?).clone(),
@@ -62,7 +65,10 @@ pub(super) async fn get_payment_proof(
 /// Proves consecutive payments to a lane, or consecutive receipts of a sender.
 #[utoipa::path(get, path = paths::RECEIPT_PROOFS, tag = "proofs", params(ReceiptsQuery),
     responses((status = 200, description = "Borsh `ReceiptPage`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn get_receipt_proofs(State(state): SharedState, Query(query): Query<ReceiptsQuery>) -> Result<Binary> {
+pub(super) async fn get_receipt_proofs(
+    State(state): SharedState,
+    Query(query): Query<ReceiptsQuery>,
+) -> Result<Binary> {
     let ReceiptsQuery { address, lane, from_sequence, to_sequence, anchor_height } = query;
     let (stream, to_sequence) = (ReceiptStream::new(address, lane), to_sequence.unwrap_or(u64::MAX));
     check_stream_position(&stream, from_sequence)?;

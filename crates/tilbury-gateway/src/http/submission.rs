@@ -35,7 +35,8 @@ async fn submit_to_node(state: &GatewayState, transactions: Vec<Transaction>) ->
         Some(Refusal { index, error: Failure::from(result.err()?).0 })
     };
     let refusals: Vec<_> = (0..).zip(results).filter_map(to_refusal).collect();
-    metrics::counter!("tilbury_gateway_accepted_transactions_total").increment((submitted_count - refusals.len()) as u64);
+    metrics::counter!("tilbury_gateway_accepted_transactions_total")
+        .increment((submitted_count - refusals.len()) as u64);
     metrics::counter!("tilbury_gateway_refused_transactions_total").increment(refusals.len() as u64);
     refusals
 }

@@ -60,7 +60,8 @@ impl Dispatcher {
     }
 
     fn prepare_block(&mut self, executed: Arc<ExecutedBlock>) {
-        let is_new = executed.id.height > self.tips.get_finalized_height() && !self.prepared_blocks.contains_key(&executed.id);
+        let is_new =
+            executed.id.height > self.tips.get_finalized_height() && !self.prepared_blocks.contains_key(&executed.id);
         if !is_new || self.prepared_blocks.len() >= MAX_PREPARED_BLOCK_COUNT {
             return;
         }
@@ -78,7 +79,10 @@ impl Dispatcher {
         match id.height.cmp(&self.tips.get_finalized_height().next()) {
             std::cmp::Ordering::Less => return,
             std::cmp::Ordering::Equal => {}
-            std::cmp::Ordering::Greater => { self.deferred_commit = Some(proof); return; }
+            std::cmp::Ordering::Greater => {
+                self.deferred_commit = Some(proof);
+                return;
+            }
         }
         let tip = self.create_tip(proof);
         if let Some(block) = self.prepared_blocks.get_mut(&id) {

@@ -95,7 +95,8 @@ impl SubscriberRegistry {
     pub(super) fn register_subscriber(self: &Arc<Self>, stream: ReceiptStream, mode: FinalityMode) -> Registration {
         let (sender, queue) = mpsc::channel(SUBSCRIBER_QUEUE_CAPACITY);
         let dropped_height = Arc::new(AtomicU64::new(0));
-        let subscriber = Subscriber { mode, queue: sender, queued_height: Height(0), dropped_height: dropped_height.clone() };
+        let subscriber =
+            Subscriber { mode, queue: sender, queued_height: Height(0), dropped_height: dropped_height.clone() };
         let StreamTable { generation, entries } = &mut *self.0.lock();
         let entry = entries.entry(stream).or_insert_with(|| {
             *generation += 1;

@@ -30,7 +30,8 @@ const PAYMENT_TAG: u8 = 1;
 const ANCESTRY_TAG: u8 = 1;
 
 static PUSH_DELAY: LazyLock<metrics::Histogram> = LazyLock::new(|| metrics::histogram!("tilbury_gateway_push_seconds"));
-static SENT_BYTES: LazyLock<metrics::Counter> = LazyLock::new(|| metrics::counter!("tilbury_gateway_pushed_bytes_total"));
+static SENT_BYTES: LazyLock<metrics::Counter> =
+    LazyLock::new(|| metrics::counter!("tilbury_gateway_pushed_bytes_total"));
 
 /// Why a subscription ends.
 enum Ending {
@@ -142,7 +143,8 @@ impl Subscription {
 
     async fn send_heartbeat(&mut self) -> Result<()> {
         self.state.check_caught_up()?;
-        let sent = self.send_message(&ServerMessage::Heartbeat { finalized_height: self.state.tips.get_finalized_height() });
+        let sent =
+            self.send_message(&ServerMessage::Heartbeat { finalized_height: self.state.tips.get_finalized_height() });
         sent.await
     }
 

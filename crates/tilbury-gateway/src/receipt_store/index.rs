@@ -90,7 +90,10 @@ impl Index {
         });
         let compaction = Some((sender, thread.add_context("start a thread to merge", directory)?));
         let end_position = last_run.map_or(log_range.start, |run| run.end_position);
-        Ok((Self { shared, end_position, memory_end: None, compaction, _lock: lock }, last_run.map(|run| run.last_block)))
+        Ok((
+            Self { shared, end_position, memory_end: None, compaction, _lock: lock },
+            last_run.map(|run| run.last_block),
+        ))
     }
 
     pub(super) fn get_shared_view(&self) -> Arc<RwLock<Arc<IndexView>>> {

@@ -28,7 +28,8 @@ impl KeyHasher {
     pub(super) fn compute_stream_key(&self, stream: &ReceiptStream, sequence: u64) -> u64 {
         let mut bytes = [0; 42];
         bytes[..32].copy_from_slice(&stream.get_address().0);
-        bytes[32..40].copy_from_slice(&(sequence / BUCKET_SIZE * 2 + u64::from(stream.get_lane().is_some())).to_le_bytes());
+        bytes[32..40]
+            .copy_from_slice(&(sequence / BUCKET_SIZE * 2 + u64::from(stream.get_lane().is_some())).to_le_bytes());
         bytes[40..].copy_from_slice(&stream.get_lane().unwrap_or_default().0.to_le_bytes());
         self.0.hash(&bytes) / BUCKET_SIZE * BUCKET_SIZE + sequence % BUCKET_SIZE
     }

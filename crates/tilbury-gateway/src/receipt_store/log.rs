@@ -163,7 +163,8 @@ impl ReceiptLog {
         let view = self.get_view();
         for number in start.get_segment_number()..=self.active_number {
             let Some(file) = view.open_segment(number)? else { continue };
-            let mut offset = if number == start.get_segment_number() { start.get_offset() } else { FIRST_RECORD_OFFSET };
+            let mut offset =
+                if number == start.get_segment_number() { start.get_offset() } else { FIRST_RECORD_OFFSET };
             while offset < file.get_length() {
                 match read_block(&file, number, offset)? {
                     Some(block) => {
@@ -220,7 +221,8 @@ impl ReceiptLog {
             BlockRecord { summary, receipt_count: receipts.len() as u32, group_nodes: get_nodes(GROUP_LEVEL).clone() };
         let block_offset = self.active_file.append(BLOCK_KIND, &encode(&record))? as u32;
         let groups: Vec<_> = get_nodes(CHUNK_LEVEL).chunks(GROUP_CHUNK_COUNT).map(encode).collect();
-        let group_offsets = self.active_file.append_all(GROUP_KIND, &Vec::from_iter(groups.iter().map(Vec::as_slice)))?;
+        let group_offsets =
+            self.active_file.append_all(GROUP_KIND, &Vec::from_iter(groups.iter().map(Vec::as_slice)))?;
 
         let mut chunk_positions = Vec::with_capacity(receipts.len().div_ceil(CHUNK_RECEIPT_COUNT));
         let mut buffers = vec![Vec::new(); GROUP_CHUNK_COUNT];

@@ -165,8 +165,9 @@ impl ReceiptReader {
         let build_chunk_tree = || Ok(MerkleTree::new(receipts.iter().map(Receipt::compute_leaf).collect()));
         let chunk_tree = self.chunk_tree.get_or_load(position, build_chunk_tree)?;
         let group_position = Position::new(position.get_segment_number(), group_offset.into());
-        let group_tree =
-            self.group_tree.get_or_load(group_position, || file.read_value(group_offset.into()).map(MerkleTree::new))?;
+        let group_tree = self
+            .group_tree
+            .get_or_load(group_position, || file.read_value(group_offset.into()).map(MerkleTree::new))?;
         let (receipt_count, block_tree) = self.block_tree.get_or_load(height, || {
             let record: BlockRecord = file.read_value(block_offset.into())?;
             Ok((record.receipt_count, MerkleTree::new(record.group_nodes)))

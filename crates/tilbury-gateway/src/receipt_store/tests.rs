@@ -1,0 +1,250 @@
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+use tilbury_api::ReceiptStream;
+use tilbury_types::{
+    Address, Amount, AssetId, Domain, Lane, ReceiptDetail, ReceiptProof, Reference, ResultCode, TransactionId,
+    Transfer, hash_value,
+};
+
+use super::index::{MAX_MEMORY_BLOCK_COUNT, MERGE_RUN_COUNT};
+use super::*;
+
+const ARCHIVE: ReceiptRetention = ReceiptRetention { max_age_ms: None, max_total_size: None, segment_size: 1 << 16 };
+const SENDER_COUNT: u8 = 3;
+const LANE_STREAM: ReceiptStream = ReceiptStream::Incoming { address: Address([0; 32]), lane: Lane(0) };
+
+/// Generates blocks at one per second, and remembers the expected proofs.
+#[derive(Default)]
+struct History {
+    counters: HashMap<ReceiptStream, u64>,
+    blocks: Vec<(Vec<Receipt>, MerkleTree)>,
+}
+
+impl History {
+    fn increment_counter(&mut self, stream: ReceiptStream) -> u64 {
+        *self.counters.entry(stream).and_modify(|counter| *counter += 1).or_insert(1)
+    }
+
+    /// Generates the next block. Sender 0 is also the recipient, so that its two kinds of stream must stay apart.
+    fn generate_block(&mut self, receipt_count: usize) -> Height {
+        let height = self.blocks.len() + 1;
+        let build_receipt = |index: usize| {
+            let (sender, recipient) = (Address([index as u8 % SENDER_COUNT; 32]), Address([0; 32]));
+            let lane = Lane(index as u16 % 2);
+            let transfer =
+                Transfer { recipient, lane, asset: AssetId(0), amount: Amount(1), reference: Reference::None };
+            let incoming_sequence = self.increment_counter(ReceiptStream::Incoming { address: recipient, lane });
+            Receipt {
+                id: TransactionId(hash_value(Domain::TransactionId, &(height, index)).0),
+                sender,
+                outgoing_sequence: self.increment_counter(ReceiptStream::Outgoing { address: sender }),
+                fee: Amount(1),
+                code: ResultCode::SUCCESS,
+                detail: ReceiptDetail::Transfer { transfer, incoming_sequence },
+            }
+        };
+        let receipts: Vec<_> = (0..receipt_count).map(build_receipt).collect();
+        let tree = MerkleTree::new(receipts.iter().map(Receipt::compute_leaf).collect());
+        self.blocks.push((receipts, tree));
+        Height(height as u64)
+    }
+
+    fn get_block(&self, height: Height) -> BlockReceipts<'_> {
+        let (receipts, tree) = &self.blocks[height.0 as usize - 1];
+        BlockReceipts { height, timestamp_ms: height.0 * 1000, receipts, tree }
+    }
+
+    fn append_blocks(&mut self, store: &mut ReceiptStore, receipt_counts: impl IntoIterator<Item = usize>) {
+        for receipt_count in receipt_counts {
+            let height = self.generate_block(receipt_count);
+            store.append_block(self.get_block(height)).unwrap();
+        }
+    }
+
+    fn build_expected_proofs(
+        &self,
+        height: Height,
+        is_selected: impl Fn(&Receipt) -> bool,
+    ) -> Option<BlockReceiptProofs> {
+        let BlockReceipts { receipts, tree, .. } = self.get_block(height);
+        let selected = (0..).zip(receipts).filter(|(_, receipt)| is_selected(receipt));
+        let proofs: Vec<_> = selected
+            .map(|(index, receipt)| ReceiptProof {
+                receipt: receipt.clone(),
+                index,
+                path: tree.build_path(index.into()),
+            })
+            .collect();
+        (!proofs.is_empty()).then_some(BlockReceiptProofs {
+            height,
+            receipt_count: receipts.len() as u32,
+            receipts: proofs,
+        })
+    }
+
+    /// Asserts that `store` has exactly the generated receipts, by ID and by stream.
+    fn assert_stored(&self, store: &ReceiptStore) {
+        let mut reader = store.get_source().create_reader(Height(u64::MAX));
+        let heights = (1..=self.blocks.len() as u64).map(Height);
+        for stream in self.counters.keys() {
+            let is_in_stream = |receipt: &Receipt| stream.get_sequence(receipt).is_some();
+            let expected = heights.clone().filter_map(|height| self.build_expected_proofs(height, is_in_stream));
+            assert_eq!(reader.prove_stream(stream, 1..=u64::MAX).unwrap(), Vec::from_iter(expected), "{stream:?}");
+        }
+        for height in heights {
+            for receipt in self.get_block(height).receipts {
+                assert_eq!(reader.find_receipt(&receipt.id, height).unwrap(), Some((height, receipt.clone())));
+            }
+        }
+        assert_eq!(reader.prove_receipt(&TransactionId::ZERO).unwrap(), None);
+    }
+}
+
+fn list_files(directory: &Path, extension: &str) -> Vec<PathBuf> {
+    let numbers = tilbury_storage::list_file_numbers(directory, extension).unwrap();
+    numbers.into_iter().map(|number| tilbury_storage::get_numbered_path(directory, number, extension)).collect()
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(Instant::now() < deadline, "condition is still false after 60 s");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
+fn create_store(retention: ReceiptRetention) -> (TempDir, ReceiptStore, History) {
+    let directory = TempDir::new().unwrap();
+    let store = ReceiptStore::open(directory.path(), retention).unwrap();
+    (directory, store, History::default())
+}
+
+#[test]
+fn paths_match_the_block_tree_at_chunk_and_group_boundaries() {
+    let (_directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [0, 1, 2, 15, 16, 17, 33, 1023, 1024, 1025, 1041, 3073]);
+    history.assert_stored(&store);
+    let id = history.get_block(Height(12)).receipts[3072].id;
+    let proof = store.get_source().create_reader(Height(12)).prove_receipt(&id).unwrap();
+    assert_eq!(proof, history.build_expected_proofs(Height(12), |receipt| receipt.id == id));
+    assert_eq!(store.get_source().create_reader(Height(11)).prove_receipt(&id).unwrap(), None);
+}
+
+#[test]
+fn finds_every_receipt_after_merges_and_restarts() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, (0..MAX_MEMORY_BLOCK_COUNT * (MERGE_RUN_COUNT + 1) + 5).map(|index| index % 23));
+    history.assert_stored(&store);
+    wait_until(|| list_files(&directory.path().join("index"), "run").len() == 2);
+    history.assert_stored(&store);
+    drop(store);
+    let mut store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
+    history.append_blocks(&mut store, [7; MAX_MEMORY_BLOCK_COUNT]);
+    history.assert_stored(&store);
+}
+
+#[test]
+fn repeated_blocks_have_no_effect() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [2; MAX_MEMORY_BLOCK_COUNT]);
+    drop(store);
+    let read_log =
+        || list_files(directory.path(), "log").iter().map(|path| std::fs::read(path).unwrap()).collect::<Vec<_>>();
+    let mut store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
+    let expected_log = read_log();
+    (1..=MAX_MEMORY_BLOCK_COUNT as u64)
+        .for_each(|height| store.append_block(history.get_block(Height(height))).unwrap());
+    assert_eq!(read_log(), expected_log);
+    history.assert_stored(&store);
+}
+
+#[test]
+fn recovers_from_an_unsynced_block_that_is_cut_anywhere() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [3]);
+    store.sync().unwrap();
+    let path = &list_files(directory.path(), "log")[0];
+    let synced_size = path.metadata().unwrap().len() as usize;
+    history.append_blocks(&mut store, [18]);
+    drop(store);
+    let bytes = std::fs::read(path).unwrap();
+    for size in (synced_size..bytes.len()).step_by(31) {
+        std::fs::write(path, &bytes[..size]).unwrap();
+        let mut store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
+        let blocks = store.get_source().create_reader(Height(2)).prove_stream(&LANE_STREAM, 1..=100).unwrap();
+        assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.height)), [Height(1)], "size {size}");
+        store.append_block(history.get_block(Height(2))).unwrap();
+        history.assert_stored(&store);
+    }
+}
+
+#[test]
+fn rebuilds_a_missing_or_damaged_index() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [9; 3 * MAX_MEMORY_BLOCK_COUNT + 1]);
+    let index_directory = directory.path().join("index");
+    let damages: [&dyn Fn(); 4] = [
+        &|| std::fs::remove_file(&list_files(&index_directory, "run")[1]).unwrap(),
+        &|| std::fs::write(&list_files(&index_directory, "run")[0], b"TLBY").unwrap(),
+        &|| std::fs::write(index_directory.join("secret"), b"").unwrap(),
+        &|| std::fs::remove_dir_all(&index_directory).unwrap(),
+    ];
+    for damage_index in damages {
+        drop(store);
+        damage_index();
+        store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
+        history.assert_stored(&store);
+    }
+}
+
+#[test]
+fn reports_a_damaged_receipt() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [1]);
+    let path = &list_files(directory.path(), "log")[0];
+    let mut bytes = std::fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    let result = store.get_source().create_reader(Height(1)).prove_stream(&LANE_STREAM, 1..=1);
+    assert!(matches!(result, Err(StorageError::Corrupt { reason, .. }) if reason == "checksum mismatch"));
+}
+
+#[test]
+fn retains_the_configured_age_and_deletes_older_segments_and_runs() {
+    let retention = ReceiptRetention { max_age_ms: Some(80_000), ..ARCHIVE };
+    let (directory, mut store, mut history) = create_store(retention);
+    history.append_blocks(&mut store, [1; 4 * MAX_MEMORY_BLOCK_COUNT]);
+    wait_until(|| list_files(&directory.path().join("index"), "run").len() == 2);
+    drop(store);
+    let store = ReceiptStore::open(directory.path(), retention).unwrap();
+    // A segment spans 11 blocks, and the one from height 166 holds height 176, which is 80 s old.
+    assert_eq!(store.get_source().get_first_height(), Height(166));
+    let mut reader = store.get_source().create_reader(Height(256));
+    assert_eq!(reader.prove_stream(&LANE_STREAM, 165..=256).unwrap(), []);
+    assert_eq!(reader.prove_stream(&LANE_STREAM, 166..=256).unwrap().len(), 91);
+}
+
+#[test]
+fn stays_within_the_configured_size() {
+    let (directory, mut store, mut history) =
+        create_store(ReceiptRetention { max_total_size: Some(200_000), ..ARCHIVE });
+    history.append_blocks(&mut store, [100; 100]);
+    let size: u64 = list_files(directory.path(), "log").iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!((100_000..=200_000).contains(&size), "size is {size}");
+}
+
+#[test]
+fn gap_raises_the_first_height_across_restarts() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [1, 1]);
+    assert_eq!(store.get_source().get_first_height(), Height(1));
+    history.generate_block(1);
+    history.append_blocks(&mut store, [1; MAX_MEMORY_BLOCK_COUNT - 2]);
+    drop(store);
+    let store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
+    assert_eq!(store.get_source().get_first_height(), Height(4));
+    assert_eq!(store.get_source().create_reader(Height(99)).prove_stream(&LANE_STREAM, 1..=99).unwrap().len(), 2);
+}

@@ -9,6 +9,7 @@ mod light;
 mod payments;
 mod terminal;
 mod transfer;
+mod node;
 
 use crate::output::Output;
 
@@ -21,6 +22,7 @@ pub(crate) enum Command {
     Bridge(bridge::Arguments),
     Payments(payments::Arguments),
     Light(light::Arguments),
+    Node(node::Arguments),
 }
 
 impl Command {
@@ -33,6 +35,7 @@ impl Command {
             Self::Bridge(arguments) => bridge::run_command(arguments, output),
             Self::Payments(arguments) => payments::run_command(arguments, output),
             Self::Light(arguments) => light::run_command(arguments, output),
+            Self::Node(arguments) => node::run_command(arguments, output),
         }
     }
 }

@@ -20,7 +20,9 @@ const WORKER_THREAD_COUNT: usize = 2;
 ///
 /// Logs go to standard error, as JSON lines with --json. RUST_LOG sets their level; the default is `info`.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tilbury node --config validator.toml --init\n  tilbury node --config validator.toml")]
+#[command(
+    after_help = "Example:\n  tilbury node --config validator.toml --init\n  tilbury node --config validator.toml"
+)]
 pub(crate) struct Arguments {
     /// The node's TOML configuration.
     #[arg(long, value_name = "FILE")]
@@ -41,7 +43,8 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     }
     start_logging(output);
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
     let result = runtime.block_on(run_node(config, gateway_config));
     runtime.shutdown_background();
     result

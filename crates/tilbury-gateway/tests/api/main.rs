@@ -1,0 +1,10 @@
+//! Tests of a gateway through its sockets. The chain is scripted: it runs the real ledger and stores without consensus,
+//! and a real light client verifies every proof.
+
+mod bad_input;
+mod proofs;
+mod scripted_chain;
+mod submission;
+mod subscriber;
+mod subscriptions;
+mod views;

@@ -1,0 +1,316 @@
+//! A gateway whose node executes, commits and finalizes blocks when the test says so.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use borsh::BorshDeserialize;
+use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+use tilbury_api::{ApiError, BINARY_MEDIA_TYPE, ErrorCode, ReceiptStream, Status, paths};
+use tilbury_gateway::{ChainNode, Gateway, GatewayConfig, NodeProgress};
+use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key, derive_vote_key};
+use tilbury_ledger::{ExecutedBlock, FinalizedState, Ledger, StakingView};
+use tilbury_light::LightClient;
+use tilbury_node::{ChainEvent, ChainStores, ChainWriter, SubmitError};
+use tilbury_types::fixtures::sign_as_validators;
+use tilbury_types::state::StatePath;
+use tilbury_types::*;
+
+const SEAT_COUNT: u16 = 4;
+const CANDIDATE_COUNT: usize = 6;
+pub(crate) const EPOCH_LENGTH: u64 = 8;
+/// The time that light clients use. Every block of a test is earlier, and inside the trusting period.
+pub(crate) const NOW_MS: u64 = 3_600_000;
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(crate) fn get_address(account_index: usize) -> Address {
+    derive_account_key(account_index).get_address()
+}
+
+/// Returns the stream of lane 0 of account `account_index`.
+pub(crate) fn get_lane_stream(account_index: usize) -> ReceiptStream {
+    ReceiptStream::Incoming { address: get_address(account_index), lane: Lane(0) }
+}
+
+pub(crate) struct ScriptedNode {
+    chain_id: ChainId,
+    stores: ChainStores,
+    state: Mutex<(FinalizedState, Option<Arc<FinalityProof>>)>,
+    pub(crate) is_caught_up: AtomicBool,
+    pub(crate) accepted_transactions: Mutex<Vec<Transaction>>,
+}
+
+impl ChainNode for ScriptedNode {
+    fn get_progress(&self) -> NodeProgress {
+        let finalized_height = self.state.lock().0.get_header().height;
+        let is_caught_up = self.is_caught_up.load(Ordering::Relaxed);
+        NodeProgress { is_caught_up, justified_height: finalized_height.next(), finalized_height }
+    }
+
+    fn get_stores(&self) -> &ChainStores {
+        &self.stores
+    }
+
+    fn get_staking_view(&self) -> Option<Arc<StakingView>> {
+        Some(self.state.lock().0.get_staking_view())
+    }
+
+    fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<TransactionId, SubmitError>>> {
+        let accept_transaction = |transaction: Transaction| {
+            let entry = BatchEntry::new(&self.chain_id, transaction.clone())?;
+            entry.verify_signature()?;
+            self.accepted_transactions.lock().push(transaction);
+            Ok(*entry.get_id())
+        };
+        Box::pin(std::future::ready(transactions.into_iter().map(accept_transaction).collect()))
+    }
+
+    fn submit_evidence(&self, _: Evidence) -> BoxFuture<'_, Result<(), SubmitError>> {
+        Box::pin(async { Err(SubmitError::InvalidEvidence("no offender".into())) })
+    }
+
+    fn prove_account(&self, address: Address) -> BoxFuture<'_, Result<(Arc<FinalityProof>, StatePath), SubmitError>> {
+        let (state, proof) = self.state.lock().clone();
+        let result = proof.zip(state.prove_account(&address)).map(|(proof, (_, path))| (proof, path));
+        Box::pin(std::future::ready(result.ok_or(SubmitError::NotCaughtUp)))
+    }
+}
+
+pub(crate) struct ScriptedChain {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) node: Arc<ScriptedNode>,
+    pub(crate) address: String,
+    /// Whether the gateway gets events. Without them it sees a gap, as after a snapshot sync.
+    pub(crate) sends_events: bool,
+    config: GatewayConfig,
+    gateway: Option<Gateway>,
+    ledger: Ledger,
+    writer: ChainWriter,
+    head: BlockId,
+    unfinalized_blocks: Vec<Arc<ExecutedBlock>>,
+    /// The events that a restart repeats.
+    finalizations: Vec<(Vec<Arc<ExecutedBlock>>, Arc<FinalityProof>)>,
+    next_salt: u64,
+    http: reqwest::Client,
+    directory: TempDir,
+}
+
+impl ScriptedChain {
+    pub(crate) fn start() -> Self {
+        Self::start_with(GatewayConfig::default())
+    }
+
+    /// Starts a chain whose two standby candidates replace a validator at each of the first two elections.
+    pub(crate) fn start_with(config: GatewayConfig) -> Self {
+        let mut builder = GenesisBuilder::new(SEAT_COUNT, CANDIDATE_COUNT - usize::from(SEAT_COUNT), 4);
+        (builder.parameters.epoch_length, builder.parameters.switch_delay) = (EPOCH_LENGTH, 2);
+        builder.stakes[SEAT_COUNT.into()..].fill(Stake(1_000_001));
+        let (genesis, allocations) = builder.build();
+        let ledger = Ledger::from_genesis(&genesis, &allocations).unwrap();
+        let directory = TempDir::new().unwrap();
+        let (writer, _) = ChainWriter::open(directory.path(), &genesis, 1 << 30).unwrap();
+        let node = Arc::new(ScriptedNode {
+            chain_id: genesis.compute_chain_id(),
+            stores: writer.stores.clone(),
+            state: Mutex::new((ledger.get_finalized_state(), None)),
+            is_caught_up: AtomicBool::new(true),
+            accepted_transactions: Mutex::default(),
+        });
+        let mut chain = Self {
+            head: genesis.build_header().compute_id(),
+            genesis: Arc::new(genesis),
+            node,
+            address: String::new(),
+            sends_events: true,
+            config: GatewayConfig { listen_address: ([127, 0, 0, 1], 0).into(), ..config },
+            gateway: None,
+            ledger,
+            writer,
+            unfinalized_blocks: Vec::new(),
+            finalizations: Vec::new(),
+            next_salt: 0,
+            http: reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap(),
+            directory,
+        };
+        chain.start_gateway();
+        chain
+    }
+
+    fn start_gateway(&mut self) {
+        let mut gateway = Gateway::open(self.config.clone(), self.genesis.clone(), self.directory.path()).unwrap();
+        self.address = gateway.serve(self.node.clone()).unwrap().to_string();
+        self.gateway = Some(gateway);
+    }
+
+    /// Restarts the gateway on another port.
+    pub(crate) async fn restart_gateway(&mut self) {
+        self.gateway.take().unwrap().shut_down().await.unwrap();
+        self.start_gateway();
+    }
+
+    /// Repeats all finalizations, as a restarted node does.
+    pub(crate) async fn repeat_finalizations(&self) {
+        for (blocks, proof) in self.finalizations.clone() {
+            self.send_event(ChainEvent::Finalized { blocks, proof: Some(proof) }).await;
+        }
+    }
+
+    /// Sends `event` and waits until the gateway has processed it.
+    async fn send_event(&self, event: ChainEvent) {
+        if self.sends_events {
+            let events = self.gateway.as_ref().unwrap().get_event_sender();
+            let (reply, flushed) = tokio::sync::oneshot::channel();
+            assert!(events.send(event).await.is_ok() && events.send(ChainEvent::Flush(reply)).await.is_ok());
+            flushed.await.unwrap();
+        }
+    }
+
+    pub(crate) fn get_id(&self, transaction: &Transaction) -> TransactionId {
+        transaction.body.compute_id(&self.node.chain_id)
+    }
+
+    pub(crate) fn create_light_client(&self) -> LightClient {
+        LightClient::from_genesis(&self.genesis).unwrap()
+    }
+
+    pub(crate) fn sign_transfer(&mut self, sender: usize, recipient: usize, amount: u64, invoice: &str) -> Transaction {
+        self.next_salt += 1;
+        let reference = Reference::Invoice(ShortBytes::new(invoice.as_bytes()).unwrap());
+        let recipient = get_address(recipient);
+        let transfer = Transfer { recipient, lane: Lane(0), asset: PAYMENT_ASSET, amount: Amount(amount), reference };
+        let valid_until_ms = self.genesis.parameters.get_slot_start_ms(Slot(self.head.height.0)) + 60_000;
+        let key = derive_account_key(sender);
+        Transaction::sign(&self.node.chain_id, &key, self.next_salt, valid_until_ms, Action::Transfer(transfer))
+    }
+
+    /// Returns `count` transfers from account 0 to account 1.
+    pub(crate) fn sign_payments(&mut self, count: usize) -> Vec<Transaction> {
+        (0..count).map(|_| self.sign_transfer(0, 1, 100, "")).collect()
+    }
+
+    /// Returns all candidates' checkpoint signatures if the head is a term's root.
+    fn sign_checkpoints(&self) -> Vec<Operation> {
+        let term = self.genesis.parameters.get_elected_term(self.head.height);
+        if self.head.height != self.genesis.parameters.get_root_height(term) {
+            return Vec::new();
+        }
+        let root = self.ledger.get_executed_block(&self.head.hash);
+        let checkpoint =
+            Checkpoint::from_root(term, &root.map_or(self.genesis.build_header(), |root| root.header.clone()));
+        let message = Statement::Checkpoint(checkpoint).to_message(&self.node.chain_id);
+        let sign_checkpoint = |key: BlsSecretKey| {
+            let (vote_key, signature) = (key.get_public_key(), key.sign(&message));
+            Operation::CheckpointSignature(CheckpointSignature { checkpoint, vote_key, signature })
+        };
+        (0..CANDIDATE_COUNT).map(derive_vote_key).map(sign_checkpoint).collect()
+    }
+
+    /// Executes a block with `transactions` on top of the head.
+    pub(crate) async fn execute_block(&mut self, transactions: &[Transaction]) {
+        let build_batch = |chunk: &[Transaction]| {
+            let entries =
+                chunk.iter().map(|transaction| BatchEntry::new(&self.node.chain_id, transaction.clone()).unwrap());
+            Arc::new(Batch::new(entries.collect()).unwrap())
+        };
+        let batches: Vec<_> = transactions.chunks(MAX_BATCH_TRANSACTION_COUNT).map(build_batch).collect();
+        let (parent, slot) = (self.head, Slot(self.head.height.0 + 1));
+        let template = BlockTemplate { parent, slot, source: parent, proposer: SeatIndex(0), attestations: Vec::new() };
+        let (block, executed) = self.ledger.build_block(template, self.sign_checkpoints(), &batches).unwrap();
+        self.writer.log.append_block(&block, &batches).unwrap();
+        self.head = executed.id;
+        self.unfinalized_blocks.push(executed.clone());
+        self.send_event(ChainEvent::Executed(executed)).await;
+    }
+
+    fn sign_statement(&self, block: &ExecutedBlock, statement: &Statement) -> QuorumSignature {
+        let is_seated =
+            |index: &usize| block.validator_set.find_seat(&derive_vote_key(*index).get_public_key()).is_some();
+        sign_as_validators(&self.node.chain_id, &block.validator_set, statement, (0..CANDIDATE_COUNT).filter(is_seated))
+    }
+
+    /// Reports a commit certificate for the head.
+    pub(crate) async fn commit_head(&self) {
+        let block = self.unfinalized_blocks.last().unwrap();
+        let term = self.genesis.parameters.get_term(block.id.height);
+        let signature = self.sign_statement(block, &Statement::Commit(CommitVote { term, block: block.id }));
+        let certificate = FinalityCertificate::Commit(signature);
+        let proof = FinalityProof { header: block.header.clone(), certificate, ancestor: None };
+        self.send_event(ChainEvent::Committed(Arc::new(proof))).await;
+    }
+
+    /// Finalizes the `count` lowest executed blocks with one direct-child proof.
+    pub(crate) async fn finalize_blocks(&mut self, count: usize) {
+        let blocks: Vec<_> = self.unfinalized_blocks.drain(..count).collect();
+        let last = blocks.last().unwrap();
+        let (term, child_hash) = (self.genesis.parameters.get_term(last.id.height), Hash([1; 32]));
+        let vote = Vote { term, source: last.id, target: BlockId { height: last.id.height.next(), hash: child_hash } };
+        let signature = self.sign_statement(last, &Statement::Vote(vote));
+        let certificate = FinalityCertificate::DirectChild { term, child_hash, signature };
+        let proof = Arc::new(FinalityProof { header: last.header.clone(), certificate, ancestor: None });
+        self.writer.log.append_finalized(&Vec::from_iter(blocks.iter().map(|block| block.id)), &proof).unwrap();
+        self.writer.log.sync().unwrap();
+        for block in &blocks {
+            self.writer.archive_block(block, (block.id == last.id).then_some(&*proof)).unwrap();
+        }
+        self.ledger.finalize(&last.id.hash).unwrap();
+        self.finalizations.push((blocks.clone(), proof.clone()));
+        *self.node.state.lock() = (self.ledger.get_finalized_state(), Some(proof.clone()));
+        self.send_event(ChainEvent::Finalized { blocks, proof: Some(proof) }).await;
+    }
+
+    /// Executes and finalizes `block_count` blocks, each with `payment_count` of [`Self::sign_payments`].
+    pub(crate) async fn produce_blocks(&mut self, block_count: u64, payment_count: usize) {
+        for _ in 0..block_count {
+            let transactions = self.sign_payments(payment_count);
+            self.execute_block(&transactions).await;
+            self.finalize_blocks(1).await;
+        }
+    }
+
+    pub(crate) fn build_get(&self, path: &str) -> reqwest::RequestBuilder {
+        self.http.get(format!("http://{}{path}", self.address))
+    }
+
+    pub(crate) fn build_post(&self, path: &str, body: impl Into<reqwest::Body>) -> reqwest::RequestBuilder {
+        self.http.post(format!("http://{}{path}", self.address)).body(body)
+    }
+
+    pub(crate) fn build_binary_post(&self, path: &str, body: Vec<u8>) -> reqwest::RequestBuilder {
+        self.build_post(path, body).header("content-type", BINARY_MEDIA_TYPE)
+    }
+
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, path: &str) -> T {
+        serde_json::from_slice(&send_request(self.build_get(path)).await.unwrap()).unwrap()
+    }
+
+    pub(crate) async fn get_binary<T: BorshDeserialize>(&self, path: &str) -> T {
+        decode(&send_request(self.build_get(path)).await.unwrap()).unwrap()
+    }
+
+    pub(crate) async fn get_error_code(&self, path: &str) -> ErrorCode {
+        send_request(self.build_get(path)).await.expect_err(path).code
+    }
+
+    pub(crate) async fn wait_for_subscriber_count(&self, count: usize) {
+        let deadline = Instant::now() + TIMEOUT;
+        while self.get_json::<Status>(paths::STATUS).await.subscriber_count != count {
+            assert!(Instant::now() < deadline, "subscriber_count is not {count}");
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+}
+
+/// Returns the body of a successful response, or the refusal, whose HTTP status must match its code.
+pub(crate) async fn send_request(request: reqwest::RequestBuilder) -> Result<Vec<u8>, ApiError> {
+    let response = request.send().await.unwrap();
+    let (status, body) = (response.status().as_u16(), response.bytes().await.unwrap());
+    if status == 200 {
+        return Ok(body.into());
+    }
+    let error: ApiError = serde_json::from_slice(&body).unwrap();
+    assert_eq!(status, error.code.get_http_status());
+    Err(error)
+}

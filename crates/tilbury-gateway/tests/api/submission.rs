@@ -1,0 +1,95 @@
+use futures_util::SinkExt;
+use serde_json::json;
+use tilbury_api::{
+    ErrorCode, LookupRequest, MAX_SUBMIT_TRANSACTION_COUNT, Refusal, SubmitMessage, SubmitReply, SubmitResponse,
+    TransactionState, paths,
+};
+use tilbury_types::{Height, ResultCode, Transaction, TransactionId, decode, encode};
+use tokio_tungstenite::tungstenite::Message;
+
+use crate::scripted_chain::{ScriptedChain, send_request};
+use crate::subscriber::{open_socket, receive_bytes};
+
+/// Returns a valid transaction, one with a wrong signature and one for another chain.
+fn build_transactions(chain: &mut ScriptedChain) -> Vec<Transaction> {
+    let mut transactions = chain.sign_payments(3);
+    transactions[1].body.salt += 100;
+    transactions[2].body.chain_prefix = [0; 4];
+    transactions
+}
+
+fn list_codes(refusals: &[Refusal]) -> Vec<(u32, ErrorCode)> {
+    refusals.iter().map(|refusal| (refusal.index, refusal.error.code)).collect()
+}
+
+const EXPECTED_CODES: [(u32, ErrorCode); 2] = [(1, ErrorCode::InvalidSignature), (2, ErrorCode::ForeignChain)];
+
+#[tokio::test]
+async fn json_submission_has_a_result_per_transaction() {
+    let mut chain = ScriptedChain::start();
+    let transactions = build_transactions(&mut chain);
+    let encoded = transactions.iter().map(|transaction| hex::encode(encode(transaction)));
+    let texts: Vec<String> = ["zz".into(), "00".into()].into_iter().chain(encoded).collect();
+    let body = send_request(chain.build_post(paths::TRANSACTIONS, json!({ "transactions": texts }).to_string())).await;
+    let response: SubmitResponse = serde_json::from_slice(&body.unwrap()).unwrap();
+    let results = response
+        .results
+        .into_iter()
+        .map(|result| (result.id, result.is_accepted, result.error.map(|error| error.code)));
+    let get_id = |index: usize| Some(chain.get_id(&transactions[index]));
+    let expected = [
+        (None, false, Some(ErrorCode::InvalidTransaction)),
+        (None, false, Some(ErrorCode::InvalidTransaction)),
+        (get_id(0), true, None),
+        (get_id(1), false, Some(ErrorCode::InvalidSignature)),
+        (get_id(2), false, Some(ErrorCode::ForeignChain)),
+    ];
+    assert_eq!(Vec::from_iter(results), expected);
+    assert_eq!(*chain.node.accepted_transactions.lock(), transactions[..1]);
+}
+
+#[tokio::test]
+async fn binary_submission_lists_only_the_refusals() {
+    let mut chain = ScriptedChain::start();
+    let body = encode(&build_transactions(&mut chain));
+    let response = send_request(chain.build_binary_post(paths::TRANSACTIONS, body)).await.unwrap();
+    assert_eq!(list_codes(&decode::<Vec<Refusal>>(&response).unwrap()), EXPECTED_CODES);
+}
+
+#[tokio::test]
+async fn submission_stream_answers_every_message_and_survives_bad_ones() {
+    let mut chain = ScriptedChain::start();
+    let mut socket = open_socket(&chain, paths::SUBMISSION_STREAM).await.unwrap();
+    let transactions = build_transactions(&mut chain);
+    let too_many = vec![transactions[0].clone(); MAX_SUBMIT_TRANSACTION_COUNT + 1];
+    let mut messages = vec![vec![1, 2, 3], encode(&SubmitMessage { request_id: 1, transactions: too_many })];
+    messages
+        .extend((2..50).map(|request_id| encode(&SubmitMessage { request_id, transactions: transactions.clone() })));
+    for message in messages {
+        socket.send(Message::binary(message)).await.unwrap();
+    }
+    let mut replies = Vec::new();
+    for _ in 0..50 {
+        let SubmitReply { request_id, result } = decode(&receive_bytes(&mut socket).await).unwrap();
+        replies.push((request_id, result.map(|refusals| list_codes(&refusals)).map_err(|error| error.code)));
+    }
+    replies.sort_by_key(|reply| reply.0);
+    let mut expected = vec![(0, Err(ErrorCode::MalformedRequest)), (1, Err(ErrorCode::RequestTooLarge))];
+    expected.extend((2..50).map(|request_id| (request_id, Ok(EXPECTED_CODES.to_vec()))));
+    assert_eq!(replies, expected);
+}
+
+#[tokio::test]
+async fn lookup_distinguishes_final_pending_and_unknown() {
+    let mut chain = ScriptedChain::start();
+    let transactions = [chain.sign_transfer(0, 1, u64::MAX / 2, ""), chain.sign_transfer(0, 1, 1, "")];
+    chain.execute_block(&transactions[..1]).await;
+    chain.execute_block(&transactions[1..]).await;
+    chain.finalize_blocks(1).await;
+    let ids = [chain.get_id(&transactions[0]), chain.get_id(&transactions[1]), TransactionId::ZERO].repeat(100);
+    let request =
+        chain.build_binary_post(paths::TRANSACTION_LOOKUP, encode(&LookupRequest { from_height: Height(1), ids }));
+    let states: Vec<TransactionState> = decode(&send_request(request).await.unwrap()).unwrap();
+    let failed = TransactionState::Final { height: Height(1), code: ResultCode::INSUFFICIENT_FUNDS };
+    assert_eq!(states, [failed, TransactionState::Pending, TransactionState::Unknown].repeat(100));
+}
