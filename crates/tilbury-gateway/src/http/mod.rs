@@ -55,8 +55,6 @@ fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::TRANSACTION_LOOKUP, post(transactions::look_up_transactions))
         .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
         .route(paths::FINALITY_PROOF, get(proofs::get_finality_proof))
-        .route(paths::HANDOFF_PROOF, get(proofs::get_handoff_proof))
-        .route(paths::CATCH_UP, get(proofs::get_catch_up_page))
         .route(paths::PAYMENT_PROOF, get(proofs::get_payment_proof))
         .route(paths::RECEIPT_PROOFS, get(proofs::get_receipt_proofs))
         .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
@@ -65,6 +63,9 @@ fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::STATUS, get(chain::get_status))
         .route(paths::GENESIS, get(chain::get_genesis))
         .route(paths::OPENAPI, get(openapi::get_document))
+        // A set change is valid at any age, and a client checks the timestamp of a page's head.
+        .route(paths::HANDOFF_PROOF, get(proofs::get_handoff_proof))
+        .route(paths::CATCH_UP, get(proofs::get_catch_up_page))
         .merge(chain_routes)
         .fallback(async |uri: Uri| Failure::new(ErrorCode::NotFound, format!("no such path: {}", uri.path())))
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {

@@ -74,7 +74,7 @@ async fn bad_body_is_refused_and_submits_nothing() {
 }
 
 #[tokio::test]
-async fn gateway_that_is_not_caught_up_serves_only_its_status() {
+async fn gateway_that_is_not_caught_up_refuses_to_answer_as_current() {
     let mut chain = ScriptedChain::start();
     chain.produce_blocks(2, 1).await;
     chain.node.is_caught_up.store(false, Ordering::Relaxed);

@@ -6,10 +6,10 @@ mod client_arguments;
 mod consumer;
 mod invoice;
 mod light;
+mod node;
 mod payments;
 mod terminal;
 mod transfer;
-mod node;
 
 use crate::output::Output;
 
