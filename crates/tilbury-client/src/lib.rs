@@ -21,6 +21,7 @@ mod gateway;
 pub mod payer;
 pub mod payment_file;
 mod query;
+mod reference;
 mod storage;
 mod submitter;
 mod subscription;
@@ -36,6 +37,7 @@ pub use consumer::{
 pub use error::{ClientError, GatewayError, StorageError};
 pub use gateway::{Gateway, GatewayConfig, GatewayConfigError, GatewayPool, limit_response_time};
 pub use query::{CatchUpStatistics, QueryClient, QueryConfig};
+pub use reference::{ReferenceTextError, parse_reference_text};
 pub use rusqlite;
 pub use storage::{StateFile, StateStore, open_state_store, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};

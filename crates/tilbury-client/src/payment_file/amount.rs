@@ -25,6 +25,9 @@ pub enum AmountCellError {
     /// The text has different values with a decimal point and with a decimal comma.
     #[error("is ambiguous, because its separator can mark thousands or decimals; set --decimal-separator")]
     Ambiguous,
+    /// The text is in scientific notation, to which a spreadsheet rounds a long number.
+    #[error("is in scientific notation, which can be rounded; format the column as a number with all its digits")]
+    Scientific,
     /// The amount is not a whole number of base units.
     #[error("has more than the {1} decimal places of {0}")]
     TooPrecise(String, u8),
@@ -91,6 +94,9 @@ pub(super) fn parse_amount_cell(
     separator: Option<DecimalSeparator>,
 ) -> Result<Amount, AmountCellError> {
     let number = strip_currency(text, asset);
+    if number.contains(['e', 'E']) && number.replace(',', ".").parse::<f64>().is_ok() {
+        return Err(AmountCellError::Scientific);
+    }
     let [point_digits, comma_digits] = [DecimalSeparator::Point, DecimalSeparator::Comma]
         .map(|candidate| split_digits(number, candidate).filter(|_| separator.is_none_or(|known| known == candidate)));
     let Digits { integer, fraction } = match (point_digits, comma_digits) {
@@ -144,10 +150,10 @@ mod tests {
 
     #[test]
     fn rejects_amounts_that_would_need_a_guess() {
-        for text in ["", ".", "-5", "(5)", "5-", "+5", "1.2E+11", "€5", "5 EUR", "1,2,3", "12 34", "1.2.3", "5%", "５"]
-        {
+        for text in ["", ".", "-5", "(5)", "5-", "+5", "€5", "5 EUR", "1,2,3", "12 34", "1.2.3", "5%", "５"] {
             assert_eq!(parse_dollars(text, None), Err(AmountCellError::Malformed("USD".into())), "{text}");
         }
+        assert_eq!(parse_dollars("1.23457E+11", None), Err(AmountCellError::Scientific));
         assert_eq!(parse_dollars("0.125", None), Err(AmountCellError::TooPrecise("USD".into(), 2)));
         assert_eq!(parse_dollars("0.00", None), Err(AmountCellError::OutOfRange));
         assert_eq!(parse_dollars("184467440737095516.16", None), Err(AmountCellError::OutOfRange));

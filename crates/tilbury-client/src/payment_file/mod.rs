@@ -11,7 +11,9 @@ use std::io::Read;
 
 pub use amount::{AmountCellError, DecimalSeparator};
 use table::{Column, MAX_TITLE_ROW_COUNT, Row, Table};
-use tilbury_types::{Amount, AssetId, AssetRecord, Lane, MAX_LANE_COUNT, Reference, ShortBytes, Transfer};
+use tilbury_types::{Amount, AssetId, AssetRecord, Lane, MAX_LANE_COUNT, Reference, Transfer};
+
+use crate::parse_reference_text;
 
 /// Maximum size of a payment file.
 pub const MAX_FILE_SIZE: u64 = 256 << 20;
@@ -219,30 +221,21 @@ fn parse_cell<T, E: fmt::Display>(
 }
 
 fn parse_lane(cell: &str) -> Result<Lane, String> {
-    let lane = cell.parse().ok().filter(|lane: &Lane| lane.0 < MAX_LANE_COUNT);
+    // Data-frame libraries write an integer column that has empty cells as floating-point numbers.
+    let lane = cell.strip_suffix(".0").unwrap_or(cell).parse().ok().filter(|lane: &Lane| lane.0 < MAX_LANE_COUNT);
     lane.ok_or_else(|| format!("is not an integer below {MAX_LANE_COUNT}"))
 }
 
 fn parse_reference(row: &Row) -> Result<Reference, RowProblem> {
     let parse_refund = |cell: &str| cell.parse().map(Reference::Refund).map_err(|_| "is not a transaction ID");
     let references = [
-        parse_cell(row, Column::Invoice, "reference", |cell| parse_text(cell).map(Reference::Invoice)),
+        parse_cell(row, Column::Invoice, "reference", |cell| parse_reference_text(cell).map(Reference::Invoice)),
         parse_cell(row, Column::PartnerAddress, "partner_address", |cell| {
-            parse_text(cell).map(Reference::PartnerAddress)
+            parse_reference_text(cell).map(Reference::PartnerAddress)
         }),
         parse_cell(row, Column::Refund, "refund", parse_refund),
     ];
     let mut references = references.into_iter().flatten();
     let reference = references.next().unwrap_or(Ok(Reference::None));
     if references.next().is_some() { Err(RowProblem::MultipleReferences) } else { reference }
-}
-
-fn parse_text(cell: &str) -> Result<ShortBytes, String> {
-    if cell.contains(char::REPLACEMENT_CHARACTER) {
-        return Err("is not UTF-8; save the file as CSV UTF-8".into());
-    }
-    if cell.contains(char::is_control) {
-        return Err("contains a line break or another control character".into());
-    }
-    ShortBytes::new(cell.as_bytes()).map_err(|error| format!("is too long: {error}"))
 }

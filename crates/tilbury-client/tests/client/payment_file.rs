@@ -35,7 +35,7 @@ fn spreadsheet_dialects_give_the_same_payments() {
         "sep=;\rTo;AMOUNT;Invoice\rADDRESS;1.234,50;März\rADDRESS;7,00;b\r",
         "Payroll, March\n\nName\tmemo\t Recipient Address \tamount\nAda\tMärz\t ADDRESS \t$1,234.50\nBo\tb\tADDRESS\t7\nTotal\t\t\t1241.50\n",
         "address|currency|amount|reference\nADDRESS|usd|1 234,50|März\naddress|currency|amount|reference\nADDRESS||7 USD|b\n",
-        "recipient, amount, reference\nADDRESS, 1234.50, März\nADDRESS, 7, b\n",
+        "recipient, amount, reference\nADDRESS, 1234.50, Ma\u{308}rz\nADDRESS, 7, b\n",
     ] {
         assert_eq!(read_transfers(text, DEFAULT_OPTIONS), Ok(expected.clone()), "{text}");
     }

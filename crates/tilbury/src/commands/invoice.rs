@@ -2,10 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Context;
 use serde_json::json;
 use tilbury_api::AmountView;
-use tilbury_client::{Invoice, Terminal};
+use tilbury_client::{Invoice, Terminal, parse_reference_text};
 use tilbury_types::ShortBytes;
 
 use super::client_arguments::{GenesisArguments, parse_price};
@@ -22,8 +21,8 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "FILE")]
     state: PathBuf,
     /// The identifier that the payer passes to `transfer --reference`.
-    #[arg(long, value_name = "TEXT")]
-    reference: String,
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text)]
+    reference: ShortBytes,
     /// The price, such as 12.50.
     #[arg(long)]
     amount: String,
@@ -35,11 +34,11 @@ pub(crate) struct Arguments {
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let genesis = arguments.genesis.read_genesis()?;
     let (asset, amount) = parse_price(&genesis, arguments.asset.as_deref(), &arguments.amount)?;
-    let reference = ShortBytes::new(arguments.reference.as_bytes()).context("--reference")?;
-    Terminal::add_invoices(&arguments.state, &[Invoice { reference, asset, amount }])?;
+    let reference = String::from_utf8_lossy(arguments.reference.as_slice());
+    Terminal::add_invoices(&arguments.state, &[Invoice { reference: arguments.reference.clone(), asset, amount }])?;
     let AmountView { asset, value } = AmountView::new(&genesis.assets, asset, amount);
     output.print_result(
-        &json!({ "reference": arguments.reference, "asset": asset, "amount": value }),
-        format_args!("invoice {:?}: {value} {asset}", arguments.reference),
+        &json!({ "reference": reference, "asset": asset, "amount": value }),
+        format_args!("invoice {reference:?}: {value} {asset}"),
     )
 }

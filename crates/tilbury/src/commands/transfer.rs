@@ -12,7 +12,9 @@ use tilbury_client::payer::{
     BatchName, Fate, Journal, PayError, Payer, PayerConfig, Progress, RowResult, format_results,
 };
 use tilbury_client::payment_file::{DecimalSeparator, PaymentRow, ReadOptions};
-use tilbury_client::{QueryClient, QueryConfig, SubscriptionConfig, open_state_store, write_file_atomically};
+use tilbury_client::{
+    QueryClient, QueryConfig, SubscriptionConfig, open_state_store, parse_reference_text, write_file_atomically,
+};
 use tilbury_light::LightClient;
 use tilbury_types::{Address, Genesis, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
 
@@ -85,11 +87,11 @@ pub(crate) struct Arguments {
     #[arg(long, default_value = "0", value_parser = create_lane_parser(), help_heading = "One payment")]
     lane: Lane,
     /// The recipient's invoice identifier.
-    #[arg(long, value_name = "TEXT", group = "purpose", help_heading = "One payment")]
-    reference: Option<String>,
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, group = "purpose", help_heading = "One payment")]
+    reference: Option<ShortBytes>,
     /// The account on the partner ledger that the bridge pays.
-    #[arg(long, value_name = "TEXT", group = "purpose", help_heading = "One payment")]
-    partner_address: Option<String>,
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, group = "purpose", help_heading = "One payment")]
+    partner_address: Option<ShortBytes>,
     /// The transfer that this one refunds.
     #[arg(long, value_name = "ID", group = "purpose", help_heading = "One payment")]
     refund: Option<TransactionId>,
@@ -145,10 +147,8 @@ impl Arguments {
         let (recipient, amount) = self.to.zip(self.amount.as_deref()).context("--to and --amount are required")?;
         let (asset, amount) = parse_price(genesis, self.asset.as_deref(), amount)?;
         let reference = match (&self.reference, &self.partner_address, self.refund) {
-            (Some(text), ..) => Reference::Invoice(ShortBytes::new(text.as_bytes()).context("--reference")?),
-            (_, Some(text), _) => {
-                Reference::PartnerAddress(ShortBytes::new(text.as_bytes()).context("--partner-address")?)
-            }
+            (Some(bytes), ..) => Reference::Invoice(bytes.clone()),
+            (_, Some(bytes), _) => Reference::PartnerAddress(bytes.clone()),
             (.., refund) => refund.map_or(Reference::None, Reference::Refund),
         };
         Ok(vec![PaymentRow {
