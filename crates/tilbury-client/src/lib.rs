@@ -12,6 +12,7 @@
 
 #![forbid(unsafe_code)]
 
+mod action;
 mod bridge;
 mod connection;
 mod consumer;
@@ -29,6 +30,7 @@ mod terminal;
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+pub use action::{ActionError, execute_action};
 pub use bridge::{Bridge, PartnerBalance};
 pub use consumer::{
     Consumer, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, read_consumer_role,

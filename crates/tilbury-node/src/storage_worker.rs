@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
-use tilbury_consensus::{DurableState, PersistId, SignerState};
+use tilbury_consensus::{PersistId, SignerState};
 use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::{RetentionPolicy, SignerFile, StoredBlock};
 use tilbury_types::{FinalityProof, Height, encode};
@@ -29,7 +29,7 @@ pub(crate) struct Finalization {
 
 pub(crate) enum StorageJob {
     /// See [`tilbury_consensus::Effect::Persist`].
-    Persist { id: PersistId, blocks: Vec<StoredBlock>, state: Option<DurableState>, signer_state: Option<SignerState> },
+    Persist { id: PersistId, blocks: Vec<StoredBlock>, state: Option<Vec<u8>>, signer_state: Option<SignerState> },
     /// Appends the blocks, unless they are stored already, and marks them final.
     Finalize(Finalization),
     /// Replaces the log with the single block of a downloaded snapshot.
@@ -104,7 +104,7 @@ impl StorageWorker {
             StorageJob::Persist { id, blocks, state, signer_state } => {
                 completions.needs_sync |= !blocks.is_empty() || state.is_some();
                 blocks.iter().try_for_each(|stored| log.append_block(&stored.block, &stored.batches))?;
-                state.iter().try_for_each(|state| log.append_state(&encode(state)))?;
+                state.iter().try_for_each(|state| log.append_state(state))?;
                 completions.persist_id = Some(id);
                 completions.signer_state = signer_state.or(completions.signer_state);
             }

@@ -180,7 +180,11 @@ impl Genesis {
         Ok(())
     }
 
-    fn validate_assets(&self) -> Result<(), GenesisError> {
+    /// Checks the number of assets, and their codes and precisions.
+    ///
+    /// # Errors
+    /// Returns [`GenesisError::AssetCount`] or [`GenesisError::InvalidAsset`].
+    pub fn validate_assets(&self) -> Result<(), GenesisError> {
         if !(1..=MAX_ASSET_COUNT).contains(&self.assets.len()) {
             return Err(GenesisError::AssetCount(self.assets.len()));
         }

@@ -48,6 +48,7 @@ impl Driver {
                     held.to_stored()
                 };
                 let blocks = blocks.into_iter().map(to_stored).collect();
+                let state = state.as_ref().map(encode);
                 self.send_to_storage(StorageJob::Persist { id, blocks, state, signer_state })?;
             }
             Effect::Finalize { blocks, proof } => self.finalize_blocks(&blocks, proof)?,

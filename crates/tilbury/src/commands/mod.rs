@@ -4,10 +4,15 @@ mod balance;
 mod bridge;
 mod client_arguments;
 mod consumer;
+mod genesis;
 mod invoice;
+mod key;
 mod light;
 mod node;
+mod operator_arguments;
 mod payments;
+mod signer;
+mod staking;
 mod terminal;
 mod transfer;
 
@@ -23,6 +28,10 @@ pub(crate) enum Command {
     Payments(payments::Arguments),
     Light(light::Arguments),
     Node(node::Arguments),
+    Key(key::Arguments),
+    Genesis(genesis::Arguments),
+    Staking(staking::Arguments),
+    Signer(signer::Arguments),
 }
 
 impl Command {
@@ -36,6 +45,10 @@ impl Command {
             Self::Payments(arguments) => payments::run_command(arguments, output),
             Self::Light(arguments) => light::run_command(arguments, output),
             Self::Node(arguments) => node::run_command(arguments, output),
+            Self::Key(arguments) => key::run_command(arguments, output),
+            Self::Genesis(arguments) => genesis::run_command(arguments, output),
+            Self::Staking(arguments) => staking::run_command(arguments, output),
+            Self::Signer(arguments) => signer::run_command(arguments, output),
         }
     }
 }

@@ -1,0 +1,108 @@
+//! The ceremony file: everything in a genesis document except the validators.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use serde::Deserialize;
+use tilbury_api::parse_amount;
+use tilbury_client::payment_file::{ReadOptions, read_payment_file};
+use tilbury_types::{Address, Allocation, Amount, AssetRecord, ChainParameters, Stake};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct CeremonyDocument {
+    pub(crate) network_name: String,
+    #[serde(default)]
+    pub(crate) is_test_network: bool,
+    genesis_time: toml::value::Datetime,
+    pub(crate) authority: Address,
+    balances_file: PathBuf,
+    #[serde(default)]
+    parameters: ParameterOverrides,
+    assets: Vec<AssetDocument>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ParameterOverrides {
+    seat_count: Option<u16>,
+    max_swap_count: Option<u16>,
+    slot_duration_ms: Option<u64>,
+    epoch_length: Option<u64>,
+    switch_delay: Option<u64>,
+    unbonding_period_ms: Option<u64>,
+    trusting_period_ms: Option<u64>,
+    minimum_stake: Option<String>,
+    max_block_transaction_count: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AssetDocument {
+    code: String,
+    decimals: u8,
+    fee: String,
+    issuer: Option<Address>,
+}
+
+const DEFAULT_SEAT_COUNT: u16 = 45;
+
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+impl CeremonyDocument {
+    pub(crate) fn read_file(path: &Path) -> Result<Self> {
+        let mut document: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+        document.balances_file = path.with_file_name(&document.balances_file);
+        Ok(document)
+    }
+
+    /// Returns the assets with a supply of zero.
+    pub(crate) fn build_assets(&self) -> Result<Vec<AssetRecord>> {
+        let build_asset = |AssetDocument { code, decimals, fee, issuer }: &AssetDocument| {
+            let fee = parse_amount(fee, *decimals).map_err(|error| format!("fee of {code}: {error}"))?;
+            let issuer = issuer.unwrap_or(self.authority);
+            Ok(AssetRecord { code: code.clone(), decimals: *decimals, supply: Amount(0), fee, issuer })
+        };
+        self.assets.iter().map(build_asset).collect()
+    }
+
+    pub(crate) fn build_parameters(&self) -> Result<ChainParameters> {
+        let genesis_time = humantime::parse_rfc3339(&self.genesis_time.to_string())
+            .map_err(|_| "genesis_time must be a time in UTC, such as 2027-03-01T12:00:00Z")?;
+        let genesis_time_ms = genesis_time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?;
+        let overrides = &self.parameters;
+        let defaults = ChainParameters::new(genesis_time_ms, overrides.seat_count.unwrap_or(DEFAULT_SEAT_COUNT));
+        let staking_decimals = self.assets.first().ok_or("assets must have at least one entry")?.decimals;
+        let minimum_stake = overrides.minimum_stake.as_ref().map(|text| parse_amount(text, staking_decimals));
+        let minimum_stake = minimum_stake.transpose().map_err(|error| format!("minimum_stake: {error}"))?;
+        Ok(ChainParameters {
+            max_swap_count: overrides.max_swap_count.unwrap_or(defaults.max_swap_count),
+            slot_duration_ms: overrides.slot_duration_ms.unwrap_or(defaults.slot_duration_ms),
+            epoch_length: overrides.epoch_length.unwrap_or(defaults.epoch_length),
+            switch_delay: overrides.switch_delay.unwrap_or(defaults.switch_delay),
+            unbonding_period_ms: overrides.unbonding_period_ms.unwrap_or(defaults.unbonding_period_ms),
+            trusting_period_ms: overrides.trusting_period_ms.unwrap_or(defaults.trusting_period_ms),
+            minimum_stake: minimum_stake.map_or(defaults.minimum_stake, |amount| Stake(amount.0)),
+            max_block_transaction_count: (overrides.max_block_transaction_count)
+                .unwrap_or(defaults.max_block_transaction_count),
+            ..defaults
+        })
+    }
+
+    /// Returns the initial balances, ordered by address and asset so that the order of the rows has no effect.
+    pub(crate) fn read_allocations(&self, assets: &[AssetRecord]) -> Result<Vec<Allocation>> {
+        let path = self.balances_file.display();
+        let read_rows = || read_payment_file(File::open(&self.balances_file)?, assets, ReadOptions::default());
+        let mut allocations = BTreeMap::new();
+        for row in read_rows().map_err(|error| format!("{path}: {error}"))?.rows {
+            let allocation =
+                Allocation { address: row.transfer.recipient, asset: row.transfer.asset, amount: row.transfer.amount };
+            if allocations.insert((allocation.address, allocation.asset), allocation).is_some() {
+                return Err(format!("{path}: line {} repeats an account and asset", row.line_number).into());
+            }
+        }
+        Ok(allocations.into_values().collect())
+    }
+}

@@ -1,0 +1,136 @@
+//! The ceremony in which independent operators create a genesis document.
+//!
+//! The ceremony ID is the hash of the genesis document without its validators. Each operator signs a registration for
+//! that ID, so the coordinator can change no parameter or balance afterwards, and anyone can assemble the result.
+
+#![forbid(unsafe_code)]
+
+mod document;
+
+use std::cmp::Reverse;
+use std::path::{Path, PathBuf};
+
+use tilbury_ledger::{Ledger, LedgerError};
+use tilbury_types::{
+    Allocation, Amount, Domain, GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisValidator, Hash,
+    compute_allocations_hash, hash_value,
+};
+
+use crate::document::CeremonyDocument;
+
+/// A ceremony cannot produce a working chain.
+#[derive(Debug, thiserror::Error)]
+pub enum CeremonyError {
+    /// The ceremony file or its balances file is unreadable or invalid.
+    #[error("{}: {reason}", path.display())]
+    InvalidFile {
+        /// The ceremony file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
+    /// An asset's balances and stakes do not fit in 64 bits.
+    #[error("the supply of asset {0} exceeds 2^64 - 1 base units")]
+    SupplyOverflow(String),
+    /// The document was edited after the validators signed.
+    #[error("ceremony_id is {stated}, but the document's parameters, assets and balances have the ID {computed}")]
+    CeremonyIdMismatch {
+        /// The ID that the validators signed.
+        stated: Hash,
+        /// The ID of the content.
+        computed: Hash,
+    },
+    /// The seats are not the candidates with the most stake.
+    #[error("validators must be ordered by descending stake, then by owner")]
+    ValidatorOrder,
+    /// The document is invalid.
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    /// The allocations do not match the document.
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
+}
+
+/// The agreed parameters, assets and balances of a new chain.
+#[derive(Clone, Debug)]
+pub struct Ceremony {
+    /// The genesis document without validators. Its supplies are zero.
+    pub draft: Genesis,
+    /// The initial balances.
+    pub allocations: Vec<Allocation>,
+}
+
+impl Ceremony {
+    /// Reads the TOML ceremony file `path` and the balances file that it names.
+    ///
+    /// # Errors
+    /// Returns [`CeremonyError::InvalidFile`] if either is invalid, or the parameters cannot work.
+    pub fn read_file(path: &Path) -> Result<Self, CeremonyError> {
+        let read_ceremony = || -> Result<Self, Box<dyn std::error::Error>> {
+            let document = CeremonyDocument::read_file(path)?;
+            let (parameters, assets) = (document.build_parameters()?, document.build_assets()?);
+            let mut draft = Genesis {
+                format_version: GENESIS_FORMAT_VERSION,
+                network_name: document.network_name.clone(),
+                is_test_network: document.is_test_network,
+                ceremony_id: Hash::ZERO,
+                parameters,
+                authority: document.authority,
+                assets,
+                allocations_hash: Hash::ZERO,
+                validators: Vec::new(),
+            };
+            parameters.validate()?;
+            draft.validate_assets()?;
+            let allocations = document.read_allocations(&draft.assets)?;
+            draft.allocations_hash = compute_allocations_hash(&allocations);
+            draft.ceremony_id = compute_ceremony_id(&draft);
+            Ok(Self { draft, allocations })
+        };
+        read_ceremony().map_err(|error| CeremonyError::InvalidFile { path: path.into(), reason: error.to_string() })
+    }
+
+    /// Returns the genesis document with `validators`. Their order has no effect on the result.
+    ///
+    /// # Errors
+    /// Returns [`CeremonyError`] if a registration is invalid or repeated, or a supply overflows.
+    pub fn assemble_genesis(&self, mut validators: Vec<GenesisValidator>) -> Result<Genesis, CeremonyError> {
+        validators.sort_by_key(get_rank);
+        let mut genesis = Genesis { validators, ..self.draft.clone() };
+        let stakes = genesis.validators.iter().map(|validator| (0, Amount(validator.stake.0)));
+        for (asset_index, amount) in self.allocations.iter().map(|entry| (entry.asset.0, entry.amount)).chain(stakes) {
+            let asset = &mut genesis.assets[usize::from(asset_index)];
+            asset.supply =
+                asset.supply.checked_add(amount).ok_or_else(|| CeremonyError::SupplyOverflow(asset.code.clone()))?;
+        }
+        verify_genesis(&genesis, &self.allocations)?;
+        Ok(genesis)
+    }
+}
+
+/// Checks that `genesis` and `allocations` are the result of a ceremony that every listed validator signed.
+///
+/// # Errors
+/// Returns [`CeremonyError`] for the first invalid part.
+pub fn verify_genesis(genesis: &Genesis, allocations: &[Allocation]) -> Result<(), CeremonyError> {
+    let (stated, computed) = (genesis.ceremony_id, compute_ceremony_id(genesis));
+    if stated != computed {
+        return Err(CeremonyError::CeremonyIdMismatch { stated, computed });
+    }
+    if !genesis.validators.is_sorted_by_key(get_rank) {
+        return Err(CeremonyError::ValidatorOrder);
+    }
+    genesis.validate()?;
+    Ledger::from_genesis(genesis, allocations)?;
+    Ok(())
+}
+
+fn get_rank(validator: &GenesisValidator) -> impl Ord + use<> {
+    (Reverse(validator.stake), validator.owner)
+}
+
+fn compute_ceremony_id(genesis: &Genesis) -> Hash {
+    let mut draft = Genesis { ceremony_id: Hash::ZERO, validators: Vec::new(), ..genesis.clone() };
+    draft.assets.iter_mut().for_each(|asset| asset.supply = Amount(0));
+    hash_value(Domain::Ceremony, &draft)
+}

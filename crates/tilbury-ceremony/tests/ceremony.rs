@@ -1,0 +1,67 @@
+//! The ceremony from its files to a verified genesis document.
+
+use tilbury_ceremony::{Ceremony, CeremonyError, verify_genesis};
+use tilbury_types::fixtures::{derive_account_key, derive_network_key, derive_owner_key, derive_vote_key};
+use tilbury_types::{Amount, Endpoint, GenesisError, GenesisValidator, Hash, Stake};
+
+fn read_ceremony(parameters: &str, balance_rows: &[(usize, &str)]) -> Result<Ceremony, CeremonyError> {
+    let directory = tempfile::tempdir().unwrap();
+    let get_address = |index| derive_account_key(index).get_address();
+    let rows: String =
+        balance_rows.iter().map(|(index, amount)| format!("{},{amount},USD\n", get_address(*index))).collect();
+    std::fs::write(directory.path().join("balances.csv"), format!("recipient,amount,asset\n{rows}")).unwrap();
+    let document = format!(
+        "network_name = \"test\"\ngenesis_time = 2027-03-01T12:00:00Z\nauthority = \"{}\"\n\
+         balances_file = \"balances.csv\"\n[parameters]\n{parameters}\n\
+         [[assets]]\ncode = \"USD\"\ndecimals = 2\nfee = \"0.01\"\n",
+        get_address(0)
+    );
+    std::fs::write(directory.path().join("ceremony.toml"), document).unwrap();
+    Ceremony::read_file(&directory.path().join("ceremony.toml"))
+}
+
+fn sign_registration(ceremony_id: &Hash, index: usize) -> GenesisValidator {
+    let endpoint = Endpoint { network_key: derive_network_key(index).get_network_key(), address: "host:7400".into() };
+    GenesisValidator::sign(ceremony_id, &derive_owner_key(index), &derive_vote_key(index), endpoint, Stake(100))
+}
+
+#[test]
+fn result_is_independent_of_the_order_of_rows_and_registrations() {
+    let assemble_genesis = |rows: &[_], indices: [usize; 4]| {
+        let ceremony = read_ceremony("seat_count = 4", rows).unwrap();
+        ceremony
+            .assemble_genesis(indices.map(|index| sign_registration(&ceremony.draft.ceremony_id, index)).into())
+            .unwrap()
+    };
+    let genesis = assemble_genesis(&[(0, "10.50"), (1, "2")], [0, 1, 2, 3]);
+    assert_eq!(genesis, assemble_genesis(&[(1, "2.00"), (0, "10.5")], [3, 1, 0, 2]));
+    assert_eq!(genesis.assets[0].supply, Amount(1050 + 200 + 400));
+    assert_eq!((genesis.parameters.genesis_time_ms, genesis.parameters.max_swap_count), (1_803_902_400_000, 1));
+}
+
+#[test]
+fn rejects_registration_for_other_balances() {
+    let signed_id = read_ceremony("", &[(0, "1")]).unwrap().draft.ceremony_id;
+    let error = read_ceremony("", &[(0, "2")]).unwrap().assemble_genesis(vec![sign_registration(&signed_id, 0)]);
+    assert!(matches!(error, Err(CeremonyError::Genesis(GenesisError::InvalidOwnerSignature(_)))));
+}
+
+#[test]
+fn rejects_parameter_edited_after_signing() {
+    let ceremony = read_ceremony("", &[(0, "1")]).unwrap();
+    let mut genesis = ceremony.assemble_genesis(vec![sign_registration(&ceremony.draft.ceremony_id, 0)]).unwrap();
+    genesis.parameters.epoch_length += 1;
+    assert!(matches!(verify_genesis(&genesis, &ceremony.allocations), Err(CeremonyError::CeremonyIdMismatch { .. })));
+}
+
+#[test]
+fn names_the_cause_of_an_invalid_file() {
+    for (parameters, rows, expected_text) in [
+        ("epoch_length = 20", &[(0, "1")][..], "switch_delay is 22, but must be from 2 to 16"),
+        ("seats = 4", &[(0, "1")], "unknown field `seats`"),
+        ("", &[(0, "1"), (0, "2")], "line 3 repeats an account and asset"),
+    ] {
+        let message = read_ceremony(parameters, rows).unwrap_err().to_string();
+        assert!(message.contains(expected_text), "{message}");
+    }
+}

@@ -1,0 +1,130 @@
+//! `tilbury genesis`: the ceremony that starts a chain.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tilbury_ceremony::{Ceremony, verify_genesis};
+use tilbury_client::{read_small_file, write_file_atomically};
+use tilbury_types::{Genesis, GenesisValidator};
+
+use super::client_arguments::GenesisArguments;
+use super::operator_arguments::{EndpointArguments, parse_stake};
+use crate::output::Output;
+
+/// Sign a registration for a new chain, assemble the genesis document, or verify one.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  tilbury genesis assemble --ceremony ceremony.toml --output-directory . registrations/*.json"
+)]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Sign this operator's registration for the parameters and balances of a ceremony. The result is public.
+    #[command(after_help = "Example:
+  tilbury genesis register --ceremony ceremony.toml --owner-key owner.key --vote-key vote.key \\
+      --network-key network.key --address node.example.com:7400 --stake 1000 --output registration.json")]
+    Register {
+        /// The ceremony file.
+        #[arg(long, value_name = "FILE")]
+        ceremony: PathBuf,
+        /// The account key that owns the stake.
+        #[arg(long, value_name = "FILE")]
+        owner_key: PathBuf,
+        /// The node's vote key file.
+        #[arg(long, value_name = "FILE")]
+        vote_key: PathBuf,
+        #[command(flatten)]
+        endpoint: EndpointArguments,
+        /// The bonded amount of the first asset, which genesis creates.
+        #[arg(long, value_name = "AMOUNT")]
+        stake: String,
+        /// The registration file to write.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Write genesis.json and allocations.bin. Everyone with the same inputs gets the same chain ID.
+    #[command(
+        after_help = "Example:\n  tilbury genesis assemble --ceremony ceremony.toml --output-directory . registrations/*.json"
+    )]
+    Assemble {
+        /// The ceremony file.
+        #[arg(long, value_name = "FILE")]
+        ceremony: PathBuf,
+        /// The directory of the two files.
+        #[arg(long, value_name = "DIRECTORY")]
+        output_directory: PathBuf,
+        /// The operators' registration files.
+        #[arg(required = true, value_name = "REGISTRATION")]
+        registrations: Vec<PathBuf>,
+    },
+    /// Check every signature, parameter and balance, and print the chain ID and the validators.
+    #[command(after_help = "Example:\n  tilbury genesis verify --genesis genesis.json --allocations allocations.bin")]
+    Verify {
+        #[command(flatten)]
+        genesis: GenesisArguments,
+        /// The allocations file.
+        #[arg(long, value_name = "FILE")]
+        allocations: PathBuf,
+    },
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    match arguments.action {
+        Action::Register { ceremony, owner_key, vote_key, endpoint, stake, output: path } => {
+            let draft = Ceremony::read_file(&ceremony)?.draft;
+            let stake = parse_stake(&draft, &stake)?;
+            ensure!(stake >= draft.parameters.minimum_stake, "--stake is below the ceremony's minimum_stake");
+            let (owner_key, vote_key) =
+                (tilbury_keys::read_account_key(&owner_key)?, tilbury_keys::read_vote_key(&vote_key)?);
+            let validator =
+                GenesisValidator::sign(&draft.ceremony_id, &owner_key, &vote_key, endpoint.read_endpoint()?, stake);
+            write_file_atomically(&path, &serde_json::to_vec_pretty(&validator)?)?;
+            let text = format!("Wrote {} for ceremony {}", path.display(), draft.ceremony_id);
+            output.print_result(&json!({ "ceremony_id": draft.ceremony_id, "owner": validator.owner }), text)
+        }
+        Action::Assemble { ceremony, output_directory, registrations } => {
+            let ceremony = Ceremony::read_file(&ceremony)?;
+            let read_file =
+                |path: &PathBuf| read_registration(path, &ceremony).with_context(|| path.display().to_string());
+            let genesis = ceremony.assemble_genesis(registrations.iter().map(read_file).collect::<Result<_, _>>()?)?;
+            let mut allocation_bytes = Vec::new();
+            tilbury_ledger::write_allocations(&ceremony.allocations, &mut allocation_bytes)?;
+            std::fs::create_dir_all(&output_directory).with_context(|| output_directory.display().to_string())?;
+            write_file_atomically(&output_directory.join("allocations.bin"), &allocation_bytes)?;
+            write_file_atomically(&output_directory.join("genesis.json"), &serde_json::to_vec_pretty(&genesis)?)?;
+            print_summary(&genesis, output)
+        }
+        Action::Verify { genesis, allocations: path } => {
+            let genesis = genesis.read_genesis()?;
+            let read_file = || anyhow::Ok(tilbury_ledger::read_allocations(File::open(&path)?)?);
+            verify_genesis(&genesis, &read_file().with_context(|| path.display().to_string())?)?;
+            print_summary(&genesis, output)
+        }
+    }
+}
+
+fn read_registration(path: &Path, ceremony: &Ceremony) -> anyhow::Result<GenesisValidator> {
+    let validator: GenesisValidator = serde_json::from_slice(&read_small_file(path)?)?;
+    validator.verify(&ceremony.draft.ceremony_id)?;
+    Ok(validator)
+}
+
+fn print_summary(genesis: &Genesis, output: Output) -> anyhow::Result<()> {
+    let (chain_id, ceremony_id, asset) = (genesis.compute_chain_id(), genesis.ceremony_id, &genesis.assets[0]);
+    let mut text = format!("chain ID    {chain_id}\nceremony ID {ceremony_id}");
+    for (index, GenesisValidator { owner, stake, registration, .. }) in genesis.validators.iter().enumerate() {
+        let role = if index < genesis.parameters.seat_count.into() { "seated " } else { "standby" };
+        let stake = tilbury_api::format_amount(tilbury_types::Amount(stake.0), asset.decimals);
+        text += &format!("\n{role} {owner} {stake} {} {}", asset.code, registration.endpoint.address.escape_debug());
+    }
+    output.print_result(
+        &json!({ "chain_id": chain_id, "ceremony_id": ceremony_id, "validators": genesis.validators }),
+        text,
+    )
+}

@@ -1,0 +1,57 @@
+//! `tilbury key`: creates secret key files and shows their public keys.
+
+use std::path::PathBuf;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tilbury_keys::{KeyKind, SecretKey};
+
+use crate::output::Output;
+
+/// Create a secret key file, or show its public key.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tilbury key generate --kind account --output owner.key")]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Create a key file that only its owner can read, and print the public key.
+    #[command(after_help = "Example:\n  tilbury key generate --kind vote --output vote.key")]
+    Generate {
+        /// `account` for payers, merchants and validator owners; `vote` and `network` for nodes.
+        #[arg(long, value_parser = create_kind_parser())]
+        kind: KeyKind,
+        /// The file to create. An existing file is never replaced.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Print the public key of a key file. For an account key, this is the address.
+    #[command(after_help = "Example:\n  tilbury key show owner.key")]
+    Show {
+        /// The key file.
+        file: PathBuf,
+    },
+}
+
+fn create_kind_parser() -> impl TypedValueParser<Value = KeyKind> {
+    PossibleValuesParser::new(["account", "vote", "network"]).try_map(|name| serde_json::from_value(name.into()))
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let key = match arguments.action {
+        Action::Generate { kind, output: path } => {
+            let key = SecretKey::generate(kind);
+            key.write_file(&path)?;
+            key
+        }
+        Action::Show { file } => SecretKey::read_file(&file)?,
+    };
+    let public_key = match &key {
+        SecretKey::Account(key) => key.get_address().to_string(),
+        SecretKey::Vote(key) => key.get_public_key().to_string(),
+        SecretKey::Network(key) => key.get_network_key().to_string(),
+    };
+    output.print_result(&serde_json::json!({ "kind": key.get_kind(), "public_key": public_key }), &public_key)
+}
