@@ -9,6 +9,7 @@ use tilbury_types::{
 
 use super::{Consensus, Sender};
 use crate::block_tree::{Entry, Stage};
+use crate::peers::Peer;
 use crate::{Effect, Message, PersistId, rank_proposers};
 
 /// A request for new acks on an existing block.
@@ -34,9 +35,20 @@ pub(super) struct ProposerState {
 }
 
 impl Consensus {
-    /// Returns whether `seat` may propose in `slot`.
-    fn is_rightful_proposer(&self, set: &ValidatorSet, slot: Slot, seat: SeatIndex, _silence_ms: u64) -> bool {
-        rank_proposers(slot, set.get_seats().len()).next() == Some(seat)
+    /// Returns whether no active node with `vote_key` was heard for `silence_ms`. An equivocator counts as silent.
+    fn is_silent(&self, vote_key: &BlsPublicKey, silence_ms: u64) -> bool {
+        let is_speaking = |peer: &Peer| peer.is_active() && self.clock.get_elapsed_ms(peer.heard_at) < silence_ms;
+        let own_key = self.own_key.filter(|_| self.is_active());
+        self.equivocating_keys.contains(vote_key)
+            || !self.peers.select_vote_keys(is_speaking).chain(own_key).any(|key| key == *vote_key)
+    }
+
+    /// Returns whether `seat` may propose in `slot`: every earlier rank has been silent for `silence_ms`.
+    fn is_rightful_proposer(&self, set: &ValidatorSet, slot: Slot, seat: SeatIndex, silence_ms: u64) -> bool {
+        let get_key = |seat: SeatIndex| &set.get_seats()[usize::from(seat.0)].vote_key;
+        let mut earlier_ranks = rank_proposers(slot, set.get_seats().len()).take_while(|other| *other != seat);
+        set.get_seat(seat).is_some_and(|seat| !self.equivocating_keys.contains(&seat.vote_key))
+            && earlier_ranks.all(|other| self.is_silent(get_key(other), silence_ms))
     }
 
     /// Returns the seat of `vote_key` if it may extend or announce `block` in `slot`.
@@ -109,7 +121,7 @@ impl Consensus {
         let slot_start = self.clock.get_slot_start(slot);
         let is_slot_open = self.proposer.used_slot != Some(slot)
             && !self.clock.poll_deadline(slot_start + self.timeouts.proposal_window_ms)
-            && self.tree.iter().all(|entry| entry.proposed_slot != Some(slot));
+            && self.tree.get_entry(branch).is_none_or(|entry| entry.proposed_slot != Some(slot));
         match self.find_proposer_seat(branch, slot, &own_key, silence_ms).filter(|_| is_slot_open) {
             Some(seat) if self.tree.has_reached(branch, Stage::Executed) => self.use_slot(slot, seat, branch),
             Some(_) => {}
@@ -156,6 +168,9 @@ impl Consensus {
         self.reserve_slot(slot);
         let reservation = self.proposer.reservation.take_if(|(reserved_slot, _)| *reserved_slot == slot);
         if let Some((_, write_id)) = reservation.filter(|_| may_extend) {
+            let set = self.tree.get_header(parent).and_then(|header| self.find_set(&self.get_child_set_hash(header)));
+            let first_rank = set.and_then(|set| rank_proposers(slot, set.get_seats().len()).next());
+            self.counters.backup_proposal_count += u64::from(first_rank != Some(seat));
             let source = if is_recovery { self.get_justified() } else { parent };
             let attestations = self.select_block_attestations(parent);
             let template = BlockTemplate { parent, slot, source, proposer: seat, attestations };

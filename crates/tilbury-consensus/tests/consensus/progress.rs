@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tilbury_consensus::{BlsScheme, Message, SigningStatus};
-use tilbury_types::{FinalityCertificate, Operation, Statement, Term};
+use tilbury_consensus::{BlsScheme, Message, SigningStatus, rank_proposers};
+use tilbury_types::{FinalityCertificate, Operation, Slot, Statement, Term};
 
 use crate::cluster::{Cluster, SLOT_MS, Setup};
 
@@ -99,10 +99,35 @@ fn finality_stops_with_15_of_45_down_and_resumes_with_14() {
     assert_eq!((cluster.get_finalized_height(), cluster.get_status(0).is_quorum_reachable), (4, false));
     cluster.start_node(20);
     cluster.wait_until(4000, |cluster| cluster.get_status(20).is_caught_up);
-    cluster.wait_until(20_000, |cluster| cluster.get_finalized_height() > 4);
-    cluster.run_for_slots(20);
-    assert!(cluster.get_finalized_height() > 14);
+    cluster.wait_until(3000, |cluster| cluster.get_finalized_height() > 4);
     assert_eq!(cluster.max_lag, 3);
+}
+
+#[test]
+fn backups_fill_the_slots_of_14_dead_seats() {
+    for stride in [1, 3] {
+        let mut cluster = Cluster::start(Setup::without_swaps(45));
+        cluster.run_for_ms(5 * SLOT_MS - 100);
+        (0..14).for_each(|index| cluster.stop_node((6 + index * stride) % 45));
+        cluster.run_for_ms(100);
+        cluster.run_for_slots(45);
+        // Slot 6 is lost: its proposer is not yet silent when the slot's proposal window ends.
+        assert_eq!((cluster.get_finalized_height(), cluster.max_lag), (48, 2), "stride {stride}");
+    }
+}
+
+#[test]
+fn backup_and_first_proposer_that_reach_different_halves_cause_no_split() {
+    for seat_count in [7, 45] {
+        let mut cluster = Cluster::start(Setup::without_swaps(seat_count));
+        // Half of the nodes, the first backup among them, find node 5 silent.
+        let backup = usize::from(rank_proposers(Slot(5), seat_count).nth(1).unwrap().0);
+        cluster.link = Box::new(move |from, to, _| (from != 5 || to % 2 != backup % 2).then_some(40));
+        cluster.run_for_slots(10);
+        let backup_counts = (0..seat_count).map(|index| cluster.get_status(index).counters.backup_proposal_count);
+        assert_eq!(backup_counts.sum::<u64>(), 1);
+        assert!(cluster.get_finalized_height() >= 8 && cluster.max_lag <= 3);
+    }
 }
 
 #[test]
