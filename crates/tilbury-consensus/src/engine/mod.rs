@@ -5,6 +5,7 @@ mod acks;
 mod attestations;
 mod blocks;
 mod checkpoint;
+mod commits;
 mod evidence;
 mod fencing;
 mod fetch;
@@ -64,6 +65,7 @@ pub struct Consensus {
     reachable_stake: Stake,
     attestations: attestations::AttestationStore,
     checkpoint: checkpoint::CheckpointState,
+    commits: commits::CommitState,
     fencing: fencing::FencingState,
     fetch: fetch::FetchState,
     finality: finality::FinalityState,
@@ -97,6 +99,7 @@ impl Consensus {
             reachable_stake: Stake(0),
             attestations: attestations::AttestationStore::default(),
             checkpoint: checkpoint::CheckpointState::default(),
+            commits: commits::CommitState::default(),
             fencing: fencing::FencingState::new(config.random_seed),
             fetch: fetch::FetchState::default(),
             finality: finality::FinalityState::default(),
@@ -182,7 +185,7 @@ impl Consensus {
             Message::Lock(certificate) => self.receive_lock(sender, certificate),
             Message::Certificate(certificate) => self.receive_certificate(sender, certificate),
             Message::Vote(signed) => self.receive_vote(sender.vote_key, signed),
-            Message::Commit { .. } => {}
+            Message::Commit { commit, signature } => self.receive_commit(sender.vote_key, commit, signature),
             Message::Status(status) => self.receive_status(sender, *status),
             Message::BlockRequest(hash) => self.serve_block(sender, &hash),
             Message::Block(block) => self.receive_requested_block(sender, block),
@@ -201,6 +204,7 @@ impl Consensus {
         let needed_blocks = self.collect_needed_blocks();
         self.process_blocks(&needed_blocks);
         while self.finalize_blocks() {}
+        self.report_commit();
         self.update_sync();
         self.update_fencing();
         self.update_reachable_stake();
@@ -209,6 +213,7 @@ impl Consensus {
         self.head = self.find_head(branch);
         self.store_branch(self.head);
         self.cast_vote();
+        self.cast_commit();
         self.propose_block(branch);
         self.flush_writes();
         self.request_missing_blocks(&needed_blocks);

@@ -104,6 +104,7 @@ impl Consensus {
         let signature = self.sign_statement(&statement);
         match statement {
             Statement::Vote(vote) => self.release_vote(SignedVote { vote, signature }),
+            Statement::Commit(commit) => self.release_commit(commit, signature),
             _ => unreachable!("only votes and commit votes wait for a write"),
         }
     }

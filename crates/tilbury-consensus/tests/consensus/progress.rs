@@ -188,3 +188,18 @@ fn partition_that_heals_at_any_time_of_a_handoff_keeps_the_lag() {
         assert!(cluster.max_lag <= 3, "max_lag is {} for delay_ms {delay_ms}", cluster.max_lag);
     }
 }
+
+#[test]
+fn commit_certificate_precedes_finality_by_one_slot() {
+    let mut cluster = Cluster::start(Setup::new(7));
+    cluster.run_for_slots(30);
+    let find_time_ms = |height, is_commit| {
+        let mut proofs = cluster.proofs.iter().filter(|(_, proof)| proof.header.height.0 == height);
+        proofs.find(|(_, proof)| matches!(proof.certificate, FinalityCertificate::Commit(_)) == is_commit).unwrap().0
+    };
+    for height in 1..30 {
+        // The commit vote takes one more fsync and network delay. The first block of a term takes another round of votes.
+        let expected_gain_ms = if height == 15 || height == 27 { SLOT_MS - 86 } else { SLOT_MS - 43 };
+        assert_eq!(find_time_ms(height, false) - find_time_ms(height, true), expected_gain_ms, "height {height}");
+    }
+}
