@@ -57,6 +57,13 @@ pub(crate) struct Node {
     timer_ms: Option<u64>,
 }
 
+/// A proof that a gateway emitted.
+pub(crate) struct ProofRecord {
+    pub(crate) gateway: usize,
+    pub(crate) time_ms: u64,
+    pub(crate) proof: FinalityProof,
+}
+
 enum Event {
     Input(Input),
     Fsync,
@@ -80,8 +87,7 @@ pub(crate) struct Cluster {
     pub(crate) operations: Vec<Operation>,
     /// The slashable statements of each node.
     pub(crate) statements: Vec<BTreeSet<Statement>>,
-    /// The gateway's proofs, with the time of each.
-    pub(crate) proofs: Vec<(u64, FinalityProof)>,
+    pub(crate) proofs: Vec<ProofRecord>,
     pub(crate) final_blocks: BTreeMap<u64, BlockId>,
     /// Nodes whose lag is not recorded.
     pub(crate) faulty_nodes: BTreeSet<usize>,
@@ -233,10 +239,10 @@ impl Cluster {
     fn process_event(&mut self, index: usize, event: Event) {
         match event {
             Event::Input(input) => self.handle_input(index, input),
-            Event::Fsync => self.sync_writes(index, 1),
+            Event::Fsync => self.sync_next_write(index),
             Event::Sync(peer) => {
                 while !self.nodes[index].process.as_ref().unwrap().unsynced_writes.is_empty() {
-                    self.sync_writes(index, 1);
+                    self.sync_next_write(index);
                 }
                 let source = self.nodes[peer].disk.clone();
                 let disk = &mut self.nodes[index].disk;
@@ -250,13 +256,11 @@ impl Cluster {
         }
     }
 
-    fn sync_writes(&mut self, index: usize, write_count: usize) {
-        for _ in 0..write_count {
-            let node = &mut self.nodes[index];
-            let write = node.process.as_mut().unwrap().unsynced_writes.pop_front();
-            if let Some(id) = write.and_then(|write| node.disk.apply_write(write)) {
-                self.handle_input(index, Input::Persisted(id));
-            }
+    fn sync_next_write(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        let write = node.process.as_mut().unwrap().unsynced_writes.pop_front();
+        if let Some(id) = write.and_then(|write| node.disk.apply_write(write)) {
+            self.handle_input(index, Input::Persisted(id));
         }
     }
 
@@ -326,7 +330,7 @@ impl Cluster {
     }
 
     fn transmit_message(&mut self, from: usize, to: usize, message: Message) {
-        if let Some(delay_ms) = (self.link)(from, to, &message) {
+        if let Some(delay_ms) = (self.link)(from, to, &message).filter(|_| to < self.nodes.len()) {
             self.submit_input(to, delay_ms, Input::Message { from: to_network_key(from), message });
         }
     }
@@ -352,7 +356,7 @@ impl Cluster {
             assert_eq!(root, Ok(proof.header.history_root));
         }
         if self.nodes[index].vote_key.is_none() {
-            self.proofs.push((self.now_ms, proof.clone()));
+            self.proofs.push(ProofRecord { gateway: index, time_ms: self.now_ms, proof: proof.clone() });
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tilbury_consensus::{BlsScheme, Message, SigningStatus, rank_proposers};
 use tilbury_types::{FinalityCertificate, Operation, Slot, Statement, Term};
 
-use crate::cluster::{Cluster, SLOT_MS, Setup};
+use crate::cluster::{Cluster, ProofRecord, SLOT_MS, Setup};
 
 #[test]
 fn fills_every_slot_across_handoffs() {
@@ -36,7 +36,7 @@ fn proofs_verify_with_bls_against_the_set_of_their_term() {
     cluster.run_for_slots(18);
     let (parameters, chain_id) = (cluster.chain.parameters, cluster.chain.genesis.compute_chain_id());
     let mut heights = Vec::new();
-    for (_, proof) in &cluster.proofs {
+    for ProofRecord { proof, .. } in &cluster.proofs {
         let (term, statement, signature) = proof.certificate.to_statement(&parameters, proof.header.compute_id());
         assert_eq!(term, parameters.get_term(proof.header.height));
         assert_eq!(cluster.chain.get_set(term).verify_quorum(&chain_id, &statement, signature), Ok(()));
@@ -194,8 +194,11 @@ fn commit_certificate_precedes_finality_by_one_slot() {
     let mut cluster = Cluster::start(Setup::new(7));
     cluster.run_for_slots(30);
     let find_time_ms = |height, is_commit| {
-        let mut proofs = cluster.proofs.iter().filter(|(_, proof)| proof.header.height.0 == height);
-        proofs.find(|(_, proof)| matches!(proof.certificate, FinalityCertificate::Commit(_)) == is_commit).unwrap().0
+        let mut records = cluster.proofs.iter().filter(|record| record.proof.header.height.0 == height);
+        records
+            .find(|record| matches!(record.proof.certificate, FinalityCertificate::Commit(_)) == is_commit)
+            .unwrap()
+            .time_ms
     };
     for height in 1..30 {
         // The commit vote takes one more fsync and network delay. The first block of a term takes another round of votes.

@@ -1,0 +1,131 @@
+//! Lost and old disks, and a second process with the same key.
+
+use tilbury_consensus::{Fence, SigningStatus};
+use tilbury_types::{Operation, Statement, Term};
+
+use crate::cluster::{Cluster, SLOT_MS, Setup};
+use crate::driver::Disk;
+
+fn collect_vote_terms(cluster: &Cluster, index: usize) -> Vec<u64> {
+    let mut terms: Vec<u64> = (cluster.statements[index].iter())
+        .filter_map(|statement| if let Statement::Vote(vote) = statement { Some(vote.term.0) } else { None })
+        .collect();
+    terms.dedup();
+    terms
+}
+
+/// Restarts node 1 in term 1 with the disk that `select_disk` derives from a backup of term 0.
+fn assert_fenced_until_term_2(select_disk: impl Fn(&Cluster, Disk) -> Disk) {
+    let mut cluster = Cluster::start(Setup::without_swaps(4));
+    cluster.run_for_slots(5);
+    let backup = cluster.nodes[1].disk.clone();
+    cluster.run_for_slots(12);
+    cluster.stop_node(1);
+    cluster.nodes[1].disk = select_disk(&cluster, backup);
+    let statements = cluster.statements[1].clone();
+    cluster.start_node(1);
+    cluster.wait_until(8 * SLOT_MS, |cluster| cluster.get_status(1).fence_end_term == Some(Term(2)));
+    cluster.run_for_ms(10);
+    assert_eq!(cluster.nodes[1].disk.signer_state.unwrap().fence, Some(Fence::UntilTerm(Term(2))));
+
+    cluster.stop_node(1);
+    cluster.start_node(1);
+    cluster.wait_until(12 * SLOT_MS, |cluster| cluster.get_status(1).signing != SigningStatus::Fenced);
+    assert_eq!((cluster.get_status(1).term, &cluster.statements[1]), (Term(2), &statements));
+    cluster.run_for_slots(4);
+    assert_eq!(
+        (cluster.get_status(1).signing, collect_vote_terms(&cluster, 1)),
+        (SigningStatus::Active, vec![0, 1, 2])
+    );
+}
+
+#[test]
+fn missing_signer_file_fences_until_the_term_after_the_nonce() {
+    assert_fenced_until_term_2(|cluster, _| {
+        let mut disk = Disk::new(&cluster.chain);
+        disk.signer_state = None;
+        disk
+    });
+}
+
+#[test]
+fn old_disk_fences_until_the_term_after_the_nonce() {
+    assert_fenced_until_term_2(|_, backup| backup);
+}
+
+#[test]
+fn old_signer_file_with_a_current_log_fences() {
+    assert_fenced_until_term_2(|cluster, backup| {
+        let mut disk = cluster.nodes[1].disk.clone();
+        disk.signer_state = backup.signer_state;
+        disk
+    });
+}
+
+#[test]
+fn old_log_with_a_current_signer_file_does_not_fence() {
+    let mut cluster = Cluster::start(Setup::without_swaps(4));
+    cluster.run_for_slots(20);
+    let signer_state = cluster.nodes[1].disk.signer_state;
+    cluster.nodes[1].disk = Disk::new(&cluster.chain);
+    cluster.nodes[1].disk.signer_state = signer_state;
+    cluster.start_node(1);
+    cluster.wait_until(3000, |cluster| cluster.get_status(1).counters.vote_count > 0);
+}
+
+#[test]
+fn fenced_validator_signs_checkpoints_and_counts_as_down() {
+    let mut cluster = Cluster::start(Setup::without_swaps(4));
+    cluster.run_for_slots(13);
+    cluster.nodes[1].disk.signer_state = None;
+    cluster.start_node(1);
+    cluster.run_for_slots(6);
+    let vote_key = cluster.nodes[1].vote_key.as_ref().unwrap().get_public_key();
+    let is_checkpoint = |operation: &&Operation| matches!(operation, Operation::CheckpointSignature(signature) if signature.vote_key == vote_key);
+    assert_eq!(
+        (cluster.get_status(1).signing, cluster.operations.iter().filter(is_checkpoint).count()),
+        (SigningStatus::Fenced, 2)
+    );
+    assert_eq!(cluster.get_status(0).reachable_stake.0, 3);
+}
+
+#[test]
+fn recovered_signers_restart_a_chain_that_fences_had_halted() {
+    let mut cluster = Cluster::start(Setup::without_swaps(4));
+    cluster.run_for_ms(5 * SLOT_MS + 100);
+    for index in [1, 2] {
+        cluster.nodes[index].disk = Disk::new(&cluster.chain);
+        cluster.nodes[index].disk.signer_state = None;
+        cluster.start_node(index);
+    }
+    cluster.run_for_slots(20);
+    assert_eq!((cluster.get_finalized_height(), cluster.get_status(0).is_quorum_reachable), (5, false));
+    for index in [1, 2] {
+        let peer = &cluster.nodes[0].process.as_ref().unwrap().consensus;
+        let signatures = peer.get_latest_signatures(&cluster.nodes[index].vote_key.as_ref().unwrap().get_public_key());
+        let attested = Statement::Vote(peer.get_highest_attestation().unwrap().vote);
+        let slot = cluster.chain.parameters.get_slot(cluster.now_ms);
+        let signer_state = cluster.nodes[index].disk.signer_state.as_mut().unwrap();
+        signer_state.recover(signatures.iter().map(|signed| &signed.statement).chain([&attested]), slot);
+        cluster.start_node(index);
+    }
+    cluster.wait_until(9000, |cluster| cluster.get_finalized_height() > 8);
+}
+
+#[test]
+fn second_process_stops_and_the_first_keeps_voting() {
+    for is_connected in [true, false] {
+        let mut cluster = Cluster::start(Setup::without_swaps(4));
+        cluster.run_for_slots(5);
+        let second = cluster.add_node(cluster.nodes[1].vote_key.clone(), cluster.nodes[1].disk.clone());
+        cluster.link = Box::new(move |from, to, _| {
+            (is_connected || ![[1, second], [second, 1]].contains(&[from, to])).then_some(40)
+        });
+        cluster.run_for_slots(30);
+        assert_eq!(
+            [1, second].map(|index| cluster.get_status(index).signing),
+            [SigningStatus::Active, SigningStatus::DuplicateKey]
+        );
+        assert!(cluster.statements[second].is_empty());
+    }
+}
