@@ -70,13 +70,19 @@ async fn connect_socket(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
 struct OfferGuard<'a> {
     shared: &'a Shared,
     peer: NetworkKey,
+    replaced_session_id: Option<u64>,
 }
 
 impl<'a> OfferGuard<'a> {
     /// Returns `None` if another session or offer makes this one unnecessary.
     fn acquire(shared: &'a Shared, peer: NetworkKey) -> Option<Self> {
         let mut peers = shared.peers.write();
-        (!peers.has_responsive_session(&peer) && peers.offered_keys.insert(peer)).then(|| Self { shared, peer })
+        let replaced_session_id = peers.sessions.get(&peer).map(|session| session.id);
+        (!peers.has_responsive_session(&peer) && peers.offered_keys.insert(peer)).then(|| Self {
+            shared,
+            peer,
+            replaced_session_id,
+        })
     }
 }
 
@@ -105,13 +111,19 @@ async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, sockets: Vec<TcpS
     };
     let mut streams = try_join_all(sockets.into_iter().map(connect_stream)).await?;
     shared.wait_until_unblocked(&peer).await;
-    let Some(_guard) = OfferGuard::acquire(shared, peer) else { return Ok(()) };
+    let Some(guard) = OfferGuard::acquire(shared, peer) else { return Ok(()) };
     let session_id = rand::random();
     for (route, stream) in Route::ALL.into_iter().zip(&mut streams) {
-        let offer = Offer { chain_id: shared.chain_id, session_id, route, introduction: shared.introduction.clone() };
+        let offer = Offer {
+            chain_id: shared.chain_id,
+            session_id,
+            replaced_session_id: guard.replaced_session_id,
+            route,
+            introduction: shared.introduction.clone(),
+        };
         write_value(stream, &offer).await?;
     }
     let introduction = read_value::<Reply>(&mut streams[Route::Consensus as usize]).await??;
-    shared.start_session(&shared.admit_session(peer, introduction, Role::Dialer)?, streams);
+    shared.start_session(&shared.admit_session(peer, session_id, introduction, Role::Dialer)?, streams);
     Ok(())
 }

@@ -25,6 +25,8 @@ pub(crate) struct Offer {
     pub(crate) chain_id: ChainId,
     /// A random number that the connections of one dial share.
     pub(crate) session_id: u64,
+    /// The dialer's unresponsive session with the listener, if it has one.
+    pub(crate) replaced_session_id: Option<u64>,
     pub(crate) route: Route,
     pub(crate) introduction: Introduction,
 }

@@ -133,7 +133,8 @@ async fn read_offer(shared: Arc<Shared>, socket: TcpStream) -> TaskResult {
 async fn reply_to_offer(shared: Arc<Shared>, peer: NetworkKey, offer: Offer, mut streams: Vec<Stream>) -> TaskResult {
     shared.wait_until_unblocked(&peer).await;
     let admission = if offer.chain_id == shared.chain_id {
-        shared.admit_session(peer, offer.introduction, Role::Listener)
+        let role = Role::Listener { replaced_session_id: offer.replaced_session_id };
+        shared.admit_session(peer, offer.session_id, offer.introduction, role)
     } else {
         Err(Refusal::ChainMismatch { dialer: offer.chain_id, listener: shared.chain_id })
     };

@@ -30,6 +30,7 @@ struct PingState {
 
 #[derive(Debug)]
 pub(crate) struct Session {
+    pub(crate) id: u64,
     pub(crate) peer: NetworkKey,
     pub(crate) process_id: u64,
     pub(crate) advertised_address: Option<String>,
@@ -49,11 +50,13 @@ pub(crate) struct Session {
 impl Session {
     pub(crate) fn new(
         shared: &Shared,
+        id: u64,
         peer: NetworkKey,
         introduction: &Introduction,
         budget: Arc<ReceiveBudget>,
     ) -> Self {
         Self {
+            id,
             peer,
             process_id: introduction.process_id,
             advertised_address: introduction.advertised_address.clone().filter(|text| text.len() <= MAX_ADDRESS_LENGTH),

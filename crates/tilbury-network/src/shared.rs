@@ -72,7 +72,7 @@ impl Peers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
     Dialer,
-    Listener,
+    Listener { replaced_session_id: Option<u64> },
 }
 
 /// Lock order: `address_book`, then `peers`, then `conditions`.
@@ -117,27 +117,31 @@ impl Shared {
 
     /// Makes a new session the current one of `peer`. The caller must start or close it.
     ///
-    /// A peer dials only if it has no responsive session, so a new session replaces the existing one, with two
-    /// exceptions. A responsive session is never replaced by another process. Of two simultaneous offers, the one from
-    /// the greater key is accepted.
+    /// A responsive session is never replaced by another process, nor by an offer that the peer sent without knowing
+    /// that session. Of two simultaneous offers, the one from the greater key is accepted.
     pub(crate) fn admit_session(
         &self,
         peer: NetworkKey,
+        session_id: u64,
         introduction: Introduction,
         role: Role,
     ) -> Result<Arc<Session>, Refusal> {
         let mut peers = self.peers.write();
-        let is_other_process =
-            |session: &Arc<Session>| session.process_id != introduction.process_id && session.is_responsive();
-        if peer == self.local_key || peers.sessions.get(&peer).is_some_and(is_other_process) {
+        let responsive_session = peers.sessions.get(&peer).filter(|session| session.is_responsive());
+        if peer == self.local_key
+            || responsive_session.is_some_and(|session| session.process_id != introduction.process_id)
+        {
             return Err(Refusal::DuplicateKey);
         }
-        if role == Role::Listener && self.local_key > peer && peers.offered_keys.contains(&peer) {
-            return Err(Refusal::SimultaneousDial);
+        if let Role::Listener { replaced_session_id } = role {
+            let is_outdated = responsive_session.is_some_and(|session| Some(session.id) != replaced_session_id);
+            if is_outdated || (self.local_key > peer && peers.offered_keys.contains(&peer)) {
+                return Err(Refusal::SimultaneousDial);
+            }
         }
         let budget = peers.get_or_create_budget(peer)?;
         let permit = budget.try_acquire(Route::Consensus, introduction.hello.len()).ok_or(Refusal::AtCapacity)?;
-        let session = Arc::new(Session::new(self, peer, &introduction, budget));
+        let session = Arc::new(Session::new(self, session_id, peer, &introduction, budget));
         session.send(Route::Requests, build_endpoints_frame(peers.list_endpoints()));
         if let Some(replaced_session) = peers.sessions.insert(peer, session.clone()) {
             self.announce_end(&replaced_session);

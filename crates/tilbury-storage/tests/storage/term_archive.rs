@@ -71,3 +71,13 @@ fn repeated_appends_restore_any_combination_of_torn_tails() {
         }
     }
 }
+
+#[test]
+fn rebuilds_deleted_indexes() {
+    let (directory, records) = (tempdir().unwrap(), [0, 1, 2].map(build_record));
+    write_records(&mut TermArchive::open(directory.path()).unwrap(), &records);
+    ["elections.index", "roots.index"]
+        .into_iter()
+        .for_each(|name| fs::remove_file(directory.path().join(name)).unwrap());
+    assert_eq!(read_records(&TermArchive::open(directory.path()).unwrap()), records);
+}
