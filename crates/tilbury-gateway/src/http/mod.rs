@@ -4,6 +4,7 @@ mod chain;
 mod listener;
 mod openapi;
 mod proofs;
+mod status_page;
 mod submission;
 mod subscription;
 mod transactions;
@@ -67,6 +68,7 @@ fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::HANDOFF_PROOF, get(proofs::get_handoff_proof))
         .route(paths::CATCH_UP, get(proofs::get_catch_up_page))
         .merge(chain_routes)
+        .merge(status_page::build_routes())
         .fallback(async |uri: Uri| Failure::new(ErrorCode::NotFound, format!("no such path: {}", uri.path())))
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
             Failure::new(ErrorCode::MalformedRequest, format!("{} does not support {method}", uri.path()))
