@@ -79,6 +79,8 @@ impl ConsumerArguments {
         anyhow::ensure!(!self.cross_check || pool.get_gateways().len() > 1, "--cross-check needs a second --gateway");
         let config =
             SubscriptionConfig { finality: self.finality, is_cross_checked: self.cross_check, ..Default::default() };
+        // A cross-check that gets no proof is reported in the log.
+        super::node::start_logging(output);
         let consumer = Consumer::new(database, handler, pool.clone(), config)?;
         create_runtime()?.block_on(self.process_events(consumer, &pool, &genesis.assets, output))
     }

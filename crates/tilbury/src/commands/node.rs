@@ -50,7 +50,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     result
 }
 
-fn start_logging(output: Output) {
+pub(super) fn start_logging(output: Output) {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     if output.is_json {

@@ -1,0 +1,46 @@
+# Failover and exactly-once processing in the client
+
+## Problem
+
+A terminal must verify every payment within 4 s of its submission when its gateway dies, and must notice a gateway that
+withholds. A payer's transfer must survive the death of the gateway that accepted it. Finality takes up to 1.9 s of the 4 s.
+One process simulates about 15,000 terminals, so whatever a subscription does while idle is multiplied by that.
+
+## Submission
+
+| option | cost |
+|---|---|
+| Send every transfer to two gateways | Doubles signature checks and dissemination at all times. |
+| Resubmit when no receipt has arrived after a timeout | The timeout must exceed finality, about 2 s, and the retry needs 1.9 s more. That leaves no margin. Each payer also needs a subscription. |
+| **Retain accepted transfers, and watch the gateway** | Five status requests per second and gateway, and about 2.5 s of transactions in memory. |
+
+The submitter keeps an accepted transfer until that gateway reports a finalized block one slot later. A failed status
+request resubmits all of them, newest first. This does not catch a gateway that lies about its status and discards the
+transfer. `Payer` does, by resubmitting whatever has no receipt once the submitter is idle.
+
+Requests are not delayed to fill a batch. A transaction after a gap of 1 ms leaves at once, and batches form only from what
+arrives during that millisecond or while 64 requests are in flight.
+
+## Withholding
+
+A gap in the sequence numbers shows only payments that a later one follows. For the newest, the client asks for an account
+proof. Fetching it over HTTP races with the pushed payments, so it would need a grace period, and it advances the light client
+behind the back of the gateway that builds ancestry proofs for it. The audit therefore travels in the subscription, after the
+receipts that it counts: a higher counter is withholding, with no timing involved.
+
+An audit costs a pairing, so it runs every 10 s and a fleet can turn it off. Unsigned heartbeats, which cost nothing to check,
+catch the common case of an honest gateway that lost its peers.
+
+The cross-check with a second gateway runs on a copy of the light client, beside the subscription. Running it inline would hold
+payments for up to 5 s whenever the second gateway is silent.
+
+## Exactly once
+
+Writing a state file and then acting is at most once, and the reverse order is at least once. The effect must be in the same
+transaction as the counter, so the terminal and the bridge are two handlers of one SQLite consumer. Printed lines are a
+notification, not the effect. A commit holds all receipts of one message, at most 64, so a backlog costs one sync per 64 payments.
+
+## HTTP client
+
+`reqwest` with TLS and no default provider was not used: Cargo unifies features, so every other `reqwest` client in the binary
+would then need a process-wide TLS provider. `hyper-util` with one `hyper-rustls` connector serves both HTTP and WebSocket.
