@@ -1,10 +1,13 @@
 //! The subcommands. Each module has an `Arguments` type and a `run_command` function.
 
 mod balance;
+mod bench;
 mod bridge;
 mod client_arguments;
 mod consumer;
 mod genesis;
+mod demo;
+mod devnet;
 mod invoice;
 mod key;
 mod light;
@@ -20,6 +23,12 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
+    /// Run the main job for a minute on a small local cluster.
+    Demo(Box<demo::Arguments>),
+    /// Manage a local cluster that stays up.
+    Devnet(devnet::Arguments),
+    /// Measure the main job on a cluster of real processes, and check the promises.
+    Bench(Box<bench::Arguments>),
     Transfer(Box<transfer::Arguments>),
     Balance(balance::Arguments),
     Terminal(terminal::Arguments),
@@ -37,6 +46,9 @@ pub(crate) enum Command {
 impl Command {
     pub(crate) fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
+            Self::Demo(arguments) => demo::run_command(*arguments, output),
+            Self::Devnet(arguments) => devnet::run_command(arguments, output),
+            Self::Bench(arguments) => bench::run_command(*arguments, output),
             Self::Transfer(arguments) => transfer::run_command(*arguments, output),
             Self::Balance(arguments) => balance::run_command(arguments, output),
             Self::Terminal(arguments) => terminal::run_command(arguments, output),

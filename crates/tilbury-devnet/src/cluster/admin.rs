@@ -1,0 +1,54 @@
+//! Requests to the admin API of nodes.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::de::DeserializeOwned;
+use tilbury_ledger::StakingView;
+
+use tilbury_node::{NodeStatus, STAKING_PATH, STATUS_PATH, TEST_CONDITIONS_PATH, TestConditions};
+
+use crate::plan::NodePlan;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// An HTTP client that ignores proxy settings, because nodes are always reached directly.
+pub(crate) fn build_http_client(timeout: Duration) -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().timeout(timeout).build().expect("a client without TLS needs no resources")
+}
+
+#[derive(Clone)]
+pub(crate) struct AdminClient(reqwest::Client);
+
+impl Default for AdminClient {
+    fn default() -> Self {
+        Self(build_http_client(REQUEST_TIMEOUT))
+    }
+}
+
+impl AdminClient {
+    async fn fetch_json<T: DeserializeOwned>(&self, node: &NodePlan, path: &str) -> Option<T> {
+        self.0.get(node.get_admin_url() + path).send().await.ok()?.json().await.ok()
+    }
+
+    /// Returns the status of `node`, or `None` if it does not answer.
+    pub(crate) async fn fetch_status(&self, node: &NodePlan) -> Option<NodeStatus> {
+        self.fetch_json(node, STATUS_PATH).await
+    }
+
+    /// Returns the result of [`AdminClient::fetch_status`] for each of `nodes`.
+    pub(crate) async fn fetch_statuses(&self, nodes: impl IntoIterator<Item = &NodePlan>) -> Vec<Option<NodeStatus>> {
+        let requests: Vec<_> = nodes.into_iter().map(|node| self.fetch_status(node)).collect();
+        futures_util::future::join_all(requests).await
+    }
+
+    /// Returns the staking state on `node`, or `None` if it does not answer.
+    pub(crate) async fn fetch_staking_view(&self, node: &NodePlan) -> Option<StakingView> {
+        self.fetch_json(node, STAKING_PATH).await
+    }
+
+    pub(crate) async fn put_conditions(&self, node: &NodePlan, conditions: &TestConditions) -> Result<()> {
+        self.0.put(node.get_admin_url() + TEST_CONDITIONS_PATH).json(conditions).send().await?.error_for_status()?;
+        Ok(())
+    }
+}

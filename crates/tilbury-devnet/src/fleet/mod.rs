@@ -1,0 +1,139 @@
+//! The terminal fleet. Each terminal is an SDK subscription with its own connection and its own verifier.
+
+mod terminal;
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tilbury_api::ReceiptStream;
+use tilbury_client::{Subscription, SubscriptionConfig};
+use tilbury_ledger::fixture::derive_account_key;
+use tilbury_light::LightClient;
+use tilbury_types::Lane;
+use tokio::task::JoinSet;
+
+use self::terminal::FleetTerminal;
+use crate::bench::{PROGRESS_INTERVAL, PartContext, PartProgress};
+use crate::clock::{get_time_us, sleep_until};
+use crate::histogram::DurationHistogram;
+use crate::history::HistoryWriter;
+use crate::load::build_gateway_pool;
+use crate::plan::Plan;
+use crate::results::FleetResult;
+
+/// Time between the first connections of two terminals of a shard. It keeps the gateways' accept queues short.
+const CONNECTION_INTERVAL_US: u64 = 250;
+/// The terminals of `--reconnect-terminals` start to connect within this time.
+const RECONNECTION_PERIOD_US: u64 = 2_000_000;
+/// Open files that a shard needs in addition to one per terminal.
+const RESERVED_FILE_COUNT: u64 = 128;
+const QUEUEING_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What the terminals of a shard share. It holds no verification result.
+#[derive(Default)]
+struct Recorder {
+    result: Mutex<FleetResult>,
+    /// The latency of all payments so far, for the progress display.
+    latency: Mutex<DurationHistogram>,
+    /// The start of the measurement, or zero until it is known.
+    start_us: AtomicU64,
+    subscribed_count: AtomicU64,
+    history: HistoryWriter,
+}
+
+/// Runs the terminals of shard `shard_index` until the run stops.
+pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result<FleetResult> {
+    let (plan, workload) = (&context.plan, &context.plan.workload);
+    let all_indices = workload.terminal_processes..workload.terminals + workload.reconnect_terminals;
+    let indices: Vec<u32> = all_indices.filter(|index| index % plan.fleet_shard_count == shard_index).collect();
+    let file_count = indices.len() as u64 + RESERVED_FILE_COUNT;
+    let file_limit = rlimit::increase_nofile_limit(u64::MAX)?;
+    ensure!(
+        file_count <= file_limit,
+        "the shard needs {file_count} open files, above the limit of {file_limit}; raise --fleet-shards"
+    );
+
+    let recorder = Arc::new(Recorder { history: context.open_history()?, ..Recorder::default() });
+    let (regular_terminals, reconnecting_terminals): (Vec<_>, Vec<_>) = create_terminals(plan, &indices, &recorder)?
+        .into_iter()
+        .partition(|terminal| terminal.index < workload.terminals);
+    let regular_count = regular_terminals.len() as u64;
+    let mut tasks = JoinSet::new();
+    for (connect_us, terminal) in (get_time_us()..).step_by(CONNECTION_INTERVAL_US as usize).zip(regular_terminals) {
+        tasks.spawn(terminal.run_subscription(connect_us, None));
+    }
+
+    let measure = async {
+        let start_us = context.wait_for_start_time().await?;
+        recorder.start_us.store(start_us, Ordering::Relaxed);
+        let reconnect_us = start_us + workload.reconnect_at_ms * 1000;
+        for terminal in reconnecting_terminals {
+            let rank = u64::from(terminal.index - workload.terminals);
+            let connect_us = reconnect_us + RECONNECTION_PERIOD_US * rank / u64::from(workload.reconnect_terminals);
+            tasks.spawn(terminal.run_subscription(connect_us, Some(reconnect_us)));
+        }
+        tasks.spawn(recorder.clone().probe_queueing_delay(start_us, regular_count));
+        context.run_until_end(start_us, std::future::pending()).await
+    };
+    let cpu_cores = tokio::select! {
+        cpu_cores = measure => cpu_cores?,
+        Err(error) = recorder.report_progress(context, regular_count) => return Err(error),
+    };
+    tasks.shutdown().await;
+    recorder.history.flush_records()?;
+    Ok(FleetResult { cpu_cores, ..std::mem::take(&mut recorder.result.lock()) })
+}
+
+fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> Result<Vec<FleetTerminal>> {
+    let (regions, gateway_count) = (&plan.cluster.regions, plan.cluster.get_gateways().len());
+    let light_client = LightClient::from_genesis(&plan.cluster.genesis)?;
+    // An audit costs a signature check per terminal, and the report's comparison with the payers replaces it.
+    let config = SubscriptionConfig { finality: plan.workload.finality, audit_interval: None, ..Default::default() };
+    let derive_address = |index: &u32| derive_account_key(plan.get_terminal_account(*index) as usize).get_address();
+    let addresses: Vec<_> = indices.par_iter().map(derive_address).collect();
+    let mut pools = HashMap::new();
+    let mut terminals = Vec::new();
+    for (&index, address) in indices.iter().zip(addresses) {
+        let gateway_indices = regions.rank_gateways(index as usize, gateway_count);
+        let pool = match pools.entry((index as usize % regions.get_count(), gateway_indices.clone())) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry.insert(build_gateway_pool(&plan.cluster, index as usize, &gateway_indices)?),
+        };
+        let stream = ReceiptStream::Incoming { address, lane: Lane(0) };
+        let subscription = Subscription::new(pool.clone(), light_client.clone(), stream, 1, config);
+        terminals.push(FleetTerminal { index, address, gateway_indices, subscription, recorder: recorder.clone() });
+    }
+    Ok(terminals)
+}
+
+impl Recorder {
+    /// Writes the progress file periodically. It returns only on failure.
+    async fn report_progress(&self, context: &PartContext, terminal_count: u64) -> Result<()> {
+        loop {
+            let (subscribed_count, latency) =
+                (self.subscribed_count.load(Ordering::Relaxed), self.latency.lock().clone());
+            let (is_ready, verified_count) = (subscribed_count >= terminal_count, latency.get_count());
+            let progress = PartProgress { is_ready, subscribed_count, verified_count, latency, ..Default::default() };
+            context.write_progress(&progress)?;
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+        }
+    }
+
+    /// From `start_us` on, measures how long a task whose timer has expired waits behind the verifications of the terminals.
+    async fn probe_queueing_delay(self: Arc<Self>, start_us: u64, terminal_count: u64) {
+        sleep_until(start_us).await;
+        self.result.lock().late_terminal_count =
+            terminal_count.saturating_sub(self.subscribed_count.load(Ordering::Relaxed));
+        let mut interval = tokio::time::interval(QUEUEING_PROBE_INTERVAL);
+        loop {
+            let delay = interval.tick().await.elapsed();
+            self.result.lock().queueing_delay.record_interval(0, delay.as_micros() as u64);
+        }
+    }
+}

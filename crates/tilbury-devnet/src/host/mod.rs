@@ -1,0 +1,246 @@
+//! The part that runs the processes of one host, injects their faults, and summarizes their traces.
+
+mod consumers;
+mod observer;
+mod trace_summary;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::OptionFuture;
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tokio::sync::watch;
+
+use self::consumers::{ConsumerMonitor, build_consumer_arguments};
+use self::observer::ChainObserver;
+use self::trace_summary::summarize_trace;
+use crate::bench::{PROGRESS_INTERVAL, PartContext, PartProgress};
+use crate::clock::{get_time_us, sleep_until};
+use crate::cluster::{
+    ALLOCATIONS_FILE_NAME, AdminClient, ChainView, Cluster, GENESIS_FILE_NAME, ProcessGroup, ProcessSample,
+    drive_elections, watch_chain,
+};
+use crate::faults::{FAULT_LOG_SUFFIX, FaultInjector};
+use crate::files::{create_directory, read_json_lines, write_file, write_json};
+use crate::plan::{FORMAT_VERSION, ProcessName};
+use crate::results::{HostResult, Promise};
+
+/// It bounds the lateness of a fault, and of the time at which a consumer's payment is noted.
+const POLL_INTERVAL: Duration = Duration::from_millis(4);
+const SAMPLE_INTERVAL_US: u64 = 1_000_000;
+/// Blocks that can become final between the end of the history and the end of the nodes.
+const MAX_UNRECORDED_BLOCK_COUNT: u64 = 10;
+
+struct Host<'a> {
+    context: &'a PartContext,
+    cluster: Cluster,
+    chain: watch::Receiver<ChainView>,
+    consumers: Mutex<Vec<ConsumerMonitor>>,
+}
+
+/// Runs the processes that the plan assigns to `host_name` until the run stops. It keeps the data in `directory`.
+pub(crate) async fn run_host(
+    context: &PartContext,
+    host_name: &str,
+    directory: &Path,
+    log_directory: &Path,
+) -> Result<HostResult> {
+    let plan = &context.plan;
+    let first_node_index = plan.cluster.nodes.iter().rposition(|node| node.host == host_name);
+    let first_node_index =
+        first_node_index.with_context(|| format!("the plan has no node on the host {host_name:?}"))?;
+    let is_lead = plan.cluster.get_lead_host() == host_name;
+    // Nodes inherit the limit, and a gateway needs one file per terminal.
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    let group = ProcessGroup::create()?;
+    let cluster_plan = Arc::new(plan.cluster.clone());
+    let mut cluster =
+        Cluster::new(cluster_plan.clone(), host_name, &context.executable, &std::path::absolute(directory)?);
+    (cluster.log_directory, cluster.group_id, cluster.is_traced) =
+        (std::path::absolute(log_directory)?, group.get_id(), true);
+    let consumer_names = if is_lead { plan.list_consumers() } else { Vec::new() };
+    for &name in &consumer_names {
+        cluster.add_process(name, build_consumer_arguments(plan, &cluster, name));
+    }
+    cluster.prepare_files()?;
+    let consumers = consumer_names.iter().map(|name| ConsumerMonitor::open(&cluster, *name)).collect::<Result<_>>()?;
+    cluster.restart_processes(&cluster.list_processes()).await?;
+    let chain = watch_chain(cluster_plan.clone(), first_node_index);
+    let host = Host { context, cluster, chain: chain.clone(), consumers: Mutex::new(consumers) };
+
+    let mut observer =
+        is_lead.then(|| ChainObserver::new(cluster_plan.clone(), context.open_history()?)).transpose()?;
+    let follow_chain = OptionFuture::from(observer.as_mut().map(ChainObserver::follow_chain));
+    let mut result = HostResult::default();
+    let has_elections = is_lead && plan.cluster.options.get_swap_count() > 0;
+    let outcome = tokio::select! {
+        outcome = host.supervise_processes(&mut result) => outcome,
+        Err(error) = host.follow_consumers() => Err(error),
+        Err(error) = host.report_progress() => Err(error),
+        Err(error) = drive_elections(cluster_plan.clone(), chain), if has_elections => Err(error),
+        Some(()) = follow_chain => unreachable!("follow_chain never returns"),
+    };
+    host.cluster.kill_processes(&consumer_names).await?;
+    if let (Some(observer), Ok(_)) = (&mut observer, &outcome) {
+        observer.finish_observation().await?;
+        result.validator_sets = std::mem::take(&mut observer.validator_sets);
+        let (recorded_height, finalized_height) = (observer.recorded_height, host.chain.borrow().finalized_height);
+        if context.history_directory.is_some() && recorded_height.0 + MAX_UNRECORDED_BLOCK_COUNT < finalized_height.0 {
+            result.warnings.push(format!("no gateway served the history's blocks above height {recorded_height}"));
+        }
+    }
+    host.cluster.kill_processes(&host.cluster.list_processes()).await?;
+    host.collect_results(outcome?, &mut result)?;
+    Ok(result)
+}
+
+impl Host<'_> {
+    /// Injects the faults and samples the processes. It returns the start of the measurement when the run stops.
+    async fn supervise_processes(&self, result: &mut HostResult) -> Result<u64> {
+        let context = self.context;
+        let start_us = tokio::select! {
+            start_us = context.wait_for_start_time() => start_us?,
+            Err(error) = self.watch_for_exit() => return Err(error),
+        };
+        let log_file = context.output_directory.join(format!("{}.{FAULT_LOG_SUFFIX}", context.name));
+        let mut injector = FaultInjector::new(self.cluster.clone(), &context.plan.faults, log_file.clone())?;
+        let mut sampler = Sampler::default();
+        let end_us = start_us + context.plan.get_run_length_ms() * 1000;
+        context.stop.run_until_cancelled(sleep_until(start_us)).await;
+        while !context.stop.is_cancelled() && get_time_us() < end_us {
+            let (elapsed_ms, chain) = (get_time_us().saturating_sub(start_us) / 1000, self.chain.borrow().clone());
+            injector.execute_due_faults(elapsed_ms, &chain).await?;
+            if get_time_us() >= sampler.time_us + SAMPLE_INTERVAL_US {
+                let is_measured = elapsed_ms <= context.plan.duration_ms + SAMPLE_INTERVAL_US / 2000;
+                sampler.sample_processes(&self.cluster, &injector, is_measured, result);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        sampler.sample_processes(&self.cluster, &injector, false, result);
+        if injector.get_pending_count() > 0 {
+            result.warnings.push(format!("the run ended before {} faults were due", injector.get_pending_count()));
+        }
+        if let (Some(directory), true) = (&context.history_directory, log_file.exists()) {
+            std::fs::copy(&log_file, directory.join(format!("{}.{FAULT_LOG_SUFFIX}", context.name)))?;
+        }
+        Ok(start_us)
+    }
+
+    /// Fails when a process exits.
+    async fn watch_for_exit(&self) -> Result<()> {
+        loop {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            self.cluster.check_processes_running()?;
+        }
+    }
+
+    async fn follow_consumers(&self) -> Result<()> {
+        while !self.consumers.lock().is_empty() {
+            self.consumers.lock().iter_mut().try_for_each(ConsumerMonitor::read_new_lines)?;
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn report_progress(&self) -> Result<()> {
+        let (admin, mut are_nodes_ready) = (AdminClient::default(), false);
+        loop {
+            are_nodes_ready = are_nodes_ready || self.cluster.are_nodes_ready(&admin).await;
+            let mut progress = PartProgress { is_ready: are_nodes_ready, ..PartProgress::default() };
+            for consumer in self.consumers.lock().iter() {
+                progress.is_ready &= consumer.is_subscribed;
+                progress.subscribed_count += u64::from(consumer.is_subscribed);
+                progress.verified_count += consumer.highest_sequence;
+            }
+            let ChainView { head_height, finalized_height, .. } = *self.chain.borrow();
+            self.context.write_progress(&PartProgress { head_height, finalized_height, ..progress })?;
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+        }
+    }
+
+    /// Reads the traces and the databases of the stopped processes.
+    fn collect_results(&self, start_us: u64, result: &mut HostResult) -> Result<()> {
+        let history_directory = self.context.history_directory.as_deref();
+        for consumer in self.consumers.lock().iter_mut() {
+            consumer.read_new_lines()?;
+            consumer.collect_payments(&self.context.plan, start_us, &mut result.deliveries, history_directory)?;
+        }
+        let cluster = &self.cluster;
+        let summarize_node = |name| Ok((name, summarize_trace(name, read_json_lines(&cluster.get_trace_file(name))?)));
+        result.nodes = cluster.list_nodes().par_iter().map(|node| summarize_node(node.name)).collect::<Result<_>>()?;
+        history_directory.map_or(Ok(()), |directory| self.write_history_files(directory, start_us))
+    }
+
+    fn write_history_files(&self, directory: &Path, start_us: u64) -> Result<()> {
+        let plan = &self.context.plan;
+        create_directory(&directory.join("traces"))?;
+        for node in self.cluster.list_nodes() {
+            std::fs::copy(
+                self.cluster.get_trace_file(node.name),
+                directory.join(format!("traces/{}.jsonl", node.name)),
+            )?;
+        }
+        if !self.cluster.has_process(ProcessName::Bridge) {
+            return Ok(());
+        }
+        for file_name in [GENESIS_FILE_NAME, ALLOCATIONS_FILE_NAME] {
+            std::fs::copy(self.cluster.directory.join(file_name), directory.join(file_name))?;
+        }
+        write_file(&directory.join("genesis.bin"), &tilbury_types::encode(&plan.cluster.genesis))?;
+        let manifest = serde_json::json!({
+            "format_version": FORMAT_VERSION,
+            "chain_id": plan.cluster.genesis.compute_chain_id(),
+            "seed": plan.seed,
+            "start_time_us": start_us,
+            "duration_ms": plan.duration_ms,
+            "finality": plan.workload.finality,
+            "vote_delay_ms": plan.cluster.options.vote_delay_ms,
+            "nodes": plan.cluster.nodes.iter().map(|node| node.name).collect::<Vec<_>>(),
+            "consumers": plan.list_consumers(),
+            "load_shard_count": plan.load_shard_count,
+            "fleet_shard_count": plan.fleet_shard_count,
+        });
+        write_json(&directory.join("manifest.json"), &manifest)
+    }
+}
+
+/// Accumulates the resource usage of the processes, and notices those that exit by themselves.
+#[derive(Default)]
+struct Sampler {
+    time_us: u64,
+    samples: BTreeMap<ProcessName, ProcessSample>,
+    exited: BTreeSet<ProcessName>,
+}
+
+impl Sampler {
+    fn sample_processes(
+        &mut self,
+        cluster: &Cluster,
+        injector: &FaultInjector,
+        is_measured: bool,
+        result: &mut HostResult,
+    ) {
+        let previous_time_us = std::mem::replace(&mut self.time_us, get_time_us());
+        for name in cluster.list_processes() {
+            let handle = cluster.get_handle(name);
+            let Some(sample) = handle.sample_process() else {
+                if !injector.is_killed(name) && self.exited.insert(name) {
+                    let message = format!("{name} exited: {}", handle.read_log_tail());
+                    result.violations.add_violation(Promise::UnexpectedExit, message);
+                }
+                continue;
+            };
+            let previous_sample = self.samples.insert(name, sample).filter(|previous| previous.pid == sample.pid);
+            if let Some(previous_sample) = previous_sample.filter(|_| is_measured && !sample.is_paused) {
+                let usage = result.usage.entry(name).or_default();
+                usage.cpu_ms += sample.cpu_ms.saturating_sub(previous_sample.cpu_ms);
+                usage.running_ms += (self.time_us - previous_time_us) / 1000;
+                usage.peak_rss_bytes = usage.peak_rss_bytes.max(sample.rss_bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! Local clusters and the benchmark of the main job.
+//!
+//! A [`Plan`] determines a whole run: genesis, keys, ports, transfers and faults. The run's [`Part`]s (the nodes of one
+//! host, a load shard, a fleet shard) are processes that share only that plan. Each writes one result file, and
+//! [`build_report`] merges those and checks the promises. [`run_bench`] runs all parts on this machine, and [`Devnet`]
+//! is a cluster without load that outlives the command that started it.
+
+#![forbid(unsafe_code)]
+
+mod bench;
+mod clock;
+mod cluster;
+mod devnet;
+mod faults;
+mod files;
+mod fleet;
+mod histogram;
+mod history;
+mod host;
+mod load;
+mod plan;
+mod report;
+mod results;
+
+pub use bench::{BenchConfig, BenchPhase, BenchProgress, Part, PartOptions, run_bench, run_part};
+pub use cluster::ProcessGroup;
+pub use devnet::{Devnet, DevnetAccount, NodeState, NodeView};
+pub use faults::FaultAction;
+pub use histogram::{INFINITE_MS, Quantiles};
+pub use plan::{ClusterOptions, HostOptions, NameError, Plan, ProcessName, StakeDistribution, WorkloadOptions};
+pub use report::*;
+pub use results::{Promise, Violation};

@@ -1,0 +1,129 @@
+//! The open-loop load generator.
+//!
+//! One thread signs transfers ahead of time, and another hands each to the SDK at its intended send time, whatever
+//! happened to earlier ones.
+
+mod label;
+mod payers;
+mod replay_file;
+mod schedule;
+mod signing;
+mod tracker;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::time::Duration;
+
+use anyhow::Result;
+use tilbury_client::GatewayPool;
+use tokio_util::sync::CancellationToken;
+
+pub(crate) use self::label::TransferLabel;
+use self::payers::Payers;
+pub(crate) use self::payers::build_gateway_pool;
+pub(crate) use self::replay_file::read_replay_file;
+use self::signing::{CHUNK_LENGTH, KeyCache, SignedTransfer};
+use self::tracker::Tracker;
+use crate::bench::{PROGRESS_INTERVAL, PartContext, PartProgress};
+use crate::clock::get_time_us;
+use crate::plan::NodePlan;
+use crate::results::LoadResult;
+
+/// The signing thread runs this far ahead of the send times.
+const SIGNING_LEAD_S: u32 = 2;
+const MAX_SLEEP_US: u64 = 100_000;
+
+/// Submits the transfers of shard `shard_index`, and returns when all have an outcome or the run stops.
+pub(crate) async fn run_load(context: &PartContext, shard_index: u32) -> Result<LoadResult> {
+    let plan = context.plan.clone();
+    let shard_count = plan.load_shard_count;
+    let tags = (u64::from(shard_index)..).step_by(shard_count as usize);
+    let transfers = tags.zip(schedule::plan_transfers(&plan, shard_index)?);
+    let key_cache = KeyCache::new(&plan);
+    let history = context.open_history()?;
+    context.write_progress(&PartProgress { is_ready: true, ..PartProgress::default() })?;
+    let start_us = context.wait_for_start_time().await?;
+
+    let tracker = Arc::new(Tracker::new(&plan, history.clone()));
+    let payers = Arc::new(Payers::start(&plan, &tracker, history.clone(), start_us)?);
+    let pool = GatewayPool::new(plan.cluster.get_gateways().iter().map(NodePlan::get_api_url))?;
+    let lead_count = plan.workload.rate / shard_count * SIGNING_LEAD_S + plan.workload.burst_transfers;
+    let (chunk_sender, chunk_receiver) = sync_channel(1 + lead_count as usize / CHUNK_LENGTH);
+    std::thread::spawn(move || key_cache.sign_transfers(&plan, start_us / 1000, transfers, &chunk_sender));
+    let pacer = Pacer { payers: payers.clone(), tracker: tracker.clone(), start_us, stop: context.stop.clone() };
+    let pacer_thread = std::thread::spawn(move || pacer.send_transfers(chunk_receiver));
+
+    let report_progress = async {
+        loop {
+            let is_finished = pacer_thread.is_finished() && !tracker.has_open_transfers();
+            let sent = tracker.get_totals();
+            context.write_progress(&PartProgress { is_ready: true, sent, ..PartProgress::default() })?;
+            if is_finished {
+                return anyhow::Ok(());
+            }
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+        }
+    };
+    let resolve_transfers = async {
+        tokio::select! {
+            outcome = report_progress => outcome,
+            () = tracker.resolve_transfers(&pool, &payers) => Ok(()),
+        }
+    };
+    let cpu_cores = context.run_until_end(start_us, resolve_transfers).await?;
+    context.stop.cancel();
+    let result = LoadResult { cpu_cores, ..tracker.take_result() };
+    history.flush_records()?;
+    Ok(result)
+}
+
+struct Pacer {
+    payers: Arc<Payers>,
+    tracker: Arc<Tracker>,
+    start_us: u64,
+    stop: CancellationToken,
+}
+
+impl Pacer {
+    /// Submits each transfer of `chunks` and each of its retries on time. It returns `None` if the run stops first.
+    fn send_transfers(&self, chunks: Receiver<Vec<SignedTransfer>>) -> Option<()> {
+        // By time, tag and attempt index.
+        let mut retries = BTreeMap::new();
+        for transfer in chunks.into_iter().flatten().map(Arc::new) {
+            let at_us = transfer.planned.label.at_us;
+            self.send_retries(&mut retries, at_us)?;
+            self.sleep_until(at_us)?;
+            self.tracker.record_submission(transfer.clone(), self.start_us + at_us);
+            self.payers.submit_transfer(&transfer, 0);
+            for (attempt_index, retry_time_us) in (1..).zip(&transfer.planned.retry_times_us) {
+                retries.insert((*retry_time_us, transfer.tag, attempt_index), transfer.clone());
+            }
+        }
+        self.send_retries(&mut retries, u64::MAX)
+    }
+
+    fn send_retries(
+        &self,
+        retries: &mut BTreeMap<(u64, u64, usize), Arc<SignedTransfer>>,
+        until_us: u64,
+    ) -> Option<()> {
+        while let Some(entry) = retries.first_entry().filter(|entry| entry.key().0 <= until_us) {
+            let ((at_us, tag, attempt_index), transfer) = entry.remove_entry();
+            self.sleep_until(at_us)?;
+            self.tracker.record_retry(tag);
+            self.payers.submit_transfer(&transfer, attempt_index);
+        }
+        Some(())
+    }
+
+    fn sleep_until(&self, at_us: u64) -> Option<()> {
+        while !self.stop.is_cancelled() {
+            match (self.start_us + at_us).saturating_sub(get_time_us()) {
+                0 => return Some(()),
+                remaining_us => std::thread::sleep(Duration::from_micros(remaining_us.min(MAX_SLEEP_US))),
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,83 @@
+//! Signing of planned transfers ahead of their send time.
+
+use std::collections::HashMap;
+use std::sync::mpsc::SyncSender;
+
+use rayon::prelude::*;
+use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key};
+use tilbury_types::{Action, Address, Amount, Ed25519SecretKey, Lane, Transaction, TransactionId, Transfer};
+
+use super::schedule::PlannedTransfer;
+use crate::plan::{BRIDGE_ACCOUNT, Plan};
+use crate::results::compute_fingerprint;
+
+/// Number of transfers that are signed in parallel and queued together.
+pub(super) const CHUNK_LENGTH: usize = 1024;
+/// Time from a transfer's intended send time to its `valid_until_ms`.
+const VALIDITY_MS: u64 = 120_000;
+/// Number of the most popular senders whose keys are derived only once. A derivation costs as much as a signature.
+const CACHED_KEY_COUNT: u32 = 1 << 16;
+
+/// A planned transfer with its signed transaction.
+pub(super) struct SignedTransfer {
+    pub(super) planned: PlannedTransfer,
+    /// Unique among all shards. It is the transaction's salt.
+    pub(super) tag: u64,
+    pub(super) transaction: Transaction,
+    pub(super) id: TransactionId,
+    pub(super) fingerprint: u64,
+}
+
+/// The keys and addresses that most transfers need.
+pub(super) struct KeyCache {
+    sender_keys: Vec<Ed25519SecretKey>,
+    recipients: HashMap<u32, Address>,
+}
+
+impl KeyCache {
+    pub(super) fn new(plan: &Plan) -> Self {
+        let senders = (0..CACHED_KEY_COUNT.min(plan.cluster.options.accounts) as usize).into_par_iter();
+        let terminal_accounts =
+            (0..plan.workload.terminals).into_par_iter().map(|index| plan.get_terminal_account(index));
+        let derive_entry = |account: u32| (account, derive_account_key(account as usize).get_address());
+        Self {
+            sender_keys: senders.map(derive_account_key).collect(),
+            recipients: terminal_accounts.chain([BRIDGE_ACCOUNT]).map(derive_entry).collect(),
+        }
+    }
+
+    /// Signs `transfers` into `output` until either ends. The capacity of `output` limits how far ahead it runs.
+    pub(super) fn sign_transfers(
+        &self,
+        plan: &Plan,
+        start_time_ms: u64,
+        transfers: impl Iterator<Item = (u64, PlannedTransfer)>,
+        output: &SyncSender<Vec<SignedTransfer>>,
+    ) {
+        let chain_id = plan.cluster.genesis.compute_chain_id();
+        let sign_transfer = |(tag, planned): (u64, PlannedTransfer)| {
+            let cached_key = self.sender_keys.get(planned.sender as usize).cloned();
+            let key = cached_key.unwrap_or_else(|| derive_account_key(planned.sender as usize));
+            let transfer = Transfer {
+                recipient: self.recipients[&planned.recipient],
+                lane: Lane(0),
+                asset: PAYMENT_ASSET,
+                amount: Amount(planned.amount),
+                reference: planned.label.to_reference(planned.recipient == BRIDGE_ACCOUNT),
+            };
+            let valid_until_ms = start_time_ms + planned.label.at_us / 1000 + VALIDITY_MS;
+            let transaction =
+                Transaction::sign(&chain_id, &key, tag, valid_until_ms, Action::Transfer(transfer.clone()));
+            let id = transaction.body.compute_id(&chain_id);
+            let fingerprint = compute_fingerprint(&id, &transaction.body.sender, &transfer);
+            SignedTransfer { planned, tag, transaction, id, fingerprint }
+        };
+        let mut transfers = transfers.peekable();
+        while transfers.peek().is_some() {
+            let chunk: Vec<_> = transfers.by_ref().take(CHUNK_LENGTH).collect();
+            if output.send(chunk.into_par_iter().with_min_len(128).map(sign_transfer).collect()).is_err() {
+                return;
+            }
+        }
+    }
+}

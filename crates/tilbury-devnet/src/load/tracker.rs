@@ -1,0 +1,222 @@
+//! The outcome of each transfer as its payer learns it, by looking up its ID at a gateway.
+//!
+//! These answers are not proofs. The report compares them with what the recipients verified.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::StreamExt;
+use parking_lot::Mutex;
+use tilbury_api::{LookupRequest, MAX_LOOKUP_ID_COUNT, TransactionState, paths};
+use tilbury_client::{Gateway, GatewayPool, limit_response_time};
+use tilbury_types::{Height, ResultCode, TransactionId, encode};
+
+use super::payers::Payers;
+use super::signing::SignedTransfer;
+use crate::clock::get_time_us;
+use crate::history::{HistoryRecord, HistoryWriter};
+use crate::plan::Plan;
+use crate::results::{LoadResult, Promise, SentWindow};
+
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_LOOKUP_COUNT: usize = 4;
+/// A transfer is looked up once the chain has finalized a block this many slots after its submission or last look-up.
+const LOOKUP_SLOT_COUNT: u64 = 2;
+/// A transfer that is unknown in a finalized block this long after its last submission counts as lost, or as refused.
+const LOSS_TIMEOUT_US: u64 = 8_000_000;
+
+/// A transfer without an outcome.
+struct OpenTransfer {
+    transfer: Arc<SignedTransfer>,
+    /// A finalized height from before the first submission.
+    from_height: Height,
+    submitted_us: u64,
+    /// The timestamp that a finalized block must have before the next look-up.
+    lookup_us: u64,
+    attempt_count: usize,
+    /// The attempts that a gateway refused without having accepted them, and the last cause.
+    refusals: (usize, String),
+}
+
+#[derive(Default)]
+struct State {
+    /// By tag. It is bounded by the rate times the time for which the chain finalizes nothing.
+    open_transfers: BTreeMap<u64, OpenTransfer>,
+    finalized_height: Height,
+    result: LoadResult,
+}
+
+pub(super) struct Tracker {
+    state: Mutex<State>,
+    lookup_delay_us: u64,
+    history: HistoryWriter,
+}
+
+impl Tracker {
+    pub(super) fn new(plan: &Plan, history: HistoryWriter) -> Self {
+        Self {
+            state: Mutex::default(),
+            lookup_delay_us: LOOKUP_SLOT_COUNT * plan.cluster.options.slot_ms * 1000,
+            history,
+        }
+    }
+
+    /// Records the first submission of `transfer`, whose intended send time was `intended_us`.
+    pub(super) fn record_submission(&self, transfer: Arc<SignedTransfer>, intended_us: u64) {
+        let mut state = self.state.lock();
+        let now_us = get_time_us();
+        state.result.send_lateness.record_interval(intended_us, now_us);
+        state.result.windows.entry(transfer.planned.label.into()).or_default().submitted_count += 1;
+        let (tag, from_height, lookup_us) = (transfer.tag, state.finalized_height, now_us + self.lookup_delay_us);
+        let refusals = (0, String::new());
+        let open_transfer =
+            OpenTransfer { transfer, from_height, submitted_us: now_us, lookup_us, attempt_count: 1, refusals };
+        state.open_transfers.insert(tag, open_transfer);
+    }
+
+    pub(super) fn record_retry(&self, tag: u64) {
+        let mut state = self.state.lock();
+        state.result.retry_count += 1;
+        if let Some(open_transfer) = state.open_transfers.get_mut(&tag) {
+            open_transfer.attempt_count += 1;
+            open_transfer.submitted_us = get_time_us();
+        }
+    }
+
+    pub(super) fn record_refusal(&self, tag: u64, was_accepted: bool, cause: String) {
+        let mut state = self.state.lock();
+        let Some(open_transfer) = state.open_transfers.get_mut(&tag) else { return };
+        let (time_us, id) = (get_time_us(), open_transfer.transfer.id);
+        self.history.append_record(&HistoryRecord::Refused { time_us, id, was_accepted, cause: &cause });
+        if !was_accepted {
+            open_transfer.refusals = (open_transfer.refusals.0 + 1, cause);
+            // An attempt that timed out may have reached a gateway, so a refusal also needs one late look-up.
+            open_transfer.lookup_us = open_transfer.submitted_us + LOSS_TIMEOUT_US;
+        }
+    }
+
+    /// Returns the sum of all windows.
+    pub(super) fn get_totals(&self) -> SentWindow {
+        let mut totals = SentWindow::default();
+        self.state.lock().result.windows.values().for_each(|window| totals.merge_from(window));
+        totals
+    }
+
+    pub(super) fn has_open_transfers(&self) -> bool {
+        !self.state.lock().open_transfers.is_empty()
+    }
+
+    /// Returns the result. An open transfer whose every attempt was refused counts as refused.
+    pub(super) fn take_result(&self) -> LoadResult {
+        let State { open_transfers, mut result, .. } = std::mem::take(&mut *self.state.lock());
+        open_transfers.values().filter(|it| it.is_refused()).for_each(|it| it.count_refusal(&mut result));
+        result
+    }
+
+    /// Looks up the open transfers at the gateways of `pool` in turn, and resubmits the lost ones. It never returns.
+    pub(super) async fn resolve_transfers(&self, pool: &GatewayPool, payers: &Payers) {
+        for gateway in pool.get_gateways().iter().cycle() {
+            tokio::time::sleep(LOOKUP_INTERVAL).await;
+            let status = limit_response_time(LOOKUP_INTERVAL, gateway.fetch_status()).await;
+            let Some(status) = status.ok().filter(|status| status.is_caught_up) else { continue };
+            let finalized_us = status.finalized_timestamp_ms * 1000;
+            let due_transfers = self.list_due_transfers(status.finalized_height, finalized_us);
+            let lookups: Vec<_> =
+                due_transfers.chunks(MAX_LOOKUP_ID_COUNT).map(|it| look_up_transfers(gateway, it)).collect();
+            let mut answers = futures_util::stream::iter(lookups).buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT);
+            while let Some(Ok(states)) = answers.next().await {
+                for (transfer, attempt_index) in self.apply_states(states, finalized_us) {
+                    payers.submit_transfer(&transfer, attempt_index);
+                }
+            }
+        }
+    }
+
+    fn list_due_transfers(&self, finalized_height: Height, finalized_us: u64) -> Vec<(u64, TransactionId, Height)> {
+        let mut state = self.state.lock();
+        state.finalized_height = state.finalized_height.max(finalized_height);
+        let due_transfers = state.open_transfers.iter().filter(|(_, it)| it.lookup_us <= finalized_us);
+        due_transfers.map(|(tag, it)| (*tag, it.transfer.id, it.from_height)).collect()
+    }
+
+    /// Applies the answers of a gateway whose finalized block has the timestamp `finalized_us`, and returns the
+    /// transfers to resubmit with their attempt index.
+    fn apply_states(
+        &self,
+        states: Vec<(u64, TransactionState)>,
+        finalized_us: u64,
+    ) -> Vec<(Arc<SignedTransfer>, usize)> {
+        let mut lost_transfers = Vec::new();
+        let State { open_transfers, result, .. } = &mut *self.state.lock();
+        for (tag, transaction_state) in states {
+            let Some(open_transfer) = open_transfers.get_mut(&tag) else { continue };
+            let is_lost = open_transfer.submitted_us + LOSS_TIMEOUT_US <= finalized_us;
+            let is_expired = open_transfer.transfer.transaction.body.valid_until_ms * 1000 < finalized_us;
+            match transaction_state {
+                TransactionState::Final { height, code } => {
+                    let (time_us, id) = (get_time_us(), open_transfer.transfer.id);
+                    self.history.append_record(&HistoryRecord::ReportedFinal { time_us, id, height, code });
+                    open_transfer.count_receipt(code, result);
+                }
+                TransactionState::Unknown if is_lost && open_transfer.is_refused() => {
+                    open_transfer.count_refusal(result)
+                }
+                // It stays without an outcome, and counts as unresolved.
+                TransactionState::Unknown if is_expired => {}
+                TransactionState::Unknown | TransactionState::Pending => {
+                    open_transfer.lookup_us = finalized_us + self.lookup_delay_us;
+                    if is_lost && transaction_state == TransactionState::Unknown {
+                        lost_transfers.push((open_transfer.transfer.clone(), open_transfer.attempt_count));
+                        open_transfer.attempt_count += 1;
+                        open_transfer.submitted_us = get_time_us();
+                        result.timeout_resubmission_count += 1;
+                    }
+                    continue;
+                }
+            }
+            open_transfers.remove(&tag);
+        }
+        lost_transfers
+    }
+}
+
+async fn look_up_transfers(
+    gateway: &Gateway,
+    transfers: &[(u64, TransactionId, Height)],
+) -> Result<Vec<(u64, TransactionState)>> {
+    let from_height = transfers.iter().map(|transfer| transfer.2).min().unwrap_or_default();
+    let body = encode(&LookupRequest { from_height, ids: transfers.iter().map(|transfer| transfer.1).collect() });
+    let states: Vec<TransactionState> =
+        limit_response_time(LOOKUP_TIMEOUT, gateway.post_binary(paths::TRANSACTION_LOOKUP, body)).await?;
+    Ok(transfers.iter().map(|transfer| transfer.0).zip(states).collect())
+}
+
+impl OpenTransfer {
+    fn is_refused(&self) -> bool {
+        self.refusals.0 >= self.attempt_count
+    }
+
+    fn count_refusal(&self, result: &mut LoadResult) {
+        result.windows.entry(self.transfer.planned.label.into()).or_default().refused_count += 1;
+        *result.rejection_counts.entry(self.refusals.1.clone()).or_default() += 1;
+    }
+
+    fn count_receipt(&self, code: ResultCode, result: &mut LoadResult) {
+        let SignedTransfer { planned, id, fingerprint, .. } = &*self.transfer;
+        let window = result.windows.entry(planned.label.into()).or_default();
+        if code == ResultCode::SUCCESS {
+            window.succeeded_count += 1;
+            window.fingerprint_sum = window.fingerprint_sum.wrapping_add(*fingerprint);
+        } else {
+            window.failed_count += 1;
+            *result.rejection_counts.entry(code.to_string()).or_default() += 1;
+        }
+        if let Some(expected_code) = planned.expected_code.filter(|expected_code| *expected_code != code) {
+            let message = format!("transfer {id} has the result {code}, expected {expected_code}");
+            result.violations.add_violation(Promise::WrongAnswer, message);
+        }
+    }
+}

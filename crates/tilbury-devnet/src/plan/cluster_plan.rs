@@ -1,0 +1,184 @@
+//! The nodes of a cluster, their addresses and their genesis.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tilbury_ledger::fixture::{GenesisBuilder, SEATED_STAKE, derive_network_key};
+use tilbury_types::{Allocation, Amount, BlsPublicKey, Endpoint, Genesis, NetworkKey, Stake};
+
+use super::{ClusterOptions, ProcessName, Regions, StakeDistribution};
+use crate::clock::get_time_ms;
+
+/// The host of every node of a cluster on one machine.
+pub(crate) const LOCAL_HOST: &str = "127.0.0.1";
+/// A node listens for peers, for admin requests and, if it is a gateway, for clients.
+const PORTS_PER_NODE: usize = 3;
+/// Bound of the payment asset's supply when `initial_balance` is not set.
+pub(crate) const MAX_DEFAULT_SUPPLY: u64 = u64::MAX / 4;
+const MAX_DEFAULT_BALANCE: u64 = 1_000_000_000_000;
+
+impl ClusterOptions {
+    /// Returns the number of validator processes, with or without a seat.
+    pub(crate) fn get_validator_count(&self) -> usize {
+        usize::from(self.validators) + usize::from(self.standby)
+    }
+
+    pub(crate) fn get_port_count(&self) -> usize {
+        (self.get_validator_count() + usize::from(self.gateways)) * PORTS_PER_NODE
+    }
+
+    /// Returns the number of seats that each election should swap.
+    pub fn get_swap_count(&self) -> u16 {
+        self.swaps.unwrap_or(self.get_max_swap_count())
+    }
+
+    fn get_max_swap_count(&self) -> u16 {
+        (self.validators / 3).min(self.standby)
+    }
+
+    /// Returns the stake that validator `index` bonds while it should hold a seat.
+    pub(crate) fn get_seated_stake(&self, index: usize) -> Stake {
+        match self.stakes {
+            StakeDistribution::Equal => SEATED_STAKE,
+            StakeDistribution::Zipf => Stake(SEATED_STAKE.0 / (index as u64 % u64::from(self.validators) + 1)),
+        }
+    }
+
+    /// Returns the stake that a validator bonds while it should not hold a seat: one unit below every seated stake.
+    pub(crate) fn get_standby_stake(&self) -> Stake {
+        Stake(self.get_seated_stake(usize::from(self.validators) - 1).0 - 1)
+    }
+
+    fn to_genesis_builder(&self, nodes: &[NodePlan]) -> Result<GenesisBuilder> {
+        let mut builder = GenesisBuilder::new(self.validators, self.standby.into(), self.accounts as usize);
+        builder.parameters.slot_duration_ms = self.slot_ms;
+        builder.parameters.epoch_length = self.epoch_length;
+        builder.parameters.switch_delay = self.switch_delay;
+        builder.parameters.max_block_transaction_count = self.max_block_transactions;
+        builder.parameters.validate()?;
+        ensure!(
+            self.get_swap_count() <= self.get_max_swap_count(),
+            "--swaps {} exceeds a third of --validators {} or --standby {}",
+            self.get_swap_count(),
+            self.validators,
+            self.standby
+        );
+        builder.stakes = (0..self.validators.into()).map(|index| self.get_seated_stake(index)).collect();
+        builder.stakes.resize(self.get_validator_count(), self.get_standby_stake());
+        builder.endpoint_addresses = nodes.iter().map(|node| node.get_endpoint().address).collect();
+        let default_balance = MAX_DEFAULT_BALANCE.min(MAX_DEFAULT_SUPPLY / u64::from(self.accounts));
+        let balance = self.initial_balance.unwrap_or(default_balance);
+        (balance.checked_mul(self.accounts.into())).with_context(|| {
+            format!("--initial-balance {balance} times --accounts {} exceeds 64 bits", self.accounts)
+        })?;
+        builder.account_balance = Amount(balance);
+        builder.fee = Amount(self.initial_balance.is_none().into());
+        Ok(builder)
+    }
+}
+
+/// One validator or gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodePlan {
+    pub(crate) name: ProcessName,
+    pub(crate) host: String,
+    pub(crate) peer_port: u16,
+    pub(crate) admin_port: u16,
+    pub(crate) api_port: u16,
+    pub(crate) network_key: NetworkKey,
+}
+
+impl NodePlan {
+    pub(crate) fn get_endpoint(&self) -> Endpoint {
+        Endpoint { network_key: self.network_key, address: format!("{}:{}", self.host, self.peer_port) }
+    }
+
+    pub(crate) fn get_admin_url(&self) -> String {
+        format!("http://{}:{}", self.host, self.admin_port)
+    }
+
+    pub(crate) fn get_api_url(&self) -> String {
+        format!("http://{}:{}", self.host, self.api_port)
+    }
+}
+
+/// The hosts and the ports on which the nodes of a new cluster run.
+pub(crate) struct Placement {
+    pub(crate) validator_hosts: Vec<String>,
+    pub(crate) gateway_hosts: Vec<String>,
+    /// [`ClusterOptions::get_port_count`] ports.
+    pub(crate) ports: Vec<u16>,
+}
+
+impl Placement {
+    pub(crate) fn on_local_host(ports: &[u16]) -> Self {
+        Self { validator_hosts: vec![LOCAL_HOST.into()], gateway_hosts: vec![LOCAL_HOST.into()], ports: ports.into() }
+    }
+}
+
+/// Everything from which the files of the nodes are derived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ClusterPlan {
+    pub(crate) options: ClusterOptions,
+    pub(crate) regions: Regions,
+    /// The validators in the order of their index, then the gateways. A node's keys derive from its position here.
+    pub(crate) nodes: Vec<NodePlan>,
+    pub(crate) max_block_log_bytes: u64,
+    pub(crate) genesis: Genesis,
+}
+
+impl ClusterPlan {
+    /// Plans a cluster whose genesis time is now, with room in the block log for `expected_rate` transfers per second.
+    pub(crate) fn create(
+        options: ClusterOptions,
+        placement: &Placement,
+        expected_rate: u32,
+    ) -> Result<(Self, Vec<Allocation>)> {
+        const RETAINED_BLOCK_COUNT: u64 = 400;
+        const TRANSACTION_SIZE: u64 = 180;
+        let regions = options.network.as_deref().map(Regions::read_file).transpose()?.unwrap_or_default();
+        let validators = (0..options.get_validator_count() as u32).map(ProcessName::Validator);
+        let gateways = (0..options.gateways.into()).map(ProcessName::Gateway);
+        let hosted_names = (validators.zip(placement.validator_hosts.iter().cycle()))
+            .chain(gateways.zip(placement.gateway_hosts.iter().cycle()));
+        let nodes: Vec<_> = (hosted_names.zip(placement.ports.as_chunks::<PORTS_PER_NODE>().0).enumerate())
+            .map(|(index, ((name, host), &[peer_port, admin_port, api_port]))| {
+                let network_key = derive_network_key(index).get_network_key();
+                NodePlan { name, host: host.clone(), peer_port, admin_port, api_port, network_key }
+            })
+            .collect();
+        let (mut genesis, allocations) = options.to_genesis_builder(&nodes)?.build();
+        genesis.parameters.genesis_time_ms = get_time_ms();
+        let block_bytes = u64::from(expected_rate) * options.slot_ms / 1000 * TRANSACTION_SIZE;
+        let retention_mib =
+            options.retention_mib.unwrap_or(((RETAINED_BLOCK_COUNT * block_bytes) >> 20).clamp(64, 2048));
+        Ok((Self { options, regions, nodes, max_block_log_bytes: retention_mib << 20, genesis }, allocations))
+    }
+
+    /// Derives the allocations again. It costs one scalar multiplication per account.
+    pub(crate) fn derive_allocations(&self) -> Result<Vec<Allocation>> {
+        let (genesis, allocations) = self.options.to_genesis_builder(&self.nodes)?.build();
+        ensure!(
+            genesis.allocations_hash == self.genesis.allocations_hash,
+            "the plan's options do not match its genesis"
+        );
+        Ok(allocations)
+    }
+
+    pub(crate) fn get_gateways(&self) -> &[NodePlan] {
+        &self.nodes[self.options.get_validator_count()..]
+    }
+
+    pub(crate) fn find_node(&self, name: ProcessName) -> Option<&NodePlan> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    /// Returns the index of the validator that signs with `vote_key`.
+    pub(crate) fn find_validator(&self, vote_key: &BlsPublicKey) -> Option<usize> {
+        self.genesis.validators.iter().position(|validator| validator.registration.key.vote_key == *vote_key)
+    }
+
+    /// Returns the host that runs the bridge and the terminal processes, drives elections and records the chain.
+    pub(crate) fn get_lead_host(&self) -> &str {
+        &self.get_gateways()[0].host
+    }
+}

@@ -1,0 +1,216 @@
+//! The plan file, from which every part of a run derives the same genesis, keys, transfers and faults.
+
+mod cluster_plan;
+mod options;
+mod process_name;
+mod regions;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tilbury_types::Allocation;
+
+pub(crate) use self::cluster_plan::{ClusterPlan, LOCAL_HOST, MAX_DEFAULT_SUPPLY, NodePlan, Placement};
+pub use self::options::{ClusterOptions, HostOptions, StakeDistribution, WorkloadOptions};
+pub use self::process_name::{NameError, ProcessName};
+use self::regions::Regions;
+use crate::faults::{Fault, generate_faults, read_fault_file};
+use crate::files::{read_versioned_json, write_json};
+use crate::load::read_replay_file;
+
+/// The version of plan files, result files and history files.
+pub(crate) const FORMAT_VERSION: u16 = 1;
+/// The account whose lane 0 the bridge consumes.
+pub(crate) const BRIDGE_ACCOUNT: u32 = 0;
+const DEFAULT_DURATION_S: u64 = 510;
+/// A process may be limited to 20,000 open files.
+const MAX_SHARD_TERMINAL_COUNT: u32 = 15_000;
+const MAX_SHARD_RATE: u32 = 40_000;
+
+/// The description of one run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    format_version: u16,
+    pub(crate) seed: u64,
+    /// Unix time at which the measurement starts. The parts poll the plan file until it is set.
+    pub(crate) start_time_ms: Option<u64>,
+    pub(crate) duration_ms: u64,
+    /// Number of load processes.
+    pub load_shard_count: u32,
+    /// Number of fleet processes.
+    pub fleet_shard_count: u32,
+    pub(crate) workload: WorkloadOptions,
+    /// The account of each terminal when transfers are replayed. Otherwise terminal `i` has account `i + 1`.
+    replay_recipients: Option<Vec<u32>>,
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) cluster: ClusterPlan,
+}
+
+impl Plan {
+    /// Plans a run without a start time, and returns the allocations of its genesis.
+    pub(crate) fn create(
+        mut options: ClusterOptions,
+        mut workload: WorkloadOptions,
+        placement: &Placement,
+    ) -> Result<(Self, Vec<Allocation>)> {
+        let mut duration_ms = workload.duration_s.unwrap_or(DEFAULT_DURATION_S) * 1000;
+        let mut replay_recipients = None;
+        if let Some(path) = &workload.transfers {
+            let rows = read_replay_file(path)?;
+            let last_row_s = rows.last().map_or(0, |row| row.at_ms / 1000);
+            duration_ms = workload.duration_s.unwrap_or(0).max(last_row_s + 1) * 1000;
+            let recipients: BTreeSet<u32> = rows.iter().map(|row| row.to).filter(|to| *to != BRIDGE_ACCOUNT).collect();
+            options.accounts = rows.iter().map(|row| row.from.max(row.to) + 1).fold(options.accounts, u32::max);
+            workload.terminals = recipients.len() as u32;
+            workload.rate = (rows.len() as u64 * 1000).div_ceil(duration_ms) as u32;
+            replay_recipients = Some(recipients.into_iter().collect());
+        }
+        for (flag, count, at_ms) in [
+            ("--burst-at-ms", workload.burst_transfers, workload.burst_at_ms),
+            ("--reconnect-at-ms", workload.reconnect_terminals, workload.reconnect_at_ms),
+        ] {
+            ensure!(count == 0 || at_ms < duration_ms, "{flag} {at_ms} is not below the duration of {duration_ms} ms");
+        }
+        workload.terminal_processes = workload.terminal_processes.min(workload.terminals);
+        let rate_shard_count = workload.rate.div_ceil(MAX_SHARD_RATE).max(1);
+        let connection_count = workload.terminals.saturating_add(workload.reconnect_terminals);
+        let default_fleet_shard_count = connection_count.div_ceil(MAX_SHARD_TERMINAL_COUNT).max(rate_shard_count);
+        let (cluster, allocations) = ClusterPlan::create(options, placement, workload.rate)?;
+        let mut plan = Self {
+            format_version: FORMAT_VERSION,
+            seed: workload.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            start_time_ms: None,
+            duration_ms,
+            load_shard_count: workload.load_shards.unwrap_or(rate_shard_count),
+            fleet_shard_count: workload.fleet_shards.unwrap_or(default_fleet_shard_count),
+            workload,
+            replay_recipients,
+            faults: Vec::new(),
+            cluster,
+        };
+        if let Some(path) = &plan.workload.faults {
+            plan.faults = read_fault_file(path, &plan)?;
+        }
+        if let Some(gap_s) = plan.workload.random_faults {
+            plan.faults.extend(generate_faults(&plan, gap_s * 1000));
+        }
+        Ok((plan, allocations))
+    }
+
+    /// Plans a run on the machines of `hosts`.
+    ///
+    /// # Errors
+    /// Fails if an option or an input file is invalid.
+    pub fn create_for_hosts(options: ClusterOptions, workload: WorkloadOptions, hosts: HostOptions) -> Result<Self> {
+        let HostOptions { validator_hosts, gateway_hosts, base_port, genesis_delay_s, start_delay_s } = hosts;
+        let port_count = options.get_port_count();
+        let ports: Vec<u16> = (base_port..=u16::MAX).take(port_count).collect();
+        ensure!(ports.len() == port_count, "--base-port {base_port} leaves fewer than {port_count} ports");
+        let (mut plan, _) = Self::create(options, workload, &Placement { validator_hosts, gateway_hosts, ports })?;
+        plan.cluster.genesis.parameters.genesis_time_ms += genesis_delay_s * 1000;
+        plan.start_time_ms = Some(plan.cluster.genesis.parameters.genesis_time_ms + start_delay_s * 1000);
+        Ok(plan)
+    }
+
+    /// Reads the plan in `path`.
+    ///
+    /// # Errors
+    /// Fails if the file is unreadable, malformed or of another format version.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        read_versioned_json(path)
+    }
+
+    /// Replaces `path` with this plan.
+    ///
+    /// # Errors
+    /// Fails if the file cannot be written.
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        write_json(path, self)
+    }
+
+    /// Returns the Unix time at which the measurement starts.
+    ///
+    /// # Errors
+    /// Fails if the run ended before it had a start time.
+    pub fn get_start_time_ms(&self) -> Result<u64> {
+        self.start_time_ms.context("the plan has no start_time_ms")
+    }
+
+    /// Returns the time from the start of the measurement until the parts stop.
+    pub fn get_run_length_ms(&self) -> u64 {
+        self.duration_ms + self.workload.drain_timeout_s * 1000
+    }
+
+    pub(crate) fn get_terminal_account(&self, terminal_index: u32) -> u32 {
+        let replay_account = self.replay_recipients.as_ref().and_then(|accounts| accounts.get(terminal_index as usize));
+        replay_account.copied().unwrap_or(terminal_index + 1)
+    }
+
+    /// Returns the bridge and the terminals that run as processes.
+    pub(crate) fn list_consumers(&self) -> Vec<ProcessName> {
+        (0..self.workload.terminal_processes).map(ProcessName::Terminal).chain([ProcessName::Bridge]).collect()
+    }
+
+    pub(crate) fn list_processes(&self) -> Vec<ProcessName> {
+        self.cluster.nodes.iter().map(|node| node.name).chain(self.list_consumers()).collect()
+    }
+}
+
+/// Returns the plan of 4 seats, 1 standby validator and 2 gateways with the further command-line `arguments`.
+#[cfg(test)]
+pub(crate) fn build_test_plan(arguments: &[&str]) -> Plan {
+    #[derive(clap::Parser)]
+    #[command(args_override_self = true)]
+    struct Arguments {
+        #[command(flatten)]
+        cluster: ClusterOptions,
+        #[command(flatten)]
+        workload: WorkloadOptions,
+    }
+    let defaults = "test --validators 4 --standby 1 --gateways 2 --accounts 100 --terminals 50 --seed 1".split(' ');
+    let Arguments { cluster, workload } = clap::Parser::parse_from(defaults.chain(arguments.iter().copied()));
+    let ports: Vec<u16> = (7000..).take(cluster.get_port_count()).collect();
+    Plan::create(cluster, workload, &Placement::on_local_host(&ports)).unwrap().0
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::{SeatIndex, Stake};
+
+    use super::*;
+
+    #[test]
+    fn equal_stakes_need_31_of_45_seats() {
+        let plan = build_test_plan(&["--validators", "45", "--standby", "15"]);
+        let set = plan.cluster.genesis.build_validator_set().unwrap();
+        let is_quorum = |seat_count| set.is_quorum(set.sum_stake((0..seat_count).map(SeatIndex)));
+        assert_eq!((is_quorum(30), is_quorum(31)), (false, true));
+        assert_eq!(plan.cluster.options.get_swap_count(), 15);
+    }
+
+    #[test]
+    fn standby_stake_is_below_every_zipf_stake() {
+        let plan = build_test_plan(&["--stakes", "zipf"]);
+        let stakes: Vec<_> = plan.cluster.genesis.validators.iter().map(|validator| validator.stake).collect();
+        assert_eq!(stakes, [1_000_000, 500_000, 333_333, 250_000, 249_999].map(Stake));
+    }
+
+    #[test]
+    fn shard_counts_follow_terminals_and_rate() {
+        let get_shard_counts = |arguments| {
+            let plan = build_test_plan(arguments);
+            (plan.load_shard_count, plan.fleet_shard_count)
+        };
+        assert_eq!(get_shard_counts(&["--terminals", "600000"]), (1, 40));
+        assert_eq!(get_shard_counts(&["--rate", "280000"]), (7, 7));
+    }
+
+    #[test]
+    fn another_machine_derives_the_same_allocations() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        build_test_plan(&[]).write_file(file.path()).unwrap();
+        assert_eq!(Plan::read_file(file.path()).unwrap().cluster.derive_allocations().unwrap().len(), 100 + 5 + 1);
+    }
+}

@@ -1,0 +1,144 @@
+//! The options that define a cluster and a workload. The command line and the plan file share these types.
+
+use std::path::PathBuf;
+
+use clap::{Args, ValueEnum, value_parser};
+use serde::{Deserialize, Serialize};
+use tilbury_api::FinalityMode;
+
+/// The distribution of stake over the seats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum StakeDistribution {
+    /// Every seat has the same stake.
+    Equal,
+    /// Stake is inversely proportional to rank.
+    Zipf,
+}
+
+/// The nodes and the chain.
+#[derive(Clone, Debug, Args, Serialize, Deserialize)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterOptions {
+    /// Number of seats.
+    #[arg(long, default_value_t = 45, value_parser = value_parser!(u16).range(1..=512))]
+    pub validators: u16,
+    /// Number of further validator processes that start without a seat.
+    #[arg(long, default_value_t = 15, value_parser = value_parser!(u16).range(0..=512))]
+    pub standby: u16,
+    /// Number of gateway processes.
+    #[arg(long, default_value_t = 5, value_parser = value_parser!(u16).range(1..=256))]
+    pub gateways: u16,
+    /// Seats swapped per election by staking transactions [default: a third of the seats, at most --standby].
+    #[arg(long)]
+    pub swaps: Option<u16>,
+    /// Distribution of stake over the seats.
+    #[arg(long, value_enum, default_value_t = StakeDistribution::Equal)]
+    pub stakes: StakeDistribution,
+    /// Length of a slot.
+    #[arg(long, default_value_t = 750)]
+    pub slot_ms: u64,
+    /// Number of blocks between elections.
+    #[arg(long, default_value_t = 200)]
+    pub epoch_length: u64,
+    /// Number of blocks from an election to its handoff.
+    #[arg(long, default_value_t = 22)]
+    pub switch_delay: u64,
+    /// Maximum number of transactions in a block.
+    #[arg(long, default_value_t = 150_000)]
+    pub max_block_transactions: u32,
+    /// Number of funded accounts.
+    #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u32).range(2..=100_000_000))]
+    pub accounts: u32,
+    /// Balance of each account, in base units. It also sets the fee to 0 [default: enough for any run, with a fee of 1].
+    #[arg(long)]
+    pub initial_balance: Option<u64>,
+    /// Delays between regions: {"regions": [NAME, ...], "round_trip_ms": [[MS, ...], ...]}.
+    #[arg(long, value_name = "FILE.json")]
+    pub network: Option<PathBuf>,
+    /// Extra delay of every ack and vote.
+    #[arg(long, default_value_t = 0)]
+    pub vote_delay_ms: u64,
+    /// Maximum size of each node's block log, in MiB [default: 400 blocks of load, at most 2048].
+    #[arg(long, value_parser = value_parser!(u64).range(8..=1 << 20))]
+    pub retention_mib: Option<u64>,
+    /// Number of blocks between each node's snapshots.
+    #[arg(long, default_value_t = 200, value_parser = value_parser!(u64).range(1..))]
+    pub snapshot_interval: u64,
+}
+
+/// The transfers, their recipients and the faults.
+#[derive(Clone, Debug, Args, Serialize, Deserialize)]
+#[command(next_help_heading = "Workload")]
+pub struct WorkloadOptions {
+    /// Number of terminals, each with its own connection and verifier.
+    #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(1..))]
+    pub terminals: u32,
+    /// Number of the terminals that run as `tilbury terminal` processes, named terminal-0, terminal-1, ...
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(0..=256))]
+    pub terminal_processes: u32,
+    /// Mean number of transfers per second.
+    #[arg(long, default_value_t = 3000, value_parser = value_parser!(u32).range(0..=10_000_000))]
+    pub rate: u32,
+    /// Length of the measurement [default: 510, or up to the last row of --transfers].
+    #[arg(long, value_parser = value_parser!(u64).range(1..=7 * 86_400))]
+    pub duration_s: Option<u64>,
+    /// Time after the measurement within which every transfer must be resolved.
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u64).range(1..=3600))]
+    pub drain_timeout_s: u64,
+    /// Seed of the transfers and of the random faults [default: random].
+    #[arg(long)]
+    pub seed: Option<u64>,
+    /// Replay the rows at_ms,from,to,amount,memo instead of generating transfers.
+    #[arg(long, value_name = "FILE.csv")]
+    pub transfers: Option<PathBuf>,
+    /// The proofs of finality that terminals and the bridge accept.
+    #[arg(long, value_name = "direct-child|commit", default_value_t)]
+    pub finality: FinalityMode,
+    /// Faults to inject: a list of {"at_ms" or "at_height", "action", "nodes", "delay_ms", "duration_ms"}.
+    #[arg(long, value_name = "FILE.json")]
+    pub faults: Option<PathBuf>,
+    /// Also inject faults drawn from --seed, with this mean gap between the end of one and the start of the next.
+    #[arg(long, value_name = "GAP_S", value_parser = value_parser!(u64).range(1..=86_400))]
+    pub random_faults: Option<u64>,
+    /// Number of transfers that one further sender submits at once. They are reported separately.
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(0..=1_000_000))]
+    pub burst_transfers: u32,
+    /// When the sender of --burst-transfers submits them.
+    #[arg(long, default_value_t = 10_000)]
+    pub burst_at_ms: u64,
+    /// Number of further terminals that hold the genesis state and connect within 2 s of --reconnect-at-ms.
+    #[arg(long, default_value_t = 0)]
+    pub reconnect_terminals: u32,
+    /// When the terminals of --reconnect-terminals start to connect.
+    #[arg(long, default_value_t = 10_000)]
+    pub reconnect_at_ms: u64,
+    /// Number of load generator processes [default: one per 40,000 transfers per second].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
+    pub load_shards: Option<u32>,
+    /// Number of fleet processes [default: one per 15,000 terminals or 40,000 transfers per second].
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
+    pub fleet_shards: Option<u32>,
+}
+
+/// The machines and the times of a run whose parts are started one by one.
+#[derive(Clone, Debug, Args)]
+#[command(next_help_heading = "Machines")]
+pub struct HostOptions {
+    /// Host names, to which validators are assigned round-robin.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
+    pub validator_hosts: Vec<String>,
+    /// Host names, to which gateways are assigned round-robin. The first also runs the bridge and the terminal
+    /// processes, and sends the staking transactions.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
+    pub gateway_hosts: Vec<String>,
+    /// The first port. Each node takes three.
+    #[arg(long, default_value_t = 7000, value_parser = value_parser!(u16).range(1024..))]
+    pub base_port: u16,
+    /// Time from the writing of the plan to the genesis time. The nodes should be running by then.
+    #[arg(long, default_value_t = 60, value_parser = value_parser!(u64).range(0..=86_400))]
+    pub genesis_delay_s: u64,
+    /// Time from the genesis time to the start of the measurement. The fleet should be connected by then.
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u64).range(0..=86_400))]
+    pub start_delay_s: u64,
+}

@@ -1,0 +1,97 @@
+//! Regions and the delays between them.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::files::read_json;
+
+const MAX_ROUND_TRIP_MS: f64 = 60_000.0;
+
+/// Round trips between regions. Validators, gateways, payers and terminals are each assigned round-robin by index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Regions {
+    regions: Vec<String>,
+    round_trip_ms: Vec<Vec<f64>>,
+}
+
+impl Default for Regions {
+    fn default() -> Self {
+        Self { regions: vec!["local".into()], round_trip_ms: vec![vec![0.0]] }
+    }
+}
+
+impl Regions {
+    pub(crate) fn read_file(path: &Path) -> Result<Self> {
+        let network: Self = read_json(path)?;
+        let (region_count, rows) = (network.regions.len(), &network.round_trip_ms);
+        ensure!(
+            region_count > 0 && rows.len() == region_count && rows.iter().all(|row| row.len() == region_count),
+            "{}: round_trip_ms must have one row and one column for each of the {region_count} regions",
+            path.display()
+        );
+        ensure!(
+            rows.iter().flatten().all(|round_trip_ms| (0.0..=MAX_ROUND_TRIP_MS).contains(round_trip_ms)),
+            "{}: every round_trip_ms must be from 0 to {MAX_ROUND_TRIP_MS}",
+            path.display()
+        );
+        Ok(network)
+    }
+
+    pub(crate) fn get_count(&self) -> usize {
+        self.regions.len()
+    }
+
+    /// Returns the one-way delay between two participants, given each one's index within its role.
+    pub(crate) fn get_delay_ms(&self, from_index: usize, to_index: usize) -> f64 {
+        self.round_trip_ms[from_index % self.get_count()][to_index % self.get_count()] / 2.0
+    }
+
+    /// Returns the indices of `gateway_count` gateways in the order in which client `client_index` tries them.
+    ///
+    /// The first is a nearest one. The order of the others rotates between clients, so that the clients of a failed
+    /// gateway do not all move to one gateway and exhaust its file descriptors.
+    pub(crate) fn rank_gateways(&self, client_index: usize, gateway_count: usize) -> Vec<usize> {
+        let get_delay_ms = |gateway: &usize| self.get_delay_ms(client_index, *gateway);
+        let mut gateways: Vec<usize> = (0..gateway_count).collect();
+        gateways.sort_by(|first, second| get_delay_ms(first).total_cmp(&get_delay_ms(second)));
+        let nearest_count = gateways.partition_point(|gateway| get_delay_ms(gateway) == get_delay_ms(&gateways[0]));
+        let index_in_region = client_index / self.get_count();
+        gateways[..nearest_count].rotate_left(index_in_region % nearest_count);
+        gateways[1..].rotate_left(index_in_region / nearest_count % (gateway_count - 1).max(1));
+        gateways
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_regions() -> Regions {
+        let round_trip_ms = vec![vec![2.0, 80.0, 160.0], vec![80.0, 2.0, 200.0], vec![160.0, 200.0, 2.0]];
+        Regions { regions: vec!["a".into(), "b".into(), "c".into()], round_trip_ms }
+    }
+
+    #[test]
+    fn clients_prefer_their_region_and_fail_over_to_different_gateways() {
+        assert_eq!(build_regions().rank_gateways(1, 3), [1, 0, 2]);
+        assert_eq!(build_regions().rank_gateways(4, 3), [1, 2, 0]);
+        assert_eq!(build_regions().rank_gateways(2, 2), [0, 1]);
+        assert_eq!(build_regions().get_delay_ms(4, 2), 100.0);
+    }
+
+    #[test]
+    fn clients_share_equally_near_gateways() {
+        let first_choices: Vec<_> = (0..6).map(|client| Regions::default().rank_gateways(client, 3)[0]).collect();
+        assert_eq!(first_choices, [0, 1, 2, 0, 1, 2]);
+    }
+
+    #[test]
+    fn rejects_matrix_that_is_not_square() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, r#"{"regions": ["a", "b"], "round_trip_ms": [[1, 2], [2]]}"#).unwrap();
+        let message = Regions::read_file(file.path()).unwrap_err().to_string();
+        assert!(message.ends_with("one row and one column for each of the 2 regions"), "{message}");
+    }
+}

@@ -1,0 +1,137 @@
+//! Figures about blocks, handoffs and recovery.
+
+use serde::Serialize;
+use tilbury_types::{Height, Seat, Term};
+
+use super::availability::{MAX_FINALITY_LAG, find_quorum_intervals, find_quorum_losses, is_kill_of};
+use super::measurements::Measurements;
+use crate::faults::FaultAction;
+use crate::histogram::INFINITE_MS;
+use crate::plan::{ClusterPlan, ProcessName};
+
+/// One change of term within the measurement.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct HandoffFigures {
+    /// The new term.
+    pub term: Term,
+    /// The height of its root.
+    pub root_height: Height,
+    /// The start of the root's slot, from the start of the measurement.
+    pub at_ms: i64,
+    /// Number of vote keys in its verified set that the previous set did not have.
+    pub swap_count: Option<usize>,
+    /// Number of slots without a block from the root's parent to the fourth block of the term.
+    pub lost_slot_count: u64,
+}
+
+/// The recovery of one restarted node. Times count from the logged fault, or else from when the data was loaded.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct RestartFigures {
+    /// The node.
+    pub name: ProcessName,
+    /// When it was restarted, from the start of the measurement.
+    pub at_ms: i64,
+    /// Number of finalized blocks that it lacked.
+    pub behind_block_count: u64,
+    /// Time until it was caught up. It is [`INFINITE_MS`] if the process or the run ended first.
+    pub catch_up_ms: f64,
+    /// Time until it signed a vote, if it did.
+    pub first_vote_ms: Option<f64>,
+}
+
+/// One period in which no node was connected to a quorum that was up.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct QuorumLossFigures {
+    /// Its start, from the start of the measurement.
+    pub at_ms: i64,
+    /// Its length.
+    pub duration_ms: u64,
+    /// Number of blocks that became final in it. Votes that are in flight at its start can still finalize one.
+    pub finalized_block_count: usize,
+    /// Time from its end until a new block was final, or `None` if it lasted until the end of the measurement.
+    pub resume_ms: Option<f64>,
+}
+
+fn get_duration_ms(start_us: u64, end_us: u64) -> f64 {
+    (end_us.saturating_sub(start_us) / 1000) as f64
+}
+
+/// Returns the share of the measurement's slots that have a finalized block, and the share of those blocks that do not
+/// record their parent's attestation.
+pub(super) fn compute_block_ratios(measurements: &Measurements) -> (f64, f64) {
+    let get_first_slot_from = |time_us: u64| measurements.parameters.get_slot(time_us.div_ceil(1000) - 1).0 + 1;
+    let slot_count = get_first_slot_from(measurements.period.end) - get_first_slot_from(measurements.period.start);
+    let block_count = measurements.list_measured_blocks().count();
+    let late_count = measurements.list_measured_blocks().filter(|block| !block.has_parent_attestation).count();
+    (block_count as f64 / slot_count.max(1) as f64, late_count as f64 / block_count.max(1) as f64)
+}
+
+pub(super) fn list_handoffs(measurements: &Measurements) -> Vec<HandoffFigures> {
+    let (parameters, chain) = (&measurements.parameters, &measurements.chain);
+    let count_swaps = |term: Term| {
+        let [previous, current] = measurements.validator_sets.get(term.0 as usize - 1..=term.0 as usize)? else {
+            return None;
+        };
+        let is_new = |seat: &&Seat| previous.iter().all(|previous_seat| previous_seat.vote_key != seat.vote_key);
+        Some(current.iter().filter(is_new).count())
+    };
+    let describe_handoff = |root: &crate::results::FinalizedRecord| {
+        let root_height = root.block.height;
+        let term = parameters.get_term(root_height.next());
+        if term == parameters.get_term(root_height) || !chain.contains_key(&root_height.next()) {
+            return None;
+        }
+        let mut blocks = chain.range(Height(root_height.0 - 1)..=Height(root_height.0 + MAX_FINALITY_LAG + 1));
+        let (first, last) = (blocks.next()?.1, blocks.next_back()?.1);
+        Some(HandoffFigures {
+            term,
+            root_height,
+            at_ms: measurements.get_offset_ms(measurements.get_slot_start_us(root)),
+            swap_count: count_swaps(term),
+            lost_slot_count: (last.slot.0 - first.slot.0).saturating_sub(last.block.height.0 - first.block.height.0),
+        })
+    };
+    measurements.list_measured_blocks().filter_map(describe_handoff).collect()
+}
+
+pub(super) fn list_restarts(measurements: &Measurements) -> Vec<RestartFigures> {
+    let mut restarts = Vec::new();
+    for (&name, summary) in &measurements.nodes {
+        for (index, start) in summary.starts.iter().enumerate().skip(1) {
+            let mut faults = measurements.faults.iter().filter(|event| is_kill_of(event, name));
+            let fault =
+                faults.rfind(|event| (summary.starts[index - 1].time_us..start.time_us).contains(&event.time_us));
+            let restart_us =
+                fault.filter(|event| event.action != FaultAction::Kill).map_or(start.time_us, |it| it.time_us);
+            let lifetime = start.time_us..summary.starts.get(index + 1).map_or(u64::MAX, |next| next.time_us);
+            let caught_up =
+                summary.statuses.iter().find(|status| status.is_caught_up && lifetime.contains(&status.time_us));
+            let chain_tip = measurements.chain.values().rfind(|record| record.time_us <= restart_us);
+            restarts.push(RestartFigures {
+                name,
+                at_ms: measurements.get_offset_ms(restart_us),
+                behind_block_count: chain_tip
+                    .map_or(0, |tip| tip.block.height.0.saturating_sub(start.finalized.height.0)),
+                catch_up_ms: caught_up.map_or(INFINITE_MS, |status| get_duration_ms(restart_us, status.time_us)),
+                first_vote_ms: start.first_vote_us.map(|vote_us| get_duration_ms(restart_us, vote_us)),
+            });
+        }
+    }
+    restarts.sort_by_key(|restart| restart.at_ms);
+    restarts
+}
+
+pub(super) fn list_quorum_losses(plan: &ClusterPlan, measurements: &Measurements) -> Vec<QuorumLossFigures> {
+    let losses = find_quorum_losses(&find_quorum_intervals(plan, measurements, 0), &measurements.period);
+    let describe_loss = |loss: std::ops::Range<u64>| {
+        let next_block = measurements.chain.values().find(|record| record.time_us >= loss.end);
+        let resume_ms = next_block.map_or(INFINITE_MS, |record| get_duration_ms(loss.end, record.time_us));
+        QuorumLossFigures {
+            at_ms: measurements.get_offset_ms(loss.start),
+            duration_ms: (loss.end - loss.start) / 1000,
+            finalized_block_count: measurements.chain.values().filter(|record| loss.contains(&record.time_us)).count(),
+            resume_ms: (loss.end < measurements.period.end).then_some(resume_ms),
+        }
+    };
+    losses.into_iter().map(describe_loss).collect()
+}

@@ -1,0 +1,278 @@
+//! The report of a run. `docs/benchmarking.md` explains each key.
+
+mod availability;
+mod chain;
+mod measurements;
+mod plot;
+mod promises;
+mod stages;
+mod text;
+mod transfers;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use serde::Serialize;
+
+pub use self::chain::{HandoffFigures, QuorumLossFigures, RestartFigures};
+use self::measurements::Measurements;
+pub use self::stages::Stages;
+use self::stages::merge_quantiles;
+use self::transfers::TransferWindows;
+pub use self::transfers::{TransferFigures, WindowFigures};
+use crate::faults::FaultAction;
+use crate::files::write_json;
+use crate::histogram::Quantiles;
+use crate::plan::{ClusterOptions, FORMAT_VERSION, Plan, ProcessName, WorkloadOptions};
+use crate::results::Violation;
+
+/// Length of the window that follows each fault.
+const FAULT_WINDOW_S: u64 = 10;
+/// A p99 of the harness's own delays above this is reported as a bottleneck.
+const MAX_HARNESS_DELAY_MS: f64 = 50.0;
+
+/// The figures of a run.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The version of this format.
+    pub format_version: u16,
+    /// The observations that contradict a promise. It is empty when all promises held.
+    pub violations: Vec<Violation>,
+    /// Conditions that weaken the measurement, such as a saturated load generator or fleet.
+    pub warnings: Vec<String>,
+    /// The transfers of all senders except that of `--burst-transfers`.
+    #[serde(flatten)]
+    pub transfers: TransferFigures,
+    /// `verified_count` divided by the length of the measurement.
+    pub verified_per_second: f64,
+    /// The latency of the verified transfers only.
+    pub verified_latency_ms: Quantiles,
+    /// The number of failure receipts and refusals by their code.
+    pub rejection_counts: BTreeMap<String, u64>,
+    /// The highest distance from the finalized block to the head on any node while P4 applied to it.
+    pub max_finality_lag: u64,
+    /// The same on any caught-up node at any time.
+    pub max_unconditional_lag: u64,
+    /// The longest time without a new finalized block on any node while P4 applied to it.
+    pub max_finality_gap_ms: u64,
+    /// The share of slots that have a finalized block.
+    pub slot_fill_ratio: f64,
+    /// The share of finalized blocks that do not record their parent's attestation.
+    pub late_attestation_ratio: f64,
+    /// The length of `handoffs`.
+    pub handoff_count: usize,
+    /// The sum of their `lost_slot_count`.
+    pub handoff_lost_slot_count: u64,
+    /// The changes of term.
+    pub handoffs: Vec<HandoffFigures>,
+    /// The median over the validators of the CPU time per second.
+    pub validator_cpu_cores: f64,
+    /// The median over the validators of the peak resident memory.
+    pub validator_rss_bytes: u64,
+    /// As `validator_cpu_cores`, for gateways.
+    pub gateway_cpu_cores: f64,
+    /// As `validator_rss_bytes`, for gateways.
+    pub gateway_rss_bytes: u64,
+    /// Number of distinct signed statements that were checked for conflicts.
+    pub signed_statement_count: u64,
+    /// The stages of the critical path.
+    pub stages_ms: Stages,
+    /// The cost and the delays of the load generator and the fleet.
+    pub harness: HarnessFigures,
+    /// The transfers of `--burst-transfers`.
+    pub burst: Option<TransferFigures>,
+    /// From `--reconnect-at-ms` until each terminal of `--reconnect-terminals` was current.
+    pub reconnect_ms: Option<Quantiles>,
+    /// The executed faults.
+    pub faults: Vec<FaultFigures>,
+    /// The restarts of nodes.
+    pub restarts: Vec<RestartFigures>,
+    /// The periods without a quorum.
+    pub quorum_losses: Vec<QuorumLossFigures>,
+    /// The seed of the transfers and of the random faults.
+    pub seed: u64,
+    /// The length of the measurement.
+    pub duration_ms: u64,
+    /// The options of the cluster.
+    pub cluster: ClusterOptions,
+    /// The options of the workload.
+    pub workload: WorkloadOptions,
+    /// The transfers of each second.
+    pub windows: Vec<WindowFigures>,
+}
+
+/// What the benchmark itself cost.
+#[derive(Clone, Debug, Serialize)]
+pub struct HarnessFigures {
+    /// From the intended send time to the hand-over to the SDK. It is part of the latency.
+    pub send_lateness_ms: Quantiles,
+    /// How long a runnable task of the fleet waited for a thread. It is part of the latency.
+    pub verification_queueing_ms: Quantiles,
+    /// The cores of all load shards.
+    pub load_cpu_cores: f64,
+    /// The cores of all fleet shards.
+    pub fleet_cpu_cores: f64,
+    /// Number of scheduled repetitions of a transfer's bytes.
+    pub retry_count: u64,
+    /// Number of repetitions of transfers that no gateway knew long after the SDK had stopped sending them.
+    pub timeout_resubmission_count: u64,
+    /// Number of times that a terminal of the fleet lost its gateway or failed to reconnect.
+    pub terminal_disconnection_count: u64,
+}
+
+/// One executed fault.
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultFigures {
+    /// Its time, from the start of the measurement.
+    pub at_ms: i64,
+    /// Its action.
+    pub action: FaultAction,
+    /// The affected processes.
+    pub nodes: Vec<ProcessName>,
+    /// The transfers of the 10 s that start with the second of the fault.
+    pub next_10_s: TransferFigures,
+}
+
+/// Merges the result files of the run of `plan` that are in or below `directories`, and checks the promises.
+///
+/// # Errors
+/// Fails if a result file is unreadable or of another plan, or if that of a shard or of the lead host is missing.
+pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
+    let measurements = &Measurements::read_directories(plan, directories)?;
+    let windows = TransferWindows::new(measurements);
+    let mut violations = promises::check_safety(measurements);
+    let liveness = promises::check_liveness(plan, measurements, &mut violations);
+    windows.check_payments(&mut violations);
+    let (transfers, verified_latency_ms) = windows.compute_figures(|key| !key.is_burst);
+    let (slot_fill_ratio, late_attestation_ratio) = chain::compute_block_ratios(measurements);
+    let (validator_cpu_cores, validator_rss_bytes) = compute_median_usage(measurements, "validator");
+    let (gateway_cpu_cores, gateway_rss_bytes) = compute_median_usage(measurements, "gateway");
+    let handoffs = chain::list_handoffs(measurements);
+    let statuses = measurements.nodes.values().flat_map(|summary| &summary.statuses);
+    let measured_statuses =
+        statuses.filter(|status| status.is_caught_up && measurements.period.contains(&status.time_us));
+    let mut rejection_counts = BTreeMap::new();
+    for (cause, count) in measurements.loads.iter().flat_map(|load| &load.rejection_counts) {
+        *rejection_counts.entry(cause.clone()).or_default() += count;
+    }
+    let mut report = Report {
+        format_version: FORMAT_VERSION,
+        violations: violations.0,
+        warnings: measurements.warnings.clone(),
+        verified_per_second: transfers.verified_count as f64 * 1000.0 / plan.duration_ms as f64,
+        transfers,
+        verified_latency_ms,
+        rejection_counts,
+        max_finality_lag: liveness.max_lag,
+        max_unconditional_lag: measured_statuses.map(promises::get_lag).max().unwrap_or(0),
+        max_finality_gap_ms: liveness.max_gap_us / 1000,
+        slot_fill_ratio,
+        late_attestation_ratio,
+        handoff_count: handoffs.len(),
+        handoff_lost_slot_count: handoffs.iter().map(|handoff| handoff.lost_slot_count).sum(),
+        handoffs,
+        validator_cpu_cores,
+        validator_rss_bytes,
+        gateway_cpu_cores,
+        gateway_rss_bytes,
+        signed_statement_count: measurements.nodes.values().map(|summary| summary.signed_count).sum(),
+        stages_ms: stages::compute_stages(measurements, plan.workload.finality),
+        harness: compute_harness_figures(measurements),
+        burst: (plan.workload.burst_transfers > 0).then(|| windows.compute_figures(|key| key.is_burst).0),
+        reconnect_ms: compute_reconnect_time(plan, measurements),
+        faults: list_faults(measurements, &windows),
+        restarts: chain::list_restarts(measurements),
+        quorum_losses: chain::list_quorum_losses(&plan.cluster, measurements),
+        seed: plan.seed,
+        duration_ms: plan.duration_ms,
+        cluster: plan.cluster.options.clone(),
+        workload: plan.workload.clone(),
+        windows: windows.list_seconds(),
+    };
+    report.add_warnings(measurements);
+    Ok(report)
+}
+
+/// Returns the median CPU cores and the median peak memory of the processes with `role`.
+fn compute_median_usage(measurements: &Measurements, role: &str) -> (f64, u64) {
+    let usages = measurements.usage.iter().filter(|(name, _)| name.get_role() == role).map(|(_, usage)| usage);
+    let (mut cores, mut rss_bytes): (Vec<f64>, Vec<u64>) =
+        usages.map(|usage| (usage.cpu_ms as f64 / usage.running_ms.max(1) as f64, usage.peak_rss_bytes)).unzip();
+    cores.sort_by(f64::total_cmp);
+    rss_bytes.sort_unstable();
+    cores.into_iter().zip(&rss_bytes).nth(rss_bytes.len() / 2).map_or((0.0, 0), |(cores, bytes)| (cores, *bytes))
+}
+
+fn compute_harness_figures(Measurements { loads, fleets, .. }: &Measurements) -> HarnessFigures {
+    HarnessFigures {
+        send_lateness_ms: merge_quantiles(loads.iter().map(|load| &load.send_lateness)),
+        verification_queueing_ms: merge_quantiles(fleets.iter().map(|fleet| &fleet.queueing_delay)),
+        load_cpu_cores: loads.iter().map(|load| load.cpu_cores).sum(),
+        fleet_cpu_cores: fleets.iter().map(|fleet| fleet.cpu_cores).sum(),
+        retry_count: loads.iter().map(|load| load.retry_count).sum(),
+        timeout_resubmission_count: loads.iter().map(|load| load.timeout_resubmission_count).sum(),
+        terminal_disconnection_count: fleets.iter().map(|fleet| fleet.disconnection_count).sum(),
+    }
+}
+
+fn compute_reconnect_time(plan: &Plan, measurements: &Measurements) -> Option<Quantiles> {
+    let mut total = crate::histogram::DurationHistogram::default();
+    measurements.fleets.iter().for_each(|fleet| total.merge_from(&fleet.reconnect_time));
+    let terminal_count = u64::from(plan.workload.reconnect_terminals);
+    (terminal_count > 0).then(|| total.compute_quantiles(terminal_count.saturating_sub(total.get_count())))
+}
+
+/// Returns the faults. The entries that several hosts logged for one fault of the plan become one.
+fn list_faults(measurements: &Measurements, windows: &TransferWindows) -> Vec<FaultFigures> {
+    let mut faults: Vec<(Option<usize>, FaultFigures)> = Vec::new();
+    for event in &measurements.faults {
+        let is_same_fault = |(index, fault): &&mut (_, FaultFigures)| {
+            event.index.is_some() && (*index, fault.action) == (event.index, event.action)
+        };
+        if let Some((_, fault)) = faults.iter_mut().find(is_same_fault) {
+            fault.nodes.extend(&event.nodes);
+            fault.nodes.sort_unstable();
+            fault.nodes.dedup();
+            continue;
+        }
+        let at_ms = measurements.get_offset_ms(event.time_us);
+        let next_10_s = windows.compute_window(at_ms.max(0) as u64 / 1000, FAULT_WINDOW_S).transfers;
+        faults.push((event.index, FaultFigures { at_ms, action: event.action, nodes: event.nodes.clone(), next_10_s }));
+    }
+    faults.into_iter().map(|(_, fault)| fault).collect()
+}
+
+impl Report {
+    fn add_warnings(&mut self, measurements: &Measurements) {
+        for (part, delay_name, delay) in [
+            ("load generator", "send lateness", self.harness.send_lateness_ms),
+            ("fleet", "verification queueing", self.harness.verification_queueing_ms),
+        ] {
+            if delay.p99 > MAX_HARNESS_DELAY_MS {
+                self.warnings
+                    .push(format!("the {part} is a bottleneck: the p99 of its {delay_name} is {} ms", delay.p99));
+            }
+        }
+        let late_terminal_count: u64 = measurements.fleets.iter().map(|fleet| fleet.late_terminal_count).sum();
+        if late_terminal_count > 0 {
+            self.warnings
+                .push(format!("{late_terminal_count} terminals were not subscribed when the measurement started"));
+        }
+        let expected_swap_count = usize::from(self.cluster.get_swap_count());
+        for handoff in self.handoffs.iter().filter(|handoff| handoff.swap_count != Some(expected_swap_count)) {
+            let swap_count = handoff.swap_count.map_or("an unknown number".into(), |count| count.to_string());
+            self.warnings
+                .push(format!("term {} swapped {swap_count} of the planned {expected_swap_count} seats", handoff.term));
+        }
+        self.warnings.dedup();
+    }
+
+    /// Replaces `path` with this report as JSON.
+    ///
+    /// # Errors
+    /// Fails if the file cannot be written.
+    pub fn write_file(&self, path: &Path) -> Result<()> {
+        write_json(path, self)
+    }
+}

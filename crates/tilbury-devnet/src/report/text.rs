@@ -1,0 +1,83 @@
+//! The summary of a report for people.
+
+use std::fmt;
+
+use super::{Report, TransferFigures};
+use crate::histogram::{INFINITE_MS, Quantiles};
+
+/// Longer lists of restarts and warnings are only in the JSON report.
+const MAX_LISTED_COUNT: usize = 8;
+const MIB: u64 = 1 << 20;
+
+fn format_duration(duration_ms: f64) -> String {
+    if duration_ms == INFINITE_MS { "never".into() } else { format!("{duration_ms:.0} ms") }
+}
+
+impl fmt::Display for Quantiles {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [p50, p99, p999, max] = [self.p50, self.p99, self.p999, self.max].map(format_duration);
+        write!(formatter, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+    }
+}
+
+impl fmt::Display for TransferFigures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { submitted_count, verified_count, rejected_count, unresolved_count, .. } = self;
+        write!(
+            formatter,
+            "{submitted_count} submitted, {verified_count} verified, {rejected_count} rejected, {unresolved_count} unresolved"
+        )
+    }
+}
+
+impl Report {
+    fn list_rows(&self) -> Vec<(&'static str, String)> {
+        let Self { transfers, stages_ms: stages, max_finality_lag, handoff_count, handoff_lost_slot_count, .. } = self;
+        let mut rows = vec![
+            ("submit -> verified", transfers.latency_ms.to_string()),
+            ("  submit -> slot", stages.submit_to_slot.to_string()),
+            ("  -> proposed", stages.slot_to_proposed.to_string()),
+            ("  -> justified", stages.proposed_to_justified.to_string()),
+            ("  -> final", stages.justified_to_final.to_string()),
+            ("  -> received", stages.final_to_received.to_string()),
+            ("  -> verified", stages.received_to_verified.to_string()),
+            ("transfers", format!("{transfers} ({:.0} verified/s)", self.verified_per_second)),
+        ];
+        rows.extend(self.rejection_counts.iter().map(|(cause, count)| ("  rejected", format!("{count} {cause}"))));
+        let (fill_percent, late_percent) = (self.slot_fill_ratio * 100.0, self.late_attestation_ratio * 100.0);
+        let swap_count: usize = self.handoffs.iter().filter_map(|handoff| handoff.swap_count).sum();
+        rows.extend([
+            ("chain", format!("lag at most {max_finality_lag}, {fill_percent:.1}% of slots filled, {late_percent:.1}% late attestations")),
+            ("handoffs", format!("{handoff_count}, with {swap_count} seats swapped and {handoff_lost_slot_count} slots lost")),
+            ("per validator", format!("{:.3} cores, {} MiB", self.validator_cpu_cores, self.validator_rss_bytes / MIB)),
+            ("per gateway", format!("{:.3} cores, {} MiB", self.gateway_cpu_cores, self.gateway_rss_bytes / MIB)),
+        ]);
+        rows.extend(self.burst.iter().map(|burst| ("burst", format!("{burst}; {}", burst.latency_ms))));
+        rows.extend(self.reconnect_ms.map(|reconnect_ms| ("reconnection", reconnect_ms.to_string())));
+        let mut restarts: Vec<_> = self.restarts.iter().collect();
+        restarts.sort_by(|first, second| second.catch_up_ms.total_cmp(&first.catch_up_ms));
+        rows.extend(restarts.iter().take(MAX_LISTED_COUNT).map(|restart| {
+            let (name, at_ms, catch_up) = (restart.name, restart.at_ms, format_duration(restart.catch_up_ms));
+            (
+                "restart",
+                format!("{name} at {at_ms} ms, {} blocks behind, caught up: {catch_up}", restart.behind_block_count),
+            )
+        }));
+        rows.extend(self.quorum_losses.iter().map(|loss| {
+            let resume = format_duration(loss.resume_ms.unwrap_or(INFINITE_MS));
+            ("no quorum", format!("for {} ms from {} ms, finality resumed: {resume}", loss.duration_ms, loss.at_ms))
+        }));
+        rows.extend(self.warnings.iter().take(MAX_LISTED_COUNT).map(|warning| ("warning", warning.clone())));
+        rows.extend(self.violations.iter().map(|it| ("VIOLATION", format!("{:?}: {}", it.promise, it.message))));
+        let verdict = if self.violations.is_empty() { "all held" } else { "VIOLATED" };
+        rows.push(("promises", format!("{verdict} (seed {})", self.seed)));
+        rows
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let lines: Vec<_> = self.list_rows().into_iter().map(|(label, value)| format!("{label:<20}{value}")).collect();
+        formatter.write_str(&lines.join("\n"))
+    }
+}

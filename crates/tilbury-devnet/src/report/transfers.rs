@@ -1,0 +1,149 @@
+//! The comparison of what the payers sent with what the recipients verified.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+
+use super::measurements::Measurements;
+use crate::histogram::{DurationHistogram, Quantiles};
+use crate::results::{Promise, SentWindow, VerifiedWindow, Violations, WindowKey};
+
+/// The fate of a group of transfers. `submitted_count` is the sum of the next three counts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct TransferFigures {
+    /// From the intended send time until the recipient verified the proof. A transfer that was refused or stayed
+    /// unresolved counts as [`crate::INFINITE_MS`], and one with a failure receipt does not count.
+    pub latency_ms: Quantiles,
+    /// Number of distinct transfers.
+    pub submitted_count: u64,
+    /// Number of transfers that their recipient verified.
+    pub verified_count: u64,
+    /// Number of transfers with a failure receipt or a refusal.
+    pub rejected_count: u64,
+    /// Number of the other transfers.
+    pub unresolved_count: u64,
+}
+
+/// The transfers whose intended send time is in one interval.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct WindowFigures {
+    /// The interval's start, from the start of the measurement.
+    pub at_ms: u64,
+    /// Its transfers.
+    #[serde(flatten)]
+    pub transfers: TransferFigures,
+}
+
+/// Both sides of each window.
+pub(super) struct TransferWindows(BTreeMap<WindowKey, (SentWindow, VerifiedWindow)>);
+
+impl TransferWindows {
+    pub(super) fn new(measurements: &Measurements) -> Self {
+        let mut windows: BTreeMap<WindowKey, (SentWindow, VerifiedWindow)> = BTreeMap::new();
+        for (key, sent) in measurements.loads.iter().flat_map(|load| &load.windows) {
+            windows.entry(*key).or_default().0.merge_from(sent);
+        }
+        for (key, verified) in &measurements.deliveries.windows {
+            windows.entry(*key).or_default().1.merge_from(verified);
+        }
+        Self(windows)
+    }
+
+    /// Checks that the recipients verified no payment twice, and none that the payers did not send as it arrived.
+    pub(super) fn check_payments(&self, violations: &mut Violations) {
+        for (WindowKey { second, .. }, (sent, verified)) in &self.0 {
+            let payable_count = sent.submitted_count - sent.failed_count - sent.refused_count;
+            let verified_count = verified.latency.get_count();
+            if verified_count > payable_count {
+                let message = format!(
+                    "{verified_count} payments were verified for the {payable_count} transfers of second {second}"
+                );
+                violations.add_violation(Promise::P5, message);
+            } else if verified_count == payable_count
+                && sent.succeeded_count == payable_count
+                && sent.fingerprint_sum != verified.fingerprint_sum
+            {
+                let message =
+                    format!("the payments verified for second {second} differ from the transfers that were sent");
+                violations.add_violation(Promise::WrongAnswer, message);
+            }
+        }
+    }
+
+    /// Returns the figures of the windows that `is_included` selects, and the latency of their verified transfers.
+    pub(super) fn compute_figures(&self, is_included: impl Fn(&WindowKey) -> bool) -> (TransferFigures, Quantiles) {
+        let (mut figures, mut latency, mut refused_count) =
+            (TransferFigures::default(), DurationHistogram::default(), 0);
+        for (_, (sent, verified)) in self.0.iter().filter(|(key, _)| is_included(key)) {
+            let rejected_count = sent.failed_count + sent.refused_count;
+            figures.submitted_count += sent.submitted_count;
+            figures.rejected_count += rejected_count;
+            figures.unresolved_count +=
+                (sent.submitted_count - rejected_count).saturating_sub(verified.latency.get_count());
+            refused_count += sent.refused_count;
+            latency.merge_from(&verified.latency);
+        }
+        figures.verified_count = latency.get_count();
+        figures.latency_ms = latency.compute_quantiles(figures.unresolved_count + refused_count);
+        (figures, latency.compute_quantiles(0))
+    }
+
+    /// Returns the figures of the regular senders for each second.
+    pub(super) fn list_seconds(&self) -> Vec<WindowFigures> {
+        let seconds: BTreeSet<u64> = self.0.keys().filter(|key| !key.is_burst).map(|key| key.second).collect();
+        seconds.into_iter().map(|second| self.compute_window(second, 1)).collect()
+    }
+
+    /// Returns the figures of the regular senders for `length_s` seconds from `first_second`.
+    pub(super) fn compute_window(&self, first_second: u64, length_s: u64) -> WindowFigures {
+        let is_included =
+            |key: &WindowKey| !key.is_burst && (first_second..first_second + length_s).contains(&key.second);
+        WindowFigures { at_ms: first_second * 1000, transfers: self.compute_figures(is_included).0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::INFINITE_MS;
+
+    /// Returns a window of 5 transfers: 3 succeeded with the fingerprints 1, 2 and 3, and 2 failed.
+    fn build_windows(verified_fingerprints: &[u64]) -> TransferWindows {
+        let sent = SentWindow {
+            submitted_count: 5,
+            succeeded_count: 3,
+            failed_count: 2,
+            refused_count: 0,
+            fingerprint_sum: 6,
+        };
+        let mut verified = VerifiedWindow { fingerprint_sum: verified_fingerprints.iter().sum(), ..Default::default() };
+        verified.latency.record_intervals(0, 100_000, verified_fingerprints.len() as u64);
+        TransferWindows([(WindowKey { is_burst: false, second: 0 }, (sent, verified))].into())
+    }
+
+    fn list_violations(verified_fingerprints: &[u64]) -> Vec<Promise> {
+        let mut violations = Violations::default();
+        build_windows(verified_fingerprints).check_payments(&mut violations);
+        violations.0.iter().map(|violation| violation.promise).collect()
+    }
+
+    #[test]
+    fn finds_repeated_and_altered_payments() {
+        assert_eq!(list_violations(&[1, 2, 3]), []);
+        assert_eq!(list_violations(&[1, 2, 3, 3]), [Promise::P5]);
+        assert_eq!(list_violations(&[1, 2, 2]), [Promise::WrongAnswer]);
+    }
+
+    #[test]
+    fn unverified_transfer_counts_as_infinite() {
+        let latency_ms = Quantiles { p50: 100.0, p99: INFINITE_MS, p999: INFINITE_MS, max: INFINITE_MS };
+        let expected = TransferFigures {
+            latency_ms,
+            submitted_count: 5,
+            verified_count: 2,
+            rejected_count: 2,
+            unresolved_count: 1,
+        };
+        assert_eq!(build_windows(&[1, 2]).compute_figures(|_| true).0, expected);
+    }
+}
