@@ -7,6 +7,7 @@ target_directory=${CARGO_TARGET_DIR:-$repository/target}
 
 export CC_wasm32_unknown_unknown="${CC_wasm32_unknown_unknown:-clang}"
 export AR_wasm32_unknown_unknown="${AR_wasm32_unknown_unknown:-llvm-ar}"
+export CFLAGS_wasm32_unknown_unknown=-O3
 # The prefixes keep local paths out of the module's panic messages.
 export RUSTFLAGS="-C link-arg=-zstack-size=262144 --remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo"
 RUSTFLAGS="$RUSTFLAGS --remap-path-prefix=$(rustc --print sysroot)=rust"
