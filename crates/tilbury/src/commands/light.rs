@@ -4,12 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde_json::{Value, json};
-use tilbury_api::{AmountView, FinalityMode, ReceiptView};
+use tilbury_api::{AmountView, FinalityMode, ReceiptView, paths};
 use tilbury_client::{
-    ClientError, QueryClient, QueryConfig, StateFile, get_unix_time_ms, open_state_store, read_small_file,
+    ClientError, GatewayPool, limit_response_time, QueryClient, QueryConfig, StateFile, get_unix_time_ms, open_state_store, read_small_file,
     to_finality_rule, write_file_atomically,
 };
-use tilbury_light::{CheckpointFile, LightClient, Recovery, Settings, Verified, VerifyError};
+use tilbury_light::{CheckpointFile, Conflict, LightClient, Recovery, Settings, Verified, VerifyError};
 use tilbury_types::{Address, AssetRecord, Proof, TransactionId, decode, encode};
 
 use super::client_arguments::{
@@ -129,6 +129,9 @@ enum Command {
         /// The evidence file to write.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        /// Also submit the signatures to this gateway, so that the chain slashes those who signed both.
+        #[arg(long, value_name = "URL")]
+        gateway: Option<String>,
     },
 }
 
@@ -166,7 +169,12 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             store.save_light_client(&light_client)?;
             print_state(&light_client, json!({}), output)
         }
-        Command::ExportEvidence { state, output: path } => export_evidence(&state.load_light_client()?, &path, output),
+        Command::ExportEvidence { state, output: path, gateway } => {
+            let light_client = state.load_light_client()?;
+            let conflict = light_client.get_conflict().context("the state is not frozen, and holds no evidence")?;
+            export_evidence(conflict, &path, output)?;
+            gateway.map_or(Ok(()), |url| submit_evidence(conflict, url))
+        }
     }
 }
 
@@ -230,8 +238,17 @@ fn import_checkpoint(light_client: &mut LightClient, path: &Path) -> anyhow::Res
         .with_context(|| format!("cannot import {}", path.display()))
 }
 
-fn export_evidence(light_client: &LightClient, path: &Path, output: Output) -> anyhow::Result<()> {
-    let conflict = light_client.get_conflict().context("the state is not frozen, and holds no evidence")?;
+fn submit_evidence(conflict: &Conflict, gateway_url: String) -> anyhow::Result<()> {
+    let (pool, runtime, items) = (GatewayPool::new([gateway_url])?, create_runtime()?, conflict.to_evidence());
+    anyhow::ensure!(!items.is_empty(), "the two signed statements break no slashing rule by themselves");
+    items.iter().try_for_each(|evidence| {
+        let request = pool.get_gateway(0).post_binary(paths::EVIDENCE, encode(evidence));
+        let result = runtime.block_on(limit_response_time(QueryConfig::default().response_timeout, request));
+        result.context("cannot submit the evidence")
+    })
+}
+
+fn export_evidence(conflict: &Conflict, path: &Path, output: Output) -> anyhow::Result<()> {
     write_file_atomically(path, &encode(&(EVIDENCE_FORMAT_VERSION, conflict)))?;
     let [trusted, conflicting] = [&conflict.trusted, &conflict.conflicting].map(|claim| claim.header.compute_id());
     output.print_result(
