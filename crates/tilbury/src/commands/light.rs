@@ -6,8 +6,8 @@ use anyhow::Context;
 use serde_json::{Value, json};
 use tilbury_api::{AmountView, FinalityMode, ReceiptView, paths};
 use tilbury_client::{
-    ClientError, GatewayPool, limit_response_time, QueryClient, QueryConfig, StateFile, get_unix_time_ms, open_state_store, read_small_file,
-    to_finality_rule, write_file_atomically,
+    ClientError, GatewayPool, QueryClient, QueryConfig, StateFile, get_unix_time_ms, limit_response_time,
+    open_state_store, read_small_file, to_finality_rule, write_file_atomically,
 };
 use tilbury_light::{CheckpointFile, Conflict, LightClient, Recovery, Settings, Verified, VerifyError};
 use tilbury_types::{Address, AssetRecord, Proof, TransactionId, decode, encode};

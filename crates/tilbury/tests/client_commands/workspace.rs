@@ -1,0 +1,91 @@
+//! A temporary directory in which tests run the binary.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(180);
+
+pub(crate) fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn parse_lines(bytes: &[u8]) -> Vec<Value> {
+    let complete_lines = bytes.split_inclusive(|byte| *byte == b'\n').filter(|line| line.ends_with(b"\n"));
+    complete_lines.map(|line| serde_json::from_slice(line).unwrap()).collect()
+}
+
+/// A process that receives SIGKILL when it is dropped.
+pub(crate) struct Process(Child);
+
+impl Process {
+    /// Returns whether the process has exited successfully, or `None` while it runs.
+    pub(crate) fn poll_success(&mut self) -> Option<bool> {
+        self.0.try_wait().unwrap().map(|status| status.success())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.kill().unwrap();
+        self.0.wait().unwrap();
+    }
+}
+
+pub(crate) struct Workspace(tempfile::TempDir);
+
+impl Workspace {
+    pub(crate) fn create() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    pub(crate) fn get_path(&self, file_name: &str) -> PathBuf {
+        self.0.path().join(file_name)
+    }
+
+    pub(crate) fn write_file(&self, file_name: &str, content: impl AsRef<[u8]>) {
+        std::fs::write(self.get_path(file_name), content).unwrap();
+    }
+
+    pub(crate) fn read_file(&self, file_name: &str) -> Vec<u8> {
+        std::fs::read(self.get_path(file_name)).unwrap()
+    }
+
+    /// Returns the JSON lines that the processes with `output_name` have printed.
+    pub(crate) fn read_output(&self, output_name: &str) -> Vec<Value> {
+        parse_lines(&self.read_file(output_name))
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tilbury"));
+        command.current_dir(self.0.path()).arg("--json").args(arguments.split_whitespace());
+        command
+    }
+
+    /// Starts `tilbury --json ARGUMENTS`, and appends its standard output to the file `output_name`.
+    pub(crate) fn spawn_command(&self, arguments: &str, output_name: &str) -> Process {
+        let output_file = File::options().create(true).append(true).open(self.get_path(output_name)).unwrap();
+        Process(self.build_command(arguments).stdout(output_file).spawn().unwrap())
+    }
+
+    /// Runs `tilbury --json ARGUMENTS`, which must succeed, and returns its JSON lines.
+    pub(crate) fn run_command(&self, arguments: &str) -> Vec<Value> {
+        let Output { status, stdout, stderr } = self.build_command(arguments).output().unwrap();
+        assert!(status.success(), "`{arguments}` failed: {}", String::from_utf8_lossy(&stderr));
+        parse_lines(&stdout)
+    }
+
+    /// Runs `tilbury --json ARGUMENTS`, which must fail, and returns its error message.
+    pub(crate) fn run_failing_command(&self, arguments: &str) -> String {
+        let Output { status, stderr, .. } = self.build_command(arguments).output().unwrap();
+        assert_eq!(status.code(), Some(1), "`{arguments}`: {}", String::from_utf8_lossy(&stderr));
+        parse_lines(&stderr).last().unwrap()["error"].as_str().unwrap().to_owned()
+    }
+}
