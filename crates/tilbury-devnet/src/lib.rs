@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod bench;
+mod catch_up;
 mod clock;
 mod cluster;
 mod devnet;
@@ -23,6 +24,7 @@ mod report;
 mod results;
 
 pub use bench::{BenchConfig, BenchPhase, BenchProgress, Part, PartOptions, run_bench, run_part};
+pub use catch_up::{CatchUpCost, CatchUpOptions, CatchUpReport, HeapMeter, ReconnectReport, run_catch_up_bench};
 pub use cluster::ProcessGroup;
 pub use devnet::{Devnet, DevnetAccount, NodeState, NodeView};
 pub use faults::FaultAction;

@@ -1,6 +1,7 @@
 //! The `tilbury` command line.
 
 mod commands;
+mod heap_meter;
 mod output;
 
 use std::process::ExitCode;

@@ -2,6 +2,7 @@
 
 mod balance;
 mod bench;
+mod bench_catch_up;
 mod bridge;
 mod client_arguments;
 mod consumer;
@@ -29,6 +30,7 @@ pub(crate) enum Command {
     Devnet(devnet::Arguments),
     /// Measure the main job on a cluster of real processes, and check the promises.
     Bench(Box<bench::Arguments>),
+    BenchCatchUp(bench_catch_up::Arguments),
     Transfer(Box<transfer::Arguments>),
     Balance(balance::Arguments),
     Terminal(terminal::Arguments),
@@ -49,6 +51,7 @@ impl Command {
             Self::Demo(arguments) => demo::run_command(*arguments, output),
             Self::Devnet(arguments) => devnet::run_command(arguments, output),
             Self::Bench(arguments) => bench::run_command(*arguments, output),
+            Self::BenchCatchUp(arguments) => bench_catch_up::run_command(arguments, output),
             Self::Transfer(arguments) => transfer::run_command(*arguments, output),
             Self::Balance(arguments) => balance::run_command(arguments, output),
             Self::Terminal(arguments) => terminal::run_command(arguments, output),
