@@ -13,6 +13,11 @@ function abbreviate(text) {
   return { text: `${text.slice(0, 10)}…${text.slice(-6)}`, title: text };
 }
 
+function formatLatency(latencyMs) {
+  if (latencyMs === 0) return "–";
+  return latencyMs < 60_000 ? `${formatInteger(latencyMs)} ms` : "> 1 min";
+}
+
 function renderHealth(text, level) {
   setText("health", text);
   document.getElementById("health").className = `badge ${level}`;
@@ -24,7 +29,7 @@ function renderStatus(status) {
   setText("head-height", formatInteger(status.head_height));
   setText("justified-height", formatInteger(status.justified_height));
   setText("finalized-height", formatInteger(status.finalized_height));
-  setText("latency", status.finality_latency_ms ? `${formatInteger(status.finality_latency_ms)} ms` : "–");
+  setText("latency", formatLatency(status.finality_latency_ms));
   setText("term", formatInteger(status.term));
   setText("subscriber-count", formatInteger(status.subscriber_count));
   const ageMs = Date.now() - status.finalized_timestamp_ms;

@@ -92,7 +92,7 @@ pub(crate) struct ScriptedChain {
     head: BlockId,
     unfinalized_blocks: Vec<Arc<ExecutedBlock>>,
     /// The events that a restart repeats.
-    finalizations: Vec<(Vec<Arc<ExecutedBlock>>, Arc<FinalityProof>)>,
+    pub(crate) finalizations: Vec<(Vec<Arc<ExecutedBlock>>, Arc<FinalityProof>)>,
     next_salt: u64,
     http: reqwest::Client,
     directory: TempDir,
