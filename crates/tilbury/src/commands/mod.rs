@@ -16,6 +16,7 @@ mod node;
 mod operator_arguments;
 mod payments;
 mod signer;
+mod simulate;
 mod staking;
 mod terminal;
 mod transfer;
@@ -43,6 +44,7 @@ pub(crate) enum Command {
     Genesis(genesis::Arguments),
     Staking(staking::Arguments),
     Signer(signer::Arguments),
+    Simulate(simulate::Arguments),
 }
 
 impl Command {
@@ -64,6 +66,7 @@ impl Command {
             Self::Genesis(arguments) => genesis::run_command(arguments, output),
             Self::Staking(arguments) => staking::run_command(arguments, output),
             Self::Signer(arguments) => signer::run_command(arguments, output),
+            Self::Simulate(arguments) => simulate::run_command(arguments, output),
         }
     }
 }

@@ -1,0 +1,108 @@
+//! The promises that every run must keep.
+
+mod final_chain;
+mod light_clients;
+mod liveness;
+mod statements;
+
+pub(crate) use final_chain::FinalChain;
+pub(crate) use light_clients::LightClients;
+pub(crate) use liveness::Liveness;
+pub(crate) use statements::StatementRecord;
+use tilbury_consensus::SigningStatus;
+use tilbury_types::{BlockId, Height, Statement};
+
+use crate::event_log::format_block;
+
+pub(crate) type CheckResult<T = ()> = Result<T, Violation>;
+
+/// A broken promise or invariant.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// P1: the signatures that were sent, together with those of all Byzantine keys, finalize two forks.
+    #[error("P1: certificates exist for the conflicting blocks {} and {}", format_block(*.0), format_block(*.1))]
+    ConflictingFinality(BlockId, BlockId),
+    /// P1: a node reported a block final without a valid certificate.
+    #[error("P1: n{node} reported {} final without a valid proof", format_block(*block))]
+    UnprovenFinality {
+        /// The node.
+        node: usize,
+        /// The block.
+        block: BlockId,
+    },
+    /// P1: a node's finalized block is lower than before, or is not final.
+    #[error("P1: the finalized block of n{node} changed from height {previous_height} to {}", format_block(*block))]
+    FinalityRegression {
+        /// The node.
+        node: usize,
+        /// The earlier finalized height.
+        previous_height: Height,
+        /// The new finalized block.
+        block: BlockId,
+    },
+    /// An honest key signed a slashable pair of statements.
+    #[error("honest validator {validator} signed the conflicting statements {statements:?}")]
+    ConflictingStatements {
+        /// The validator.
+        validator: usize,
+        /// The pair.
+        statements: Box<[Statement; 2]>,
+    },
+    /// P2: a statement left a node before everything that it depends on was on disk.
+    #[error("P2: n{node} sent a signature before {missing_data} was on disk: {statement:?}")]
+    SentBeforeSync {
+        /// The node.
+        node: usize,
+        /// The statement.
+        statement: Box<Statement>,
+        /// What a power loss would lose.
+        missing_data: &'static str,
+    },
+    /// The balances and stakes after a final block do not sum to the supply.
+    #[error("the supply changed at height {0}")]
+    SupplyChanged(Height),
+    /// The chain jailed an honest validator.
+    #[error("honest validator {0} is jailed")]
+    HonestValidatorJailed(usize),
+    /// P3: a light client accepted an invalid proof, refused a valid one, or changed its state on a refusal.
+    #[error("P3: a light client {0}")]
+    LightClient(String),
+    /// P4: the lag exceeded 3.
+    #[error("P4: the lag of n{node} is {lag} at finalized height {finalized_height}")]
+    LagExceeded {
+        /// The node.
+        node: usize,
+        /// The distance from its finalized block to its head or its proposal.
+        lag: u64,
+        /// Its finalized height.
+        finalized_height: Height,
+    },
+    /// P4: the finalized height did not rise for 3 s.
+    #[error("P4: the finalized height of n{node} has stayed at {finalized_height} for 3 s of honest slots")]
+    FinalityStalled {
+        /// The node.
+        node: usize,
+        /// Its finalized height.
+        finalized_height: Height,
+    },
+    /// A node that is connected to a quorum did not catch up and become active.
+    #[error("n{0} is connected to a quorum and has not become active")]
+    StartupStalled(usize),
+    /// An honest validator stopped signing without a cause.
+    #[error("honest n{0} has the signing status {1:?} without a cause")]
+    SigningStopped(usize, SigningStatus),
+    /// Long after the last fault, finality has not resumed or a node has not recovered.
+    #[error("the nodes have not recovered long after the last fault; the final height is {0}")]
+    NoRecovery(Height),
+    /// Consensus emitted an effect that a driver cannot execute.
+    #[error("n{node} broke the driver contract: {reason}")]
+    DriverContract {
+        /// The node.
+        node: usize,
+        /// The effect and the cause.
+        reason: String,
+    },
+    /// The code panicked. The message is on standard error.
+    #[error("the run panicked")]
+    Panic,
+}

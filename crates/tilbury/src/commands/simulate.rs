@@ -1,0 +1,134 @@
+//! `tilbury simulate`.
+
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::time::Instant;
+
+use anyhow::{Context, bail, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde::Serialize;
+use tilbury_simulator::{
+    AckPolicy, EventLog, NAMED_SCENARIOS, NamedScenario, Report, Scenario, run_scenario, run_seeds,
+};
+
+use crate::output::Output;
+
+/// Run consensus, the ledger and light clients in virtual time under random faults, and check the promises.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  tilbury simulate --seeds 0..1000\n  tilbury simulate --seeds 17 --log\n  \
+    tilbury simulate --scenario colluders-consecutive --seeds 0..20")]
+pub(crate) struct Arguments {
+    /// The seeds to run: A..B without B, or one seed.
+    #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// Run a fixed scenario with 45 seats on the reference network, instead of a random one per seed.
+    #[arg(long, value_name = "NAME", value_parser = build_scenario_parser())]
+    scenario: Option<NamedScenario>,
+    /// Replace the rounds of acks that precede a vote, to measure the alternatives.
+    #[arg(long, value_enum, default_value = "adaptive")]
+    ack_policy: AckPolicyName,
+    /// Report the lag instead of failing if it exceeds the bounds of P4.
+    #[arg(long)]
+    measure_only: bool,
+    /// Print the scenario and the events of one seed.
+    #[arg(long, conflicts_with = "json")]
+    log: bool,
+    /// Also print every input of the node with this index.
+    #[arg(long, value_name = "NODE", requires = "log")]
+    trace_node: Option<usize>,
+    /// Number of seeds that run at once [default: the number of cores].
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<NonZeroUsize>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum AckPolicyName {
+    Adaptive,
+    NoRound,
+    OneRound,
+    TwoRounds,
+}
+
+#[derive(Serialize)]
+struct Summary {
+    #[serde(flatten)]
+    report: Report,
+    slot_fill_ratio: f64,
+    elapsed_s: f64,
+    failed_seeds: Vec<u64>,
+    violations: Vec<String>,
+}
+
+fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
+    let parse_seed =
+        |text: &str| text.trim().parse::<u64>().with_context(|| format!("seed {text:?} is not an integer"));
+    let seeds = match text.split_once("..") {
+        Some((start, end)) => parse_seed(start)?..parse_seed(end)?,
+        None => parse_seed(text).map(|seed| seed..seed.saturating_add(1))?,
+    };
+    ensure!(!seeds.is_empty(), "the range is empty: its end is excluded");
+    Ok(seeds)
+}
+
+fn build_scenario_parser() -> impl TypedValueParser<Value = NamedScenario> {
+    PossibleValuesParser::new(NAMED_SCENARIOS.iter().map(|scenario| scenario.name))
+        .map(|name| NamedScenario::find(&name).expect("the parser accepts known names only"))
+}
+
+impl Arguments {
+    fn build_scenario(&self, seed: u64) -> Scenario {
+        let scenario = self.scenario.map_or_else(|| Scenario::generate(seed), |named| named.build(seed));
+        let ack_policy = match self.ack_policy {
+            AckPolicyName::Adaptive => AckPolicy::Adaptive,
+            AckPolicyName::NoRound => AckPolicy::NoRound,
+            AckPolicyName::OneRound => AckPolicy::OneRound,
+            AckPolicyName::TwoRounds => AckPolicy::TwoRounds,
+        };
+        Scenario { ack_policy, is_within_delay_bound: scenario.is_within_delay_bound && !self.measure_only, ..scenario }
+    }
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    if arguments.log {
+        return replay_seed(&arguments, output);
+    }
+    let start = Instant::now();
+    let thread_count = arguments.threads.map_or(0, usize::from);
+    let (report, failures) = run_seeds(
+        arguments.seeds.clone(),
+        thread_count,
+        |seed| arguments.build_scenario(seed),
+        |failure| {
+            if !output.is_json {
+                eprintln!("{failure}");
+            }
+        },
+    )?;
+    let summary = Summary {
+        slot_fill_ratio: report.compute_slot_fill_ratio(),
+        report,
+        elapsed_s: start.elapsed().as_secs_f64(),
+        failed_seeds: failures.iter().map(|failure| failure.seed).collect(),
+        violations: failures.iter().map(ToString::to_string).collect(),
+    };
+    output.print_result(&summary, format_args!("{}\n{:28}{:.1}", summary.report, "elapsed_s", summary.elapsed_s))?;
+    if let Some(seed) = summary.failed_seeds.first() {
+        bail!("{} seeds failed; replay the first with the same options and --seeds {seed} --log", failures.len());
+    }
+    Ok(())
+}
+
+fn replay_seed(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
+    ensure!(arguments.seeds.end - arguments.seeds.start == 1, "--log requires --seeds with one seed");
+    let scenario = arguments.build_scenario(arguments.seeds.start);
+    let mut write_result = writeln!(std::io::stdout(), "{scenario:?}");
+    let write_line = &mut |line: &str| {
+        if write_result.is_ok() {
+            write_result = writeln!(std::io::stdout(), "{line}");
+        }
+    };
+    let report = run_scenario(&scenario, Some(EventLog { traced_node: arguments.trace_node, write_line }))?;
+    write_result?;
+    output.print_result(&report, &report)
+}
