@@ -1,8 +1,9 @@
 //! Durable storage of a light client's state, and the file and SQLite operations that all stores share.
 
 use std::fmt::Display;
-use std::fs::{File, TryLockError};
+use std::fs::{File, Permissions, TryLockError};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use rusqlite::types::Type;
@@ -96,14 +97,17 @@ pub fn read_small_file(path: &Path) -> Result<Vec<u8>, StorageError> {
 /// Replaces `path` with `bytes`, so that a crash or a power loss leaves either the old or the new content.
 ///
 /// # Errors
-/// Returns [`StorageError::Io`] if a write, a sync or the rename fails.
+/// Returns [`StorageError::Io`] if `path` exists and is not a regular file, or if a write, a sync or the rename fails.
 pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageError> {
     let write_bytes = || {
-        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        // The rename would replace a symbolic link or a device instead of writing to it.
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+        let is_replaceable = path.is_file() || path.symlink_metadata().is_err();
+        let directory = path.parent().filter(|_| is_replaceable).ok_or(io::Error::other("not a regular file"))?;
+        let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory)?;
         file.write_all(bytes)?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        file.persist(&path)?;
         File::open(directory)?.sync_all()
     };
     write_bytes().map_err(to_io_error(path))

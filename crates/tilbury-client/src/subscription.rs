@@ -103,6 +103,8 @@ struct Session {
     /// The time of the next audit or, if one is pending, its deadline.
     audit_time: Option<Instant>,
     is_audit_pending: bool,
+    /// When the message of the last yielded event arrived.
+    processing_start_time: Option<Instant>,
 }
 
 /// A verified stream of receipts with gateway failover. It runs inside its caller's task.
@@ -174,6 +176,10 @@ impl Subscription {
         }
         loop {
             let session = self.session.as_mut().expect("the session was opened above");
+            // An audit's answer follows the backlog, so the time that this client spends on it is not the gateway's delay.
+            if let Some(start_time) = session.processing_start_time.take().filter(|_| session.is_audit_pending) {
+                session.audit_time = session.audit_time.map(|deadline| deadline + start_time.elapsed());
+            }
             let audit_time = session.audit_time;
             // The audit comes first, so that an endless stream of messages cannot postpone its deadline.
             tokio::select! {
@@ -186,14 +192,19 @@ impl Subscription {
                     frozen_copy.map_or(Ok(()), |frozen_copy| self.light_client.cross_check(&frozen_copy))?;
                 }
                 message = session.connection.receive_message() => {
-                    let (message, received_time) = (message?, SystemTime::now());
-                    match self.verify_message(decode(&message).map_err(GatewayError::from)?)? {
-                        Some(kind) => return Ok((kind, message, received_time)),
-                        None => tokio::task::coop::consume_budget().await,
+                    let (message, received_time, start_time) = (message?, SystemTime::now(), Instant::now());
+                    if let Some(kind) = self.verify_message(decode(&message).map_err(GatewayError::from)?)? {
+                        self.get_session().processing_start_time = Some(start_time);
+                        return Ok((kind, message, received_time));
                     }
+                    tokio::task::coop::consume_budget().await;
                 }
             }
         }
+    }
+
+    fn get_session(&mut self) -> &mut Session {
+        self.session.as_mut().expect("messages and audits occur only in a session")
     }
 
     async fn open_session(&mut self) -> Result<Session, Failure> {
@@ -212,12 +223,18 @@ impl Subscription {
         let response_timeout = self.failover.scale_timeout(self.config.response_timeout);
         let connection = Connection::open(&gateway, &query, response_timeout, silence_timeout).await?;
         let audit_time = self.config.audit_interval.map(|_| Instant::now());
-        Ok(Session { connection, claimed_progress: None, audit_time, is_audit_pending: false })
+        Ok(Session {
+            connection,
+            claimed_progress: None,
+            audit_time,
+            is_audit_pending: false,
+            processing_start_time: None,
+        })
     }
 
     async fn start_audit(&mut self) -> Result<(), GatewayError> {
-        let session = self.session.as_mut().expect("an audit is due only in a session");
         let response_timeout = self.failover.scale_timeout(self.config.response_timeout);
+        let session = self.get_session();
         if session.is_audit_pending {
             return Err(GatewayError::Timeout(response_timeout));
         }
@@ -244,7 +261,7 @@ impl Subscription {
 
     /// Detects an honest gateway that has lost its peers, at no cost. An audit detects one that lies about it.
     fn check_heartbeat(&mut self, height: Height) -> Result<Option<EventKind>, Failure> {
-        let session = self.session.as_mut().expect("a message arrives only in a session");
+        let session = self.get_session();
         let is_first = session.claimed_progress.is_none();
         match session.claimed_progress {
             Some((claimed_height, claim_time)) if height <= claimed_height => {
@@ -280,11 +297,11 @@ impl Subscription {
         }
         let age_ms = now_ms.saturating_sub(account.get_block().get_timestamp_ms());
         check_age(self.light_client.get_parameters(), age_ms, self.config.max_staleness)?;
-        let session = self.session.as_mut().expect("a message arrives only in a session");
+        let (audit_interval, session) = (self.config.audit_interval, self.get_session());
         if !std::mem::take(&mut session.is_audit_pending) {
             return Err(GatewayError::Malformed("account proof answers no audit".into()).into());
         }
-        session.audit_time = self.config.audit_interval.map(|interval| Instant::now() + interval);
+        session.audit_time = audit_interval.map(|interval| Instant::now() + interval);
         self.start_cross_check();
         Ok(EventKind::Audited(account))
     }

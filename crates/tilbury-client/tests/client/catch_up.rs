@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use tilbury_client::{
     ClientError, GatewayConfigError, GatewayError, GatewayPool, QueryClient, QueryConfig, StateFile, StorageError,
-    open_state_store,
+    open_state_store, write_file_atomically,
 };
 use tilbury_light::{StateError, VerifyError};
 use tilbury_types::fixtures::{FEE, INITIAL_BALANCE};
@@ -138,6 +138,19 @@ fn state_file_is_never_replaced_or_read_when_damaged() {
         open_state_store(&path).unwrap().load_light_client(),
         Err(StorageError::State(StateError::Corrupt))
     ));
+}
+
+#[test]
+fn atomic_write_follows_a_symbolic_link_and_replaces_only_regular_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let [file_path, link_path, socket_path] = ["file", "link", "socket"].map(|name| directory.path().join(name));
+    write_file_atomically(&file_path, b"old").unwrap();
+    std::os::unix::fs::symlink(&file_path, &link_path).unwrap();
+    write_file_atomically(&link_path, b"new").unwrap();
+    assert_eq!(std::fs::read(&file_path).unwrap(), b"new");
+    let _listener = std::os::unix::net::UnixListener::bind(&socket_path).unwrap();
+    let error = write_file_atomically(&socket_path, b"new").unwrap_err();
+    assert_eq!(error.to_string(), format!("{}: not a regular file", socket_path.display()));
 }
 
 #[test]

@@ -117,6 +117,19 @@ async fn endless_heartbeats_do_not_postpone_the_audit_deadline() {
 }
 
 #[tokio::test]
+async fn slow_processing_of_a_backlog_is_not_a_gateway_failure() {
+    let chain = start_chain_with_payments();
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let config = SubscriptionConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() };
+    let mut subscription = subscribe_lane(create_pool([&gateway]), chain.create_client(), 1, config);
+    while subscription.get_next_sequence() == 1 {
+        limit_time(subscription.receive_event()).await.unwrap();
+    }
+    tokio::time::sleep(config.response_timeout + Duration::from_millis(100)).await;
+    assert_eq!(receive_until_audit(&mut subscription).await, (vec![3, 4], vec![]));
+}
+
+#[tokio::test]
 async fn leaves_a_gateway_whose_proofs_are_old() {
     let chain = MockChain::new();
     let stale_gateway = MockGateway::start(&chain.fork(), Fault::None);

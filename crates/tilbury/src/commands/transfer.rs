@@ -87,7 +87,7 @@ pub(crate) struct Arguments {
     #[arg(long, default_value = "0", value_parser = create_lane_parser(), help_heading = "One payment")]
     lane: Lane,
     /// The recipient's invoice identifier.
-    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, group = "purpose", help_heading = "One payment")]
+    #[arg(long, visible_alias = "invoice", value_name = "TEXT", value_parser = parse_reference_text, group = "purpose", help_heading = "One payment")]
     reference: Option<ShortBytes>,
     /// The account on the partner ledger that the bridge pays.
     #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, group = "purpose", help_heading = "One payment")]
