@@ -36,7 +36,9 @@ pub(crate) async fn drive_elections(plan: Arc<ClusterPlan>, mut chain: watch::Re
         };
         let view = chain.wait_for(is_due).await?.clone();
         next_height = view.finalized_height.0 + RESUBMISSION_BLOCK_COUNT;
-        let Some(staking) = view.staking else { continue };
+        // After the last block of an epoch, the view already shows the result of its election.
+        let is_open = |staking: &Arc<StakingView>| staking.elected_term.0 == view.finalized_height.0 / epoch_length;
+        let Some(staking) = view.staking.filter(is_open) else { continue };
         if pending.as_ref().is_none_or(|(term, _)| *term != staking.elected_term) {
             let statuses = admin.fetch_statuses(&plan.nodes[..plan.options.get_validator_count()]).await;
             let is_healthy: Vec<bool> = (statuses.iter())

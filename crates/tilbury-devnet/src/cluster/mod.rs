@@ -21,7 +21,7 @@ use sysinfo::Signal;
 pub(crate) use self::admin::{AdminClient, build_http_client};
 pub(crate) use self::elections::drive_elections;
 pub(crate) use self::node_files::{ALLOCATIONS_FILE_NAME, GENESIS_FILE_NAME, write_genesis_files, write_key_file};
-pub(crate) use self::ports::PortLease;
+pub use self::ports::PortLease;
 pub(crate) use self::process::{ProcessHandle, ProcessSample, get_own_cpu_ms};
 pub use self::watchdog::ProcessGroup;
 pub(crate) use self::watchdog::TemporaryDirectory;

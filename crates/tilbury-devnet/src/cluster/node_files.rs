@@ -80,7 +80,8 @@ impl Cluster {
 
     /// Writes the configuration with which `node` next starts.
     pub(crate) fn write_node_config(&self, node: &NodePlan, conditions: TestConditions) -> Result<()> {
-        let listen_ip = IpAddr::from(if node.host == LOCAL_HOST { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED });
+        let is_loopback = [LOCAL_HOST, "localhost"].contains(&node.host.as_str());
+        let listen_ip = IpAddr::from(if is_loopback { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED });
         let is_validator = matches!(node.name, ProcessName::Validator(_));
         let other_gateways = self.plan.get_gateways().iter().filter(|gateway| gateway.name != node.name);
         let config = NodeConfig {

@@ -13,7 +13,7 @@ const PORT_RANGE: Range<u16> = 16_384..32_768;
 const BLOCK_LENGTH: u16 = 64;
 
 /// Ports that no other cluster takes until this value is dropped.
-pub(crate) struct PortLease {
+pub struct PortLease {
     locks: Vec<TcpListener>,
     ports: Vec<u16>,
 }
@@ -23,8 +23,11 @@ fn bind_port(port: u16) -> std::io::Result<TcpListener> {
 }
 
 impl PortLease {
-    /// Leases `port_count` free ports.
-    pub(crate) fn acquire(port_count: usize) -> Result<Self> {
+    /// Leases `port_count` free ports. Up to 63 are consecutive.
+    ///
+    /// # Errors
+    /// Fails if too few ports are free.
+    pub fn acquire(port_count: usize) -> Result<Self> {
         let mut lease = Self { locks: Vec::new(), ports: Vec::new() };
         let mut block_starts: Vec<u16> = PORT_RANGE.step_by(BLOCK_LENGTH.into()).collect();
         // A random start keeps a new cluster off the ports that clients of a stopped one may still dial.
@@ -46,7 +49,8 @@ impl PortLease {
         bail!("fewer than {port_count} loopback ports are free in {PORT_RANGE:?}")
     }
 
-    pub(crate) fn get_ports(&self) -> &[u16] {
+    /// Returns the leased ports.
+    pub fn get_ports(&self) -> &[u16] {
         &self.ports
     }
 }

@@ -62,6 +62,10 @@ impl FaultInjector {
 
     /// Executes the faults that are due `elapsed_ms` after the start of the measurement.
     pub(crate) async fn execute_due_faults(&mut self, elapsed_ms: u64, chain: &ChainView) -> Result<()> {
+        if chain.staking.is_none() {
+            // A restarted host cannot resolve seats until a node has answered.
+            return Ok(());
+        }
         let is_due = |fault: &Fault| {
             fault.at_ms.is_some_and(|at_ms| at_ms <= elapsed_ms)
                 || fault.at_height.is_some_and(|height| height <= chain.head_height.0)

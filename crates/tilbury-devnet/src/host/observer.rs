@@ -33,7 +33,7 @@ impl ChainObserver {
             http_client: build_http_client(REQUEST_TIMEOUT),
             light_client: LightClient::from_genesis(&plan.genesis)?,
             validator_sets: vec![plan.genesis.build_validator_set()?.get_seats().to_vec()],
-            recorded_height: Height(0),
+            recorded_height: history.get_initial_height(),
             history,
             plan,
         })

@@ -73,7 +73,15 @@ pub(crate) async fn run_load(context: &PartContext, shard_index: u32) -> Result<
     };
     let cpu_cores = context.run_until_end(start_us, resolve_transfers).await?;
     context.stop.cancel();
-    let result = LoadResult { cpu_cores, ..tracker.take_result() };
+    let is_complete = pacer_thread.join().is_ok_and(|outcome| outcome.is_some());
+    let mut result = LoadResult { cpu_cores, ..tracker.take_result() };
+    if !is_complete {
+        // Transfers that were never sent count as unresolved, so that a slow generator cannot improve the figures.
+        result.windows.values_mut().for_each(|window| window.submitted_count = 0);
+        for transfer in schedule::plan_transfers(&context.plan, shard_index)? {
+            result.windows.entry(transfer.label.into()).or_default().submitted_count += 1;
+        }
+    }
     history.flush_records()?;
     Ok(result)
 }

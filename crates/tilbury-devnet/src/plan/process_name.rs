@@ -24,7 +24,7 @@ pub enum ProcessName {
 
 /// The text is not the name of a process.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0:?} is not a name of the form validator-N, gateway-N, seat-N, terminal-N or bridge")]
+#[error("{0:?} is not a name of the form validator-N, gateway-N, terminal-N, bridge or, in a fault file, seat-N")]
 pub struct NameError(pub String);
 
 impl ProcessName {

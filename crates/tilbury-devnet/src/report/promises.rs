@@ -72,6 +72,8 @@ pub(super) struct Liveness {
     pub(super) max_lag: u64,
     /// The longest time without a new finalized block.
     pub(super) max_gap_us: u64,
+    /// The sum of these periods over all nodes.
+    pub(super) checked_us: u64,
 }
 
 pub(super) fn get_lag(status: &StatusRecord) -> u64 {
@@ -89,6 +91,7 @@ pub(super) fn check_liveness(plan: &Plan, measurements: &Measurements, violation
         let statuses = &measurements.nodes[&name].statuses;
         let (mut worst_lag, mut worst_gap) = ((0, 0), (0, 0));
         for interval in intervals {
+            liveness.checked_us += interval.end - interval.start;
             // The status that is in force when the interval starts counts too.
             let first_index = statuses.partition_point(|status| status.time_us <= interval.start).saturating_sub(1);
             let (mut rise_us, mut finalized_height) = (interval.start, statuses[first_index].finalized_height);
@@ -191,7 +194,7 @@ mod tests {
         let mut violations = check_safety(&measurements);
         assert_eq!(
             check_liveness(&plan, &measurements, &mut violations),
-            Liveness { max_lag: 2, max_gap_us: SECOND_US }
+            Liveness { max_lag: 2, max_gap_us: SECOND_US, checked_us: 4 * 36 * SECOND_US }
         );
         assert_eq!(violations.0, []);
     }
