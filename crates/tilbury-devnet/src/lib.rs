@@ -25,7 +25,6 @@ mod results;
 
 pub use bench::{BenchConfig, BenchPhase, BenchProgress, Part, PartOptions, run_bench, run_part};
 pub use catch_up::{CatchUpCost, CatchUpOptions, CatchUpReport, HeapMeter, ReconnectReport, run_catch_up_bench};
-pub use cluster::ProcessGroup;
 pub use cluster::{PortLease, ProcessGroup};
 pub use devnet::{Devnet, DevnetAccount, NodeState, NodeView};
 pub use faults::FaultAction;

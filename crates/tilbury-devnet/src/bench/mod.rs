@@ -27,6 +27,8 @@ use crate::results::RESULT_EXTENSION;
 const START_TIMEOUT: Duration = Duration::from_secs(300);
 /// Time for the parts to read the start time, and for the load shards to sign their first transfers.
 const START_DELAY_MS: u64 = 1500;
+/// The number of connections from one machine to one port, with Linux's default `ip_local_port_range`.
+const EPHEMERAL_PORT_COUNT: u64 = 28_000;
 
 /// The description of a run on this machine.
 #[derive(Clone, Debug)]
@@ -102,6 +104,7 @@ pub async fn run_bench(config: &BenchConfig, mut report_progress: impl FnMut(&Be
     let port_lease = PortLease::acquire(config.cluster.get_port_count())?;
     let placement = Placement::on_local_host(port_lease.get_ports());
     let (plan, allocations) = Plan::create(config.cluster.clone(), config.workload.clone(), &placement)?;
+    check_connection_limit(&plan)?;
     config
         .directory
         .iter()
@@ -117,6 +120,23 @@ pub async fn run_bench(config: &BenchConfig, mut report_progress: impl FnMut(&Be
     let stop_outcome = run.stop_parts(outcome.is_ok()).await;
     outcome.and(stop_outcome)?;
     build_report(&run.plan, &[run.get_output_directory()])
+}
+
+/// Checks that this machine can connect each gateway to the terminals that prefer it.
+fn check_connection_limit(plan: &Plan) -> Result<()> {
+    let gateway_count = plan.cluster.get_gateways().len();
+    let mut terminal_counts = vec![0; gateway_count];
+    for index in 0..plan.workload.terminals + plan.workload.reconnect_terminals {
+        terminal_counts[plan.cluster.regions.rank_gateways(index as usize, gateway_count)[0]] += 1;
+    }
+    let terminal_count = terminal_counts.into_iter().max().unwrap_or(0);
+    let limit = rlimit::increase_nofile_limit(u64::MAX)?.min(EPHEMERAL_PORT_COUNT);
+    ensure!(
+        terminal_count < limit,
+        "a gateway would have {terminal_count} terminals, but this machine's open files and ephemeral ports allow \
+         {limit}; raise --gateways"
+    );
+    Ok(())
 }
 
 impl Run<'_> {

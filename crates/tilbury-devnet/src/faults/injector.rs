@@ -77,8 +77,10 @@ impl FaultInjector {
             let names = names.collect::<Result<Vec<_>>>()?;
             self.execute_fault(index, &fault, &names).await?;
             if let (Some(duration_ms), Some(action)) = (fault.duration_ms, fault.action.get_inverse()) {
-                let (at_ms, nodes) =
-                    (Some(elapsed_ms + duration_ms), names.into_iter().map(FaultTarget::Process).collect());
+                let (at_ms, nodes) = (
+                    Some(elapsed_ms.saturating_add(duration_ms)),
+                    names.into_iter().map(FaultTarget::Process).collect(),
+                );
                 let inverse = Fault { at_ms, at_height: None, action, nodes, delay_ms: None, duration_ms: None };
                 self.pending.push((index, inverse));
             }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::files::read_json;
-use crate::plan::{NameError, Plan, ProcessName};
+use crate::plan::{MAX_VOTE_DELAY_MS, NameError, Plan, ProcessName};
 
 /// What a fault does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +106,7 @@ impl Fault {
         ensure!(self.at_ms.is_some() != self.at_height.is_some(), "exactly one of at_ms and at_height is required");
         ensure!(!self.nodes.is_empty() || matches!(self.action, DelayVotes | Heal | RestartAll), "nodes is empty");
         ensure!(self.action != DelayVotes || self.delay_ms.is_some(), "delay_votes requires delay_ms");
+        ensure!(self.delay_ms <= Some(MAX_VOTE_DELAY_MS), "delay_ms exceeds {MAX_VOTE_DELAY_MS}");
         ensure!(
             self.duration_ms.is_none() || self.action.get_inverse().is_some(),
             "duration_ms applies only to kill, pause, partition and delay_votes"

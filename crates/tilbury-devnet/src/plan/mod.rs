@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tilbury_types::Allocation;
 
 pub(crate) use self::cluster_plan::{ClusterPlan, LOCAL_HOST, MAX_DEFAULT_SUPPLY, NodePlan, Placement};
+pub(crate) use self::options::MAX_VOTE_DELAY_MS;
 pub use self::options::{ClusterOptions, HostOptions, StakeDistribution, WorkloadOptions};
 pub use self::process_name::{NameError, ProcessName};
 use self::regions::Regions;

@@ -6,6 +6,9 @@ use clap::{Args, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 use tilbury_api::FinalityMode;
 
+/// Maximum of `--vote-delay-ms`, and of the `delay_ms` of a fault.
+pub(crate) const MAX_VOTE_DELAY_MS: u64 = 60_000;
+
 /// The distribution of stake over the seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -57,7 +60,7 @@ pub struct ClusterOptions {
     #[arg(long, value_name = "FILE.json")]
     pub network: Option<PathBuf>,
     /// Extra delay of every ack and vote.
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(0..=MAX_VOTE_DELAY_MS))]
     pub vote_delay_ms: u64,
     /// Maximum size of each node's block log, in MiB [default: 400 blocks of load, at most 2048].
     #[arg(long, value_parser = value_parser!(u64).range(8..=1 << 20))]
@@ -72,7 +75,7 @@ pub struct ClusterOptions {
 #[command(next_help_heading = "Workload")]
 pub struct WorkloadOptions {
     /// Number of terminals, each with its own connection and verifier.
-    #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(1..=10_000_000))]
     pub terminals: u32,
     /// Number of the terminals that run as `tilbury terminal` processes, named terminal-0, terminal-1, ...
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(0..=256))]
@@ -108,7 +111,7 @@ pub struct WorkloadOptions {
     #[arg(long, default_value_t = 10_000)]
     pub burst_at_ms: u64,
     /// Number of further terminals that hold the genesis state and connect within 2 s of --reconnect-at-ms.
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(0..=10_000_000))]
     pub reconnect_terminals: u32,
     /// When the terminals of --reconnect-terminals start to connect.
     #[arg(long, default_value_t = 10_000)]

@@ -56,6 +56,8 @@ pub struct Report {
     pub max_unconditional_lag: u64,
     /// The longest time without a new finalized block on any node while P4 applied to it.
     pub max_finality_gap_ms: u64,
+    /// The share of the measurement in which P4 applied, as the mean over all nodes.
+    pub liveness_checked_ratio: f64,
     /// The share of slots that have a finalized block.
     pub slot_fill_ratio: f64,
     /// The share of finalized blocks that do not record their parent's attestation.
@@ -167,6 +169,9 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
         max_finality_lag: liveness.max_lag,
         max_unconditional_lag: measured_statuses.map(promises::get_lag).max().unwrap_or(0),
         max_finality_gap_ms: liveness.max_gap_us / 1000,
+        liveness_checked_ratio: liveness.checked_us as f64
+            / (plan.duration_ms * 1000) as f64
+            / plan.cluster.nodes.len() as f64,
         slot_fill_ratio,
         late_attestation_ratio,
         handoff_count: handoffs.len(),

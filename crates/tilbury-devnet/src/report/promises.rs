@@ -66,7 +66,7 @@ fn check_node_heights(
     previous_height
 }
 
-/// The extremes of the periods in which P4 applied.
+/// The figures of the periods in which P4 applied.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub(super) struct Liveness {
     pub(super) max_lag: u64,
@@ -114,8 +114,8 @@ pub(super) fn check_liveness(plan: &Plan, measurements: &Measurements, violation
             let message = format!("{name} finalized nothing for {gap_ms} ms from {offset_ms} ms with a quorum up");
             violations.add_violation(Promise::P4, message);
         }
-        liveness =
-            Liveness { max_lag: liveness.max_lag.max(worst_lag.0), max_gap_us: liveness.max_gap_us.max(worst_gap.0) };
+        liveness.max_lag = liveness.max_lag.max(worst_lag.0);
+        liveness.max_gap_us = liveness.max_gap_us.max(worst_gap.0);
     }
     liveness
 }
