@@ -24,6 +24,9 @@ use tilbury_types::{
     Reference, SeatIndex, ShortBytes, Slot, Transaction, TransactionBody, Transfer,
 };
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const BATCH_LENGTH: usize = 1000;
 const FINALITY_LAG: usize = 2;
 

@@ -96,13 +96,12 @@ fn build_receipt_tree(receipts: &[Receipt]) -> MerkleTree {
     MerkleTree::with_level_builder(leaves, |level| map_chunks(level, 2, MerkleTree::combine_pair))
 }
 
-/// Returns the sender and the recipient of `entry`. The recipient of a staking action is its sender.
-fn get_parties(entry: &BatchEntry) -> [Address; 2] {
-    let body = &entry.get_transaction().body;
-    match &body.action {
-        Action::Transfer(transfer) => [body.sender, transfer.recipient],
-        Action::Staking(_) => [body.sender; 2],
-    }
+/// What execution needs to know about a transaction, as far as that does not depend on the rest of the block.
+struct PreparedEntry {
+    /// `None` if the transaction is outside its validity window or an ancestor executed it.
+    replay_key: Option<ReplayKey>,
+    /// The sender and the recipient, with their table hashes. The recipient of a staking action is its sender.
+    parties: [(Address, u64); 2],
 }
 
 struct Executor<'a> {
@@ -125,17 +124,11 @@ impl Executor<'_> {
     }
 
     fn execute_transactions(&mut self, entries: &[&BatchEntry], replay_sets: &[&ReplaySet]) -> Vec<Receipt> {
-        let time_ms = self.time_ms;
-        let replay_keys = map_chunks(entries, 1, |entries| {
-            let body = &entries[0].get_transaction().body;
-            body.check_window(time_ms).ok()?;
-            let key = ReplayKey::new(entries[0].get_id(), body.valid_until_ms);
-            (!replay_sets.iter().any(|set| set.contains(&key))).then_some(key)
-        });
-        let indices = self.accounts.load_accounts(entries.iter().flat_map(|entry| get_parties(entry)));
+        let prepared = map_chunks(entries, 1, |entries| self.prepare_entry(entries[0], replay_sets));
+        let indices = self.accounts.load_accounts(prepared.iter().flat_map(|entry| entry.parties));
         let mut receipts = Vec::with_capacity(entries.len());
-        for ((entry, key), parties) in entries.iter().zip(replay_keys).zip(indices.as_chunks().0) {
-            if let Some(key) = key.filter(|key| !self.executed_ids.contains(key))
+        for ((entry, prepared), parties) in entries.iter().zip(&prepared).zip(indices.as_chunks().0) {
+            if let Some(key) = prepared.replay_key.filter(|key| !self.executed_ids.contains(key))
                 && let Some(receipt) = self.execute_transaction(entry, *parties)
             {
                 self.executed_ids.insert(&key);
@@ -143,6 +136,21 @@ impl Executor<'_> {
             }
         }
         receipts
+    }
+
+    fn prepare_entry(&self, entry: &BatchEntry, replay_sets: &[&ReplaySet]) -> PreparedEntry {
+        let body = &entry.get_transaction().body;
+        let recipient = match &body.action {
+            Action::Transfer(transfer) => transfer.recipient,
+            Action::Staking(_) => body.sender,
+        };
+        let key = ReplayKey::new(entry.get_id(), body.valid_until_ms);
+        let is_executable =
+            body.check_window(self.time_ms).is_ok() && !replay_sets.iter().any(|set| set.contains(&key));
+        PreparedEntry {
+            replay_key: is_executable.then_some(key),
+            parties: [body.sender, recipient].map(|address| (address, self.accounts.hash_address(&address))),
+        }
     }
 
     /// Returns the receipt of `entry`, or `None` if its sender cannot pay the fee.

@@ -28,7 +28,7 @@ pub(crate) fn build_genesis_state(
     }
     let mut accounts = Tree::default();
     for partition in partition_allocations(genesis, allocation_count, allocations)? {
-        accounts.update_sorted(&build_accounts(partition)?);
+        accounts.load_sorted(&build_accounts(partition)?, allocation_count.into());
     }
     let (chain, header) = (Chain::from_genesis(genesis), genesis.build_header());
     Ok(State {

@@ -15,7 +15,6 @@ use crate::account::Account;
 use crate::execution::{BlockChanges, execute_block};
 use crate::finalized_state::ProvableState;
 use crate::genesis::build_genesis_state;
-use crate::parallel::{MIN_PARALLEL_ITEM_COUNT, drop_on_worker};
 use crate::replay::ReplaySet;
 use crate::snapshot::read_snapshot;
 use crate::state::{State, StateCache};
@@ -218,12 +217,8 @@ impl Ledger {
         self.finalized_ids.remove_expired(parent.get_time_ms());
         self.finalized_ids.append(&block.executed_ids);
         let provable = Some(Arc::new(ProvableState { header: block.state.header.clone(), state: parent }));
-        let replaced_state = std::mem::replace(&mut self.finalized, FinalizedState { state: block.state, provable });
-        // Freeing the tree nodes that a large block replaced takes tens of milliseconds.
-        let replaced_block = self.finalized_block.replace(block.executed);
-        if replaced_block.as_ref().is_some_and(|block| block.receipts.len() >= MIN_PARALLEL_ITEM_COUNT) {
-            drop_on_worker((replaced_state, replaced_block));
-        }
+        self.finalized = FinalizedState { state: block.state, provable };
+        self.finalized_block = Some(block.executed);
     }
 
     /// Drops the unfinalized blocks in `block_hashes` and their descendants. Unknown blocks are ignored.

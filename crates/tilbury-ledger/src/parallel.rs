@@ -23,9 +23,9 @@ pub(crate) fn run_on_workers<T: Send>(job: impl FnOnce() -> T + Send) -> T {
     THREAD_POOL.install(job)
 }
 
-/// Frees `value` on a worker thread.
-pub(crate) fn drop_on_worker(value: impl Send + 'static) {
-    THREAD_POOL.spawn(move || drop(value));
+/// Runs `job` on a worker thread without waiting for it.
+pub(crate) fn spawn_on_worker(job: impl FnOnce() + Send + 'static) {
+    THREAD_POOL.spawn(job);
 }
 
 /// Maps each chunk of `chunk_length` items with `map_chunk`, in parallel if there are many items.

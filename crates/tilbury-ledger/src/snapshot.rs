@@ -22,7 +22,7 @@ const BUFFER_SIZE: usize = 1 << 16;
 /// Maximum encoded size of a summary, a validator set or a record.
 const MAX_VALUE_SIZE: u64 = 1 << 16;
 /// Number of leaves that are inserted into a tree at once.
-const LEAF_CHUNK_LENGTH: usize = 1 << 14;
+const LEAF_CHUNK_LENGTH: usize = 1 << 16;
 
 /// A stream is not the snapshot for a trusted header.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -166,12 +166,12 @@ pub(crate) fn read_tree<L: Leaf + BorshDeserialize>(
         let located = Located::new(read_value(reader)?);
         check_section(section_name, chunk.last().is_none_or(|previous| previous.compare_paths(&located).is_lt()))?;
         if chunk.len() == LEAF_CHUNK_LENGTH {
-            tree.update_sorted(&chunk);
+            tree.load_sorted(&chunk, digest.leaf_count);
             chunk.clear();
         }
         chunk.push(located);
     }
-    tree.update_sorted(&chunk);
+    tree.load_sorted(&chunk, digest.leaf_count);
     check_section(section_name, tree.get_digest() == digest)?;
     Ok(tree)
 }

@@ -8,7 +8,7 @@ use tilbury_types::{Address, BlsPublicKey, Checkpoint, Domain, Endpoint, Hash, N
 use crate::tree::{Leaf, Tree};
 
 /// A row of a staking table.
-pub(crate) trait Record: BorshSerialize + Send + Sync {
+pub(crate) trait Record: BorshSerialize + Send + Sync + 'static {
     /// The kind tag in the record's path and leaf.
     const TABLE_TAG: u8;
     type Key: BorshSerialize + Eq;

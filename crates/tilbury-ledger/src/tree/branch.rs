@@ -9,7 +9,9 @@ use rayon::prelude::*;
 use tilbury_types::Hash;
 use tilbury_types::state::hash_account_node;
 
+use super::prefetch::{Access, MAX_PREFETCH_PATH_COUNT};
 use super::{Leaf, Located, Node, UpdatedNode};
+use crate::parallel::MIN_PARALLEL_ITEM_COUNT;
 
 /// Number of binary levels in a branch.
 pub(super) const BRANCH_DEPTH: usize = 4;
@@ -22,7 +24,7 @@ pub(super) struct Branch<L> {
     hashes: [Hash; 2 * CHILD_COUNT],
 }
 
-impl<L: Leaf> Branch<L> {
+impl<L> Branch<L> {
     pub(super) const EMPTY: Self =
         Self { children: [const { Node::Empty }; CHILD_COUNT], hashes: [Hash::ZERO; 2 * CHILD_COUNT] };
 
@@ -34,6 +36,16 @@ impl<L: Leaf> Branch<L> {
         &self.children[index]
     }
 
+    pub(super) fn take_children(&mut self) -> [Node<L>; CHILD_COUNT] {
+        std::mem::replace(&mut self.children, Self::EMPTY.children)
+    }
+
+    pub(super) fn get_hashes(&self) -> &[Hash] {
+        &self.hashes
+    }
+}
+
+impl<L: Leaf> Branch<L> {
     /// Returns a copy of this branch at `depth` with `changes` applied. If `is_parallel`, each child is a task.
     pub(super) fn update(&self, depth: usize, changes: &[Located<L>], is_parallel: bool) -> UpdatedNode<L> {
         let mut copy = Arc::new(Self { children: Self::EMPTY.children, hashes: self.hashes });
@@ -45,8 +57,16 @@ impl<L: Leaf> Branch<L> {
             changed_mask |= 1 << (CHILD_COUNT + index);
             inserted_count += updated.inserted_count;
         };
-        let update_child = |(index, changes): (usize, &[Located<L>])| {
-            (index, self.children[index].update(depth + BRANCH_DEPTH, changes, false))
+        let update_child = |(index, group): (usize, &[Located<L>])| {
+            let (child, child_depth) = (&self.children[index], depth + BRANCH_DEPTH);
+            // Each path is prefetched once, at the first depth at which its group is small enough.
+            if changes.len() > MAX_PREFETCH_PATH_COUNT
+                && group.len() <= MAX_PREFETCH_PATH_COUNT
+                && !matches!(child, Node::Empty)
+            {
+                child.prefetch_paths(child_depth, group.iter(), Access::Update);
+            }
+            (index, child.update(child_depth, group, is_parallel && group.len() >= MIN_PARALLEL_ITEM_COUNT))
         };
         let groups = group_by_child(changes, depth);
         if is_parallel {

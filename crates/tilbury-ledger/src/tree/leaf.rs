@@ -9,7 +9,7 @@ use tilbury_types::state::is_right_branch;
 const PREFIX_DEPTH: usize = u32::BITS as usize;
 
 /// The content of a tree's leaf.
-pub(crate) trait Leaf: Clone + Send + Sync {
+pub(crate) trait Leaf: Clone + Send + Sync + 'static {
     /// The part of the leaf that determines its path.
     type Key: Eq;
 

@@ -7,6 +7,7 @@
 mod branch;
 mod bucket;
 mod leaf;
+mod prefetch;
 #[cfg(test)]
 mod tests;
 
@@ -19,7 +20,12 @@ use tilbury_types::state::is_right_branch;
 use self::branch::{BRANCH_DEPTH, Branch};
 use self::bucket::Entry;
 pub(crate) use self::leaf::{Leaf, Located};
+use self::prefetch::Access;
+pub(crate) use self::prefetch::MAX_PREFETCH_PATH_COUNT;
 use crate::parallel::{MIN_PARALLEL_ITEM_COUNT, run_on_workers};
+
+/// Number of leaves from which loading a tree uses the worker threads.
+const MIN_PARALLEL_LOAD_COUNT: u64 = 2_000_000;
 
 #[derive(Clone, Debug)]
 enum Node<L> {
@@ -39,12 +45,14 @@ impl<L: Leaf> Node<L> {
     /// Applies `changes`, which are sorted, distinct, not empty and inside this node at `depth`.
     fn update(&self, depth: usize, changes: &[Located<L>], is_parallel: bool) -> UpdatedNode<L> {
         match self {
-            Self::Empty => bucket::update(&[], depth, changes),
-            Self::Bucket(entries) => bucket::update(entries, depth, changes),
+            Self::Empty => bucket::update(&[], depth, changes, is_parallel),
+            Self::Bucket(entries) => bucket::update(entries, depth, changes, is_parallel),
             Self::Branch(branch) => branch.update(depth, changes, is_parallel),
         }
     }
+}
 
+impl<L> Node<L> {
     /// Returns the number of leaves, saturating at two.
     fn count_up_to_two(&self) -> usize {
         match self {
@@ -72,14 +80,19 @@ pub(crate) struct TreeDigest {
 
 /// An authenticated map from keys to leaves.
 #[derive(Clone, Debug)]
-pub(crate) struct Tree<L> {
+pub(crate) struct Tree<L: Leaf> {
     top: Node<L>,
     digest: TreeDigest,
+    is_after_parallel_update: bool,
 }
 
-impl<L> Default for Tree<L> {
+impl<L: Leaf> Default for Tree<L> {
     fn default() -> Self {
-        Self { top: Node::Empty, digest: TreeDigest { leaf_count: 0, root: Hash::ZERO } }
+        Self {
+            top: Node::Empty,
+            digest: TreeDigest { leaf_count: 0, root: Hash::ZERO },
+            is_after_parallel_update: false,
+        }
     }
 }
 
@@ -103,30 +116,34 @@ impl<L: Leaf> Tree<L> {
         bucket::find(node.get_entries(), key, path_prefix).map(|index| &node.get_entries()[index].located.leaf)
     }
 
+    /// Speeds up [`Tree::find`] for the keys of at most [`MAX_PREFETCH_PATH_COUNT`] `leaves`.
+    pub(crate) fn prefetch_leaves<'a>(&self, leaves: impl Iterator<Item = &'a Located<L>>) {
+        self.top.prefetch_paths(0, leaves, Access::Read);
+    }
+
     /// Inserts or replaces `leaf`.
     pub(crate) fn insert(&mut self, leaf: L) {
-        self.update_sorted(&[Located::new(leaf)]);
+        self.update_sorted(&[Located::new(leaf)], false);
     }
 
     /// Inserts or replaces `changes`, which have distinct keys. Many changes use the worker threads.
     pub(crate) fn update(&mut self, mut changes: Vec<Located<L>>) {
         changes.sort_unstable_by(Located::compare_paths);
-        if changes.len() < MIN_PARALLEL_ITEM_COUNT {
-            self.update_sorted(&changes);
-        } else {
-            let updated = run_on_workers(|| self.top.update(0, &changes, true));
-            self.replace_top(updated);
-        }
+        self.is_after_parallel_update = changes.len() >= MIN_PARALLEL_ITEM_COUNT;
+        self.update_sorted(&changes, self.is_after_parallel_update);
     }
 
-    /// Inserts or replaces `changes`, which are in strictly ascending order of path, on the calling thread.
-    pub(crate) fn update_sorted(&mut self, changes: &[Located<L>]) {
-        if !changes.is_empty() {
-            self.replace_top(self.top.update(0, changes, false));
-        }
+    /// Appends `leaves`, which are in strictly ascending order of path, while loading a tree of `total_count` leaves.
+    pub(crate) fn load_sorted(&mut self, leaves: &[Located<L>], total_count: u64) {
+        self.update_sorted(leaves, total_count >= MIN_PARALLEL_LOAD_COUNT);
     }
 
-    fn replace_top(&mut self, updated: UpdatedNode<L>) {
+    fn update_sorted(&mut self, changes: &[Located<L>], is_parallel: bool) {
+        if changes.is_empty() {
+            return;
+        }
+        let update_top = || self.top.update(0, changes, is_parallel);
+        let updated = if is_parallel { run_on_workers(update_top) } else { update_top() };
         self.top = updated.node;
         self.digest = TreeDigest { leaf_count: self.digest.leaf_count + updated.inserted_count, root: updated.hash };
     }
