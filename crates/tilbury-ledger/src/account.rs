@@ -33,7 +33,7 @@ struct CompactRecord {
     lane: Lane,
     incoming_sequence: u32,
     outgoing_sequence: u32,
-    // This field gives `Record` a niche for its tag, so that it occupies 24 bytes.
+    /// Unused. Its invalid bit patterns hold the tag of [`Record`], which then occupies 24 bytes and not 32.
     _niche: bool,
 }
 
@@ -202,5 +202,61 @@ impl Leaf for Account {
 
     fn compute_hash(&self) -> Hash {
         hash_value(Domain::AccountLeaf, self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::{decode, encode};
+
+    use super::*;
+
+    const ADDRESS: Address = Address([1; 32]);
+
+    fn decode_account(record: &AccountRecord) -> Account {
+        decode(&encode(&StateLeaf::Account { address: ADDRESS, record: record.clone() })).unwrap()
+    }
+
+    #[test]
+    fn compact_account_occupies_56_bytes() {
+        assert_eq!(size_of::<Account>(), 56);
+    }
+
+    #[test]
+    fn sequence_numbers_continue_past_32_bits() {
+        let limit = u64::from(u32::MAX);
+        let record = AccountRecord {
+            outgoing_sequence: limit - 1,
+            balances: vec![],
+            incoming_sequences: vec![(Lane(3), limit - 1)],
+        };
+        let (mut sender, mut recipient) = (decode_account(&record), decode_account(&record));
+        assert_eq!([(); 2].map(|()| sender.increment_outgoing_sequence()), [limit, limit + 1]);
+        assert_eq!([(); 2].map(|()| recipient.increment_incoming_sequence(Lane(3))), [limit, limit + 1]);
+        assert_eq!(sender.to_record(), AccountRecord { outgoing_sequence: limit + 1, ..record.clone() });
+        assert_eq!(recipient.to_record(), AccountRecord { incoming_sequences: vec![(Lane(3), limit + 1)], ..record });
+    }
+
+    #[test]
+    fn every_record_keeps_its_encoding() {
+        let balance_lists = [
+            vec![],
+            vec![(AssetId(2), Amount(0))],
+            vec![(AssetId(2), Amount(u64::MAX))],
+            vec![(AssetId(0), Amount(1)), (AssetId(2), Amount(5))],
+        ];
+        let lane_lists = [vec![], vec![(Lane(1), 0)], vec![(Lane(1), 7)], vec![(Lane(1), 1 << 32)]];
+        for balances in &balance_lists {
+            for lanes in &lane_lists {
+                let record = AccountRecord {
+                    outgoing_sequence: 9,
+                    balances: balances.clone(),
+                    incoming_sequences: lanes.clone(),
+                };
+                let account = decode_account(&record);
+                let leaf = StateLeaf::Account { address: ADDRESS, record };
+                assert_eq!((account.compute_hash(), account.to_state_leaf()), (leaf.compute_hash(), leaf));
+            }
+        }
     }
 }

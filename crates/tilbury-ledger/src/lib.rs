@@ -3,6 +3,9 @@
 //! [`Ledger`] holds the finalized state and a tree of executed, unfinalized blocks. It performs no I/O except on the
 //! streams that the caller passes. The caller verifies transaction signatures, operation signatures, the proposer and
 //! the attestations; the ledger derives and checks every header field that depends on the chain.
+//!
+//! A large state needs a global allocator that reuses memory across threads, such as mimalloc. With glibc's per-thread
+//! arenas, resident memory approaches twice the state's size.
 
 #![forbid(unsafe_code)]
 
