@@ -1,6 +1,6 @@
 // The JavaScript interface of verifier.wasm. index.d.ts documents it.
 
-const MAX_CATCH_UP_PAGE_SIZE = 64 * 1024;
+const MAX_CATCH_UP_PAGE_SIZE = 48 * 1024;
 const MAX_RESPONSE_SIZE = 2 * 1024 * 1024;
 const REQUEST_TIMEOUT_MS = 30_000;
 

@@ -15,7 +15,7 @@ use tilbury_types::{
 /// The receipts of one block at 3,000 transfers a second.
 const RECEIPT_COUNT: usize = 2250;
 /// The handoffs that fill a page when each swaps 15 seats.
-const PAGE_HANDOFF_COUNT: u64 = 45;
+const PAGE_HANDOFF_COUNT: u64 = 33;
 
 type Verify = fn(&mut LightClient, &[u8], u64) -> Result<(), VerifyError>;
 
@@ -28,14 +28,15 @@ fn main() -> Result<(), Box<dyn Error>> {
     let detail = ReceiptDetail::Transfer { transfer, incoming_sequence: 1 };
     let receipt = Receipt { id, sender, outgoing_sequence: 1, fee, code, detail };
     let payment_height = chain.append_block(vec![receipt; RECEIPT_COUNT]);
-    chain.extend_to(Height(200 * PAGE_HANDOFF_COUNT + 30));
+    let head_height = Height(200 * PAGE_HANDOFF_COUNT + 30);
+    chain.extend_to(head_height.next());
 
     let encode_payment = |header| encode(&Proof::Payment(chain.prove_payment(header, &[0])));
     let payment = encode_payment(HeaderProof::Finality(chain.prove_finality(payment_height)));
-    let old_payment = encode_payment(HeaderProof::Ancestry(chain.prove_ancestry(payment_height, Height(9029))));
+    let old_payment = encode_payment(HeaderProof::Ancestry(chain.prove_ancestry(payment_height, head_height)));
     let checkpoint = CatchUpStep::Checkpoint(chain.prove_checkpoint(Term(0), Term(PAGE_HANDOFF_COUNT)));
     let checkpoint_page =
-        encode(&CatchUpPage { steps: vec![checkpoint], head: Some(chain.prove_finality(Height(9029))) });
+        encode(&CatchUpPage { steps: vec![checkpoint], head: Some(chain.prove_finality(head_height)) });
     let handoffs = (1..=PAGE_HANDOFF_COUNT).map(|term| CatchUpStep::Handoff(chain.prove_handoff(Term(term))));
     let handoff_page = encode(&CatchUpPage { steps: handoffs.collect(), head: None });
     let handoff = encode(&Proof::Handoff(chain.prove_handoff(Term(1))));
@@ -53,7 +54,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("payment with an ancestry proof", &current_client, &old_payment, verify_proof),
         ("handoff", &new_client, &handoff, verify_proof),
         ("page with a checkpoint and a head", &new_client, &checkpoint_page, verify_page),
-        ("page with 45 handoffs", &new_client, &handoff_page, verify_page),
+        ("page with 33 handoffs", &new_client, &handoff_page, verify_page),
     ] {
         let mut durations = Vec::new();
         for _ in 0..repetition_count.max(1) {

@@ -13,7 +13,7 @@ use tilbury_types::{ChainParameters, CheckpointCertificate, FinalityProof, Hando
 use crate::{LightClient, VerifyError};
 
 /// Maximum encoded size of a page. It bounds a client's memory, and holds a step for the largest validator set.
-pub const MAX_PAGE_SIZE: usize = 64 * 1024;
+pub const MAX_PAGE_SIZE: usize = 48 * 1024;
 
 /// One change of the client's newest set.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

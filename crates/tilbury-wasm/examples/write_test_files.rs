@@ -47,7 +47,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let head = chain.prove_finality(PAYMENT_HEIGHT);
     let page = CatchUpPlanner::new(parameters).plan_page(&chain, Term(0), &head)?;
-    let handoffs = (1..=45).map(|term| CatchUpStep::Handoff(chain.prove_handoff(Term(term))));
+    let handoffs = (1..=33).map(|term| CatchUpStep::Handoff(chain.prove_handoff(Term(term))));
     let handoff_page = CatchUpPage { steps: handoffs.collect(), head: None };
     let mut operator_client = chain.create_client();
     operator_client.verify_page(&page, now_ms)?;

@@ -40,9 +40,9 @@ fn pool_churn_takes_one_checkpoint_and_the_history_is_reusable() {
 #[test]
 fn replace_churn_takes_every_handoff_in_bounded_pages() {
     let report = get_report(&["--epochs", "100", "--churn", "replace"]);
-    assert_eq!(get_counts(&report), [100, 3, 101]);
+    assert_eq!(get_counts(&report), [100, 4, 101]);
     // Each page has 5 bytes of framing, each handoff 1,373 bytes, and the head 496.
-    assert_eq!(report["downloaded_bytes"], 3 * 5 + 100 * 1373 + 496);
+    assert_eq!(report["downloaded_bytes"], 4 * 5 + 100 * 1373 + 496);
 }
 
 #[test]

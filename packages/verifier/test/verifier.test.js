@@ -61,7 +61,7 @@ test("crosses 1,728 elections and verifies payments with exact amounts", async (
 test("verifies a full page of handoffs", async () => {
   const client = await LightClient.create({ genesis });
   assert.deepEqual(client.verifyCatchUpPage(readTestFile("handoff-page")), { is_complete: false });
-  assert.equal(client.getStatus().known_term, 45);
+  assert.equal(client.getStatus().known_term, 33);
 });
 
 test("refuses a proof with any byte changed, and keeps its state", async () => {
@@ -105,8 +105,8 @@ test("catches up on demand, and refuses payments of another lane or sequence", a
 });
 
 test("refuses an oversized page", async (context) => {
-  const gatewayUrl = await startGateway(context, () => Buffer.alloc(64 * 1024 + 1));
-  await assert.rejects((await LightClient.create({ genesis })).catchUp(gatewayUrl), /exceeds 65536 bytes/);
+  const gatewayUrl = await startGateway(context, () => Buffer.alloc(48 * 1024 + 1));
+  await assert.rejects((await LightClient.create({ genesis })).catchUp(gatewayUrl), /exceeds 49152 bytes/);
 });
 
 test("the terminal example fails over and prints each payment", { timeout: 60_000 }, async (context) => {

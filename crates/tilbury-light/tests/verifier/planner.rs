@@ -96,7 +96,7 @@ fn falls_back_to_handoffs_in_bounded_pages() {
             break;
         }
     }
-    assert_eq!(step_counts, [45, 5]);
+    assert_eq!(step_counts, [33, 17]);
 }
 
 #[test]
