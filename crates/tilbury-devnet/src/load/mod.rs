@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 pub(crate) use self::label::TransferLabel;
 use self::payers::Payers;
 pub(crate) use self::payers::build_gateway_pool;
-pub(crate) use self::replay_file::read_replay_file;
+pub(crate) use self::replay_file::{compute_replay_hash, read_replay_file};
 use self::signing::{CHUNK_LENGTH, KeyCache, SignedTransfer};
 use self::tracker::Tracker;
 use crate::bench::{PROGRESS_INTERVAL, PartContext, PartProgress};

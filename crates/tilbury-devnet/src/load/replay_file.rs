@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use csv::{ReaderBuilder, StringRecord, Trim};
+use tilbury_types::{Domain, Hash, Hasher};
 
 use crate::files::read_file;
 
@@ -45,6 +46,13 @@ enum ReplayFileError {
 /// Returns the rows of `path` in the order of their `at_ms`.
 pub(crate) fn read_replay_file(path: &Path) -> Result<Vec<ReplayRow>> {
     parse_rows(&encoding_rs::UTF_8.decode(&read_file(path)?).0).with_context(|| path.display().to_string())
+}
+
+/// Returns a hash of the transfers and retries that `rows` describe.
+pub(crate) fn compute_replay_hash(rows: &[ReplayRow]) -> Hash {
+    let mut hasher = Hasher::new(Domain::Batch);
+    rows.iter().for_each(|row| hasher.update_value(&(row.at_ms, row.from, row.to, row.amount, row.original_index)));
+    hasher.finalize()
 }
 
 fn parse_rows(text: &str) -> Result<Vec<ReplayRow>, ReplayFileError> {

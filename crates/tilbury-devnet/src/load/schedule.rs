@@ -1,12 +1,14 @@
 //! The transfers of one load shard, in the order of their intended send times.
 
-use anyhow::Result;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Exp1, Zipf};
 use tilbury_types::ResultCode;
 
-use super::{TransferLabel, read_replay_file};
+use super::{TransferLabel, compute_replay_hash, read_replay_file};
 use crate::plan::{BRIDGE_ACCOUNT, MAX_DEFAULT_SUPPLY, Plan};
 
 /// In every period of this length, one interval of `BURST_LENGTH_US` has `BURST_FACTOR` times the rate of the rest.
@@ -41,7 +43,7 @@ pub(crate) fn plan_transfers(
     shard_index: u32,
 ) -> Result<impl Iterator<Item = PlannedTransfer> + Send + use<>> {
     let regular: Box<dyn Iterator<Item = PlannedTransfer> + Send> = match &plan.workload.transfers {
-        Some(path) => Box::new(plan_replay(path, plan.load_shard_count, shard_index)?.into_iter()),
+        Some(path) => Box::new(plan_replay(plan, path, shard_index)?.into_iter()),
         None => Box::new(Generator::new(plan, shard_index)),
     };
     let mut burst_generator = Generator::new(plan, plan.load_shard_count);
@@ -58,9 +60,11 @@ pub(crate) fn plan_transfers(
     }))
 }
 
-fn plan_replay(path: &std::path::Path, shard_count: u32, shard_index: u32) -> Result<Vec<PlannedTransfer>> {
+fn plan_replay(plan: &Plan, path: &Path, shard_index: u32) -> Result<Vec<PlannedTransfer>> {
+    let (rows, shard_count) = (read_replay_file(path)?, plan.load_shard_count);
+    ensure!(plan.replay_hash == Some(compute_replay_hash(&rows)), "{} has other rows than the plan's", path.display());
     let mut transfers: Vec<Option<PlannedTransfer>> = Vec::new();
-    for row in read_replay_file(path)? {
+    for row in rows {
         let at_us = row.at_ms * 1000;
         if let Some(original) = row.original_index.and_then(|index| transfers[index].as_mut()) {
             original.retry_times_us.push(at_us);

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tilbury_types::Allocation;
+use tilbury_types::{Allocation, Hash};
 
 pub(crate) use self::cluster_plan::{ClusterPlan, LOCAL_HOST, MAX_DEFAULT_SUPPLY, NodePlan, Placement};
 pub(crate) use self::options::MAX_VOTE_DELAY_MS;
@@ -19,7 +19,7 @@ pub use self::process_name::{NameError, ProcessName};
 use self::regions::Regions;
 use crate::faults::{Fault, generate_faults, read_fault_file};
 use crate::files::{read_versioned_json, write_json};
-use crate::load::read_replay_file;
+use crate::load::{compute_replay_hash, read_replay_file};
 
 /// The version of plan files, result files and history files.
 pub(crate) const FORMAT_VERSION: u16 = 1;
@@ -45,6 +45,8 @@ pub struct Plan {
     pub(crate) workload: WorkloadOptions,
     /// The account of each terminal when transfers are replayed. Otherwise terminal `i` has account `i + 1`.
     replay_recipients: Option<Vec<u32>>,
+    /// Lets each load shard check that its copy of the transfer file has the same rows.
+    pub(crate) replay_hash: Option<Hash>,
     pub(crate) faults: Vec<Fault>,
     pub(crate) cluster: ClusterPlan,
 }
@@ -57,7 +59,7 @@ impl Plan {
         placement: &Placement,
     ) -> Result<(Self, Vec<Allocation>)> {
         let mut duration_ms = workload.duration_s.unwrap_or(DEFAULT_DURATION_S) * 1000;
-        let mut replay_recipients = None;
+        let (mut replay_recipients, mut replay_hash) = (None, None);
         if let Some(path) = &workload.transfers {
             let rows = read_replay_file(path)?;
             let last_row_s = rows.last().map_or(0, |row| row.at_ms / 1000);
@@ -67,6 +69,7 @@ impl Plan {
             workload.terminals = recipients.len() as u32;
             workload.rate = (rows.len() as u64 * 1000).div_ceil(duration_ms) as u32;
             replay_recipients = Some(recipients.into_iter().collect());
+            replay_hash = Some(compute_replay_hash(&rows));
         }
         for (flag, count, at_ms) in [
             ("--burst-at-ms", workload.burst_transfers, workload.burst_at_ms),
@@ -88,6 +91,7 @@ impl Plan {
             fleet_shard_count: workload.fleet_shards.unwrap_or(default_fleet_shard_count),
             workload,
             replay_recipients,
+            replay_hash,
             faults: Vec::new(),
             cluster,
         };
