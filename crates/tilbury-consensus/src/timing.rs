@@ -6,7 +6,8 @@ use tilbury_types::{ChainParameters, Slot};
 /// slots from turning scheduling jitter into failures.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timeouts {
-    /// 750 ms from a slot's start: acks for the slot are sent until then.
+    /// 3 s from a slot's start: the slot is acked until then, unless a later one is. A long window lets an overloaded
+    /// network make progress, and agreement does not depend on it.
     pub(crate) ack_window_ms: u64,
     /// 187 ms: a certificate of an old slot that arrives this close to a slot's start does not bind in that slot.
     pub(crate) lock_margin_ms: u64,
@@ -41,7 +42,7 @@ impl Timeouts {
         let status_interval_ms = (slot_duration_ms / 3).max(80);
         let reachability_ms = 3 * status_interval_ms;
         Self {
-            ack_window_ms: reachability_ms,
+            ack_window_ms: 4 * reachability_ms,
             lock_margin_ms: slot_duration_ms / 4,
             proposer_wait_ms: slot_duration_ms * 4 / 15,
             proposal_window_ms: (2 * status_interval_ms).min(slot_duration_ms),

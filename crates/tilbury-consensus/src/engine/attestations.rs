@@ -128,6 +128,20 @@ impl Consensus {
         }
     }
 
+    /// Adds the votes that arrived after the quorum to the justified block's attestation. Fees follow the signers that
+    /// headers record, so distant seats would otherwise earn less.
+    pub(super) fn add_late_signers(&mut self) {
+        let Some(Attestation { vote, signature }) = self.iterate_counted_attestations().next_back() else { return };
+        let (vote, statement, state) = (*vote, Statement::Vote(*vote), &self.terms[&vote.term]);
+        let signed_stake = state.set.sum_stake(signature.signers.iter());
+        if state.votes.get_tally(&statement).is_some_and(|tally| tally.stake > signed_stake)
+            && let Some(signature) = self.aggregate_quorum(vote.term, &statement)
+            && let Some(held) = self.attestations.0.get_mut(&(vote.term, vote.target.height))
+        {
+            held.attestation = Attestation { vote, signature };
+        }
+    }
+
     /// Verifies and records the attestations of a block at `height`. Returns `None` while a signing set is unknown.
     pub(super) fn verify_block_attestations(&mut self, height: Height, attestations: &[Attestation]) -> Option<bool> {
         let block_term = self.parameters.get_term(height);

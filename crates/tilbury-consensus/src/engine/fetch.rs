@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tilbury_types::{Block, BlockId, Hash, NetworkKey, SeatIndex, Statement, Term};
+use tilbury_types::{Block, BlockId, Hash, Height, NetworkKey, SeatIndex, Statement, Term};
 
 use super::sync::MAX_FETCH_DEPTH;
 use super::{Consensus, Sender};
@@ -59,23 +59,33 @@ impl Consensus {
             for block in certified.into_iter().chain(state.ack_state.iterate_decisions().take(2)) {
                 self.add_needed_branch(&mut needed, block, Holders::Quorum);
             }
-            for (statement, tally) in state.votes.iter().chain(state.acks.iter()) {
-                let (holders, is_blocking) = (Holders::Signers(term, *statement), state.is_blocking_stake(tally.stake));
-                match statement {
-                    Statement::Vote(vote) if is_blocking => self.add_needed_branch(&mut needed, vote.target, holders),
-                    Statement::Ack(ack) if self.clock.is_within(ack.slot, self.timeouts.stall_ms) => {
-                        self.add_claimed_block(&mut needed, ack.block, holders);
-                    }
-                    _ => {}
+            for (statement, tally) in state.votes.iter() {
+                if let (Statement::Vote(vote), true) = (statement, state.is_blocking_stake(tally.stake)) {
+                    self.add_needed_branch(&mut needed, vote.target, Holders::Signers(term, *statement));
                 }
             }
         }
-        for announcement in self.proposer.announcements.values() {
-            self.add_claimed_block(&mut needed, announcement.block, Holders::Peer(Some(announcement.peer)));
+        // One seat can make up the remaining references, so they must be close to a block that an honest seat names.
+        let highest_height = needed.known.keys().chain(needed.missing.keys()).map(|id| id.height).max();
+        let height_limit = Height(highest_height.unwrap_or(finalized_height).0.saturating_add(MAX_FETCH_DEPTH));
+        let acked = self.iterate_live_terms().flat_map(|(term, state)| {
+            state.acks.iter().filter_map(move |(statement, _)| match statement {
+                Statement::Ack(ack) if self.clock.is_within(ack.slot, self.timeouts.ack_window_ms) => {
+                    Some((ack.block, Holders::Signers(term, *statement)))
+                }
+                _ => None,
+            })
+        });
+        let announcements = self.proposer.announcements.values();
+        let announced = announcements.map(|announcement| (announcement.block, Holders::Peer(Some(announcement.peer))));
+        for (id, holders) in acked.chain(announced).filter(|(id, _)| id.height <= height_limit) {
+            // The ancestors and batches of such a block are needed only once it is accepted as a slot's proposal.
+            if self.tree.get_entry(id).is_none_or(|entry| entry.proposed_slot.is_some()) {
+                self.add_needed_branch(&mut needed, id, holders);
+            }
         }
-        let highest_height = needed.known.keys().next_back().map_or(finalized_height, |id| id.height);
         for entry in self.tree.iter().rev() {
-            let is_recently_proposed = entry.id.height.0 <= highest_height.0 + MAX_FETCH_DEPTH
+            let is_recently_proposed = entry.id.height <= height_limit
                 && entry.proposed_slot.is_some_and(|slot| self.clock.is_within(slot, self.timeouts.retention_ms));
             if is_recently_proposed || entry.is_restored || entry.has_own_vote {
                 self.add_needed_branch(&mut needed, entry.id, Holders::Peer(entry.origin));
@@ -93,15 +103,6 @@ impl Consensus {
         }
         if let Some(missing) = self.tree.find_missing_block(id) {
             needed.missing.entry(missing).or_insert(holders);
-        }
-    }
-
-    /// Adds a block that one seat may have made up. Its ancestors and batches are needed only once it is accepted as
-    /// the proposal of a slot.
-    fn add_claimed_block(&self, needed: &mut NeededBlocks, id: BlockId, holders: Holders) {
-        match self.tree.get_entry(id) {
-            Some(entry) if entry.proposed_slot.is_none() => {}
-            _ => self.add_needed_branch(needed, id, holders),
         }
     }
 

@@ -128,7 +128,7 @@ impl Consensus {
             // The reservation is stored ahead of the slot, so that the proposal does not wait for the disk.
             None => {
                 if self.find_proposer_seat(branch, slot.next(), &own_key, silence_ms).is_some()
-                    && self.clock.poll_deadline(slot_start + self.parameters.slot_duration_ms * 2 / 3)
+                    && self.clock.poll_deadline(slot_start + self.parameters.slot_duration_ms * 4 / 5)
                 {
                     self.reserve_slot(slot.next());
                 }
@@ -139,6 +139,7 @@ impl Consensus {
     fn reserve_slot(&mut self, slot: Slot) {
         if self.signer.reserve_proposal_slot(slot).is_ok() {
             self.proposer.reservation = Some((slot, self.persistence.get_next_id()));
+            self.add_late_signers();
         }
     }
 

@@ -14,8 +14,6 @@ use tilbury_types::{
 use crate::driver::{Chain, Disk, LinearScheme, Process, build_block};
 
 pub(crate) const SLOT_MS: u64 = 750;
-const FSYNC_MS: u64 = 3;
-const EXECUTION_MS: u64 = 5;
 const SYNC_MS: u64 = 100;
 
 /// Returns the delay of a message from one node to another, or `None` to drop it.
@@ -65,7 +63,7 @@ pub(crate) struct ProofRecord {
 }
 
 enum Event {
-    Input(Input),
+    Input(Box<Input>),
     Fsync,
     Sync(usize),
 }
@@ -77,6 +75,9 @@ pub(crate) struct Cluster {
     pub(crate) nodes: Vec<Node>,
     pub(crate) now_ms: u64,
     pub(crate) link: Link,
+    /// Time to build or to execute a block.
+    pub(crate) execution_ms: u64,
+    pub(crate) fsync_ms: u64,
     /// Keyed by time and sequence number. The value has the node and its `start_count`.
     events: BTreeMap<(u64, u64), (usize, u8, Event)>,
     event_count: u64,
@@ -127,6 +128,8 @@ impl Cluster {
             nodes: Vec::new(),
             now_ms: 0,
             link: Box::new(|_, _, _| Some(40)),
+            execution_ms: 5,
+            fsync_ms: 3,
             events: BTreeMap::new(),
             event_count: 0,
             histories: BTreeMap::from([(
@@ -202,7 +205,7 @@ impl Cluster {
     }
 
     pub(crate) fn submit_input(&mut self, index: usize, delay_ms: u64, input: Input) {
-        self.schedule_event(index, delay_ms, Event::Input(input));
+        self.schedule_event(index, delay_ms, Event::Input(Box::new(input)));
     }
 
     fn schedule_event(&mut self, index: usize, delay_ms: u64, event: Event) {
@@ -238,7 +241,7 @@ impl Cluster {
 
     fn process_event(&mut self, index: usize, event: Event) {
         match event {
-            Event::Input(input) => self.handle_input(index, input),
+            Event::Input(input) => self.handle_input(index, *input),
             Event::Fsync => self.sync_next_write(index),
             Event::Sync(peer) => {
                 while !self.nodes[index].process.as_ref().unwrap().unsynced_writes.is_empty() {
@@ -298,13 +301,13 @@ impl Cluster {
                 let is_valid = block.header.extension_hash == Hash::ZERO;
                 let input =
                     if is_valid { Input::BlockExecuted { hash, child_elected_set } } else { Input::BlockInvalid(hash) };
-                self.submit_input(index, EXECUTION_MS, input);
+                self.submit_input(index, self.execution_ms, input);
             }
             Effect::BuildBlock(template) => {
                 let ancestors = &self.histories[&template.parent.hash];
                 let block = build_block(&self.chain, ancestors, template, self.operation_pool.clone());
                 self.record_history(&block.header);
-                self.submit_input(index, EXECUTION_MS, Input::BlockBuilt(Box::new(block)));
+                self.submit_input(index, self.execution_ms, Input::BlockBuilt(Box::new(block)));
             }
             Effect::Persist { .. } | Effect::Finalize { .. } => {
                 if let Effect::Finalize { blocks, proof } = &effect {
@@ -314,7 +317,7 @@ impl Cluster {
                     self.record_proof(index, proof);
                 }
                 self.nodes[index].process.as_mut().unwrap().unsynced_writes.push_back(effect);
-                self.schedule_event(index, FSYNC_MS, Event::Fsync);
+                self.schedule_event(index, self.fsync_ms, Event::Fsync);
             }
             Effect::Committed(proof) => self.record_proof(index, &proof),
             Effect::SubmitOperation(operation) => {

@@ -206,3 +206,35 @@ fn commit_certificate_precedes_finality_by_one_slot() {
         assert_eq!(find_time_ms(height, false) - find_time_ms(height, true), expected_gain_ms, "height {height}");
     }
 }
+
+#[test]
+fn overload_slows_finality_and_leaves_no_lasting_effect() {
+    for (execution_ms, fsync_ms, delay_ms) in
+        [(2000, 3, 40), (5, 2000, 40), (5, 3, 1000), (1200, 1200, 1200), (1500, 500, 2500)]
+    {
+        let mut cluster = Cluster::start(Setup::new(7));
+        cluster.run_for_slots(5);
+        (cluster.execution_ms, cluster.fsync_ms) = (execution_ms, fsync_ms);
+        cluster.link = Box::new(move |from, to, _| Some(delay_ms - delay_ms * ((from + to) % 3) as u64 / 8));
+        cluster.run_for_slots(60);
+        assert!(cluster.get_finalized_height() > 5);
+        (cluster.execution_ms, cluster.fsync_ms) = (5, 3);
+        cluster.link = Box::new(|_, _, _| Some(40));
+        cluster.run_for_slots(8);
+        let height = cluster.get_finalized_height();
+        cluster.run_for_slots(20);
+        assert_eq!((cluster.get_finalized_height(), cluster.max_lag), (height + 20, 3));
+    }
+}
+
+#[test]
+fn headers_record_the_votes_of_distant_seats() {
+    let mut cluster = Cluster::start(Setup::without_swaps(7));
+    cluster.link = Box::new(|from, _, _| Some(if from == 6 { 100 } else { 20 }));
+    cluster.run_for_slots(10);
+    let attestations = cluster.nodes[0].disk.blocks.values().flat_map(|block| &block.attestations);
+    assert_eq!(
+        attestations.map(|attestation| attestation.signature.signers.iter().count()).collect::<Vec<_>>(),
+        [7; 9]
+    );
+}
