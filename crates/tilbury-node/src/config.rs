@@ -47,6 +47,9 @@ pub struct NetworkSection {
     pub advertised_address: Option<String>,
     /// Peers to dial in addition to the candidates that genesis and the chain record.
     pub seeds: Vec<Endpoint>,
+    /// Whether to send small consensus messages on two connections, so that a lost packet costs no retransmission. It
+    /// is off because it doubles their CPU time; turn it on where links lose packets (`journal/transport-under-loss.md`).
+    pub duplicate_consensus_messages: bool,
 }
 
 /// The `[admin]` section.
@@ -79,16 +82,18 @@ pub struct StorageSection {
 pub struct TestingSection {
     /// A file to which the node appends [`crate::TraceRecord`]s as JSON lines.
     pub trace_file: Option<PathBuf>,
-    /// A file to which the node appends each block that it finalizes: a little-endian `u32` length, then the Borsh
-    /// encoding of the block and of the list of its batches' bytes. A restart can repeat or omit blocks.
-    pub block_export_file: Option<PathBuf>,
     /// The conditions at start. The admin API replaces them at run time.
     pub conditions: TestConditions,
 }
 
 impl Default for NetworkSection {
     fn default() -> Self {
-        Self { listen_address: (Ipv4Addr::LOCALHOST, 7400).into(), advertised_address: None, seeds: Vec::new() }
+        Self {
+            listen_address: (Ipv4Addr::LOCALHOST, 7400).into(),
+            advertised_address: None,
+            seeds: Vec::new(),
+            duplicate_consensus_messages: false,
+        }
     }
 }
 
@@ -122,7 +127,7 @@ impl NodeConfig {
             return Err(NodeError::from_file(path, "snapshot_interval_blocks and segment_bytes must be positive"));
         }
         let required_paths = [&mut config.genesis_file, &mut config.data_directory, &mut config.network_key_file];
-        let testing_paths = config.testing.iter_mut().flat_map(|it| [&mut it.trace_file, &mut it.block_export_file]);
+        let testing_paths = config.testing.iter_mut().map(|testing| &mut testing.trace_file);
         let optional_paths = [&mut config.allocations_file, &mut config.vote_key_file].into_iter().chain(testing_paths);
         for configured_path in required_paths.into_iter().chain(optional_paths.flatten()) {
             *configured_path = path.with_file_name(&*configured_path);

@@ -66,6 +66,7 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
     let network_runtime = start_network_thread(stop_token.clone())?;
     let (network, receivers) = start_network(&network_runtime, &config, chain_id, &network_key, vote_key.as_ref())?;
     network.set_known_peers(genesis.validators.iter().map(|entry| entry.registration.endpoint.clone()).collect());
+    network.set_consensus_duplication(config.network.duplicate_consensus_messages);
     let finalized =
         recovered.finalized.as_ref().map_or(genesis.build_header(), |tip| tip.proof.get_proven_header().clone());
     let status = build_initial_status(chain_id, &finalized, &network_key, vote_key.as_ref());
@@ -93,18 +94,8 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
     context.spawn_task(sync::serve_requests(context.clone(), receivers.requests, signature_query_sender));
     mempool::start_mempool(&context, &network_runtime, receivers.bulk)?;
 
-    let block_export = TraceFile::open(testing.block_export_file.as_deref())?;
     let network_events = receivers.events;
-    let parts = ChainParts {
-        writer,
-        recovered,
-        signer,
-        vote_key,
-        block_export,
-        network_events,
-        awaited_batches,
-        signature_queries,
-    };
+    let parts = ChainParts { writer, recovered, signer, vote_key, network_events, awaited_batches, signature_queries };
     let driver_thread = context.spawn_thread("driver", move |context| run_chain(context, parts))?;
     Ok(NodeHandle { context, driver_thread: Arc::new(Mutex::new(Some(driver_thread))) })
 }
@@ -175,7 +166,6 @@ struct ChainParts {
     recovered: RecoveredLog,
     signer: Option<(SignerFile, Option<SignerState>)>,
     vote_key: Option<BlsSecretKey>,
-    block_export: TraceFile,
     network_events: mpsc::UnboundedReceiver<tilbury_network::Event>,
     awaited_batches: mpsc::UnboundedReceiver<Arc<PooledBatch>>,
     signature_queries: mpsc::Receiver<SignatureQuery>,
@@ -183,16 +173,8 @@ struct ChainParts {
 
 /// Loads the ledger, starts the executor and storage threads, and runs the driver until the node stops.
 fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError> {
-    let ChainParts {
-        mut writer,
-        recovered,
-        signer,
-        vote_key,
-        block_export,
-        network_events,
-        awaited_batches,
-        signature_queries,
-    } = parts;
+    let ChainParts { mut writer, recovered, signer, vote_key, network_events, awaited_batches, signature_queries } =
+        parts;
     let RestoredLedger { ledger, snapshot_height } = restore::restore_or_download_ledger(context, &mut writer)?;
     check_vote_key(context, &ledger.get_staking_view())?;
     let tip = restore::build_tip(context, &ledger)?;
@@ -213,7 +195,7 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     context.spawn_thread("executor", |_| executor.run_jobs(executor_jobs))?;
     let (signer_file, signer_state) = signer.unzip();
     let executor = executor_sender.clone();
-    let storage = StorageWorker { writer, signer_file, block_export, executor, persisted_ids: persisted_sender };
+    let storage = StorageWorker { writer, signer_file, executor, persisted_ids: persisted_sender };
     let storage_thread = context.spawn_thread("storage", |context| storage.run_jobs(context, storage_jobs))?;
 
     let tip_height: Height = tip.header.height;

@@ -12,7 +12,6 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::context::Context;
 use crate::executor::ExecutorJob;
-use crate::trace::TraceFile;
 use crate::{ChainEvent, ChainWriter, NodeError, StorageSection, TraceEvent};
 
 /// A final block with its execution result.
@@ -56,7 +55,6 @@ struct Completions {
 pub(crate) struct StorageWorker {
     pub(crate) writer: ChainWriter,
     pub(crate) signer_file: Option<SignerFile>,
-    pub(crate) block_export: TraceFile,
     pub(crate) executor: Sender<ExecutorJob>,
     pub(crate) persisted_ids: mpsc::UnboundedSender<PersistId>,
 }
@@ -153,10 +151,6 @@ impl StorageWorker {
             validator_set_hash: header.validator_set_hash,
             receipt_count: executed.receipts.len(),
             has_parent_attestation: attestations.iter().any(|entry| entry.vote.target.hash == header.parent_hash),
-        });
-        self.block_export.append_bytes(|| {
-            let batches: Vec<&[u8]> = stored.batches.iter().map(|batch| batch.as_bytes()).collect();
-            encode(&encode(&(&stored.block, batches)))
         });
     }
 }

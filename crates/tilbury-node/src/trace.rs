@@ -107,18 +107,13 @@ impl TraceFile {
         self.0.is_some()
     }
 
-    pub(crate) fn append_bytes(&self, build_bytes: impl FnOnce() -> Vec<u8>) {
-        if let Some(Err(error)) = self.0.as_deref().map(|mut file| file.write_all(&build_bytes())) {
-            tracing::warn!(%error, "cannot append to a file of the [testing] section");
-        }
-    }
-
     pub(crate) fn record_event(&self, event: TraceEvent) {
-        self.append_bytes(|| {
-            let record = TraceRecord { time_us: get_time_us(), event };
-            let mut line = serde_json::to_vec(&record).expect("a trace record has only string keys");
-            line.push(b'\n');
-            line
-        });
+        let Some(mut file) = self.0.as_deref() else { return };
+        let record = TraceRecord { time_us: get_time_us(), event };
+        let mut line = serde_json::to_vec(&record).expect("a trace record has only string keys");
+        line.push(b'\n');
+        if let Err(error) = file.write_all(&line) {
+            tracing::warn!(%error, "cannot append to trace_file");
+        }
     }
 }
