@@ -44,15 +44,14 @@ impl Simulation<'_, '_> {
         }
     }
 
-    /// Logs that `node` sends `message` to `recipients`, or to every peer if there are none.
-    pub(crate) fn log_message(&mut self, node: usize, recipients: &[usize], message: &Message, hold_ms: u64) {
+    /// Logs that `node` sends `message` to `recipients`, or to every peer, with at least `delay_ms` of delay.
+    pub(crate) fn log_message(&mut self, node: usize, recipients: Option<&[usize]>, message: &Message, delay_ms: u64) {
+        let text = format_message(message);
         match (message, recipients) {
             (Message::Status(_) | Message::SignatureRequest { .. } | Message::SignatureResponse { .. }, _) => {}
-            (_, []) => self.log_event(format_args!("n{node} sends {}", format_message(message))),
-            _ => self.log_event(format_args!(
-                "n{node} sends {} to {recipients:?} after {hold_ms} ms",
-                format_message(message)
-            )),
+            (_, None) => self.log_event(format_args!("n{node} sends {text}")),
+            (_, Some(nodes)) if delay_ms == 0 => self.log_event(format_args!("n{node} sends {text} to {nodes:?}")),
+            (_, Some(nodes)) => self.log_event(format_args!("n{node} sends {text} to {nodes:?} in {delay_ms} ms")),
         }
     }
 

@@ -3,6 +3,7 @@
 //! A validator with a *scripted* strategy runs consensus without a vote key, only to follow the chain, and the
 //! adversary signs its messages. The others run consensus with their key, and the adversary filters their messages.
 
+mod collusion;
 mod proposals;
 mod signatures;
 
@@ -10,7 +11,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use rand::RngExt;
-use tilbury_consensus::{Message, SignerState, SigningStatus};
+use rand::seq::SliceRandom;
+use tilbury_consensus::{AckCertificate, Message, SignerState, SigningStatus};
 use tilbury_types::Height;
 
 use crate::checks::CheckResult;
@@ -28,6 +30,15 @@ pub(crate) struct Adversary {
     signers: BTreeMap<usize, SignerState>,
     /// By node index: the process of each twin that the node does not talk to, if any. `true` is the second one.
     hidden_twins: BTreeMap<usize, bool>,
+    /// The latest ack certificate that the colluders have kept from some or all honest validators.
+    withheld_certificate: Option<AckCertificate>,
+}
+
+/// Who receives a message of the adversary, and when.
+struct Delivery {
+    recipients: Vec<usize>,
+    /// Time until the message arrives, unless the link is slower than that.
+    arrival_delay_ms: u64,
 }
 
 impl Adversary {
@@ -40,6 +51,7 @@ impl Adversary {
             initial_validators: validators,
             signers: BTreeMap::new(),
             hidden_twins: BTreeMap::new(),
+            withheld_certificate: None,
         }
     }
 
@@ -103,7 +115,7 @@ impl Simulation<'_, '_> {
     ) -> CheckResult {
         let strategy = self.find_strategy(node).expect("the adversary controls the node");
         let mut recipients: Vec<usize> = recipient.map_or_else(|| (0..self.nodes.len()).collect(), |node| vec![node]);
-        let mut hold_ms = 0;
+        let mut arrival_delay_ms = 0;
         match (strategy, &mut message) {
             (Strategy::Twins, _) => recipients.retain(|peer| self.is_twin_connected(node, *peer)),
             (Strategy::Withhold | Strategy::ReleaseLate, Message::Status(_)) => {}
@@ -111,7 +123,7 @@ impl Simulation<'_, '_> {
                 let percentage = self.random.random_range(0..=100);
                 recipients.retain(|_| self.random.random_ratio(percentage, 100));
             }
-            (Strategy::ReleaseLate, _) => hold_ms = self.draw_hold_ms(),
+            (Strategy::ReleaseLate, _) => arrival_delay_ms = self.draw_arrival_delay_ms(),
             (_, Message::Status(status)) => {
                 status.is_active = true;
                 status.vote_watermark = self.adversary.signers.get(&node).and_then(|signer| signer.vote_watermark);
@@ -128,24 +140,47 @@ impl Simulation<'_, '_> {
             }
             _ => {}
         }
-        self.send_to_subset(node, &recipients, message, hold_ms)
+        self.deliver_message(node, message, &Delivery { recipients, arrival_delay_ms })
     }
 
-    fn send_to_subset(&mut self, node: usize, recipients: &[usize], message: Message, hold_ms: u64) -> CheckResult {
-        if recipients.is_empty() {
-            return Ok(());
-        }
-        self.log_message(node, recipients, &message, hold_ms);
-        if let Some(signed) = message.get_own_signature() {
-            self.observe_statement(node, signed.statement)?;
-        }
+    /// Sends `message` from `node`. The other Byzantine nodes receive what a scripted validator signs at once.
+    fn deliver_message(&mut self, node: usize, message: Message, delivery: &Delivery) -> CheckResult {
+        self.log_message(node, Some(&delivery.recipients), &message, delivery.arrival_delay_ms);
+        let signed = message.get_own_signature();
         let packet = Rc::new(Packet::Consensus(message));
-        recipients.iter().for_each(|recipient| self.send_packet(node, *recipient, &packet, hold_ms));
-        Ok(())
+        for recipient in delivery.recipients.iter().copied() {
+            let hold_ms = delivery.arrival_delay_ms.saturating_sub(self.get_link_delay_ms(node, recipient));
+            self.send_packet(node, recipient, &packet, hold_ms);
+        }
+        if signed.is_some() && self.adversary.is_scripted(node) {
+            self.adversary.get_validators().iter().for_each(|recipient| self.send_packet(node, recipient, &packet, 0));
+        }
+        signed.map_or(Ok(()), |signed| self.observe_statement(node, signed.statement))
+    }
+
+    /// Returns the nodes that the adversary does not control, in random order.
+    fn list_honest_nodes(&mut self) -> Vec<usize> {
+        let mut nodes: Vec<usize> = (0..self.nodes.len()).filter(|node| !self.is_controlled(*node)).collect();
+        nodes.shuffle(&mut self.random);
+        nodes
+    }
+
+    /// Returns a delivery to no honest node, one, a random share or all.
+    fn draw_delivery(&mut self) -> Delivery {
+        let mut recipients = self.list_honest_nodes();
+        let node_count = recipients.len();
+        recipients.truncate(match self.random.random_range(0..8) {
+            0 => 0,
+            1 | 2 => 1,
+            3..6 => self.random.random_range(1..=node_count.div_ceil(2)),
+            6 => self.random.random_range(1..=node_count),
+            _ => node_count,
+        });
+        Delivery { recipients, arrival_delay_ms: self.draw_arrival_delay_ms() }
     }
 
     /// Returns a delay that is zero, within a slot, or within three slots.
-    fn draw_hold_ms(&mut self) -> u64 {
+    fn draw_arrival_delay_ms(&mut self) -> u64 {
         let slot_count = [0, 1, 1, 3][self.random.random_range(0..4)];
         self.random.random_range(0..=slot_count * self.store.parameters.slot_duration_ms)
     }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use rand::seq::SliceRandom;
 use tilbury_consensus::{Message, rank_proposers};
 use tilbury_types::{Block, BlockId, BlockTemplate, Hash, SeatIndex, Slot};
 
+use super::Delivery;
 use crate::Strategy;
 use crate::checks::CheckResult;
 use crate::cluster::event::Packet;
@@ -26,20 +26,17 @@ impl Simulation<'_, '_> {
         if self.store.get_header(&parent.hash).slot >= slot {
             return Ok(());
         }
-        let (first_group, second_group) = self.split_nodes(&set, strategy);
-        let hold_ms = match strategy {
-            Strategy::Equivocate => 0,
-            _ => self.random.random_range(0..=self.store.parameters.slot_duration_ms) * self.random.random_range(0..=1),
-        };
-        if strategy != Strategy::Equivocate && self.random.random_ratio(1, 8) {
-            self.send_to_subset(validator, &first_group, Message::Announcement { slot, block: parent }, hold_ms)?;
+        let deliveries = self.plan_deliveries(&set, strategy);
+        if strategy != Strategy::Equivocate && self.random.random_ratio(1, 12) {
+            self.deliver_message(validator, Message::Announcement { slot, block: parent }, &deliveries[0])?;
             return self.support_block(slot, parent);
         }
-        let group_count = if strategy == Strategy::Collude { 1 } else { 2 };
-        for group in [first_group, second_group].iter().take(group_count) {
+        let is_equivocating = strategy == Strategy::Equivocate
+            || (strategy == Strategy::ColludeAndForge && self.random.random_ratio(1, 3));
+        for delivery in deliveries.iter().take(1 + usize::from(is_equivocating)) {
             let block = self.forge_block(validator, strategy, parent, slot, seat)?;
             let id = block.header.compute_id();
-            self.send_to_subset(validator, group, Message::Proposal(Arc::new(block)), hold_ms)?;
+            self.deliver_message(validator, Message::Proposal(Arc::new(block)), delivery)?;
             self.support_block(slot, id)?;
         }
         Ok(())
@@ -48,7 +45,13 @@ impl Simulation<'_, '_> {
     /// Returns the head of `validator`. A colluder often returns an ancestor, which creates a rival of the head.
     fn select_parent(&mut self, validator: usize, strategy: Strategy) -> BlockId {
         let status = self.nodes[validator].get_process().status;
-        let depth = if strategy == Strategy::Equivocate { 0 } else { [0, 0, 1, 1, 2][self.random.random_range(0..5)] };
+        if strategy == Strategy::Equivocate {
+            return status.head;
+        }
+        if let Some(parent) = self.find_rival_parent(validator).filter(|_| self.random.random_ratio(7, 8)) {
+            return parent;
+        }
+        let depth = [0, 0, 0, 1, 1, 2][self.random.random_range(0..6)];
         let lowest_height =
             if self.random.random_ratio(1, 8) { status.finalized.height } else { status.justified.height };
         let ancestors = self.store.iterate_chain(&status.head.hash).take(depth + 1).map(|stored| stored.id);
@@ -56,10 +59,8 @@ impl Simulation<'_, '_> {
     }
 
     /// Splits the honest nodes in two. For colluders, the first group usually forms a minimal quorum with them.
-    fn split_nodes(&mut self, set: &IndexedSet, strategy: Strategy) -> (Vec<usize>, Vec<usize>) {
-        let (controlled_nodes, mut honest_nodes): (Vec<usize>, Vec<usize>) =
-            (0..self.nodes.len()).partition(|node| self.is_controlled(*node));
-        honest_nodes.shuffle(&mut self.random);
+    fn plan_deliveries(&mut self, set: &IndexedSet, strategy: Strategy) -> [Delivery; 2] {
+        let mut honest_nodes = self.list_honest_nodes();
         let is_quorum = |count: &usize| {
             let validators = honest_nodes[..*count].iter().filter_map(|node| self.nodes[*node].validator);
             set.is_quorum(self.adversary.get_validators().union(validators.collect()))
@@ -71,7 +72,15 @@ impl Simulation<'_, '_> {
             _ => quorum_count,
         };
         let second_group = honest_nodes.split_off(first_count);
-        ([honest_nodes, controlled_nodes].concat(), second_group)
+        let slot_duration_ms = self.store.parameters.slot_duration_ms;
+        let arrival_delay_ms = match (strategy, self.random.random_range(0..4)) {
+            (Strategy::Equivocate, _) | (_, 0) => 0,
+            (_, 1) => self.random.random_range(0..=slot_duration_ms),
+            _ => {
+                slot_duration_ms - self.scenario.timing.clock_skew_ms.unsigned_abs() - self.random.random_range(5..=60)
+            }
+        };
+        [honest_nodes, second_group].map(|recipients| Delivery { recipients, arrival_delay_ms })
     }
 
     /// Builds and signs a child of `parent`. It may name a batch that only `validator` holds, or be invalid.
@@ -93,7 +102,7 @@ impl Simulation<'_, '_> {
             }
         }
         let status = self.nodes[validator].get_process().status;
-        let is_recovery = strategy != Strategy::Equivocate && self.random.random_ratio(1, 6);
+        let is_recovery = strategy != Strategy::Equivocate && self.random.random_ratio(1, 10);
         let source = match is_recovery {
             true => {
                 [status.justified, status.finalized].into_iter().find(|id| id.height < parent.height).unwrap_or(parent)

@@ -1,46 +1,29 @@
 //! The acks, locks, votes and checkpoint signatures of scripted validators.
 
 use rand::RngExt;
-use rand::seq::SliceRandom;
-use tilbury_consensus::{AckCertificate, Message, SignedVote};
+use tilbury_consensus::{Message, SignedVote};
 use tilbury_types::{
-    Ack, BlockId, Checkpoint, CheckpointSignature, CommitVote, Operation, QuorumSignature, Slot, Statement, Term, Vote,
+    Ack, BlockId, Checkpoint, CheckpointSignature, CommitVote, Operation, Slot, Statement, Term, Vote,
 };
 
+use super::Delivery;
 use crate::Strategy::{self, Collude, ColludeAndForge, Equivocate};
 use crate::checks::CheckResult;
-use crate::keys::{IndexedSet, ValidatorMask, get_vote_key, sign_statement};
+use crate::keys::{get_vote_key, sign_statement};
 use crate::simulation::Simulation;
 
-/// Who receives a message of the adversary, and how late.
-struct Delivery {
-    recipients: Vec<usize>,
-    hold_ms: u64,
-}
-
 impl Simulation<'_, '_> {
-    /// Returns a delivery to no honest node, one, a random share or all. Byzantine nodes always receive it.
-    fn draw_delivery(&mut self) -> Delivery {
-        let (controlled_nodes, mut recipients): (Vec<usize>, Vec<usize>) =
-            (0..self.nodes.len()).partition(|node| self.is_controlled(*node));
-        recipients.shuffle(&mut self.random);
-        let node_count = recipients.len();
-        recipients.truncate(match self.random.random_range(0..8) {
-            0 | 1 => 0,
-            2 => 1,
-            3..6 => self.random.random_range(1..=node_count.div_ceil(2)),
-            6 => self.random.random_range(1..=node_count),
-            _ => node_count,
-        });
-        recipients.sort_unstable();
-        recipients.extend(controlled_nodes);
-        Delivery { recipients, hold_ms: self.draw_hold_ms() }
-    }
-
     /// Makes each validator with one of `strategies` send its signature of `statement`.
-    fn send_signatures(&mut self, strategies: &[Strategy], statement: Statement, delivery: &Delivery) -> CheckResult {
+    pub(super) fn send_signatures(
+        &mut self,
+        strategies: &[Strategy],
+        statement: Statement,
+        delivery: &Delivery,
+    ) -> CheckResult {
         for validator in self.adversary.list_validators(strategies) {
-            let signature = sign_statement(&self.chain_id, &statement, [validator]);
+            let is_invalid =
+                self.adversary.strategies[&validator] == ColludeAndForge && self.random.random_ratio(1, 200);
+            let signature = sign_statement(&self.chain_id, &statement, vec![validator; 1 + usize::from(is_invalid)]);
             let signer = self.adversary.signers.entry(validator).or_default();
             let (message, is_allowed) = match statement {
                 Statement::Ack(ack) => (Message::Ack { ack, signature }, true),
@@ -53,14 +36,14 @@ impl Simulation<'_, '_> {
                 _ => unreachable!("no consensus message carries {statement:?}"),
             };
             if is_allowed || self.adversary.strategies.get(&validator) != Some(&Collude) {
-                self.send_to_subset(validator, &delivery.recipients, message, delivery.hold_ms)?;
+                self.deliver_message(validator, message, delivery)?;
             }
         }
         Ok(())
     }
 
     /// Returns the vote for `block` in `term`, with the source that its header declares if the block is valid.
-    fn build_vote(&self, term: Term, block: BlockId) -> Vote {
+    pub(super) fn build_vote(&self, term: Term, block: BlockId) -> Vote {
         let source =
             self.store.find_block(&block.hash).map_or(self.final_chain.get_tip(), |stored| stored.block.header.source);
         Vote { term, source, target: block }
@@ -80,43 +63,12 @@ impl Simulation<'_, '_> {
             self.send_signatures(
                 &[Equivocate],
                 statement,
-                &Delivery { recipients: (0..self.nodes.len()).collect(), hold_ms: 0 },
+                &Delivery { recipients: (0..self.nodes.len()).collect(), arrival_delay_ms: 0 },
             )?;
             if !self.adversary.list_validators(&[ColludeAndForge]).is_empty() && self.random.random() {
                 let delivery = self.draw_delivery();
                 self.send_signatures(&[ColludeAndForge], statement, &delivery)?;
             }
-        }
-        Ok(())
-    }
-
-    /// Lets the colluders choose who learns, and when, of a certificate that their signatures would complete.
-    pub(crate) fn exploit_certificate(
-        &mut self,
-        statement: Statement,
-        set: &IndexedSet,
-        signers: ValidatorMask,
-    ) -> CheckResult {
-        const COLLUSION: &[Strategy] = &[Collude, ColludeAndForge];
-        let colluders = self.adversary.list_validators(COLLUSION);
-        if colluders.is_empty() {
-            return Ok(());
-        }
-        let delivery = self.draw_delivery();
-        self.send_signatures(COLLUSION, statement, &delivery)?;
-        let Statement::Ack(ack) = statement else { return Ok(()) };
-        let bitmap = set.to_bitmap(signers);
-        let aggregate = sign_statement(&self.chain_id, &statement, set.to_mask(&bitmap).iter());
-        let lock = Message::Lock(AckCertificate { ack, signature: QuorumSignature { signers: bitmap, aggregate } });
-        if self.random.random() {
-            let delivery = self.draw_delivery();
-            for validator in colluders {
-                self.send_to_subset(validator, &delivery.recipients, lock.clone(), delivery.hold_ms)?;
-            }
-        }
-        if self.random.random_ratio(1, 3) {
-            let delivery = self.draw_delivery();
-            self.send_signatures(COLLUSION, Statement::Vote(self.build_vote(ack.term, ack.block)), &delivery)?;
         }
         Ok(())
     }

@@ -128,7 +128,7 @@ impl Simulation<'_, '_> {
             let finalized_height = self.nodes[node].get_process().status.finalized.height;
             let lag = head_height.0.saturating_sub(finalized_height.0);
             self.report.max_finality_lag = self.report.max_finality_lag.max(lag);
-            if lag > MAX_LAG && self.scenario.is_within_delay_bound {
+            if lag > MAX_LAG && self.scenario.checks_liveness_bounds {
                 return Err(Violation::LagExceeded { node, lag, finalized_height });
             }
         }
@@ -146,7 +146,7 @@ impl Simulation<'_, '_> {
         if std::mem::replace(&mut self.liveness.is_condition_met, is_condition_met) != is_condition_met {
             self.log_event(format_args!("condition of P4 is {is_condition_met}"));
         }
-        if self.scenario.is_within_delay_bound {
+        if self.scenario.checks_liveness_bounds {
             self.report.liveness_checked_ms += u64::from(is_condition_met) * TICK_INTERVAL_MS;
             self.check_progress()?;
             self.check_startup()?;

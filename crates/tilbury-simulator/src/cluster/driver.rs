@@ -157,7 +157,7 @@ impl Simulation<'_, '_> {
         if self.is_controlled(node) {
             return self.send_byzantine_message(node, recipient, message);
         }
-        self.log_message(node, recipient.as_slice(), &message, 0);
+        self.log_message(node, recipient.as_ref().map(std::slice::from_ref), &message, 0);
         self.observe_message(node, &message)?;
         if let Message::Proposal(block) = &message {
             self.support_block(block.header.slot, block.header.compute_id())?;

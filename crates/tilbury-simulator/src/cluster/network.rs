@@ -2,17 +2,32 @@
 
 use std::rc::Rc;
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
+use tilbury_consensus::Message;
 
 use super::event::{Event, Packet, ProcessEvent};
 use crate::simulation::Simulation;
-use crate::{Direction, FaultKind};
+use crate::{Direction, FaultKind, Random};
 
 impl Simulation<'_, '_> {
     /// Returns the one-way delay between two nodes in the absence of faults and jitter.
     pub(crate) fn get_link_delay_ms(&self, sender: usize, recipient: usize) -> u64 {
         let round_trips_ms = &self.scenario.timing.round_trips_ms;
         round_trips_ms[sender % round_trips_ms.len()][recipient % round_trips_ms.len()].div_ceil(2)
+    }
+
+    /// Returns a value below 100 from the seed, the slot, `recipient` and the kind of `packet`, or 100 if it is exempt.
+    fn compute_loss_rank(&self, recipient: usize, packet: &Packet) -> u64 {
+        let kind = match packet {
+            Packet::Consensus(Message::Proposal(_) | Message::Announcement { .. } | Message::Block(_)) => 0,
+            Packet::Consensus(Message::Ack { .. }) => 1,
+            Packet::Consensus(Message::Lock(_) | Message::Certificate(_)) => 2,
+            Packet::Consensus(Message::Vote(_) | Message::Commit { .. } | Message::Attestation(_)) => 3,
+            _ => return 100,
+        };
+        let slot = self.store.parameters.get_slot(self.get_now_ms());
+        let seed = self.scenario.seed << 32 ^ slot.0 << 16 ^ (recipient as u64) << 8 ^ kind;
+        Random::seed_from_u64(seed).random_range(0..100)
     }
 
     /// Sends `packet` from the running `sender` to every peer.
@@ -49,6 +64,9 @@ impl Simulation<'_, '_> {
                     None => return,
                 },
                 FaultKind::Loss(percentage) if self.random.random_ratio(percentage, 100) => return,
+                FaultKind::SelectiveLoss(percentage) if self.compute_loss_rank(recipient, packet) < percentage => {
+                    return;
+                }
                 FaultKind::Delay(max_delay_ms) => {
                     let is_duplicated = self.random.random_ratio(1, 10);
                     duplicate_delay_ms = is_duplicated.then(|| self.random.random_range(0..=max_delay_ms));

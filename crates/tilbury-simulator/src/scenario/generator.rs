@@ -2,16 +2,18 @@
 
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
+use tilbury_consensus::AckPolicy;
 use tilbury_types::{Height, Stake, Term};
 
 use super::{BASE_STAKE, Direction, DiskDamage, Fault, FaultKind, Scenario, Strategy, Timing, Trigger};
 use crate::Random;
 
-const STRATEGIES: [Strategy; 6] = [
+const STRATEGIES: [Strategy; 7] = [
     Strategy::Withhold,
     Strategy::ReleaseLate,
     Strategy::Twins,
     Strategy::Equivocate,
+    Strategy::Collude,
     Strategy::Collude,
     Strategy::ColludeAndForge,
 ];
@@ -29,6 +31,10 @@ impl Scenario {
         scenario.stakes = draw_stakes(random, seat_count + scenario.swap_count);
         scenario.timing = draw_timing(random);
         scenario.certificate_sample_interval = if random.random_ratio(1, 32) { 1 } else { 32 };
+        // Safety must not depend on acks. Without them votes split often, which exercises recovery blocks.
+        if random.random_ratio(1, 6) {
+            (scenario.ack_policy, scenario.checks_liveness_bounds) = (AckPolicy::NoRound, false);
+        }
 
         let mut faulty_validators = draw_faulty_validators(random, &scenario);
         let byzantine_count = match random.random_range(0..4) {
@@ -118,6 +124,7 @@ fn draw_fault(random: &mut Random, scenario: &Scenario, damaged_validators: &[us
             nodes.shuffle(random);
             nodes.truncate(random.random_range(1..=nodes.len()));
         }
+        FaultKind::SelectiveLoss(_) if random.random_ratio(2, 3) => {}
         FaultKind::Crash(_) | FaultKind::Loss(_) | FaultKind::Delay(_) if random.random_ratio(2, 5) => {}
         _ => {
             let max_count = draw_item(random, &[1, node_count / 3, node_count / 2, 2 * node_count / 3]);
@@ -131,7 +138,7 @@ fn draw_fault(random: &mut Random, scenario: &Scenario, damaged_validators: &[us
 }
 
 fn draw_fault_kind(random: &mut Random, is_damage_allowed: bool) -> FaultKind {
-    match random.random_range(0..if is_damage_allowed { 19 } else { 15 }) {
+    match random.random_range(0..if is_damage_allowed { 22 } else { 18 }) {
         0 | 1 => FaultKind::Partition(Direction::Both),
         2 => FaultKind::Partition(Direction::Inbound),
         3 => FaultKind::Partition(Direction::Outbound),
@@ -143,7 +150,8 @@ fn draw_fault_kind(random: &mut Random, is_damage_allowed: bool) -> FaultKind {
         10 => FaultKind::ClockOffset(draw_item(random, &[300, 1500, 6000]) * random.random_range(-100..=100) / 100),
         11 => FaultKind::SlowDisk(random.random_range(100..=2000)),
         12..15 => FaultKind::Crash(DiskDamage::None),
-        15 | 16 => FaultKind::Crash(DiskDamage::Wipe),
+        15..18 => FaultKind::SelectiveLoss(random.random_range(15..=70)),
+        18 | 19 => FaultKind::Crash(DiskDamage::Wipe),
         _ => FaultKind::Crash(DiskDamage::Rollback),
     }
 }

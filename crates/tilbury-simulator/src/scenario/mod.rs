@@ -54,8 +54,8 @@ pub struct Scenario {
     pub certificate_sample_interval: u32,
     /// The run lasts until at least this many handoffs are final.
     pub handoff_count: u64,
-    /// Whether `timing` is within the delay bound of P4. If not, the run requires only that finality continues.
-    pub is_within_delay_bound: bool,
+    /// Whether the bounds of P4 apply. If not, the run requires only safety and that finality resumes.
+    pub checks_liveness_bounds: bool,
 }
 
 /// Delays in the absence of faults.
@@ -103,7 +103,7 @@ pub enum Strategy {
     /// Together with all other colluders, shows blocks, acks, locks and votes to chosen subsets in order to split the
     /// honest votes. It signs nothing slashable, and so keeps its seat.
     Collude,
-    /// Colludes, and also signs slashable statements, proposes invalid blocks and lies in its status.
+    /// Colludes, and also signs slashable statements, sends invalid blocks and signatures, and lies in its status.
     ColludeAndForge,
 }
 
@@ -147,6 +147,9 @@ pub enum FaultKind {
     FlappingPartition(u64),
     /// Drops this percentage of the messages from and to the nodes.
     Loss(u32),
+    /// Drops this percentage of the combinations of slot, recipient and message kind, on the links from and to the
+    /// nodes. Statuses pass, so all peers seem reachable.
+    SelectiveLoss(u64),
     /// Delays each message from and to the nodes by up to this many milliseconds, and duplicates some.
     Delay(u64),
     /// Suspends the processes.
@@ -199,7 +202,7 @@ impl Scenario {
             batch_interval_ms: 750,
             certificate_sample_interval: 1,
             handoff_count: 2,
-            is_within_delay_bound: true,
+            checks_liveness_bounds: true,
         }
     }
 

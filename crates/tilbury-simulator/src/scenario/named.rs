@@ -22,7 +22,7 @@ pub const NAMED_SCENARIOS: &[NamedScenario] = &[
     NamedScenario::new("votes-400", |scenario| scenario.timing.vote_delay_ms = 400),
     NamedScenario::new("votes-900", |scenario| {
         scenario.timing.vote_delay_ms = 900;
-        scenario.is_within_delay_bound = false;
+        scenario.checks_liveness_bounds = false;
     }),
     NamedScenario::new("dead-consecutive", |scenario| kill_seats(scenario, 1)),
     NamedScenario::new("dead-interleaved", |scenario| kill_seats(scenario, 3)),

@@ -49,7 +49,7 @@ fn find_fork(bounds: &Bounds) -> Option<Vec<String>> {
 }
 
 fn find_slashable_pair() -> Option<Vec<String>> {
-    find_counterexample(SignerModel::new(&BlockTree::new(3, &[0])))
+    find_counterexample(SignerModel::new(&BlockTree::new(6, &[0])))
 }
 
 #[test]

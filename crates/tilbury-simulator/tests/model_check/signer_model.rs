@@ -16,7 +16,7 @@ pub(crate) struct SignerModel {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct SignerHistory {
     signer_state: u8,
-    /// The statements that conflict with a signed one.
+    /// The statements that conflict with a signed one, without those that the signer can never accept again.
     forbidden: StatementMask,
     has_signed_conflict: bool,
 }
@@ -54,9 +54,11 @@ impl Model for SignerModel {
     }
 
     fn next_state(&self, history: &SignerHistory, index: usize) -> Option<SignerHistory> {
+        let signer_state = self.signer.transitions[usize::from(history.signer_state)][index]?;
         Some(SignerHistory {
-            signer_state: self.signer.transitions[usize::from(history.signer_state)][index]?,
-            forbidden: history.forbidden | self.conflict_masks[index],
+            signer_state,
+            forbidden: (history.forbidden | self.conflict_masks[index])
+                & self.signer.signable_masks[usize::from(signer_state)],
             has_signed_conflict: history.forbidden >> index & 1 == 1,
         })
     }

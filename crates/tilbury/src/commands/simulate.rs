@@ -26,8 +26,8 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "NAME", value_parser = build_scenario_parser())]
     scenario: Option<NamedScenario>,
     /// Replace the rounds of acks that precede a vote, to measure the alternatives.
-    #[arg(long, value_enum, default_value = "adaptive")]
-    ack_policy: AckPolicyName,
+    #[arg(long, value_enum)]
+    ack_policy: Option<AckPolicyName>,
     /// Report the lag instead of failing if it exceeds the bounds of P4.
     #[arg(long)]
     measure_only: bool,
@@ -80,12 +80,13 @@ impl Arguments {
     fn build_scenario(&self, seed: u64) -> Scenario {
         let scenario = self.scenario.map_or_else(|| Scenario::generate(seed), |named| named.build(seed));
         let ack_policy = match self.ack_policy {
-            AckPolicyName::Adaptive => AckPolicy::Adaptive,
-            AckPolicyName::NoRound => AckPolicy::NoRound,
-            AckPolicyName::OneRound => AckPolicy::OneRound,
-            AckPolicyName::TwoRounds => AckPolicy::TwoRounds,
+            None => scenario.ack_policy,
+            Some(AckPolicyName::Adaptive) => AckPolicy::Adaptive,
+            Some(AckPolicyName::NoRound) => AckPolicy::NoRound,
+            Some(AckPolicyName::OneRound) => AckPolicy::OneRound,
+            Some(AckPolicyName::TwoRounds) => AckPolicy::TwoRounds,
         };
-        Scenario { ack_policy, is_within_delay_bound: scenario.is_within_delay_bound && !self.measure_only, ..scenario }
+        Scenario { ack_policy, checks_liveness_bounds: scenario.checks_liveness_bounds && !self.measure_only, ..scenario }
     }
 }
 
