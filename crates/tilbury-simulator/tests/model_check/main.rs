@@ -102,7 +102,7 @@ mod mutations {
     #[test]
     fn detects_finality_above_the_term() {
         assert_detected(Mutation::FinalizeAboveTerm, || {
-            find_fork(&Bounds { max_height: 5, has_commit_votes: false, ..ONE_HANDOFF })
+            find_fork(&Bounds { fork_heights: &[1], ..TWO_HANDOFFS })
         });
     }
 
