@@ -32,7 +32,7 @@ use crate::results::{HostResult, Promise};
 /// It bounds the lateness of a fault, and of the time at which a consumer's payment is noted.
 const POLL_INTERVAL: Duration = Duration::from_millis(4);
 const SAMPLE_INTERVAL_US: u64 = 1_000_000;
-/// Blocks that can become final between the end of the history and the end of the nodes.
+/// Blocks by which a gateway can trail the most advanced node at the end of a run.
 const MAX_UNRECORDED_BLOCK_COUNT: u64 = 10;
 
 struct Host<'a> {
@@ -53,52 +53,80 @@ pub(crate) async fn run_host(
     let first_node_index = plan.cluster.nodes.iter().rposition(|node| node.host == host_name);
     let first_node_index =
         first_node_index.with_context(|| format!("the plan has no node on the host {host_name:?}"))?;
-    let is_lead = plan.cluster.get_lead_host() == host_name;
-    // Nodes inherit the limit, and a gateway needs one file per terminal.
-    rlimit::increase_nofile_limit(u64::MAX)?;
     let group = ProcessGroup::create()?;
-    let cluster_plan = Arc::new(plan.cluster.clone());
-    let mut cluster =
-        Cluster::new(cluster_plan.clone(), host_name, &context.executable, &std::path::absolute(directory)?);
-    (cluster.log_directory, cluster.group_id, cluster.is_traced) =
-        (std::path::absolute(log_directory)?, group.get_id(), true);
-    let consumer_names = if is_lead { plan.list_consumers() } else { Vec::new() };
-    for &name in &consumer_names {
-        cluster.add_process(name, build_consumer_arguments(plan, &cluster, name));
-    }
-    cluster.prepare_files()?;
-    let consumers = consumer_names.iter().map(|name| ConsumerMonitor::open(&cluster, *name)).collect::<Result<_>>()?;
-    cluster.restart_processes(&cluster.list_processes()).await?;
-    let chain = watch_chain(cluster_plan.clone(), first_node_index);
-    let host = Host { context, cluster, chain: chain.clone(), consumers: Mutex::new(consumers) };
-
+    let host =
+        Host::start(context, build_cluster(context, host_name, directory, log_directory, &group)?, first_node_index)
+            .await?;
+    let (cluster_plan, is_lead) = (&host.cluster.plan, plan.cluster.get_lead_host() == host_name);
     let mut observer =
         is_lead.then(|| ChainObserver::new(cluster_plan.clone(), context.open_history()?)).transpose()?;
-    let follow_chain = OptionFuture::from(observer.as_mut().map(ChainObserver::follow_chain));
+    let has_elections = is_lead && cluster_plan.options.get_swap_count() > 0;
     let mut result = HostResult::default();
-    let has_elections = is_lead && plan.cluster.options.get_swap_count() > 0;
     let outcome = tokio::select! {
         outcome = host.supervise_processes(&mut result) => outcome,
         Err(error) = host.follow_consumers() => Err(error),
         Err(error) = host.report_progress() => Err(error),
-        Err(error) = drive_elections(cluster_plan.clone(), chain), if has_elections => Err(error),
-        Some(()) = follow_chain => unreachable!("follow_chain never returns"),
-    };
-    host.cluster.kill_processes(&consumer_names).await?;
-    if let (Some(observer), Ok(_)) = (&mut observer, &outcome) {
-        observer.finish_observation().await?;
-        result.validator_sets = std::mem::take(&mut observer.validator_sets);
-        let (recorded_height, finalized_height) = (observer.recorded_height, host.chain.borrow().finalized_height);
-        if context.history_directory.is_some() && recorded_height.0 + MAX_UNRECORDED_BLOCK_COUNT < finalized_height.0 {
-            result.warnings.push(format!("no gateway served the history's blocks above height {recorded_height}"));
+        Err(error) = drive_elections(cluster_plan.clone(), host.chain.clone()), if has_elections => Err(error),
+        Some(()) = OptionFuture::from(observer.as_mut().map(ChainObserver::follow_chain)) => {
+            unreachable!("follow_chain never returns")
         }
+    };
+    if let (Some(observer), Ok(_)) = (observer, &outcome) {
+        host.finish_observation(observer, &mut result).await?;
     }
     host.cluster.kill_processes(&host.cluster.list_processes()).await?;
     host.collect_results(outcome?, &mut result)?;
     Ok(result)
 }
 
-impl Host<'_> {
+/// Returns the nodes of `host_name` and, on the lead host, the consumers.
+fn build_cluster(
+    PartContext { plan, executable, .. }: &PartContext,
+    host_name: &str,
+    directory: &Path,
+    log_directory: &Path,
+    group: &ProcessGroup,
+) -> Result<Cluster> {
+    let mut cluster =
+        Cluster::new(Arc::new(plan.cluster.clone()), host_name, executable, &std::path::absolute(directory)?);
+    cluster.log_directory = std::path::absolute(log_directory)?;
+    cluster.group_id = group.get_id();
+    cluster.is_traced = true;
+    if plan.cluster.get_lead_host() == host_name {
+        for name in plan.list_consumers() {
+            cluster.add_process(name, build_consumer_arguments(plan, &cluster, name));
+        }
+    }
+    Ok(cluster)
+}
+
+impl<'a> Host<'a> {
+    async fn start(context: &'a PartContext, cluster: Cluster, first_node_index: usize) -> Result<Self> {
+        // Nodes inherit the limit, and a gateway needs one file per terminal.
+        rlimit::increase_nofile_limit(u64::MAX)?;
+        cluster.prepare_files()?;
+        let consumer_names = cluster.list_processes().into_iter().filter(|name| !name.is_node());
+        let consumers = consumer_names.map(|name| ConsumerMonitor::open(&cluster, name)).collect::<Result<_>>()?;
+        cluster.restart_processes(&cluster.list_processes()).await?;
+        let chain = watch_chain(cluster.plan.clone(), first_node_index);
+        Ok(Self { context, cluster, chain, consumers: Mutex::new(consumers) })
+    }
+
+    /// Stops the consumers, and then records the chain up to a block that is at least as high as any they verified.
+    async fn finish_observation(&self, mut observer: ChainObserver, result: &mut HostResult) -> Result<()> {
+        self.cluster.kill_processes(&self.context.plan.list_consumers()).await?;
+        let finalized_height = self.chain.borrow().finalized_height;
+        observer.finish_observation().await?;
+        let recorded_height = observer.recorded_height;
+        if self.context.history_directory.is_some()
+            && recorded_height.0 + MAX_UNRECORDED_BLOCK_COUNT < finalized_height.0
+        {
+            result.warnings.push(format!("no gateway served the history's blocks above height {recorded_height}"));
+        }
+        result.validator_sets = observer.validator_sets;
+        Ok(())
+    }
+
     /// Injects the faults and samples the processes. It returns the start of the measurement when the run stops.
     async fn supervise_processes(&self, result: &mut HostResult) -> Result<u64> {
         let context = self.context;

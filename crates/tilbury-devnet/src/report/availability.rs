@@ -11,7 +11,7 @@ use tilbury_types::{Height, Stake, Term, is_quorum};
 use super::measurements::Measurements;
 use crate::faults::{FaultAction, FaultEvent};
 use crate::plan::{ClusterPlan, ProcessName};
-use crate::results::NodeSummary;
+use crate::results::{NodeSummary, StatusRecord};
 
 /// The bound of P4 on the distance from the finalized block to the head.
 pub(super) const MAX_FINALITY_LAG: u64 = 3;
@@ -31,11 +31,34 @@ fn push_interval(intervals: &mut Intervals, interval: Range<u64>) {
     }
 }
 
+/// What a node's latest status must say for the node to count. A new process has no status.
+type StatusFilter = fn(Option<&StatusRecord>) -> bool;
+
+/// Which nodes count, and from when.
 #[derive(Clone, Copy)]
-enum Change {
+pub(super) struct QuorumCondition {
+    /// Selects the nodes whose connection to a quorum is of interest.
+    pub(super) is_observer: StatusFilter,
+    /// Selects the validators whose stake counts.
+    pub(super) is_voter: StatusFilter,
+    /// A node or a link counts only after it has been up for this long.
+    pub(super) grace_us: u64,
+}
+
+impl QuorumCondition {
+    /// Caught-up nodes, and the stake of caught-up validators that are not fenced.
+    pub(super) const CAUGHT_UP: Self = Self {
+        is_observer: |status| status.is_some_and(|status| status.is_caught_up),
+        is_voter: |status| status.is_some_and(|status| status.is_caught_up && !status.is_fenced),
+        grace_us: 0,
+    };
+}
+
+#[derive(Clone, Copy)]
+enum Change<'a> {
     Running(bool),
     Paused(bool),
-    Eligible(bool),
+    Status(&'a StatusRecord),
 }
 
 /// Returns whether `event` ended the process `name`.
@@ -44,8 +67,13 @@ pub(super) fn is_kill_of(event: &FaultEvent, name: ProcessName) -> bool {
     matches!(event.action, Kill | Restart | RestartAll | Wipe) && event.nodes.contains(&name)
 }
 
-/// Returns when the node `name` was up and, if `must_vote`, not fenced.
-fn find_up_intervals(name: ProcessName, summary: &NodeSummary, faults: &[FaultEvent], must_vote: bool) -> Intervals {
+/// Returns when the node `name` was running and not paused, with a status that `is_counted` accepts.
+fn find_up_intervals(
+    name: ProcessName,
+    summary: &NodeSummary,
+    faults: &[FaultEvent],
+    is_counted: StatusFilter,
+) -> Intervals {
     let mut changes = Vec::new();
     for event in faults.iter().filter(|event| event.nodes.contains(&name)) {
         match event.action {
@@ -66,19 +94,18 @@ fn find_up_intervals(name: ProcessName, summary: &NodeSummary, faults: &[FaultEv
         }
     }
     changes.extend(summary.starts.iter().map(|start| (start.time_us, Change::Running(true))));
-    let statuses = summary.statuses.iter();
-    changes.extend(statuses.map(|it| (it.time_us, Change::Eligible(it.is_caught_up && !(must_vote && it.is_fenced)))));
+    changes.extend(summary.statuses.iter().map(|status| (status.time_us, Change::Status(status))));
     changes.sort_by_key(|change| change.0);
 
-    let (mut is_running, mut is_paused, mut is_eligible) = (false, false, false);
+    let (mut is_running, mut is_paused, mut status) = (false, false, None);
     let mut intervals = Vec::new();
     for (index, &(time_us, change)) in changes.iter().enumerate() {
         match change {
-            Change::Running(value) => (is_running, is_paused, is_eligible) = (value, false, false),
+            Change::Running(value) => (is_running, is_paused, status) = (value, false, None),
             Change::Paused(value) => is_paused = value,
-            Change::Eligible(value) => is_eligible = value,
+            Change::Status(value) => status = Some(value),
         }
-        if is_running && !is_paused && is_eligible {
+        if is_running && !is_paused && is_counted(status) {
             push_interval(&mut intervals, time_us..changes.get(index + 1).map_or(u64::MAX, |next| next.0));
         }
     }
@@ -111,21 +138,21 @@ fn find_governing_sets(plan: &ClusterPlan, measurements: &Measurements) -> Vec<(
     (0..).map(Term).zip(&measurements.validator_sets).map(describe_set).collect()
 }
 
-/// Returns, for each node, the parts of the measurement in which it was up and connected to a quorum of every governing
-/// set, counting only nodes and links that had been up for `grace_us`.
+/// Returns, for each node, the parts of the measurement in which it was an observer that was connected to a quorum of
+/// voters in every governing set.
 pub(super) fn find_quorum_intervals(
     plan: &ClusterPlan,
     measurements: &Measurements,
-    grace_us: u64,
+    QuorumCondition { is_observer, is_voter, grace_us }: QuorumCondition,
 ) -> BTreeMap<ProcessName, Intervals> {
-    let find_all_up_intervals = |must_vote| -> BTreeMap<ProcessName, Intervals> {
+    let find_all_up_intervals = |is_counted| -> BTreeMap<ProcessName, Intervals> {
         let find_intervals = |(name, summary): (&ProcessName, &NodeSummary)| {
-            let intervals = find_up_intervals(*name, summary, &measurements.faults, must_vote).into_iter();
+            let intervals = find_up_intervals(*name, summary, &measurements.faults, is_counted).into_iter();
             (*name, intervals.map(|interval| interval.start + grace_us..interval.end).collect())
         };
         measurements.nodes.iter().map(find_intervals).collect()
     };
-    let (observers, voters) = (find_all_up_intervals(false), find_all_up_intervals(true));
+    let (observers, voters) = (find_all_up_intervals(is_observer), find_all_up_intervals(is_voter));
     let mut partitions = find_partitions(&measurements.faults);
     partitions.iter_mut().for_each(|(interval, _)| interval.end = interval.end.saturating_add(grace_us));
     let sets = find_governing_sets(plan, measurements);

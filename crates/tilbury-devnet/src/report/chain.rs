@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tilbury_types::{Height, Seat, Term};
 
-use super::availability::{MAX_FINALITY_LAG, find_quorum_intervals, find_quorum_losses, is_kill_of};
+use super::availability::{MAX_FINALITY_LAG, QuorumCondition, find_quorum_intervals, find_quorum_losses, is_kill_of};
 use super::measurements::Measurements;
 use crate::faults::FaultAction;
 use crate::histogram::INFINITE_MS;
@@ -122,7 +122,10 @@ pub(super) fn list_restarts(measurements: &Measurements) -> Vec<RestartFigures> 
 }
 
 pub(super) fn list_quorum_losses(plan: &ClusterPlan, measurements: &Measurements) -> Vec<QuorumLossFigures> {
-    let losses = find_quorum_losses(&find_quorum_intervals(plan, measurements, 0), &measurements.period);
+    let losses = find_quorum_losses(
+        &find_quorum_intervals(plan, measurements, QuorumCondition::CAUGHT_UP),
+        &measurements.period,
+    );
     let describe_loss = |loss: std::ops::Range<u64>| {
         let next_block = measurements.chain.values().find(|record| record.time_us >= loss.end);
         let resume_ms = next_block.map_or(INFINITE_MS, |record| get_duration_ms(loss.end, record.time_us));

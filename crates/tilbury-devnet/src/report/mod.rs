@@ -145,6 +145,7 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
     let windows = TransferWindows::new(measurements);
     let mut violations = promises::check_safety(measurements);
     let liveness = promises::check_liveness(plan, measurements, &mut violations);
+    promises::check_catch_up(plan, measurements, &mut violations);
     windows.check_payments(&mut violations);
     let (transfers, verified_latency_ms) = windows.compute_figures(|key| !key.is_burst);
     let (slot_fill_ratio, late_attestation_ratio) = chain::compute_block_ratios(measurements);

@@ -2,7 +2,7 @@
 
 use tilbury_types::Height;
 
-use super::availability::{MAX_FINALITY_LAG, find_quorum_intervals};
+use super::availability::{MAX_FINALITY_LAG, QuorumCondition, find_quorum_intervals};
 use super::measurements::Measurements;
 use crate::faults::FaultAction;
 use crate::plan::{Plan, ProcessName};
@@ -12,6 +12,8 @@ use crate::results::{NodeSummary, Promise, StatusRecord, Violations};
 const GRACE_US: u64 = 3_000_000;
 /// The finalized height must rise within `GRACE_US`, and on slower chains within this many slots and vote delays.
 const MAX_STALL_SLOT_COUNT: u64 = 6;
+/// Time within which a running node must catch up with a running quorum.
+const CATCH_UP_TIMEOUT_US: u64 = 60_000_000;
 
 /// Checks P1 and P2, and returns the violations together with those that the parts found.
 pub(super) fn check_safety(measurements: &Measurements) -> Violations {
@@ -87,7 +89,8 @@ pub(super) fn check_liveness(plan: &Plan, measurements: &Measurements, violation
         options.vote_delay_ms + measurements.faults.iter().filter_map(|it| it.delay_ms).max().unwrap_or(0);
     let gap_limit_us = GRACE_US.max(MAX_STALL_SLOT_COUNT * (options.slot_ms + vote_delay_ms) * 1000);
     let mut liveness = Liveness::default();
-    for (name, intervals) in find_quorum_intervals(&plan.cluster, measurements, GRACE_US) {
+    let condition = QuorumCondition { grace_us: GRACE_US, ..QuorumCondition::CAUGHT_UP };
+    for (name, intervals) in find_quorum_intervals(&plan.cluster, measurements, condition) {
         let statuses = &measurements.nodes[&name].statuses;
         let (mut worst_lag, mut worst_gap) = ((0, 0), (0, 0));
         for interval in intervals {
@@ -118,6 +121,20 @@ pub(super) fn check_liveness(plan: &Plan, measurements: &Measurements, violation
         liveness.max_gap_us = liveness.max_gap_us.max(worst_gap.0);
     }
     liveness
+}
+
+/// Checks that no node escapes P4 by never reporting that it has caught up.
+pub(super) fn check_catch_up(plan: &Plan, measurements: &Measurements, violations: &mut Violations) {
+    let is_observer = |status: Option<&StatusRecord>| status.is_none_or(|status| !status.is_caught_up);
+    let condition = QuorumCondition { is_observer, is_voter: |_| true, grace_us: CATCH_UP_TIMEOUT_US };
+    for (name, intervals) in find_quorum_intervals(&plan.cluster, measurements, condition) {
+        if let Some(interval) = intervals.first() {
+            let (timeout_s, offset_ms) = (CATCH_UP_TIMEOUT_US / 1_000_000, measurements.get_offset_ms(interval.start));
+            let message =
+                format!("{name} was not caught up at {offset_ms} ms, after {timeout_s} s with a quorum running");
+            violations.add_violation(Promise::P4, message);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -228,6 +245,18 @@ mod tests {
         let (plan, mut measurements) = build_run(11..40, 0, &[(10, FaultAction::Kill, &[0])]);
         measurements.nodes.get_mut(&ProcessName::Validator(1)).unwrap().statuses[9].is_fenced = true;
         assert_eq!(count_liveness_violations((plan, measurements)), 0);
+    }
+
+    #[test]
+    fn node_must_catch_up_within_the_timeout() {
+        for (end_second, expected_count) in [(100, 0), (102, 1)] {
+            let (plan, mut measurements) = build_run(0..0, 0, &[(40, FaultAction::Restart, &[0])]);
+            measurements.nodes.get_mut(&ProcessName::Validator(0)).unwrap().starts.push(build_start(41, 39));
+            measurements.period.end = end_second * SECOND_US;
+            let mut violations = Violations::default();
+            check_catch_up(&plan, &measurements, &mut violations);
+            assert_eq!(violations.0.len(), expected_count);
+        }
     }
 
     #[test]
