@@ -41,8 +41,6 @@ pub enum ErrorCode {
     Expired,
     /// The transaction's `valid_until_ms` is too far ahead.
     ValidityTooLong,
-    /// The sender's balance does not cover the fee.
-    CannotPayFee,
     /// The evidence does not slash any validator.
     InvalidEvidence,
 }
@@ -60,7 +58,6 @@ impl ErrorCode {
             | Self::InvalidSignature
             | Self::Expired
             | Self::ValidityTooLong
-            | Self::CannotPayFee
             | Self::InvalidEvidence => 422,
             Self::RateLimited => 429,
             Self::Internal => 500,
@@ -125,8 +122,7 @@ mod tests {
         assert_eq!(
             names.join(" "),
             "malformed_request request_too_large not_found not_final pruned not_caught_up overloaded rate_limited \
-             internal foreign_chain invalid_transaction invalid_signature expired validity_too_long cannot_pay_fee \
-             invalid_evidence"
+             internal foreign_chain invalid_transaction invalid_signature expired validity_too_long invalid_evidence"
         );
         let json = serde_json::to_string(&ApiError::new(ErrorCode::NotCaughtUp, "syncing")).unwrap();
         assert_eq!(json, r#"{"code":"not_caught_up","message":"syncing"}"#);

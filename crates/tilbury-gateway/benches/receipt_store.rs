@@ -68,7 +68,7 @@ fn measure_lookups(store: &ReceiptStore, samples: &[Receipt]) {
     });
     print_lookup_times("proof by lane sequence", store, samples, |mut reader, receipt| {
         let (stream, sequence) = ReceiptStream::list_positions(receipt).next().unwrap();
-        reader.prove_stream(&stream, sequence..=sequence).unwrap()[0].receipts[0].receipt == *receipt
+        reader.prove_stream(&stream, sequence..=sequence, Height(0)).unwrap()[0].receipts[0].receipt == *receipt
     });
 }
 

@@ -120,7 +120,7 @@ impl Gateway {
             subscribers: self.subscribers.clone(),
             receipts: self.receipts.clone(),
             caches: ProofCaches::new(self.genesis.parameters),
-            limits: Limits::new(&self.config),
+            limits: Limits::new(&self.config).map_err(GatewayError::Thread)?,
         });
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(self.config.get_worker_thread_count())

@@ -21,6 +21,7 @@ mod http;
 mod limits;
 mod prover;
 mod push;
+mod read_queue;
 pub mod receipt_store;
 mod receipt_writer;
 mod state;

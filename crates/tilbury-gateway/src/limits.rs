@@ -2,7 +2,6 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use governor::{DefaultKeyedRateLimiter, Quota};
 use tilbury_api::ErrorCode;
@@ -10,6 +9,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::GatewayConfig;
 use crate::failure::{Failure, Result};
+use crate::read_queue::ReadQueue;
 
 /// File descriptors that clients cannot use, so that the node can always open its files and peer connections.
 const RESERVED_FILE_COUNT: usize = 1024;
@@ -18,8 +18,6 @@ const REQUEST_CONNECTION_DIVISOR: usize = 32;
 const MAX_SUBMISSION_STREAM_COUNT: usize = 1024;
 /// Maximum total size of the request bodies, submissions and block contents in memory.
 const MAX_BUFFERED_SIZE: usize = 256 << 20;
-/// Maximum time for which a request waits for a reader thread.
-const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A counted resource whose exhaustion is a refusal.
 pub(crate) struct Capacity {
@@ -45,23 +43,6 @@ impl Capacity {
     }
 }
 
-/// Runs blocking reads on a bounded number of threads, in the order of their arrival.
-pub(crate) struct ReadQueue(Arc<Semaphore>);
-
-impl ReadQueue {
-    pub(crate) async fn run_read<T: Send + 'static>(
-        &self,
-        read: impl FnOnce() -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let Ok(Ok(permit)) = tokio::time::timeout(READ_QUEUE_TIMEOUT, self.0.clone().acquire_owned()).await else {
-            let message = format!("no reader thread was free within {} ms", READ_QUEUE_TIMEOUT.as_millis());
-            return Err(Failure::new(ErrorCode::Overloaded, message));
-        };
-        let task = tokio::task::spawn_blocking(move || (read(), drop(permit)).0);
-        task.await.map_err(|_| Failure::new(ErrorCode::Internal, "the gateway is shutting down"))?
-    }
-}
-
 pub(crate) struct Limits {
     pub(crate) connections: Capacity,
     pub(crate) subscriptions: Capacity,
@@ -76,23 +57,22 @@ pub(crate) struct Limits {
 }
 
 impl Limits {
-    pub(crate) fn new(config: &GatewayConfig) -> Self {
+    pub(crate) fn new(config: &GatewayConfig) -> std::io::Result<Self> {
         let file_limit = rlimit::Resource::NOFILE.get_soft().map_or(usize::MAX, |limit| limit as usize);
         let available_file_count = file_limit - RESERVED_FILE_COUNT.min(file_limit / 2);
         let connection_limit = config.max_connections.get().min(available_file_count).min(u32::MAX as usize);
         tracing::info!(connection_limit, file_limit, "client connection limit");
         let subscription_limit = connection_limit - connection_limit / REQUEST_CONNECTION_DIVISOR;
-        let create_queue = || ReadQueue(Arc::new(Semaphore::new(config.get_worker_thread_count())));
-        Self {
+        Ok(Self {
             connections: Capacity::new("connections", connection_limit),
             subscriptions: Capacity::new("subscriptions", subscription_limit),
             submission_streams: Capacity::new("submission streams", MAX_SUBMISSION_STREAM_COUNT),
             buffered_bytes: Capacity::new("buffered bytes", MAX_BUFFERED_SIZE),
-            bulk_reads: create_queue(),
-            header_reads: create_queue(),
+            bulk_reads: ReadQueue::start("gateway-read", config.get_worker_thread_count())?,
+            header_reads: ReadQueue::start("gateway-header", 1)?,
             request_rates: DefaultKeyedRateLimiter::keyed(Quota::per_second(config.max_requests_per_second)),
             max_requests_per_second: config.max_requests_per_second.get(),
-        }
+        })
     }
 
     /// Counts one request or message of `client`.

@@ -181,17 +181,24 @@ impl GatewayState {
         from_sequence: u64,
         to_sequence: u64,
     ) -> Result<(Vec<BlockReceiptProofs>, Arc<Tip>)> {
-        let sequences =
-            from_sequence..=to_sequence.min(from_sequence.saturating_add(MAX_PAGE_RECEIPT_COUNT as u64 - 1));
-        let (blocks, tip) =
-            self.read_receipts(move |reader, tip| Ok((reader.prove_stream(&stream, sequences)?, tip))).await?;
-        if blocks.is_empty() && self.receipts.get_first_height() > Height(1) {
-            // Only the account's counter distinguishes a deleted receipt from a future one.
-            let (proof, path) = self.node.prove_account(stream.get_address()).await?;
-            let is_state_stored = proof.get_proven_header().height <= tip.header.height.next();
-            if is_state_stored && stream.get_counter(path.get_record(&stream.get_address())) >= from_sequence {
-                return Err(self.report_pruned_receipt(from_sequence));
+        let last_sequence = to_sequence.min(from_sequence.saturating_add(MAX_PAGE_RECEIPT_COUNT as u64 - 1));
+        // The account's counter shows whether the first receipt is in an old block. Most subscribers have missed none,
+        // so they cost no disk read. It also distinguishes a deleted receipt from a future one.
+        let (counter, counted_height) = match self.node.prove_account(stream.get_address()).await {
+            Ok((proof, path)) => {
+                let height = proof.get_proven_header().height.previous().unwrap_or_default();
+                (stream.get_counter(path.get_record(&stream.get_address())), height)
             }
+            Err(_) => (0, Height(0)),
+        };
+        let is_counted = from_sequence <= counter;
+        let from_height = if is_counted { Height(0) } else { counted_height.next() };
+        let read = move |reader: &mut ReceiptReader, tip| {
+            Ok((reader.prove_stream(&stream, from_sequence..=last_sequence, from_height)?, tip))
+        };
+        let (blocks, tip) = self.read_receipts(read).await?;
+        if blocks.is_empty() && is_counted && counted_height <= tip.header.height {
+            return Err(self.report_pruned_receipt(from_sequence));
         }
         Ok((blocks, tip))
     }

@@ -53,7 +53,7 @@ async fn resubmits_past_disconnected_overloaded_and_lying_gateways() {
 
 #[tokio::test]
 async fn reports_a_transaction_that_every_gateway_refuses() {
-    for (code, expected_attempt_count) in [(ErrorCode::CannotPayFee, 2), (ErrorCode::Overloaded, 4)] {
+    for (code, expected_attempt_count) in [(ErrorCode::Expired, 2), (ErrorCode::Overloaded, 4)] {
         let chain = MockChain::start();
         let gateways = [(); 2].map(|()| MockGateway::start(&chain, Fault::RefusedTransactions(code)));
         let config = SubmitterConfig {

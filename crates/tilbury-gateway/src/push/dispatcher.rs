@@ -76,13 +76,10 @@ impl Dispatcher {
     /// history store cannot prove its ancestors before.
     fn publish_commit(&mut self, proof: Arc<FinalityProof>) {
         let (proof_time, id) = (Instant::now(), proof.get_proven_header().compute_id());
-        match id.height.cmp(&self.tips.get_finalized_height().next()) {
-            std::cmp::Ordering::Less => return,
-            std::cmp::Ordering::Equal => {}
-            std::cmp::Ordering::Greater => {
-                self.deferred_commit = Some(proof);
-                return;
-            }
+        let next_height = self.tips.get_finalized_height().next();
+        if id.height != next_height {
+            self.deferred_commit = (id.height > next_height).then_some(proof);
+            return;
         }
         let tip = self.create_tip(proof);
         if let Some(block) = self.prepared_blocks.get_mut(&id) {

@@ -83,21 +83,25 @@ impl ReceiptReader {
     }
 
     /// Returns the receipts of `stream` with the numbers `sequences`, up to the first one that is not stored.
+    /// Blocks below `from_height` may be skipped.
     pub fn prove_stream(
         &mut self,
         stream: &ReceiptStream,
         sequences: RangeInclusive<u64>,
+        from_height: Height,
     ) -> Result<Vec<BlockReceiptProofs>> {
         let mut blocks: Vec<BlockReceiptProofs> = Vec::new();
         let mut bucket_entries = Vec::new();
         for sequence in sequences.clone() {
             let key = self.index.hasher.compute_stream_key(stream, sequence);
-            if sequence == *sequences.start() || sequence % BUCKET_SIZE == 0 {
-                bucket_entries = self.find_entries(&(key..=key | (BUCKET_SIZE - 1)))?;
-            }
-            let candidates = select_entries(&bucket_entries, &(key..=key));
             let is_match = |receipt: &Receipt| stream.get_sequence(receipt) == Some(sequence);
-            let Some(located) = self.locate_match(candidates, is_match)? else { break };
+            let located = if sequence == *sequences.start() || sequence % BUCKET_SIZE == 0 {
+                let from_height = blocks.last().map_or(from_height, |block| block.height);
+                self.search_index(key..=key | (BUCKET_SIZE - 1), from_height, is_match, &mut bucket_entries)?
+            } else {
+                self.locate_match(select_entries(&bucket_entries, &(key..=key)), is_match)?
+            };
+            let Some(located) = located else { break };
             let mut block = self.build_proof(located)?;
             match blocks.last_mut().filter(|last| last.height == block.height) {
                 Some(last) => last.receipts.append(&mut block.receipts),
@@ -107,33 +111,39 @@ impl ReceiptReader {
         Ok(blocks)
     }
 
-    /// Returns all entries whose key is in `keys`, sorted.
-    fn find_entries(&self, keys: &RangeInclusive<u64>) -> Result<Vec<Entry>> {
-        let mut entries = Vec::new();
-        self.index.runs.iter().try_for_each(|run| run.find_entries(keys, &mut entries))?;
-        entries.extend(self.index.memory_runs.iter().flat_map(|run| select_entries(&run.entries, keys)));
-        entries.sort_unstable();
-        Ok(entries)
+    fn locate_id(&mut self, id: &TransactionId, from_height: Height) -> Result<Option<LocatedReceipt>> {
+        let key = self.index.hasher.compute_id_key(id);
+        self.search_index(key..=key, from_height, |receipt| receipt.id == *id, &mut Vec::new())
     }
 
-    /// Searches from the newest block backwards, because most look-ups are for recent transactions.
-    fn locate_id(&mut self, id: &TransactionId, from_height: Height) -> Result<Option<LocatedReceipt>> {
+    /// Searches from the newest block back to `from_height` for the receipt with the first of `keys` that satisfies
+    /// `is_match`, so a recent receipt costs no run. Sets `entries` to the sorted entries in `keys` from its run on.
+    fn search_index(
+        &mut self,
+        keys: RangeInclusive<u64>,
+        from_height: Height,
+        is_match: impl Fn(&Receipt) -> bool,
+        entries: &mut Vec<Entry>,
+    ) -> Result<Option<LocatedReceipt>> {
         let index = self.index.clone();
-        let key = index.hasher.compute_id_key(id);
-        let is_match = |receipt: &Receipt| receipt.id == *id;
-        for run in index.memory_runs.iter().rev().take_while(|run| run.height >= from_height) {
-            if let Some(located) = self.locate_match(select_entries(&run.entries, &(key..=key)), is_match)? {
+        let mut memory_runs = index.memory_runs.iter().rev().take_while(|run| run.height >= from_height);
+        let mut runs = index.runs.iter().rev().take_while(|run| run.summary.last_block.height >= from_height);
+        entries.clear();
+        loop {
+            let known_count = entries.len();
+            if let Some(run) = memory_runs.next() {
+                entries.extend_from_slice(select_entries(&run.entries, &keys));
+            } else if let Some(run) = runs.next() {
+                run.find_entries(&keys, entries)?;
+            } else {
+                return Ok(None);
+            }
+            let candidates = select_entries(&entries[known_count..], &(*keys.start()..=*keys.start()));
+            if let Some(located) = self.locate_match(candidates, &is_match)? {
+                entries.sort_unstable();
                 return Ok(Some(located));
             }
         }
-        for run in index.runs.iter().rev().take_while(|run| run.summary.last_block.height >= from_height) {
-            let mut entries = Vec::new();
-            run.find_entries(&(key..=key), &mut entries)?;
-            if let Some(located) = self.locate_match(&entries, is_match)? {
-                return Ok(Some(located));
-            }
-        }
-        Ok(None)
     }
 
     /// Returns the first retained receipt among `candidates` that satisfies `is_match`.

@@ -92,7 +92,11 @@ impl History {
         for stream in self.counters.keys() {
             let is_in_stream = |receipt: &Receipt| stream.get_sequence(receipt).is_some();
             let expected = heights.clone().filter_map(|height| self.build_expected_proofs(height, is_in_stream));
-            assert_eq!(reader.prove_stream(stream, 1..=u64::MAX).unwrap(), Vec::from_iter(expected), "{stream:?}");
+            assert_eq!(
+                reader.prove_stream(stream, 1..=u64::MAX, Height(0)).unwrap(),
+                Vec::from_iter(expected),
+                "{stream:?}"
+            );
         }
         for height in heights {
             for receipt in self.get_block(height).receipts {
@@ -174,7 +178,8 @@ fn recovers_from_an_unsynced_block_that_is_cut_anywhere() {
     for size in (synced_size..bytes.len()).step_by(31) {
         std::fs::write(path, &bytes[..size]).unwrap();
         let mut store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
-        let blocks = store.get_source().create_reader(Height(2)).prove_stream(&LANE_STREAM, 1..=100).unwrap();
+        let blocks =
+            store.get_source().create_reader(Height(2)).prove_stream(&LANE_STREAM, 1..=100, Height(0)).unwrap();
         assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.height)), [Height(1)], "size {size}");
         store.append_block(history.get_block(Height(2))).unwrap();
         history.assert_stored(&store);
@@ -208,7 +213,7 @@ fn reports_a_damaged_receipt() {
     let mut bytes = std::fs::read(path).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
     std::fs::write(path, bytes).unwrap();
-    let result = store.get_source().create_reader(Height(1)).prove_stream(&LANE_STREAM, 1..=1);
+    let result = store.get_source().create_reader(Height(1)).prove_stream(&LANE_STREAM, 1..=1, Height(0));
     assert!(matches!(result, Err(StorageError::Corrupt { reason, .. }) if reason == "checksum mismatch"));
 }
 
@@ -223,8 +228,8 @@ fn retains_the_configured_age_and_deletes_older_segments_and_runs() {
     // A segment spans 11 blocks, and the one from height 166 holds height 176, which is 80 s old.
     assert_eq!(store.get_source().get_first_height(), Height(166));
     let mut reader = store.get_source().create_reader(Height(256));
-    assert_eq!(reader.prove_stream(&LANE_STREAM, 165..=256).unwrap(), []);
-    assert_eq!(reader.prove_stream(&LANE_STREAM, 166..=256).unwrap().len(), 91);
+    assert_eq!(reader.prove_stream(&LANE_STREAM, 165..=256, Height(0)).unwrap(), []);
+    assert_eq!(reader.prove_stream(&LANE_STREAM, 166..=256, Height(0)).unwrap().len(), 91);
 }
 
 #[test]
@@ -246,5 +251,8 @@ fn gap_raises_the_first_height_across_restarts() {
     drop(store);
     let store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
     assert_eq!(store.get_source().get_first_height(), Height(4));
-    assert_eq!(store.get_source().create_reader(Height(99)).prove_stream(&LANE_STREAM, 1..=99).unwrap().len(), 2);
+    assert_eq!(
+        store.get_source().create_reader(Height(99)).prove_stream(&LANE_STREAM, 1..=99, Height(0)).unwrap().len(),
+        2
+    );
 }
