@@ -1,7 +1,7 @@
 //! Snapshots: the whole state that a final header commits to.
 //!
 //! The stream starts with the system summary, which the header authenticates and which holds the length of every
-//! later list. A forged stream therefore cannot make the reader load more records than the real state has.
+//! later list. Each chunk of a tree is followed by its proof, so a reader holds at most one chunk of forged data.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::sync::Arc;
@@ -19,10 +19,12 @@ use crate::tree::{Leaf, Located, Tree, TreeDigest};
 
 const SNAPSHOT_FORMAT_VERSION: u16 = 1;
 const BUFFER_SIZE: usize = 1 << 16;
-/// Maximum encoded size of a summary, a validator set or a record.
+/// Maximum encoded size of a summary, a validator set or a proof.
 const MAX_VALUE_SIZE: u64 = 1 << 16;
-/// Number of leaves that are inserted into a tree at once.
-const LEAF_CHUNK_LENGTH: usize = 1 << 16;
+/// Maximum encoded size of a leaf. An account with 256 assets and 256 lanes has 5,169 bytes.
+const MAX_LEAF_SIZE: u64 = 6000;
+/// Number of leaves between two proofs.
+const LEAF_CHUNK_LENGTH: u64 = 1 << 14;
 
 /// A stream is not the snapshot for a trusted header.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -150,12 +152,18 @@ pub(crate) fn read_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Res
     T::deserialize_reader(&mut reader.take(MAX_VALUE_SIZE))
 }
 
-/// Writes the leaves of `tree` in ascending order of path.
+/// Writes the leaves of `tree` in ascending order of path. Every chunk but the last ends with its last leaf's siblings.
 pub(crate) fn write_tree<L: Leaf + BorshSerialize>(tree: &Tree<L>, writer: &mut impl Write) -> io::Result<()> {
-    tree.iter().try_for_each(|leaf| leaf.serialize(writer))
+    for (written_count, leaf) in (1u64..).zip(tree.iter()) {
+        leaf.serialize(writer)?;
+        if written_count.is_multiple_of(LEAF_CHUNK_LENGTH) && written_count < tree.get_digest().leaf_count {
+            tree.prove(leaf.get_key()).1.serialize(writer)?;
+        }
+    }
+    Ok(())
 }
 
-/// Reads the leaves that [`write_tree`] wrote, and checks them against `digest`.
+/// Reads what [`write_tree`] wrote, and checks it against `digest`.
 pub(crate) fn read_tree<L: Leaf + BorshDeserialize>(
     section_name: &'static str,
     digest: TreeDigest,
@@ -163,10 +171,14 @@ pub(crate) fn read_tree<L: Leaf + BorshDeserialize>(
 ) -> Result<Tree<L>, SnapshotError> {
     let (mut tree, mut chunk) = (Tree::default(), Vec::<Located<L>>::new());
     for _ in 0..digest.leaf_count {
-        let located = Located::new(read_value(reader)?);
-        check_section(section_name, chunk.last().is_none_or(|previous| previous.compare_paths(&located).is_lt()))?;
-        if chunk.len() == LEAF_CHUNK_LENGTH {
+        if let Some(last) = chunk.last().filter(|_| chunk.len() as u64 == LEAF_CHUNK_LENGTH) {
             tree.load_sorted(&chunk, digest.leaf_count);
+            let siblings: Vec<Hash> = read_value(reader)?;
+            check_section(section_name, tree.is_prefix_of(&digest.root, &last.leaf, &siblings))?;
+        }
+        let located = Located::new(L::deserialize_reader(&mut reader.take(MAX_LEAF_SIZE))?);
+        check_section(section_name, chunk.last().is_none_or(|previous| previous.compare_paths(&located).is_lt()))?;
+        if chunk.len() as u64 == LEAF_CHUNK_LENGTH {
             chunk.clear();
         }
         chunk.push(located);

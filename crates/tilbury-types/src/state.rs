@@ -90,6 +90,15 @@ pub fn hash_account_node(left: &Hash, right: &Hash) -> Hash {
     hash_bytes(Domain::AccountNode, &[&left.0, &right.0])
 }
 
+/// Returns the root above `subtree_hash`, which is on `path` below `siblings`, or `None` if the depth exceeds 256.
+pub fn compute_tree_root(path: &Hash, subtree_hash: Hash, siblings: &[Hash]) -> Option<Hash> {
+    let hash_parent = |node, (depth, sibling)| match is_right_branch(path, depth) {
+        true => hash_account_node(sibling, &node),
+        false => hash_account_node(&node, sibling),
+    };
+    (siblings.len() <= 256).then(|| siblings.iter().enumerate().rev().fold(subtree_hash, hash_parent))
+}
+
 /// Returns the state root. `system_hash` commits to the assets, the staking state and the replay window.
 pub fn hash_state_root(accounts_root: &Hash, system_hash: &Hash) -> Hash {
     hash_bytes(Domain::StateRoot, &[&accounts_root.0, &system_hash.0])
@@ -109,18 +118,8 @@ pub struct StatePath {
 impl StatePath {
     /// Returns the state root that this path implies for `address`, or `None` if it is deeper than the tree.
     pub fn compute_state_root(&self, address: &Address) -> Option<Hash> {
-        if self.siblings.len() > 256 {
-            return None;
-        }
-        let path = compute_account_path(address);
         let leaf_hash = self.leaf.as_ref().map_or(Hash::ZERO, StateLeaf::compute_hash);
-        let accounts_root = self.siblings.iter().enumerate().rev().fold(leaf_hash, |node, (depth, sibling)| {
-            if is_right_branch(&path, depth) {
-                hash_account_node(sibling, &node)
-            } else {
-                hash_account_node(&node, sibling)
-            }
-        });
+        let accounts_root = compute_tree_root(&compute_account_path(address), leaf_hash, &self.siblings)?;
         Some(hash_state_root(&accounts_root, &self.system_hash))
     }
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::Hash;
-use tilbury_types::state::is_right_branch;
+use tilbury_types::state::{compute_tree_root, is_right_branch};
 
 use self::branch::{BRANCH_DEPTH, Branch};
 use self::bucket::Entry;
@@ -156,6 +156,19 @@ impl<L: Leaf> Tree<L> {
             node = branch.descend(&mut siblings, |depth| is_right_branch(&path, depth));
         }
         (bucket::descend(node.get_entries(), &path, &mut siblings), siblings)
+    }
+
+    /// Returns whether this tree, which ends with `last_leaf`, holds exactly the leaves up to that one of the tree with
+    /// `root`. `siblings` is the untrusted proof of `last_leaf` in that tree.
+    pub(crate) fn is_prefix_of(&self, root: &Hash, last_leaf: &L, siblings: &[Hash]) -> bool {
+        let (path, own_siblings) = (L::compute_path(last_leaf.get_key()), self.prove(last_leaf.get_key()).1);
+        // The left siblings of a path cover all earlier leaves.
+        let is_left_sibling_equal = |depth| {
+            !is_right_branch(&path, depth) || siblings[depth] == *own_siblings.get(depth).unwrap_or(&Hash::ZERO)
+        };
+        compute_tree_root(&path, last_leaf.compute_hash(), siblings) == Some(*root)
+            && own_siblings.len() <= siblings.len()
+            && (0..siblings.len()).all(is_left_sibling_equal)
     }
 
     /// Iterates over the leaves in ascending order of path.

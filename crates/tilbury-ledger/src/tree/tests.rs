@@ -122,3 +122,25 @@ fn matches_reference_for_long_common_prefixes() {
 fn matches_reference_for_parallel_updates() {
     check_random_updates(0, &[0], 4 * MIN_PARALLEL_ITEM_COUNT, 3);
 }
+
+#[test]
+fn recognizes_each_prefix_and_rejects_one_with_a_missing_leaf() {
+    let mut random_source = StdRng::seed_from_u64(0);
+    let mut paths = [(); 80].map(|()| generate_path(&mut random_source, &[0, 0, 1, 5]));
+    paths.sort();
+    let leaves = paths.map(|path| TestLeaf { path, value: 0 });
+    let build_tree = |leaves: &[TestLeaf]| {
+        let mut tree = Tree::default();
+        tree.update(leaves.iter().cloned().map(Located::new).collect());
+        tree
+    };
+    let full_tree = build_tree(&leaves);
+    for (last_index, last_leaf) in leaves.iter().enumerate() {
+        let (root, siblings) = (full_tree.get_digest().root, full_tree.prove(&last_leaf.path).1);
+        assert!(build_tree(&leaves[..=last_index]).is_prefix_of(&root, last_leaf, &siblings));
+        for missing_index in 0..last_index {
+            let tree = build_tree(&[&leaves[..missing_index], &leaves[missing_index + 1..=last_index]].concat());
+            assert!(!tree.is_prefix_of(&root, last_leaf, &siblings));
+        }
+    }
+}

@@ -1,9 +1,9 @@
 //! Snapshots.
 
 use tilbury_ledger::{Ledger, Snapshot, SnapshotError};
-use tilbury_types::{Height, Stake, StakingAction};
+use tilbury_types::{Amount, Height, MAX_LANE_COUNT, Stake, StakingAction};
 
-use crate::test_chain::{TestChain, build_transfer, describe_network, get_address};
+use crate::test_chain::{ACCOUNT_BALANCE, TestChain, build_transfer, describe_network, get_address};
 
 /// Returns a small chain in which every section of a snapshot has content.
 fn build_chain() -> TestChain {
@@ -86,4 +86,32 @@ fn names_the_reason_for_a_rejection() {
     assert_eq!(error, SnapshotError::Mismatch("chain ID"));
     chain.advance_to(17);
     assert_eq!(load_snapshot(&chain, &chain.write_snapshot()).unwrap_err(), SnapshotError::OtherBlock(Height(17)));
+}
+
+#[test]
+fn stops_reading_after_the_first_forged_chunk() {
+    let mut builder = describe_network(1, 0);
+    builder.keyless_account_count = 40_000;
+    let mut chain = TestChain::from_builder(&builder);
+    chain.advance_to(16);
+    let mut bytes = chain.write_snapshot();
+    let balance_offset = bytes[10_000..].windows(8).position(|window| window == ACCOUNT_BALANCE.to_le_bytes()).unwrap();
+    bytes[10_000 + balance_offset] += 1;
+    let mut unread_bytes = &bytes[..];
+    let error = Ledger::from_snapshot(&chain.genesis, &mut unread_bytes, &chain.get_header(16)).unwrap_err();
+    assert_eq!(error, SnapshotError::Mismatch("accounts"));
+    assert!(unread_bytes.len() > bytes.len() / 2);
+}
+
+#[test]
+fn loads_an_account_with_every_lane() {
+    let mut builder = describe_network(1, 0);
+    builder.account_balance = Amount(10_000);
+    let mut chain = TestChain::from_builder(&builder);
+    let transactions: Vec<_> =
+        (0..MAX_LANE_COUNT).map(|lane| chain.sign_transfer(0, build_transfer(1, lane, 1))).collect();
+    chain.add_block(&transactions, &[]);
+    chain.advance_to(16);
+    let ledger = load_snapshot(&chain, &chain.write_snapshot()).unwrap();
+    assert_eq!(ledger.get_account(&get_address(1)).unwrap().incoming_sequences.len(), 256);
 }
