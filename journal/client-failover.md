@@ -40,6 +40,16 @@ Writing a state file and then acting is at most once, and the reverse order is a
 transaction as the counter, so the terminal and the bridge are two handlers of one SQLite consumer. Printed lines are a
 notification, not the effect. A commit holds all receipts of one message, at most 64, so a backlog costs one sync per 64 payments.
 
+The kill test once failed on a line that was half JSON. Each line is one `write`, but Linux ends the write of a killed process at
+a page boundary: of 400 kills of a process that printed to a file, 7 left an unterminated line, each at a multiple of 4,096
+bytes. A reader must discard an unterminated last line, and the test now does.
+
+## A wrong guess: a fixed audit deadline
+
+The first version gave an audit 5 s. Its answer follows the backlog, so a bridge that was 500,000 payments behind left an honest
+gateway 17 times. Extending the deadline with each receipt would let a gateway drip a busy lane for ever. The deadline now
+excludes only the time that the client itself spends on events.
+
 ## HTTP client
 
 `reqwest` with TLS and no default provider was not used: Cargo unifies features, so every other `reqwest` client in the binary

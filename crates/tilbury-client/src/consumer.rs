@@ -101,7 +101,8 @@ impl ConsumerDatabase {
     /// Opens the database at `path` for the application `H`. If it is new, `setup` initializes it.
     ///
     /// # Errors
-    /// Returns [`StorageError`] if another process uses the database, or if it has another role, chain, account or lane.
+    /// Returns [`StorageError`] if another process uses the database, or if it has another role, chain, account,
+    /// lane or operator key.
     pub fn open_or_create<H: PaymentHandler>(path: &Path, setup: &ConsumerSetup) -> Result<Self, StorageError> {
         let lock = FileLock::try_acquire(path)?;
         let connection = storage::open_or_create_database(path, DatabaseKind::Consumer, |database| {
@@ -114,11 +115,12 @@ impl ConsumerDatabase {
         check_role::<H>(&connection)?;
         let database = Self { connection, _lock: lock };
         let (address, lane, _) = database.read_position()?;
-        storage::check_field(
-            "chain ID",
-            database.load_light_client()?.get_chain_id(),
-            setup.light_client.get_chain_id(),
-        )?;
+        let stored_client = database.load_light_client()?;
+        storage::check_field("chain ID", stored_client.get_chain_id(), setup.light_client.get_chain_id())?;
+        if let Some(operator_key) = setup.light_client.get_settings().operator_key {
+            let stored_key = stored_client.get_settings().operator_key.map_or("none".into(), |key| key.to_string());
+            storage::check_field("operator key", stored_key, operator_key.to_string())?;
+        }
         storage::check_field("address", address, setup.address)?;
         storage::check_field("lane", lane, setup.lane)?;
         Ok(database)
@@ -138,14 +140,18 @@ impl ConsumerDatabase {
 
 impl StateStore for ConsumerDatabase {
     fn load_light_client(&self) -> Result<LightClient, StorageError> {
-        let bytes: Vec<u8> = self.connection.query_row("SELECT light_client FROM consumer", [], |row| row.get(0))?;
-        Ok(LightClient::from_bytes(&bytes)?)
+        read_stored_client(&self.connection)
     }
 
     fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
         self.connection.prepare_cached("UPDATE consumer SET light_client = ?")?.execute([light_client.to_bytes()])?;
         Ok(())
     }
+}
+
+pub(crate) fn read_stored_client(database: &Connection) -> Result<LightClient, StorageError> {
+    let bytes: Vec<u8> = database.query_row("SELECT light_client FROM consumer", [], |row| row.get(0))?;
+    Ok(LightClient::from_bytes(&bytes)?)
 }
 
 fn check_role<H: PaymentHandler>(database: &Connection) -> Result<(), StorageError> {

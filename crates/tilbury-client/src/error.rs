@@ -160,6 +160,11 @@ impl From<rusqlite::Error> for StorageError {
     }
 }
 
+/// Joins the URL and error of each gateway in `failures` into one line.
+pub fn describe_failures(failures: &[(String, GatewayError)]) -> String {
+    failures.iter().map(|(url, error)| format!("{url}: {error}")).collect::<Vec<_>>().join("; ")
+}
+
 /// The client cannot continue.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
@@ -167,7 +172,7 @@ pub enum ClientError {
     #[error(transparent)]
     Unusable(VerifyError),
     /// Every gateway failed until the timeout. It holds each gateway's URL and last error.
-    #[error("every gateway failed: {}", .0.iter().map(|(url, error)| format!("{url}: {error}")).collect::<Vec<_>>().join("; "))]
+    #[error("every gateway failed: {}", describe_failures(.0))]
     Unavailable(Vec<(String, GatewayError)>),
     /// Local storage failed.
     #[error(transparent)]

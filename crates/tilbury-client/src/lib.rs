@@ -3,7 +3,7 @@
 //! | job | type |
 //! |---|---|
 //! | receive the verified payments of a lane, in order | [`Subscription`] |
-//! | act on each of them exactly once, across crashes | [`Consumer`], with [`Terminal`], [`Bridge`] or a [`PaymentHandler`] |
+//! | act on each exactly once, across crashes | [`Consumer`], with a [`PaymentHandler`] such as [`Terminal`] |
 //! | pay, and prove the fate of each transfer | [`payer::Payer`], with [`payment_file`] |
 //! | submit signed transactions at a high rate | [`Submitter`] |
 //! | catch up, and prove an account or a receipt | [`QueryClient`] |
@@ -36,12 +36,12 @@ pub use consumer::{
     Consumer, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, read_consumer_role,
     read_payment_records,
 };
-pub use error::{ClientError, GatewayError, StorageError};
+pub use error::{ClientError, GatewayError, StorageError, describe_failures};
 pub use gateway::{Gateway, GatewayConfig, GatewayConfigError, GatewayPool, limit_response_time};
 pub use query::{CatchUpStatistics, QueryClient, QueryConfig};
 pub use reference::{ReferenceTextError, parse_reference_text};
 pub use rusqlite;
-pub use storage::{StateFile, StateStore, open_state_store, read_small_file, write_file_atomically};
+pub use storage::{StateFile, StateStore, open_state_store, read_light_client, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
 pub use subscription::{Event, EventKind, Subscription, SubscriptionConfig, to_finality_rule};
 pub use terminal::{Invoice, Terminal};

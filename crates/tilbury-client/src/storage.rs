@@ -7,15 +7,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use rusqlite::types::Type;
-use rusqlite::{Connection, OpenFlags, Row, Transaction, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Row, Transaction, TransactionBehavior};
 use tilbury_light::LightClient;
 use tilbury_types::Amount;
 
-use crate::{ConsumerDatabase, StorageError};
+use crate::{ConsumerDatabase, StorageError, consumer};
 
 /// The `user_version` of the databases that this code reads and writes.
 const DATABASE_FORMAT_VERSION: i32 = 1;
-const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
 /// Upper bound of the size of a state, proof, checkpoint or genesis file.
 const MAX_SMALL_FILE_SIZE: u64 = 16 << 20;
 
@@ -39,13 +38,29 @@ pub trait StateStore: Send {
 /// # Errors
 /// Returns [`StorageError`] if `path` cannot be opened, or a running consumer holds it.
 pub fn open_state_store(path: &Path) -> Result<Box<dyn StateStore>, StorageError> {
-    let mut prefix = Vec::new();
-    (File::open(path).and_then(|file| file.take(SQLITE_MAGIC.len() as u64).read_to_end(&mut prefix)))
-        .map_err(to_io_error(path))?;
-    if prefix == SQLITE_MAGIC {
+    if is_database(path)? {
         return Ok(Box::new(ConsumerDatabase::open_existing(path)?));
     }
     Ok(Box::new(StateFile { path: path.into(), _lock: FileLock::acquire(path)? }))
+}
+
+/// Returns the state in `path`, which is a [`StateFile`] or the database of a terminal or a bridge. It takes no lock.
+///
+/// # Errors
+/// Returns [`StorageError`] if the state is missing, unreadable or damaged.
+pub fn read_light_client(path: &Path) -> Result<LightClient, StorageError> {
+    if is_database(path)? {
+        return consumer::read_stored_client(&open_database(path, DatabaseKind::Consumer)?);
+    }
+    Ok(LightClient::from_bytes(&read_small_file(path)?)?)
+}
+
+/// SQLite reads the header itself: closing another descriptor of a database would release this process's locks on it.
+fn is_database(path: &Path) -> Result<bool, StorageError> {
+    match connect_existing(path)?.pragma_query(None, "schema_version", |_| Ok(())) {
+        Err(error) if error.sqlite_error_code() == Some(ErrorCode::NotADatabase) => Ok(false),
+        result => Ok(result.map(|()| true)?),
+    }
 }
 
 /// A file that holds only [`LightClient::to_bytes`]. A process that opens it waits for the one that has it open.
@@ -71,7 +86,7 @@ impl StateFile {
 
 impl StateStore for StateFile {
     fn load_light_client(&self) -> Result<LightClient, StorageError> {
-        Ok(LightClient::from_bytes(&read_small_file(&self.path)?)?)
+        read_light_client(&self.path)
     }
 
     fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
@@ -150,10 +165,12 @@ pub(crate) enum DatabaseKind {
     PaymentJournal = 0x5449_4c4a,
 }
 
+fn connect_existing(path: &Path) -> Result<Connection, StorageError> {
+    Ok(Connection::open_with_flags(path.canonicalize().map_err(to_io_error(path))?, OpenFlags::SQLITE_OPEN_READ_WRITE)?)
+}
+
 pub(crate) fn open_database(path: &Path, kind: DatabaseKind) -> Result<Connection, StorageError> {
-    path.metadata().map_err(to_io_error(path))?;
-    let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
-    configure_database(connection, kind)
+    configure_database(connect_existing(path)?, kind)
 }
 
 /// Opens the database at `path`. If it is empty, `initialize` fills it in one transaction.
@@ -162,8 +179,10 @@ pub(crate) fn open_or_create_database(
     kind: DatabaseKind,
     initialize: impl FnOnce(&Connection) -> rusqlite::Result<()>,
 ) -> Result<Connection, StorageError> {
-    let connection =
-        Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;
+    // In an absolute path, SQLite gives no special meaning to a name such as `:memory:` or `file:name`.
+    let absolute_path = std::path::absolute(path).map_err(to_io_error(path))?;
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE;
+    let connection = Connection::open_with_flags(absolute_path, flags)?;
     let transaction = begin_write(&connection)?;
     if transaction.query_row("SELECT count(*) = 0 FROM sqlite_schema", [], |row| row.get(0))? {
         transaction.pragma_update(None, "application_id", kind as i32)?;

@@ -26,7 +26,7 @@ use crate::{GatewayError, get_unix_time_ms};
 const MAX_REQUEST_TRANSACTION_COUNT: usize = 1024;
 /// Maximum number of concurrent submission requests to one gateway.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
-/// A request counts as one more concurrent request for each such number of transactions, which bounds a gateway's backlog.
+/// A request counts as one more concurrent request per this many transactions, which bounds a gateway's backlog.
 const TRANSACTION_COUNT_PER_PERMIT: usize = 256;
 /// Minimum time between two partly filled requests to one gateway. A transaction after a longer gap is sent at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(1);
@@ -223,13 +223,17 @@ impl Shared {
         });
     }
 
-    /// Marks the gateway at `index` as unavailable, and resubmits the transactions that it has not settled.
-    fn fail_over(self: &Arc<Self>, index: usize, cause: impl std::fmt::Display) {
+    fn mark_unavailable(&self, index: usize, cause: GatewayError) {
         let route = &self.routes[index];
         if route.is_available.swap(false, Ordering::Relaxed) {
             tracing::warn!(gateway = %route.gateway, %cause, "gateway is unavailable for submission");
         }
-        let unsettled = std::mem::take(&mut *route.unsettled.lock());
+    }
+
+    /// Marks the gateway at `index` as unavailable, and resubmits the transactions that it has not settled.
+    fn fail_over(self: &Arc<Self>, index: usize, cause: GatewayError) {
+        self.mark_unavailable(index, cause);
+        let unsettled = std::mem::take(&mut *self.routes[index].unsettled.lock());
         // The newest transactions are the least likely to have reached another node.
         let submissions = unsettled.into_iter().rev().flat_map(|(_, submissions)| submissions).collect();
         self.resubmit_transactions(index, submissions, Duration::ZERO);
@@ -269,7 +273,11 @@ impl Shared {
                 (0..submissions.len()).map(|submission_index| (submission_index, error.clone())).collect()
             }
             Err(cause) => {
-                self.fail_over(index, cause);
+                match cause {
+                    // A slow gateway still has what it accepted, and repeating all of it would add to an overload.
+                    GatewayError::Timeout(_) => self.mark_unavailable(index, cause),
+                    _ => self.fail_over(index, cause),
+                }
                 return self.resubmit_transactions(index, submissions, Duration::ZERO);
             }
         };

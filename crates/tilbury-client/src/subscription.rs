@@ -1,8 +1,8 @@
 //! A verified subscription to the payments of a lane, or to the receipts of a sender.
 //!
 //! The subscription yields each receipt once, in sequence order, and only after its proof has been verified. A gateway
-//! that closes, is silent, is stale, sends an invalid proof, or skips, repeats or withholds a receipt is replaced by the
-//! next one. The subscription holds its state in memory. To act exactly once across crashes, store
+//! that closes, is silent, is stale, sends an invalid proof, or skips, repeats or withholds a receipt is replaced by
+//! the next one. The subscription holds its state in memory. To act exactly once across crashes, store
 //! [`Subscription::get_light_client`] and [`Subscription::get_next_sequence`] atomically with the action, as
 //! [`crate::Terminal`] and [`crate::Bridge`] do.
 
@@ -176,7 +176,7 @@ impl Subscription {
         }
         loop {
             let session = self.session.as_mut().expect("the session was opened above");
-            // An audit's answer follows the backlog, so the time that this client spends on it is not the gateway's delay.
+            // An audit's answer follows the backlog, so this client's time on the backlog extends the deadline.
             if let Some(start_time) = session.processing_start_time.take().filter(|_| session.is_audit_pending) {
                 session.audit_time = session.audit_time.map(|deadline| deadline + start_time.elapsed());
             }

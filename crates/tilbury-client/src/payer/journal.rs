@@ -11,7 +11,7 @@ use super::Fate;
 use crate::StorageError;
 use crate::storage::{self, DatabaseKind, FileLock};
 
-/// An attempt is pending without a `height`, never executed with a `height` only, and executed with a `result_code` too.
+/// An attempt without a `height` is pending. One with a `height` has executed only if it has a `result_code`.
 const SCHEMA: &str = "
     CREATE TABLE sender (chain_id BLOB NOT NULL, address BLOB NOT NULL) STRICT;
     CREATE TABLE batches (id INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE, next_sequence INTEGER NOT NULL) STRICT;

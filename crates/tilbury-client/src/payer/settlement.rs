@@ -1,8 +1,8 @@
 //! Sends the pending attempts of a batch, and proves the fate of each from the sender's outgoing receipts.
 //!
-//! The subscription yields every receipt of the sender from the batch's `next_sequence` on. An attempt whose ID is among
-//! them has executed. An audit proves that the receipts before its block are complete, so an attempt that is still
-//! pending then, and that expired before that block's timestamp, can never execute.
+//! The subscription yields every receipt of the sender from the batch's `next_sequence` on. An attempt whose ID is
+//! among them has executed. An audit proves that the receipts before its block are complete, so an attempt that is
+//! still pending then, and that expired before that block's timestamp, can never execute.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -69,7 +69,7 @@ impl Settlement<'_> {
 }
 
 impl Payer {
-    /// Sends the attempts at `sendable_indices`, and waits until every attempt of `batch` has a fate or `deadline` passes.
+    /// Sends the attempts at `sendable_indices`, and waits for all fates of `batch`, at most until `deadline`.
     pub(super) async fn settle_batch(
         &mut self,
         batch: &mut Batch,
@@ -106,7 +106,8 @@ impl Payer {
                         EventKind::Receipts(verified) => settlement.record_receipts(&verified),
                         EventKind::Audited(account) => settlement.record_audit(&account),
                         EventKind::Disconnected(error) => {
-                            report_progress(Progress::Warning(format!("{}: {error}", self.pool.get_gateway(event.gateway_index))));
+                            let gateway = self.pool.get_gateway(event.gateway_index);
+                            report_progress(Progress::Warning(format!("{gateway}: {error}")));
                         }
                         EventKind::Subscribed | EventKind::Advanced => {}
                     },

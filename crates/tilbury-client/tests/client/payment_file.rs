@@ -33,8 +33,10 @@ fn spreadsheet_dialects_give_the_same_payments() {
         "recipient,amount,reference\nADDRESS,1234.50,März\nADDRESS,7,b",
         "\u{feff}Recipient,Amount,Reference\r\nADDRESS,\"1,234.50\",März\r\n,,\r\n\r\nADDRESS,7.00,b\r\n",
         "sep=;\rTo;AMOUNT;Invoice\rADDRESS;1.234,50;März\rADDRESS;7,00;b\r",
-        "Payroll, March\n\nName\tmemo\t Recipient Address \tamount\nAda\tMärz\t ADDRESS \t$1,234.50\nBo\tb\tADDRESS\t7\nTotal\t\t\t1241.50\n",
-        "address|currency|amount|reference\nADDRESS|usd|1 234,50|März\naddress|currency|amount|reference\nADDRESS||7 USD|b\n",
+        "Payroll, March\n\nName\tmemo\t Recipient Address \tamount\n\
+         Ada\tMärz\t ADDRESS \t$1,234.50\nBo\tb\tADDRESS\t7\nTotal\t\t\t1241.50\n",
+        "address|currency|amount|reference\nADDRESS|usd|1 234,50|März\n\
+         address|currency|amount|reference\nADDRESS||7 USD|b\n",
         "recipient, amount, reference\nADDRESS, 1234.50, Ma\u{308}rz\nADDRESS, 7, b\n",
     ] {
         assert_eq!(read_transfers(text, DEFAULT_OPTIONS), Ok(expected.clone()), "{text}");
@@ -66,8 +68,8 @@ fn ambiguous_amount_takes_its_separator_from_the_file_or_an_option() {
     assert_eq!(read_amounts("ADDRESS;1.200\nADDRESS;3,50", None), Ok(vec![120_000, 350]));
     assert_eq!(read_amounts("ADDRESS;1.200\nADDRESS;3.50", None), Ok(vec![120, 350]));
     assert_eq!(read_amounts("ADDRESS;1.200", Some(DecimalSeparator::Comma)), Ok(vec![120_000]));
-    let expected = "the file has invalid rows, and nothing was sent:\n  line 2: amount \"1.200\" is ambiguous, because its \
-                    separator can mark thousands or decimals; set --decimal-separator";
+    let expected = "the file has invalid rows, and nothing was sent:\n  line 2: amount \"1.200\" is ambiguous, \
+                    because its separator can mark thousands or decimals; set --decimal-separator";
     assert_eq!(read_amounts("ADDRESS;1.200", None), Err(expected.into()));
     assert_eq!(read_amounts("ADDRESS;1.200\nADDRESS;3,50\nADDRESS;3.50", None), Err(expected.into()));
 }

@@ -40,7 +40,7 @@ pub(super) struct ConsumerArguments {
     /// With each audit, ask a second gateway for the same block, and freeze if it proves another.
     #[arg(long)]
     cross_check: bool,
-    /// First run only: the address of the key whose checkpoint files can recover an expired or frozen state.
+    /// The address of the key whose checkpoint files can recover an expired or frozen state. The first run pins it.
     #[arg(long, value_name = "ADDRESS")]
     operator: Option<Address>,
     /// First run only: the first sequence number to process, if another consumer has processed the earlier ones.

@@ -6,8 +6,8 @@ use anyhow::Context;
 use serde_json::{Value, json};
 use tilbury_api::{AmountView, FinalityMode, ReceiptView, paths};
 use tilbury_client::{
-    ClientError, GatewayPool, QueryClient, QueryConfig, StateFile, get_unix_time_ms, limit_response_time,
-    open_state_store, read_small_file, to_finality_rule, write_file_atomically,
+    ClientError, GatewayPool, QueryClient, QueryConfig, StateFile, describe_failures, get_unix_time_ms,
+    limit_response_time, open_state_store, read_light_client, read_small_file, to_finality_rule, write_file_atomically,
 };
 use tilbury_light::{CheckpointFile, Conflict, LightClient, Recovery, Settings, Verified, VerifyError};
 use tilbury_types::{Address, AssetRecord, Proof, TransactionId, decode, encode};
@@ -33,7 +33,7 @@ pub(crate) struct Arguments {
 
 #[derive(clap::Args)]
 struct StateArguments {
-    /// The state file, or the database of a terminal or a bridge that is not running.
+    /// The state file, or the database of a terminal or a bridge. A command that changes it needs them stopped.
     #[arg(long, value_name = "FILE")]
     state: PathBuf,
 }
@@ -156,9 +156,9 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             write_file_atomically(&path, &encode(&proof))?;
             print_verified(&Verified::Receipts(receipts), &[], output)
         }
-        Command::Status { state } => print_state(&state.load_light_client()?, json!({}), output),
+        Command::Status { state } => print_state(&read_light_client(&state.state)?, json!({}), output),
         Command::CreateCheckpoint { state, key, output: path } => {
-            let (light_client, key) = (state.load_light_client()?, tilbury_keys::read_account_key(&key)?);
+            let (light_client, key) = (read_light_client(&state.state)?, tilbury_keys::read_account_key(&key)?);
             write_file_atomically(&path, &light_client.export_checkpoint(&key, get_unix_time_ms())?.to_bytes())?;
             print_state(&light_client, json!({ "operator": key.get_address() }), output)
         }
@@ -170,7 +170,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             print_state(&light_client, json!({}), output)
         }
         Command::ExportEvidence { state, output: path, gateway } => {
-            let light_client = state.load_light_client()?;
+            let light_client = read_light_client(&state.state)?;
             let conflict = light_client.get_conflict().context("the state is not frozen, and holds no evidence")?;
             export_evidence(conflict, &path, output)?;
             gateway.map_or(Ok(()), |url| submit_evidence(conflict, url))
@@ -179,10 +179,6 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
 }
 
 impl StateArguments {
-    fn load_light_client(&self) -> anyhow::Result<LightClient> {
-        Ok(open_state_store(&self.state)?.load_light_client()?)
-    }
-
     fn open_client(&self, gateways: &GatewayArguments) -> anyhow::Result<QueryClient> {
         Ok(QueryClient::with_store(gateways.create_pool()?, open_state_store(&self.state)?, QueryConfig::default())?)
     }
@@ -198,8 +194,7 @@ impl StateArguments {
             if is_cross_checked { client.cross_check_gateways().await } else { Ok(Vec::new()) }
         })?;
         print_state(client.get_light_client(), serde_json::to_value(client.get_statistics())?, output)?;
-        let failures: Vec<_> = failures.iter().map(|(url, error)| format!("{url}: {error}")).collect();
-        anyhow::ensure!(failures.is_empty(), "cross-check failed: {}", failures.join("; "));
+        anyhow::ensure!(failures.is_empty(), "cross-check failed: {}", describe_failures(&failures));
         Ok(())
     }
 

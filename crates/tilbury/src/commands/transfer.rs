@@ -59,7 +59,8 @@ pub(crate) struct Arguments {
     #[arg(long, default_value = "direct-child", value_parser = create_finality_parser())]
     finality: FinalityMode,
     /// The time for which a signed transfer can execute.
-    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_S))]
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_S))]
     validity_s: u64,
     /// The time after which unproven transfers are reported as unknown. The default is twice --validity-s plus 30.
     #[arg(long, value_name = "SECONDS")]
@@ -87,10 +88,12 @@ pub(crate) struct Arguments {
     #[arg(long, default_value = "0", value_parser = create_lane_parser(), help_heading = "One payment")]
     lane: Lane,
     /// The recipient's invoice identifier.
-    #[arg(long, visible_alias = "invoice", value_name = "TEXT", value_parser = parse_reference_text, group = "purpose", help_heading = "One payment")]
+    #[arg(long, visible_alias = "invoice", value_name = "TEXT", value_parser = parse_reference_text)]
+    #[arg(group = "purpose", help_heading = "One payment")]
     reference: Option<ShortBytes>,
     /// The account on the partner ledger that the bridge pays.
-    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, group = "purpose", help_heading = "One payment")]
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text)]
+    #[arg(group = "purpose", help_heading = "One payment")]
     partner_address: Option<ShortBytes>,
     /// The transfer that this one refunds.
     #[arg(long, value_name = "ID", group = "purpose", help_heading = "One payment")]
@@ -100,7 +103,8 @@ pub(crate) struct Arguments {
     proof: Option<PathBuf>,
 
     /// A CSV file with one payment per row.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount", "lane", "purpose", "proof"], help_heading = "A file")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount", "lane", "purpose", "proof"])]
+    #[arg(help_heading = "A file")]
     file: Option<PathBuf>,
     /// The CSV file that receives each row's fate. The default is --file with the extension .results.csv.
     #[arg(long, value_name = "FILE", conflicts_with = "to", help_heading = "A file")]
@@ -170,7 +174,11 @@ impl Arguments {
                 return Ok((Journal::open_in_memory(&chain_id)?, BatchName::Explicit(String::new())));
             }
         };
-        let path = self.journal.clone().unwrap_or_else(|| self.key.with_added_extension("journal"));
+        // Resolving symbolic links gives every name of the key file the same journal.
+        let path = match &self.journal {
+            Some(path) => path.clone(),
+            None => self.key.canonicalize().context("--key needs --journal")?.with_added_extension("journal"),
+        };
         let journal = Journal::open(&path, &chain_id, sender);
         Ok((journal.with_context(|| format!("cannot open --journal {}", path.display()))?, batch_name))
     }
@@ -239,7 +247,7 @@ impl Arguments {
             Some(fate) if fate.is_paid() => Ok(()),
             Some(Fate::Executed { code, .. }) => bail!("transfer {id} failed with {code}, and is not paid"),
             Some(Fate::NeverExecuted { .. }) => bail!("transfer {id} expired without executing, and is not paid"),
-            None => bail!("transfer {id} has no proven fate after --timeout-s, and may have been paid"),
+            None => bail!("transfer {id} timed out, and may be paid; check it with `tilbury light fetch-proof`"),
         }
     }
 }
@@ -302,8 +310,8 @@ fn report_file(results: &[RowResult], results_path: &Path, output: Output) -> an
     )?;
     ensure!(
         paid_count == row_count,
-        "{failed_count} rows failed, {never_executed_count} never executed, {unknown_count} have no proven fate yet and \
-         {not_sent_count} were not sent; run the command again to complete them, which pays no row twice"
+        "{failed_count} rows failed, {never_executed_count} never executed, {unknown_count} have no proven \
+         fate yet and {not_sent_count} were not sent; run the command again, which pays no row twice"
     );
     Ok(())
 }
