@@ -47,6 +47,12 @@ impl PeerTable {
         Some(proof.vote_key)
     }
 
+    /// Returns the peers that have proven a matching vote key, whether or not they are still connected.
+    pub(crate) fn find_peers(&self, is_match: impl Fn(&BlsPublicKey) -> bool) -> Vec<NetworkKey> {
+        let proofs = self.verified_proofs.lock();
+        proofs.iter().filter(|(_, proof)| is_match(&proof.vote_key)).map(|(peer, _)| *peer).collect()
+    }
+
     pub(crate) fn penalize_peer(&self, peer: NetworkKey) {
         insert_bounded(&mut self.penalty_times.lock(), peer, Instant::now());
     }

@@ -51,10 +51,6 @@ impl AdmissionQueue {
         Ok(())
     }
 
-    pub(super) fn is_empty(&self) -> bool {
-        self.ready.is_empty() && self.delayed_count == 0
-    }
-
     /// Removes the transactions that the rate limits allow at `now_ms`.
     pub(super) fn take_ready(&mut self, now_ms: u64) -> Vec<BatchEntry> {
         let refill_count = now_ms.saturating_sub(self.refill_time_ms).saturating_mul(SENDER_TRANSACTIONS_PER_MS);
@@ -85,7 +81,7 @@ mod tests {
         assert_eq!(queue.take_ready(0), [&burst[..2000], &other].concat());
         assert_eq!(queue.take_ready(10), burst[2000..2200]);
         assert_eq!(queue.take_ready(20), burst[2200..]);
-        assert!(queue.is_empty());
+        assert_eq!(queue.take_ready(30), []);
     }
 
     #[test]

@@ -5,18 +5,16 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use tilbury_consensus::rank_proposers;
 use tilbury_network::Channel;
-use tilbury_types::{Batch, BatchEntry, MAX_BATCH_TRANSACTION_COUNT};
+use tilbury_types::{Batch, BatchEntry, MAX_BATCH_TRANSACTION_COUNT, Slot};
 
 use super::PooledBatch;
+use super::flush_schedule::compute_interval_ms;
 use super::gossip::BulkMessage;
 use crate::clock::get_time_ms;
 use crate::context::Context;
 
-/// Time between the batches of a busy node.
-const BATCH_INTERVAL: Duration = Duration::from_millis(10);
-/// Time between updates of the backlog while the node accepts nothing.
-const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 /// Number of slots from a batch's broadcast to the final block whose lack of it causes another broadcast.
 const REPEAT_SLOT_COUNT: u64 = 2;
 
@@ -24,9 +22,6 @@ pub(super) async fn broadcast_batches(context: Arc<Context>) {
     let mut batcher = Batcher { context: &context, unconfirmed: VecDeque::new() };
     let mempool = &context.mempool;
     loop {
-        if mempool.admission.lock().is_empty() {
-            let _ = tokio::time::timeout(IDLE_INTERVAL, mempool.admission_signal.notified()).await;
-        }
         let now_ms = get_time_ms();
         let mut entries = mempool.admission.lock().take_ready(now_ms).into_iter();
         while entries.len() > 0 {
@@ -34,8 +29,32 @@ pub(super) async fn broadcast_batches(context: Arc<Context>) {
         }
         batcher.repeat_batches(now_ms);
         mempool.backlog_count.store(mempool.count_backlog(), Ordering::Relaxed);
-        tokio::time::sleep(BATCH_INTERVAL).await;
+        let deadline_ms = find_next_proposer(&context, now_ms).map(|proposer| proposer.deadline_ms);
+        let next_time_ms = now_ms + compute_interval_ms(now_ms, deadline_ms);
+        // Tokio rounds a sleep up to its next millisecond tick.
+        tokio::time::sleep(Duration::from_millis((next_time_ms - 1).saturating_sub(get_time_ms().max(now_ms)))).await;
     }
+}
+
+struct NextProposer {
+    /// The last time at which a batch can leave this node and reach the proposer before its slot.
+    deadline_ms: u64,
+}
+
+/// Returns the first connected proposer of the first slot that a batch sent at `now_ms` can reach.
+fn find_next_proposer(context: &Context, now_ms: u64) -> Option<NextProposer> {
+    let parameters = &context.genesis.parameters;
+    let set = context.get_finalized_state()?.get_child_validator_set().clone();
+    let find_proposer = |slot: Slot| {
+        rank_proposers(slot, set.get_seats().len()).find_map(|seat| {
+            let peers = context.peers.find_peers(|vote_key| *vote_key == set.get_seats()[usize::from(seat.0)].vote_key);
+            let round_trip = peers.into_iter().find_map(|peer| context.network.get_round_trip(peer))?;
+            let deadline_ms = parameters.get_slot_start_ms(slot).saturating_sub(round_trip.as_millis() as u64 / 2);
+            Some(NextProposer { deadline_ms })
+        })
+    };
+    let next_slot = parameters.get_slot(now_ms).next();
+    [next_slot, next_slot.next()].into_iter().filter_map(find_proposer).find(|proposer| proposer.deadline_ms > now_ms)
 }
 
 struct Batcher<'a> {

@@ -7,6 +7,7 @@ mod admission;
 mod batcher;
 #[cfg(test)]
 mod fixtures;
+mod flush_schedule;
 mod gossip;
 mod operations;
 mod pool;
@@ -20,7 +21,7 @@ use std::sync::atomic::AtomicUsize;
 use parking_lot::{Condvar, Mutex};
 use tilbury_network::Message;
 use tilbury_types::{ChainParameters, Hash};
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 
 use self::admission::AdmissionQueue;
 pub(crate) use self::gossip::request_batches;
@@ -49,7 +50,6 @@ pub(crate) struct Mempool {
     unverified_signal: Condvar,
     awaited_batches: mpsc::UnboundedSender<Arc<PooledBatch>>,
     admission: Mutex<AdmissionQueue>,
-    admission_signal: Notify,
     /// Number of transactions that this node knows of and that no executed block contains.
     backlog_count: AtomicUsize,
     verification_permits: Semaphore,
@@ -65,7 +65,6 @@ impl Mempool {
             unverified_signal: Condvar::new(),
             awaited_batches,
             admission: Mutex::default(),
-            admission_signal: Notify::new(),
             backlog_count: AtomicUsize::new(0),
             verification_permits: Semaphore::new(get_verifier_count()),
             operations: Mutex::default(),

@@ -44,9 +44,7 @@ fn admit_chunk(context: &Context, transactions: Vec<Transaction>) -> Vec<SubmitR
         let id = *entry.get_id();
         admission.push_entry(entry).map(|()| id).map_err(|_| SubmitError::Overloaded)
     };
-    let results = entries.into_iter().map(admit_entry).collect();
-    context.mempool.admission_signal.notify_one();
-    results
+    entries.into_iter().map(admit_entry).collect()
 }
 
 fn check_capacity(context: &Context) -> Result<(), SubmitError> {

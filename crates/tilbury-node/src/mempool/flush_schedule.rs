@@ -1,0 +1,31 @@
+//! When the batcher sends a batch.
+//!
+//! A transaction needs only to reach the next proposer before the slot starts. Batches are therefore rare, and cheap to
+//! verify, for most of a slot, and their interval halves as that deadline approaches. A batch that is late by `t`
+//! holds at most `t` worth of transactions, so the schedule needs no estimate of the jitter.
+
+/// Longest time between batches.
+const MAX_INTERVAL_MS: u64 = 64;
+/// Shortest time between batches.
+const MIN_INTERVAL_MS: u64 = 3;
+
+/// Returns the time from the batch at `now_ms` to the next one. `deadline_ms` is the last time at which a batch can
+/// leave for the next block, or `None` if the proposer is not connected.
+pub(super) fn compute_interval_ms(now_ms: u64, deadline_ms: Option<u64>) -> u64 {
+    match deadline_ms {
+        Some(deadline_ms) => (deadline_ms.saturating_sub(now_ms) / 2).clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS),
+        None => MAX_INTERVAL_MS / 4,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interval_halves_towards_the_deadline() {
+        let get_next_time = |time_ms: &u64| Some(time_ms + compute_interval_ms(*time_ms, Some(256)));
+        let times: Vec<u64> = std::iter::successors(Some(0), get_next_time).take_while(|time| *time < 256).collect();
+        assert_eq!(times, [0, 64, 128, 192, 224, 240, 248, 252, 255]);
+    }
+}
