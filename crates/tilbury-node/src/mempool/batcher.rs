@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use rand::seq::IndexedRandom;
 use tilbury_consensus::rank_proposers;
 use tilbury_network::Channel;
-use tilbury_types::{Batch, BatchEntry, MAX_BATCH_TRANSACTION_COUNT, Slot};
+use tilbury_types::{Batch, BatchEntry, MAX_BATCH_TRANSACTION_COUNT, NetworkKey, Slot};
 
 use super::PooledBatch;
 use super::flush_schedule::compute_interval_ms;
@@ -15,6 +16,11 @@ use super::gossip::BulkMessage;
 use crate::clock::get_time_ms;
 use crate::context::Context;
 
+/// Size from which a validator broadcasts a batch on this node's behalf. That adds a nearby hop and a verification, and
+/// spreads the upload of a busy node over the validators. A batch that a relay drops is repeated without one.
+const MIN_RELAYED_COUNT: usize = 192;
+/// Round trip by which a relay may be more distant than the nearest eighth of the validators.
+const RELAY_ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(20);
 /// Number of slots from a batch's broadcast to the final block whose lack of it causes another broadcast.
 const REPEAT_SLOT_COUNT: u64 = 2;
 
@@ -29,32 +35,38 @@ pub(super) async fn broadcast_batches(context: Arc<Context>) {
         }
         batcher.repeat_batches(now_ms);
         mempool.backlog_count.store(mempool.count_backlog(), Ordering::Relaxed);
-        let deadline_ms = find_next_proposer(&context, now_ms).map(|proposer| proposer.deadline_ms);
+        let deadline_ms = find_next_deadline_ms(&context, now_ms);
         let next_time_ms = now_ms + compute_interval_ms(now_ms, deadline_ms);
         // Tokio rounds a sleep up to its next millisecond tick.
         tokio::time::sleep(Duration::from_millis((next_time_ms - 1).saturating_sub(get_time_ms().max(now_ms)))).await;
     }
 }
 
-struct NextProposer {
-    /// The last time at which a batch can leave this node and reach the proposer before its slot.
-    deadline_ms: u64,
-}
-
-/// Returns the first connected proposer of the first slot that a batch sent at `now_ms` can reach.
-fn find_next_proposer(context: &Context, now_ms: u64) -> Option<NextProposer> {
+/// Returns the next time after `now_ms` at which a batch must leave to reach a slot's first connected proposer.
+fn find_next_deadline_ms(context: &Context, now_ms: u64) -> Option<u64> {
     let parameters = &context.genesis.parameters;
     let set = context.get_finalized_state()?.get_child_validator_set().clone();
-    let find_proposer = |slot: Slot| {
+    let find_deadline_ms = |slot: Slot| {
         rank_proposers(slot, set.get_seats().len()).find_map(|seat| {
             let peers = context.peers.find_peers(|vote_key| *vote_key == set.get_seats()[usize::from(seat.0)].vote_key);
             let round_trip = peers.into_iter().find_map(|peer| context.network.get_round_trip(peer))?;
-            let deadline_ms = parameters.get_slot_start_ms(slot).saturating_sub(round_trip.as_millis() as u64 / 2);
-            Some(NextProposer { deadline_ms })
+            Some(parameters.get_slot_start_ms(slot).saturating_sub(round_trip.as_millis() as u64 / 2))
         })
     };
     let next_slot = parameters.get_slot(now_ms).next();
-    [next_slot, next_slot.next()].into_iter().filter_map(find_proposer).find(|proposer| proposer.deadline_ms > now_ms)
+    [next_slot, next_slot.next()].into_iter().filter_map(find_deadline_ms).find(|deadline_ms| *deadline_ms > now_ms)
+}
+
+/// Returns a random one of the nearest seated validators.
+fn choose_relay(context: &Context) -> Option<NetworkKey> {
+    let set = context.get_finalized_state()?.get_child_validator_set().clone();
+    let peers = context.peers.find_peers(|vote_key| set.find_seat(vote_key).is_some());
+    let add_round_trip = |peer| Some((context.network.get_round_trip(peer)?, peer));
+    let mut relays: Vec<_> = peers.into_iter().filter_map(add_round_trip).collect();
+    relays.sort_unstable();
+    let max_round_trip = relays.get(relays.len() / 8)?.0 + RELAY_ROUND_TRIP_TOLERANCE;
+    relays.retain(|relay| relay.0 <= max_round_trip);
+    relays.choose(&mut rand::rng()).map(|relay| relay.1)
 }
 
 struct Batcher<'a> {
@@ -66,7 +78,13 @@ struct Batcher<'a> {
 impl Batcher<'_> {
     fn send_batch(&mut self, entries: Vec<BatchEntry>, now_ms: u64) {
         let batch = Batch::new(entries).expect("the chunk size is a valid batch size");
-        self.context.network.broadcast(Channel::Bulk, BulkMessage::from_batch(&batch).to_payload());
+        let network = &self.context.network;
+        match (batch.get_entries().len() >= MIN_RELAYED_COUNT).then(|| choose_relay(self.context)).flatten() {
+            Some(relay) => {
+                network.send(relay, Channel::Bulk, BulkMessage::RelayRequest(batch.as_bytes().into()).to_payload())
+            }
+            None => network.broadcast(Channel::Bulk, BulkMessage::from_batch(&batch).to_payload()),
+        }
         let pooled = Arc::new(PooledBatch::new(batch, self.context.status.borrow().network_key, now_ms));
         pooled.mark_valid();
         self.unconfirmed.push_back((now_ms, Arc::downgrade(&pooled)));

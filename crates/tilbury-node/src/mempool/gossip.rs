@@ -25,6 +25,8 @@ pub(super) enum BulkMessage {
     BatchRequest(Vec<Hash>),
     /// An operation for the next blocks.
     Operation(Box<Operation>),
+    /// The encoding of a batch that the recipient verifies and then sends to its other peers.
+    RelayRequest(Vec<u8>),
 }
 
 impl BulkMessage {
@@ -42,11 +44,20 @@ pub(crate) fn request_batches(context: &Context, peer: NetworkKey, digests: Vec<
     context.network.send(peer, Channel::Bulk, BulkMessage::BatchRequest(digests).to_payload());
 }
 
+/// Sends the verified `pooled` to every peer but its origin.
+pub(super) fn relay_batch(context: &Context, pooled: &PooledBatch) {
+    let payload = BulkMessage::from_batch(&pooled.batch).to_payload();
+    for peer in context.network.get_peers().into_iter().filter(|peer| *peer != pooled.origin) {
+        context.network.send(peer, Channel::Bulk, payload.clone());
+    }
+}
+
 pub(super) async fn receive_messages(context: Arc<Context>, mut messages: mpsc::UnboundedReceiver<Message>) {
     while let Some(inbound) = messages.recv().await {
         let peer = inbound.peer;
         let result = match decode(&inbound.payload) {
-            Ok(BulkMessage::Batch(bytes)) => receive_batch(&context, peer, bytes),
+            Ok(BulkMessage::Batch(bytes)) => receive_batch(&context, peer, bytes, false),
+            Ok(BulkMessage::RelayRequest(bytes)) => receive_batch(&context, peer, bytes, true),
             Ok(BulkMessage::BatchRequest(digests)) => serve_batches(&context, peer, &digests),
             Ok(BulkMessage::Operation(operation)) => {
                 operations::receive_operation(&context, peer, *operation);
@@ -60,11 +71,13 @@ pub(super) async fn receive_messages(context: Arc<Context>, mut messages: mpsc::
     }
 }
 
-fn receive_batch(context: &Context, peer: NetworkKey, bytes: Vec<u8>) -> Result<(), String> {
+fn receive_batch(context: &Context, peer: NetworkKey, bytes: Vec<u8>, needs_relay: bool) -> Result<(), String> {
     let batch = Batch::decode(&context.chain_id, bytes).map_err(|error| error.to_string())?;
     // A penalized peer's batch is still kept, because a block may name it. It is verified only in that case.
     let needs_verification = context.is_validator() && !context.peers.is_penalized(&peer);
-    context.mempool.insert_batch(Arc::new(PooledBatch::new(batch, peer, get_time_ms())), needs_verification);
+    let mut pooled = PooledBatch::new(batch, peer, get_time_ms());
+    pooled.needs_relay = needs_relay;
+    context.mempool.insert_batch(Arc::new(pooled), needs_verification);
     Ok(())
 }
 

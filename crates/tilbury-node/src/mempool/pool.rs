@@ -21,6 +21,8 @@ pub(crate) struct PooledBatch {
     pub(crate) batch: Arc<Batch>,
     pub(crate) origin: NetworkKey,
     pub(crate) arrival_ms: u64,
+    /// Whether the origin asked this node to send the batch to the other peers.
+    pub(crate) needs_relay: bool,
     has_valid_signatures: OnceLock<bool>,
     is_executed: AtomicBool,
 }
@@ -28,7 +30,7 @@ pub(crate) struct PooledBatch {
 impl PooledBatch {
     pub(crate) fn new(batch: impl Into<Arc<Batch>>, origin: NetworkKey, arrival_ms: u64) -> Self {
         let (has_valid_signatures, is_executed) = Default::default();
-        Self { batch: batch.into(), origin, arrival_ms, has_valid_signatures, is_executed }
+        Self { batch: batch.into(), origin, arrival_ms, needs_relay: false, has_valid_signatures, is_executed }
     }
 
     pub(crate) fn get_transaction_count(&self) -> usize {

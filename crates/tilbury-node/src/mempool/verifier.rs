@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tilbury_types::verify_signatures;
 
+use super::gossip::relay_batch;
 use crate::context::Context;
 use crate::{NodeError, telemetry};
 
@@ -27,9 +28,13 @@ pub(super) fn verify_batches(context: &Context) -> Result<(), NodeError> {
         if group.len() > 1 && verify_signatures(entries, rand::rng()).is_ok() {
             group.iter().for_each(|pooled| pooled.mark_valid());
         }
-        for pooled in group.iter().filter(|pooled| !pooled.verify_signatures()) {
-            telemetry::report_invalid_message(pooled.origin, "batch with an invalid signature");
-            context.peers.penalize_peer(pooled.origin);
+        for pooled in &group {
+            if !pooled.verify_signatures() {
+                telemetry::report_invalid_message(pooled.origin, "batch with an invalid signature");
+                context.peers.penalize_peer(pooled.origin);
+            } else if pooled.needs_relay {
+                relay_batch(context, pooled);
+            }
         }
     }
     Ok(())
