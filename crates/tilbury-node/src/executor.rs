@@ -13,7 +13,7 @@ use tilbury_types::{Batch, Block, BlockTemplate, FinalityProof, Hash, Slot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::context::{Context, ProvenState};
-use crate::mempool::PooledBatch;
+use crate::mempool::{PooledBatch, verify_group};
 use crate::snapshots::SnapshotScheduler;
 use crate::storage_worker::FinalBlock;
 use crate::{NodeError, TraceEvent, peers, restore};
@@ -116,12 +116,12 @@ impl Executor {
     }
 
     fn verify_signatures(&self, block: &Block, batches: &[Arc<PooledBatch>]) -> Result<(), String> {
-        let unverified: Vec<_> = batches.iter().filter(|pooled| pooled.get_validity() != Some(true)).collect();
-        let unverified_count: usize = unverified.iter().map(|pooled| pooled.get_transaction_count()).sum();
+        let unverified_count: usize = batches.iter().map(|pooled| pooled.get_unverified_count()).sum();
+        // The verifier threads work from the oldest batch, so this starts from the newest.
         let is_valid = if unverified_count < PARALLEL_VERIFICATION_THRESHOLD {
-            unverified.iter().all(|pooled| pooled.verify_signatures())
+            verify_group(batches)
         } else {
-            unverified.par_iter().all(|pooled| pooled.verify_signatures())
+            batches.par_iter().rev().all(|pooled| pooled.verify_signatures())
         };
         if !is_valid {
             return Err("a transaction has an invalid signature".into());

@@ -42,6 +42,11 @@ impl PooledBatch {
         self.has_valid_signatures.get().copied()
     }
 
+    /// Returns the number of signatures that remain to be verified.
+    pub(crate) fn get_unverified_count(&self) -> usize {
+        if self.get_validity().is_none() { self.get_transaction_count() } else { 0 }
+    }
+
     /// Verifies the signatures, unless they are verified already or another thread is verifying them.
     pub(crate) fn verify_signatures(&self) -> bool {
         *self.has_valid_signatures.get_or_init(|| verify_signatures(self.batch.get_entries(), rand::rng()).is_ok())
@@ -125,19 +130,28 @@ impl BatchPool {
         self.batches.remove(&evicted.batch.get_digest());
     }
 
-    /// Removes unverified batches from the verification queues, oldest first, until they hold `transaction_count`.
+    /// Returns whether the unverified batches hold `transaction_count` transactions, or one of them awaits its relay.
+    pub(crate) fn is_verification_due(&self, transaction_count: usize) -> bool {
+        let mut unverified_count = 0;
+        self.queues.values().flat_map(|queue| &queue.unverified).any(|pooled| {
+            unverified_count += pooled.get_unverified_count();
+            pooled.needs_relay || unverified_count >= transaction_count
+        })
+    }
+
+    /// Removes batches from the verification queues until they hold `transaction_count` unverified transactions.
     ///
-    /// Each origin contributes at most one batch per call.
+    /// The origin with the fewest waiting batches goes first, so a flood delays only its sender.
     pub(crate) fn take_unverified(&mut self, transaction_count: usize) -> Vec<Arc<PooledBatch>> {
-        let mut queues: Vec<_> = self.queues.values_mut().filter(|queue| !queue.unverified.is_empty()).collect();
-        queues.sort_by_key(|queue| queue.unverified.len());
-        let mut taken_count = 0;
-        let taken = queues.into_iter().map_while(|queue| {
-            let pooled = queue.unverified.pop_front_if(|_| taken_count < transaction_count)?;
-            taken_count += pooled.get_transaction_count();
-            Some(pooled)
-        });
-        taken.collect()
+        let (mut taken, mut taken_count) = (Vec::new(), 0);
+        while taken_count < transaction_count {
+            let queues = self.queues.values_mut().filter(|queue| !queue.unverified.is_empty());
+            let shortest = queues.min_by_key(|queue| (queue.unverified.len(), queue.unverified[0].arrival_ms));
+            let Some(pooled) = shortest.and_then(|queue| queue.unverified.pop_front()) else { break };
+            taken_count += pooled.get_unverified_count();
+            taken.push(pooled);
+        }
+        taken
     }
 
     /// Chooses verified batches outside `excluded` for a block, taking from the origins in turn.
