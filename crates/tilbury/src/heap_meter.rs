@@ -2,11 +2,13 @@
 
 #![expect(unsafe_code, reason = "`GlobalAlloc` is an unsafe trait")]
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
+use mimalloc::MiMalloc;
+
 #[global_allocator]
-static ALLOCATOR: CountingAllocator<System> = CountingAllocator(System);
+static ALLOCATOR: CountingAllocator<MiMalloc> = CountingAllocator(MiMalloc);
 
 thread_local! {
     /// The current and the peak bytes since the measurement started, or `None` outside a measurement.
