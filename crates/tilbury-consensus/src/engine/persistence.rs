@@ -10,6 +10,9 @@ use super::Consensus;
 use crate::block_tree::Stage;
 use crate::{DurableState, Effect, PersistId, SignedVote, SignerState, SigningStatus};
 
+/// Number of statements that wait for the disk. Beyond it the oldest is never signed.
+const MAX_UNSIGNED_STATEMENT_COUNT: usize = 64;
+
 #[derive(Debug, Default)]
 pub(super) struct PersistenceState {
     requested_id: PersistId,
@@ -20,7 +23,7 @@ pub(super) struct PersistenceState {
     /// The content of the earlier ones.
     written_state: Option<DurableState>,
     written_signer: Option<SignerState>,
-    /// Statements with the write that each waits for. The signer rule allows at most two per height.
+    /// Statements with the write that each waits for.
     unsigned_statements: VecDeque<(PersistId, Statement)>,
 }
 
@@ -57,6 +60,9 @@ impl Consensus {
             self.release_statement(statement);
         } else {
             self.persistence.unsigned_statements.push_back((self.persistence.get_next_id(), statement));
+        }
+        if self.persistence.unsigned_statements.len() > MAX_UNSIGNED_STATEMENT_COUNT {
+            self.persistence.unsigned_statements.pop_front();
         }
     }
 

@@ -55,7 +55,6 @@ impl Consensus {
             decided == vote && self.clock.get_elapsed_ms(decided_at) >= timeout_ms
         });
         has_timed_out
-            && !state.set.is_quorum(sum_stake(&|watermark| watermark == voted_watermark))
             && state.set.is_quorum(sum_stake(&|watermark| watermark == voted_watermark || is_blocked(watermark)))
     }
 }
