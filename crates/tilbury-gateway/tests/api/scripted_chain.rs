@@ -93,6 +93,8 @@ pub(crate) struct ScriptedChain {
     unfinalized_blocks: Vec<Arc<ExecutedBlock>>,
     /// The events that a restart repeats.
     pub(crate) finalizations: Vec<(Vec<Arc<ExecutedBlock>>, Arc<FinalityProof>)>,
+    /// When the gateway was told of the latest finalization.
+    pub(crate) last_finalization_time: Instant,
     next_salt: u64,
     http: reqwest::Client,
     directory: TempDir,
@@ -131,6 +133,7 @@ impl ScriptedChain {
             writer,
             unfinalized_blocks: Vec::new(),
             finalizations: Vec::new(),
+            last_finalization_time: Instant::now(),
             next_salt: 0,
             http: reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap(),
             directory,
@@ -258,6 +261,7 @@ impl ScriptedChain {
         self.ledger.finalize(&last.id.hash).unwrap();
         self.finalizations.push((blocks.clone(), proof.clone()));
         *self.node.state.lock() = (self.ledger.get_finalized_state(), Some(proof.clone()));
+        self.last_finalization_time = Instant::now();
         self.send_event(ChainEvent::Finalized { blocks, proof: Some(proof) }).await;
     }
 
