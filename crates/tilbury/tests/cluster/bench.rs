@@ -1,0 +1,104 @@
+//! The main job without faults.
+
+use std::process::Stdio;
+
+use serde_json::json;
+use tilbury_devnet::PortLease;
+
+use crate::workspace::{SMALL_CLUSTER, Workspace, assert_all_verified, list_values};
+
+#[test]
+fn verifies_every_transfer_across_handoffs() {
+    let workspace = Workspace::create();
+    workspace.write_file("network.json", json!({"regions": ["east", "west"], "round_trip_ms": [[2, 40], [40, 2]]}));
+    let report = workspace.run_bench("--duration-s 18 --network network.json --history history --plot latency.svg");
+    assert_all_verified(&report);
+    assert_eq!(list_values(&report["handoffs"], "swap_count")[..2], [1, 1]);
+    assert_eq!(report["handoff_count"], report["handoffs"].as_array().unwrap().len());
+    // A quorum of 3 seats spans both regions, and needs the proposal, the acks and the votes.
+    assert!(report["stages_ms"]["proposed_to_justified"]["p50"].as_f64().unwrap() >= 40.0);
+    for path in ["latency.svg", "history/manifest.json", "history/fleet-0.records", "history/consumers/bridge.json"] {
+        assert!(workspace.get_path().join(path).metadata().unwrap().len() > 100, "{path}");
+    }
+    assert_eq!(workspace.count_processes(), 0);
+}
+
+#[test]
+fn replays_retries_and_overdrafts_from_file() {
+    let workspace = Workspace::create();
+    let rows = [
+        "0,1,2,60,a",
+        "100,1,2,60,a",
+        "200,3,0,100,b",
+        "300,4,7,101,c",
+        "3000,1,5,60,d",
+        "6000,2,5,160,e",
+        "6500,3,0,100,b",
+    ];
+    workspace.write_file("transfers.csv", format!("at_ms,from,to,amount,memo\n{}", rows.join("\n")));
+    let report = workspace.run_bench("--transfers transfers.csv --initial-balance 100");
+    let counts = ["submitted_count", "verified_count", "rejected_count", "unresolved_count"].map(|key| &report[key]);
+    assert_eq!(counts, [5, 3, 2, 0]);
+    assert_eq!(report["rejection_counts"], json!({"insufficient_funds": 2}));
+    assert_eq!(report["harness"]["retry_count"], 2);
+}
+
+#[test]
+fn reports_burst_and_reconnection_with_commit_certificates_and_zipf_stakes() {
+    let report = Workspace::create().run_bench(
+        "--duration-s 14 --finality commit --stakes zipf --burst-transfers 500 --burst-at-ms 2000 \
+         --reconnect-terminals 10 --reconnect-at-ms 11000",
+    );
+    assert_all_verified(&report);
+    assert_eq!([&report["burst"]["submitted_count"], &report["burst"]["verified_count"]], [500, 500]);
+    assert!(report["reconnect_ms"]["max"].as_f64().unwrap() < f64::MAX);
+    assert_eq!(report["handoffs"][0]["swap_count"], 1);
+}
+
+#[test]
+fn parts_run_one_by_one_from_a_plan() {
+    let workspace = Workspace::create();
+    let port_lease = PortLease::acquire(21).unwrap();
+    let plan = workspace.run_json_command(&format!(
+        "bench plan --plan plan.json {SMALL_CLUSTER} --terminals 20 --rate 50 --duration-s 6 --drain-timeout-s 10 \
+         --load-shards 2 --validator-hosts 127.0.0.1,localhost --gateway-hosts localhost --base-port {} \
+         --genesis-delay-s 0 --start-delay-s 8",
+        port_lease.get_ports()[0]
+    ));
+    assert_eq!([&plan["load_shard_count"], &plan["fleet_shard_count"]], [2, 1]);
+    let parts = [
+        "nodes --host 127.0.0.1 --dir first",
+        "nodes --host localhost --dir second",
+        "load --shard 0",
+        "load --shard 1",
+        "fleet",
+    ];
+    let start_part = |(index, part)| {
+        let arguments = format!("bench {part} --plan plan.json --output results/{index}");
+        workspace.build_command(&arguments).stdout(Stdio::null()).spawn().unwrap()
+    };
+    let children: Vec<_> = parts.into_iter().enumerate().map(start_part).collect();
+    children.into_iter().for_each(|mut child| assert!(child.wait().unwrap().success()));
+    assert_all_verified(&workspace.run_json_command("bench report --plan plan.json results"));
+    let message =
+        workspace.run_failing_command("bench report --plan plan.json results/0 results/1 results/2 results/4");
+    assert_eq!(message, "error: 1 of 2 load shards have a result file\n");
+}
+
+#[test]
+fn names_the_cause_of_invalid_input() {
+    let workspace = Workspace::create();
+    workspace.write_file("faults.json", json!([{"at_ms": 0, "action": "kill", "nodes": ["gateway-2"]}]));
+    workspace.write_file("transfers.csv", "at_ms,from,to,amount,memo\n0,1,2,1.50,a");
+    for (arguments, expected_message) in [
+        ("--swaps 2", "--swaps 2 exceeds a third of --validators 4 or --standby 1"),
+        ("--faults faults.json", "faults.json: fault at index 0: the cluster has no process gateway-2"),
+        ("--transfers transfers.csv", "transfers.csv: line 2: amount is \"1.50\", expected an integer"),
+        ("--network missing.json", "cannot read missing.json"),
+        ("--report missing/report.json", "the directory of missing/report.json does not exist"),
+        ("--history .", "the directory . is not empty"),
+    ] {
+        let message = workspace.run_failing_command(&format!("bench {SMALL_CLUSTER} --terminals 20 {arguments}"));
+        assert!(message.starts_with(&format!("error: {expected_message}")), "{message}");
+    }
+}

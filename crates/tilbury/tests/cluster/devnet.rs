@@ -1,0 +1,53 @@
+//! A cluster that stays up, with faults by hand.
+
+use serde_json::Value;
+
+use crate::workspace::{SMALL_CLUSTER, Workspace, list_values, wait_until};
+
+fn fetch_node(workspace: &Workspace, name: &str) -> Value {
+    let status = workspace.run_json_command("devnet status --dir net");
+    status["nodes"].as_array().unwrap().iter().find(|node| node["name"] == name).unwrap().clone()
+}
+
+/// Waits until `name` has finalized a block that `gateway-0` has not finalized now.
+fn wait_for_progress(workspace: &Workspace, name: &str) {
+    let height = fetch_node(workspace, "gateway-0")["finalized_height"].as_u64().unwrap();
+    wait_until(|| fetch_node(workspace, name)["finalized_height"].as_u64() > Some(height));
+}
+
+#[test]
+fn printed_commands_work_and_payment_survives_down_and_up() {
+    let workspace = Workspace::create();
+    let text = workspace.run_command(&format!("devnet up --dir net {SMALL_CLUSTER}"));
+    let commands: Vec<_> = text.lines().filter_map(|line| line.strip_prefix("  tilbury ")).collect();
+    let [transfer, terminal, light_init, light_sync, down] = commands[..] else { panic!("{text}") };
+    workspace.run_command(transfer);
+    workspace.run_command(down);
+    assert_eq!(workspace.count_processes(), 0);
+    workspace.run_command("devnet up --dir net");
+    let releases = workspace.run_command(&format!("{terminal} --until-sequence 1"));
+    assert!(releases.contains("released #1: 12.50 USD"), "{releases}");
+    workspace.run_command(light_init);
+    workspace.run_command(light_sync);
+    wait_until(|| fetch_node(&workspace, "validator-4")["seat"].is_u64());
+}
+
+#[test]
+fn nodes_recover_from_each_fault() {
+    let workspace = Workspace::create();
+    let status = workspace.run_json_command(&format!("devnet up --dir net {SMALL_CLUSTER} --swaps 0"));
+    assert_eq!(list_values(&status["nodes"], "role"), [["validator"; 5].as_slice(), &["gateway"; 2]].concat());
+    let run_fault = |action: &str| workspace.run_command(&format!("devnet {action} validator-1 --dir net"));
+    for (fault, expected_state, inverse) in [("pause", "paused", "resume"), ("kill", "down", "restart")] {
+        run_fault(fault);
+        wait_until(|| fetch_node(&workspace, "validator-1")["state"] == expected_state);
+        wait_for_progress(&workspace, "gateway-0");
+        run_fault(inverse);
+        wait_for_progress(&workspace, "validator-1");
+    }
+    run_fault("wipe");
+    wait_until(|| fetch_node(&workspace, "validator-1")["is_fenced"] == true);
+    wait_until(|| fetch_node(&workspace, "validator-1")["is_fenced"] == false);
+    let message = workspace.run_failing_command("devnet kill validator-5 --dir net");
+    assert_eq!(message, "error: the devnet has no node validator-5\n");
+}

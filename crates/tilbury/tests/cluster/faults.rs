@@ -1,0 +1,77 @@
+//! The main job under faults. `run_bench` asserts that the report has no violation.
+
+use serde_json::{Value, json};
+
+use crate::workspace::{Workspace, assert_all_verified, list_values};
+
+fn run_with_faults(duration_s: u64, faults: Value) -> Value {
+    let workspace = Workspace::create();
+    workspace.write_file("faults.json", faults);
+    workspace.run_bench(&format!("--duration-s {duration_s} --faults faults.json"))
+}
+
+#[track_caller]
+fn assert_all_caught_up(report: &Value) {
+    let catch_up_times_ms = list_values(&report["restarts"], "catch_up_ms");
+    assert!(catch_up_times_ms.iter().all(|time_ms| time_ms.as_f64().unwrap() < f64::MAX), "{}", report["restarts"]);
+}
+
+#[test]
+fn killed_and_wiped_nodes_catch_up() {
+    let report = run_with_faults(
+        22,
+        json!([
+            {"at_ms": 1000, "action": "kill", "nodes": ["seat-2"]},
+            {"at_ms": 9000, "action": "restart", "nodes": ["seat-2"]},
+            {"at_ms": 12000, "action": "wipe", "nodes": ["gateway-1"]},
+            {"at_ms": 15000, "action": "wipe", "nodes": ["validator-3"]},
+        ]),
+    );
+    assert_all_verified(&report);
+    assert_all_caught_up(&report);
+    assert_eq!(list_values(&report["restarts"], "name"), ["validator-2", "gateway-1", "validator-3"]);
+}
+
+#[test]
+fn terminals_and_bridge_act_once_across_their_own_and_their_gateways_deaths() {
+    let kill_at = |at_ms, nodes| json!({"at_ms": at_ms, "action": "kill", "nodes": nodes, "duration_ms": 700});
+    let mut faults: Vec<_> = (1..6).map(|index| kill_at(index * 1900, json!(["bridge", "terminal-0"]))).collect();
+    faults.push(json!({"at_ms": 5000, "action": "kill", "nodes": ["gateway-0"]}));
+    let report = run_with_faults(12, json!(faults));
+    assert_all_verified(&report);
+    assert_eq!(report["faults"].as_array().unwrap().len(), 11);
+}
+
+#[test]
+fn final_transfers_survive_restart_of_everyone_at_a_handoff() {
+    let report = run_with_faults(18, json!([{"at_height": 29, "action": "restart_all"}]));
+    assert_all_verified(&report);
+    assert_all_caught_up(&report);
+    assert_eq!(report["restarts"].as_array().unwrap().len(), 7);
+}
+
+#[test]
+fn nothing_is_final_without_a_quorum() {
+    let report = run_with_faults(
+        20,
+        json!([
+            {"at_ms": 1000, "action": "kill", "nodes": ["seat-1", "seat-2"]},
+            {"at_ms": 6000, "action": "restart", "nodes": ["seat-1", "seat-2"]},
+            {"at_height": 40, "action": "partition", "nodes": ["seat-0", "seat-3", "gateway-0"], "duration_ms": 4000},
+        ]),
+    );
+    assert_all_verified(&report);
+    let losses = report["quorum_losses"].as_array().unwrap();
+    assert_eq!(losses.len(), 2, "{losses:?}");
+    for loss in losses {
+        assert!(loss["finalized_block_count"].as_u64().unwrap() <= 1, "{loss}");
+        assert!(loss["resume_ms"].as_f64().unwrap() < f64::MAX, "{loss}");
+    }
+}
+
+#[test]
+fn finality_continues_with_votes_that_miss_the_next_header() {
+    let report = run_with_faults(10, json!([{"at_ms": 0, "action": "delay_votes", "delay_ms": 140}]));
+    assert_all_verified(&report);
+    assert!(report["late_attestation_ratio"].as_f64().unwrap() > 0.5, "{}", report["late_attestation_ratio"]);
+}

@@ -1,0 +1,7 @@
+//! End-to-end tests of `bench`, `demo` and `devnet`, on small clusters of real processes.
+
+mod bench;
+mod cleanup;
+mod devnet;
+mod faults;
+mod workspace;

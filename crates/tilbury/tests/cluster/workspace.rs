@@ -1,0 +1,122 @@
+//! A temporary directory in which a test runs `tilbury`.
+
+use std::path::Path;
+use std::process::{Command, Output};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, Signal, System, UpdateKind};
+use tempfile::TempDir;
+
+/// A chain whose terms start at the heights 28, 52, 76, ..., about every 6 s.
+pub(crate) const SMALL_CLUSTER: &str =
+    "--validators 4 --standby 1 --gateways 2 --accounts 1000 --slot-ms 250 --epoch-length 24 --switch-delay 4";
+const SMALL_WORKLOAD: &str = "--terminals 20 --rate 50 --seed 1";
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// Below this number of cores, the tests run one at a time, so that no cluster misses slots because of another.
+const MIN_PARALLEL_CORE_COUNT: usize = 8;
+
+static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+
+pub(crate) struct Workspace {
+    directory: TempDir,
+    _lock: Option<MutexGuard<'static, ()>>,
+}
+
+impl Workspace {
+    pub(crate) fn create() -> Self {
+        let is_exclusive = std::thread::available_parallelism().unwrap().get() < MIN_PARALLEL_CORE_COUNT;
+        let _lock = is_exclusive.then(|| CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner));
+        Self { directory: TempDir::new().unwrap(), _lock }
+    }
+
+    pub(crate) fn get_path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub(crate) fn write_file(&self, name: &str, content: impl ToString) {
+        std::fs::write(self.get_path().join(name), content.to_string()).unwrap();
+    }
+
+    /// Returns the command with the space-separated `arguments`. Its temporary files go to this directory too.
+    pub(crate) fn build_command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tilbury"));
+        command.args(arguments.split_whitespace()).current_dir(self.get_path()).env("TMPDIR", self.get_path());
+        command
+    }
+
+    /// Runs a command that must succeed, and returns its standard output.
+    pub(crate) fn run_command(&self, arguments: &str) -> String {
+        let Output { status, stdout, stderr } = self.build_command(arguments).output().unwrap();
+        let stdout = String::from_utf8(stdout).unwrap();
+        assert!(status.success(), "{arguments}\n{stdout}\n{}", String::from_utf8_lossy(&stderr));
+        stdout
+    }
+
+    pub(crate) fn run_json_command(&self, arguments: &str) -> Value {
+        serde_json::from_str(&self.run_command(&format!("{arguments} --json"))).unwrap()
+    }
+
+    /// Runs a command that must fail, and returns its standard error.
+    pub(crate) fn run_failing_command(&self, arguments: &str) -> String {
+        let output = self.build_command(arguments).output().unwrap();
+        assert!(!output.status.success(), "{arguments} succeeded");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    /// Runs `bench` on the small cluster, and returns a report without violations.
+    pub(crate) fn run_bench(&self, arguments: &str) -> Value {
+        self.run_command(&format!("bench {SMALL_CLUSTER} {SMALL_WORKLOAD} {arguments} --report report.json"));
+        let report: Value =
+            serde_json::from_slice(&std::fs::read(self.get_path().join("report.json")).unwrap()).unwrap();
+        assert_eq!(report["violations"], serde_json::json!([]));
+        report
+    }
+
+    fn visit_processes(&self, mut visit_process: impl FnMut(&sysinfo::Process)) {
+        let mut system = System::new().unwrap();
+        let refresh_kind = ProcessRefreshKind::nothing().without_tasks().with_cwd(UpdateKind::Always);
+        system.refresh_processes_specifics(ProcessesToUpdate::All, false, refresh_kind);
+        let directory = self.get_path().canonicalize().unwrap();
+        system.processes().values().filter(|process| process.cwd() == Some(&directory)).for_each(&mut visit_process);
+    }
+
+    /// Returns the number of live processes that descend from the commands of this workspace.
+    pub(crate) fn count_processes(&self) -> usize {
+        let mut process_count = 0;
+        self.visit_processes(|_| process_count += 1);
+        process_count
+    }
+}
+
+impl Drop for Workspace {
+    /// Ends what a failed test left running.
+    fn drop(&mut self) {
+        self.visit_processes(|process| _ = process.kill_with(Signal::Kill));
+    }
+}
+
+#[track_caller]
+pub(crate) fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition is false after {WAIT_TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Returns the values of `key` in the objects of `list`.
+pub(crate) fn list_values(list: &Value, key: &str) -> Vec<Value> {
+    list.as_array().unwrap().iter().map(|item| item[key].clone()).collect()
+}
+
+/// Asserts that the recipients verified every transfer of `report` except the overdrafts.
+#[track_caller]
+pub(crate) fn assert_all_verified(report: &Value) {
+    let overdraft_count = report["rejection_counts"]["insufficient_funds"].as_u64().unwrap_or(0);
+    assert_eq!(report["rejected_count"], overdraft_count);
+    assert_eq!(report["unresolved_count"], 0);
+    assert_eq!(report["verified_count"], report["submitted_count"].as_u64().unwrap() - overdraft_count);
+    assert_ne!(report["verified_count"], 0);
+}
