@@ -1,0 +1,36 @@
+"""P2: the chain holds every transfer that a payer was told is final, and only submitted ones."""
+
+import struct
+from functools import partial
+
+from ..history import History, RecordKind, read_records
+from ..protocol.encoding import decode
+from ..protocol.transactions import read_transaction
+from ..report import Report, Rule
+from .chain import Outcomes
+
+_SUBMITTED_PREFIX_LENGTH = 8 + 8 + 4 + 4
+_REPORTED_FINAL_LAYOUT = struct.Struct("<Q32sQH")
+
+
+def check_payers(history: History, outcomes: Outcomes, report: Report) -> None:
+    read_submission = partial(read_transaction, chain_id=history.genesis.chain_id)
+    submitted_ids = set()
+    for path in history.load_paths:
+        for kind, fields in read_records(path):
+            if kind == RecordKind.SUBMITTED:
+                submitted_ids.add(decode(fields[_SUBMITTED_PREFIX_LENGTH:], read_submission).id)
+            elif kind == RecordKind.REPORTED_FINAL:
+                time_us, transaction_id, height, code = _REPORTED_FINAL_LAYOUT.unpack(fields)
+                report.counts["reported_final_count"] += 1
+                outcome = outcomes.heights_and_codes.get(transaction_id)
+                if outcome != (height, code):
+                    report.add_violation(
+                        Rule.LOST_TRANSFER,
+                        f"{transaction_id.hex()} was reported at {history.format_time(time_us)} "
+                        f"with height and code {height, code}, but the chain has {outcome}",
+                    )
+    report.counts["submitted_count"] = len(submitted_ids)
+    report.counts["unexecuted_count"] = len(submitted_ids - outcomes.heights_and_codes.keys())
+    for transaction_id in outcomes.heights_and_codes.keys() - submitted_ids:
+        report.add_violation(Rule.UNSUBMITTED_TRANSFER, f"no payer sent {transaction_id.hex()}")

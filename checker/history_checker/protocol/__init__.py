@@ -1,0 +1,1 @@
+"""The protocol, implemented from docs/protocol.md and docs/ledger.md alone."""

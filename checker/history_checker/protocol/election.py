@@ -1,0 +1,82 @@
+"""The election of the next validator set."""
+
+from .staking_state import Candidate, StakingState
+from .validator_set import Seat, ValidatorSet
+
+
+def _rank_contenders(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> list[Candidate]:
+    ranking = sorted(
+        (
+            candidate
+            for candidate in state.candidates.values()
+            if candidate.vote_key
+            and not candidate.is_jailed
+            and candidate.stake >= state.parameters.minimum_stake
+        ),
+        key=lambda candidate: (-candidate.stake, candidate.owner),
+    )
+    flags = zip(state.validator_set.seats, state.open_term.has_proposed, strict=True)
+    if not state.validator_set.has_quorum({seat.vote_key for seat, flag in flags if flag}):
+        return ranking
+    allowance = state.validator_set.total_stake // 3
+    demoted_owners = set()
+    for candidate in reversed(ranking):
+        seat = seats_by_owner.get(candidate.owner)
+        if seat is None or state.is_ready(seat.vote_key) or state.is_ready(candidate.vote_key):
+            continue
+        if seat.stake <= allowance:
+            allowance -= seat.stake
+            demoted_owners.add(candidate.owner)
+    return sorted(ranking, key=lambda candidate: candidate.owner in demoted_owners)
+
+
+def _select_seats(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> dict[bytes, Seat]:
+    """Return the new seat of each selected owner, in the order of selection."""
+    selected: dict[bytes, Seat] = {}
+    swap_count = 0
+    for candidate in _rank_contenders(state, seats_by_owner):
+        if len(selected) == state.parameters.seat_count:
+            break
+        seat = seats_by_owner.get(candidate.owner)
+        if (
+            state.is_ready(candidate.vote_key)
+            and (seat is None or seat.vote_key != candidate.vote_key)
+            and swap_count < state.parameters.max_swap_count
+        ):
+            swap_count += 1
+            selected[candidate.owner] = Seat(candidate.vote_key, candidate.stake)
+        elif seat is not None:
+            selected[candidate.owner] = Seat(seat.vote_key, candidate.stake)
+    return selected
+
+
+def _elect_set(state: StakingState) -> ValidatorSet:
+    incumbent_seats = {
+        state.vote_keys[seat.vote_key].owner: seat
+        for seat in state.validator_set.seats
+        if not state.vote_keys[seat.vote_key].is_slashed
+    }
+    selected = _select_seats(state, incumbent_seats)
+    newcomers = (seat for owner, seat in selected.items() if owner not in incumbent_seats)
+    positions: list[Seat | None] = []
+    for old_seat in state.validator_set.seats:
+        owner = state.vote_keys[old_seat.vote_key].owner
+        is_kept = owner in incumbent_seats and owner in selected
+        positions.append(selected[owner] if is_kept else next(newcomers, None))
+    seats = [seat for seat in positions if seat is not None] + list(newcomers)
+    if seats:
+        result = ValidatorSet(seats)
+        if result.has_quorum(set(filter(state.is_ready, result.vote_keys))):
+            return result
+    return state.validator_set
+
+
+def run_election(state: StakingState) -> None:
+    state.elected_set = _elect_set(state)
+    state.elected_term += 1
+    for seat in state.elected_set.seats:
+        state.vote_keys[seat.vote_key].last_seated_term = state.elected_term
+        candidate = state.get_candidate(seat.vote_key)
+        for entry in candidate.unbonding:
+            if seat.stake > candidate.stake and entry.last_term == state.elected_term - 1:
+                entry.last_term = state.elected_term
