@@ -32,8 +32,11 @@ pub enum VerifyError {
         "client is frozen by conflicting proofs: export them, then import a checkpoint file signed by the operator"
     )]
     Frozen,
-    /// A header's timestamp is beyond the clock drift.
-    #[error("header timestamp_ms {timestamp_ms} is more than {max_clock_drift_ms} ms after now_ms {now_ms}")]
+    /// The timestamp of the proof's header, or of the finalized header, is beyond the clock drift.
+    #[error(
+        "header timestamp_ms {timestamp_ms} is more than {max_clock_drift_ms} ms after now_ms {now_ms}: check the \
+         local clock"
+    )]
     HeaderFromFuture {
         /// The header's timestamp.
         timestamp_ms: u64,

@@ -90,7 +90,9 @@ impl Rules<'_> {
 
     pub(crate) fn check_timestamp(&self, header: &Header) -> Result<VerifiedHeader, VerifyError> {
         let block = VerifiedHeader::new(header.clone(), &self.client.parameters);
-        let (timestamp_ms, max_clock_drift_ms) = (block.get_timestamp_ms(), self.client.settings.max_clock_drift_ms);
+        // A clock that was reset to before the finalized header would make an expired set look current.
+        let timestamp_ms = block.get_timestamp_ms().max(self.client.trusted.finalized.get_timestamp_ms());
+        let max_clock_drift_ms = self.client.settings.max_clock_drift_ms;
         if timestamp_ms > self.now_ms.saturating_add(max_clock_drift_ms) {
             return Err(VerifyError::HeaderFromFuture { timestamp_ms, now_ms: self.now_ms, max_clock_drift_ms });
         }

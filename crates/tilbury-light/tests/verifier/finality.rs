@@ -4,7 +4,7 @@ use tilbury_light::test_chain::{Churn, TestChain};
 use tilbury_light::{DEFAULT_MAX_CLOCK_DRIFT_MS, LightClient, Recovery, VerifyError};
 use tilbury_types::{
     Attestation, BlsError, BlsSignature, ChainParameters, FinalityCertificate, FinalityProof, Height, Proof,
-    QuorumError, SeatIndex, SignerBitmap, Stake, Statement, Term, Vote,
+    QuorumError, SeatIndex, SignerBitmap, Slot, Stake, Statement, Term, Vote,
 };
 
 use crate::support::*;
@@ -141,6 +141,20 @@ fn refuses_header_beyond_the_clock_drift() {
         VerifyError::HeaderFromFuture { timestamp_ms, now_ms, max_clock_drift_ms: DEFAULT_MAX_CLOCK_DRIFT_MS }
     );
     chain.create_client().verify_finality(&proof, now_ms + 1).unwrap();
+}
+
+#[test]
+fn refuses_backdated_header_when_the_clock_is_behind_the_finalized_header() {
+    let mut chain = build_chain(Churn::Pool, 160);
+    let mut client = chain.create_client();
+    client.verify_finality(&chain.prove_finality(Height(150)), chain.get_time_ms()).unwrap();
+    let backdated_height = chain.append_edited_block(Vec::new(), |header| header.slot = Slot(1));
+    chain.append_block(Vec::new());
+    let (timestamp_ms, now_ms) = (GENESIS_TIME_MS + 150 * 750, GENESIS_TIME_MS + 750);
+    assert_eq!(
+        get_refusal(&client, |client| client.verify_finality(&chain.prove_finality(backdated_height), now_ms)),
+        VerifyError::HeaderFromFuture { timestamp_ms, now_ms, max_clock_drift_ms: DEFAULT_MAX_CLOCK_DRIFT_MS }
+    );
 }
 
 #[test]
