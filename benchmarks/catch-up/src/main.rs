@@ -1,6 +1,7 @@
 //! Runs `tilbury bench-catch-up` and Tendermint's verifier alternately over the same sequence of validator sets.
 
 mod tendermint_chain;
+mod tendermint_signing;
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};

@@ -11,17 +11,16 @@ use anyhow::{Result, anyhow, bail};
 use cpu_time::ThreadTime;
 use rayon::prelude::*;
 use tendermint::block::signed_header::SignedHeader;
-use tendermint::{Time, validator};
+use tendermint::validator;
 use tendermint_light_client_verifier::options::Options;
 use tendermint_light_client_verifier::types::{TrustThreshold, TrustedBlockState, UntrustedBlockState};
 use tendermint_light_client_verifier::{ProdVerifier, Verdict, Verifier};
 use tendermint_proto::Protobuf;
 use tendermint_proto::v0_38::types::{SignedHeader as RawSignedHeader, ValidatorSet as RawValidatorSet};
-use tendermint_testgen::{Commit, Generator, Header, Validator};
 
 use crate::Cost;
+use crate::tendermint_signing::{get_block_time, sign_block};
 
-const START_TIME_S: i64 = 1_800_000_000;
 const TRUSTING_PERIOD: Duration = Duration::from_secs(14 * 24 * 60 * 60);
 
 /// A signed header and its validator set, in Protocol Buffers.
@@ -39,30 +38,14 @@ pub(crate) struct TendermintChain {
     blocks: Vec<EncodedBlock>,
 }
 
-fn get_block_time(index: usize) -> Result<Time> {
-    Ok(Time::from_unix_timestamp(START_TIME_S + index as i64, 0)?)
-}
-
-fn build_validators(members: &[u32]) -> Vec<Validator> {
-    members.iter().map(|member| Validator::new(&member.to_string()).voting_power(100)).collect()
-}
-
 impl TendermintChain {
     /// Builds one block per entry of `sets`, signed by all of its members.
     pub(crate) fn generate(sets: &[Vec<u32>]) -> Result<Self> {
         let generate_block = |(index, members): (usize, &Vec<u32>)| {
-            let validators = build_validators(members);
-            let header = Header::new(&validators)
-                .next_validators(&build_validators(sets.get(index + 1).unwrap_or(members)))
-                .height(index as u64 + 1)
-                .time(get_block_time(index)?);
-            // A header that is not the first must name a parent. The verifier does not follow that link.
-            let header = if index == 0 { header } else { header.last_block_id_hash(tendermint::Hash::Sha256([1; 32])) };
-            let commit = Commit::new(header.clone(), 1).generate()?;
-            let infos = validators.iter().map(Generator::generate).collect::<Result<_, _>>()?;
+            let (signed_header, validators) = sign_block(index, members, sets.get(index + 1).unwrap_or(members))?;
             Ok(EncodedBlock {
-                signed_header: Protobuf::<RawSignedHeader>::encode_vec(SignedHeader::new(header.generate()?, commit)?),
-                validators: Protobuf::<RawValidatorSet>::encode_vec(validator::Set::without_proposer(infos)),
+                signed_header: Protobuf::<RawSignedHeader>::encode_vec(signed_header),
+                validators: Protobuf::<RawValidatorSet>::encode_vec(validators),
             })
         };
         Ok(Self { blocks: sets.par_iter().enumerate().map(generate_block).collect::<Result<_>>()? })
