@@ -11,6 +11,7 @@ mod flush_schedule;
 mod gossip;
 mod operations;
 mod pool;
+mod signatures;
 mod submission;
 mod verifier;
 

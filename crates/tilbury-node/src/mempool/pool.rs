@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use tilbury_types::{Batch, Hash, MAX_BLOCK_BATCH_COUNT, MAX_VALIDITY_MS, NetworkKey, verify_signatures};
+use tilbury_types::{Batch, Hash, MAX_BLOCK_BATCH_COUNT, MAX_VALIDITY_MS, NetworkKey};
+
+use super::signatures::are_signatures_valid;
 
 /// Maximum number of final blocks whose batches stay available to peers that are slightly behind.
 const MAX_RECENT_BLOCK_COUNT: usize = 32;
@@ -49,7 +51,7 @@ impl PooledBatch {
 
     /// Verifies the signatures, unless they are verified already or another thread is verifying them.
     pub(crate) fn verify_signatures(&self) -> bool {
-        *self.has_valid_signatures.get_or_init(|| verify_signatures(self.batch.get_entries(), rand::rng()).is_ok())
+        *self.has_valid_signatures.get_or_init(|| are_signatures_valid(self.batch.get_entries()))
     }
 
     /// Records that the caller has verified all signatures.

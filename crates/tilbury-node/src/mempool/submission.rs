@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tilbury_types::{BatchEntry, Transaction, TransactionError, TransactionId, verify_signatures};
+use tilbury_types::{BatchEntry, Transaction, TransactionError, TransactionId};
 
+use super::signatures::are_signatures_valid;
 use crate::SubmitError;
 use crate::clock::get_time_ms;
 use crate::context::Context;
@@ -66,7 +67,7 @@ fn verify_transactions(context: &Context, transactions: Vec<Transaction>) -> Vec
         entry.get_transaction().body.check_window(now_ms).map(|()| entry)
     };
     let entries: Vec<_> = transactions.into_iter().map(check_transaction).collect();
-    if entries.len() > 1 && verify_signatures(entries.iter().flatten(), rand::rng()).is_ok() {
+    if entries.len() > 1 && are_signatures_valid(entries.iter().flatten()) {
         return entries;
     }
     entries.into_iter().map(|entry| entry.and_then(|entry| entry.verify_signature().map(|()| entry))).collect()

@@ -6,16 +6,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tilbury_types::{ChainParameters, verify_signatures};
+use tilbury_types::ChainParameters;
 
 use super::PooledBatch;
 use super::gossip::relay_batch;
+use super::signatures::are_signatures_valid;
 use crate::clock::get_time_ms;
 use crate::context::Context;
 use crate::{NodeError, telemetry};
 
 /// Number of signatures from which a larger group is little cheaper per signature.
 pub(super) const VERIFICATION_GROUP_SIZE: usize = 512;
+/// Number of signatures from which a group takes no further batch, so that the other threads share a backlog.
+const MAX_GROUP_SIZE: usize = 2048;
 /// Time before the start of a slot from which every batch is verified on arrival.
 const EAGER_INTERVAL: Duration = Duration::from_millis(30);
 /// Time after which an idle thread checks whether the node has stopped.
@@ -34,7 +37,7 @@ pub(super) fn verify_batches(context: &Context) -> Result<(), NodeError> {
     while !context.stop_token.is_cancelled() {
         let accumulation_time = get_accumulation_time(&context.genesis.parameters);
         let group = match accumulation_time.is_zero() || batches.pool.is_verification_due(VERIFICATION_GROUP_SIZE) {
-            true => batches.pool.take_unverified(VERIFICATION_GROUP_SIZE),
+            true => batches.pool.take_unverified(MAX_GROUP_SIZE),
             false => Vec::new(),
         };
         if group.is_empty() {
@@ -63,7 +66,7 @@ fn handle_result(context: &Context, pooled: &PooledBatch) {
 pub(crate) fn verify_group(group: &[Arc<PooledBatch>]) -> bool {
     let unverified: Vec<_> = group.iter().filter(|pooled| pooled.get_validity().is_none()).collect();
     let entries = unverified.iter().flat_map(|pooled| pooled.batch.get_entries());
-    if unverified.len() > 1 && verify_signatures(entries, rand::rng()).is_ok() {
+    if unverified.len() > 1 && are_signatures_valid(entries) {
         unverified.iter().for_each(|pooled| pooled.mark_valid());
     }
     group.iter().filter(|pooled| !pooled.verify_signatures()).count() == 0
