@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tilbury_light::VerifiedReceipts;
-use tilbury_types::{Action, AssetRecord, Ed25519SecretKey, STAKING_ASSET, Transaction, TransactionId, encode};
+use tilbury_types::{Action, AssetRecord, Ed25519SecretKey, Transaction, TransactionId, encode};
 use tokio::time::{Instant, sleep};
 
 use crate::{ClientError, GatewayPool, QueryClient, QueryConfig, get_unix_time_ms, limit_response_time};
@@ -45,7 +45,7 @@ pub async fn execute_action(
     key: &Ed25519SecretKey,
     action: Action,
 ) -> Result<VerifiedReceipts, ActionError> {
-    let fee_asset = if let Action::Transfer(transfer) = &action { transfer.asset } else { STAKING_ASSET };
+    let fee_asset = action.get_fee_asset();
     let (account, _) = client.fetch_settled_account(&key.get_address()).await?;
     let balance = account.get_record().map(|record| record.get_balance(fee_asset)).unwrap_or_default();
     if let Some(asset) = assets.get(usize::from(fee_asset.0)).filter(|asset| balance < asset.fee) {

@@ -29,6 +29,8 @@ pub(crate) struct Finalization {
 pub(crate) enum StorageJob {
     /// See [`tilbury_consensus::Effect::Persist`].
     Persist { id: PersistId, blocks: Vec<StoredBlock>, state: Option<Vec<u8>>, signer_state: Option<SignerState> },
+    /// Writes a large block while it executes, so that its `Persist` finds it on disk.
+    Prepare(Box<StoredBlock>),
     /// Appends the blocks, unless they are stored already, and marks them final.
     Finalize(Finalization),
     /// Replaces the log with the single block of a downloaded snapshot.
@@ -105,6 +107,10 @@ impl StorageWorker {
                 state.iter().try_for_each(|state| log.append_state(state))?;
                 completions.persist_id = Some(id);
                 completions.signer_state = signer_state.or(completions.signer_state);
+            }
+            StorageJob::Prepare(stored) => {
+                log.append_block(&stored.block, &stored.batches)?;
+                completions.needs_sync = true;
             }
             StorageJob::Finalize(finalization) => {
                 for FinalBlock { stored, .. } in &finalization.blocks {

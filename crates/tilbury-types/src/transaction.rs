@@ -114,6 +114,16 @@ pub enum Action {
     Staking(StakingAction),
 }
 
+impl Action {
+    /// Returns the asset in which the sender pays the fee.
+    pub fn get_fee_asset(&self) -> AssetId {
+        match self {
+            Self::Transfer(transfer) => transfer.asset,
+            Self::Staking(_) => crate::STAKING_ASSET,
+        }
+    }
+}
+
 /// The part of a transaction that its ID covers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TransactionBody {

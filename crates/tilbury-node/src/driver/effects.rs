@@ -15,6 +15,9 @@ use crate::executor::ExecutorJob;
 use crate::storage_worker::{FinalBlock, Finalization, StorageJob};
 use crate::{ChainEvent, NodeError, TraceEvent, mempool};
 
+/// Number of transactions from which writing a block takes longer than an additional fsync.
+const MIN_EARLY_WRITE_COUNT: usize = 10_000;
+
 impl Driver {
     pub(super) fn execute_effect(&mut self, effect: Effect) -> Result<(), NodeError> {
         match effect {
@@ -35,7 +38,10 @@ impl Driver {
                 // A block that this node built is held without its proposer's signature until now.
                 held.block = block.clone();
                 let batches = held.list_batches();
+                let transaction_count: usize = batches.iter().map(|pooled| pooled.get_transaction_count()).sum();
+                let large_block = (transaction_count >= MIN_EARLY_WRITE_COUNT).then(|| Box::new(held.to_stored()));
                 self.send_to_executor(ExecutorJob::Execute { hash, block, batches })?;
+                large_block.into_iter().try_for_each(|stored| self.send_to_storage(StorageJob::Prepare(stored)))?;
             }
             Effect::BuildBlock(template) => {
                 let excluded_digests = self.held.collect_branch_digests(&template.parent.hash);

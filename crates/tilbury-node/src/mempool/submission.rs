@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tilbury_types::{BatchEntry, Transaction, TransactionError, TransactionId};
+use tilbury_ledger::FinalizedState;
+use tilbury_types::{BatchEntry, Transaction, TransactionBody, TransactionError, TransactionId};
 
 use super::signatures::are_signatures_valid;
 use crate::SubmitError;
@@ -35,29 +36,36 @@ pub(crate) async fn submit_transactions(context: &Arc<Context>, transactions: Ve
 }
 
 fn admit_chunk(context: &Context, transactions: Vec<Transaction>) -> Vec<SubmitResult> {
-    if let Err(error) = check_capacity(context) {
-        return vec![Err(error); transactions.len()];
+    let block_count = context.genesis.parameters.max_block_transaction_count as usize;
+    let backlog_count = context.mempool.backlog_count.load(Ordering::Relaxed);
+    if !context.status.borrow().is_caught_up {
+        return vec![Err(SubmitError::NotCaughtUp); transactions.len()];
     }
-    let entries = verify_transactions(context, transactions);
+    // At full blocks the backlog peaks at one block plus what arrives while that block travels and executes.
+    if backlog_count >= 2 * block_count {
+        return vec![Err(SubmitError::Overloaded); transactions.len()];
+    }
+    // A transaction without the funds for its fee takes block space for free. The finalized state is a few blocks old,
+    // so it decides only when space is scarce, and the refusal is one that clients retry.
+    let funded_state = context.get_finalized_state().filter(|_| backlog_count >= block_count);
+    let check_funds = |entry: BatchEntry| match &funded_state {
+        Some(state) if !can_pay_fee(context, state, &entry.get_transaction().body) => Err(SubmitError::Overloaded),
+        _ => Ok(entry),
+    };
+    let entries: Vec<_> =
+        verify_transactions(context, transactions).into_iter().map(|entry| check_funds(entry?)).collect();
     let mut admission = context.mempool.admission.lock();
-    let admit_entry = |entry: Result<BatchEntry, TransactionError>| {
-        let entry = entry?;
+    let mut admit_entry = |entry: BatchEntry| {
         let id = *entry.get_id();
         admission.push_entry(entry).map(|()| id).map_err(|_| SubmitError::Overloaded)
     };
-    entries.into_iter().map(admit_entry).collect()
+    entries.into_iter().map(|entry| entry.and_then(&mut admit_entry)).collect()
 }
 
-fn check_capacity(context: &Context) -> Result<(), SubmitError> {
-    if !context.status.borrow().is_caught_up {
-        return Err(SubmitError::NotCaughtUp);
-    }
-    // At full blocks the backlog peaks at one block plus what arrives while that block travels and executes.
-    let max_backlog_count = context.genesis.parameters.max_block_transaction_count as usize * 3 / 2;
-    match context.mempool.backlog_count.load(Ordering::Relaxed) < max_backlog_count {
-        true => Ok(()),
-        false => Err(SubmitError::Overloaded),
-    }
+fn can_pay_fee(context: &Context, state: &FinalizedState, body: &TransactionBody) -> bool {
+    let asset = body.action.get_fee_asset();
+    let fee = context.genesis.assets.get(usize::from(asset.0)).map(|record| record.fee);
+    fee.is_some_and(|fee| state.get_account(&body.sender).unwrap_or_default().get_balance(asset) >= fee)
 }
 
 fn verify_transactions(context: &Context, transactions: Vec<Transaction>) -> Vec<Result<BatchEntry, TransactionError>> {
