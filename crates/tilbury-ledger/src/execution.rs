@@ -156,11 +156,7 @@ impl Executor<'_> {
     /// Returns the receipt of `entry`, or `None` if its sender cannot pay the fee.
     fn execute_transaction(&mut self, entry: &BatchEntry, [sender, recipient]: [AccountIndex; 2]) -> Option<Receipt> {
         let body = &entry.get_transaction().body;
-        let fee_asset = match &body.action {
-            Action::Transfer(transfer) => transfer.asset,
-            Action::Staking(_) => STAKING_ASSET,
-        };
-        let fee = self.charge_fee(sender, fee_asset)?;
+        let fee = self.charge_fee(sender, body.action.get_fee_asset())?;
         let outgoing_sequence = self.accounts.modify_account(sender).increment_outgoing_sequence();
         let (result, detail) = match &body.action {
             Action::Transfer(transfer) => {
