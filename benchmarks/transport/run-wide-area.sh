@@ -27,8 +27,8 @@ create_host() {
     ip -n "$link" link set "veth$2" master "bridge$2" up
     ip -n "$link" link set "tap$2" master "bridge$2" up
     ip -n "$1" link set eth0 address "02:00:00:00:00:0$2" up
-    ip -n "$1" address add "10.77.0.$2/24" dev eth0
-    ip -n "$1" neighbour add "10.77.0.$((3 - $2))" lladdr "02:00:00:00:00:0$((3 - $2))" dev eth0
+    ip -n "$1" address add "192.0.2.$2/24" dev eth0
+    ip -n "$1" neighbour add "192.0.2.$((3 - $2))" lladdr "02:00:00:00:00:0$((3 - $2))" dev eth0
     ip netns exec "$1" nft 'add table ip faults; add chain ip faults input { type filter hook input priority 0; }'
 }
 
@@ -46,7 +46,7 @@ ip netns exec "$link" setsid -f sh -c \
     "sleep infinity | wirefilter -v $work_directory/hub:tap://tap2 -d $((round_trip_ms / 2))" </dev/null >/dev/null 2>&1
 set_loss_percent "$loss_percent"
 
-arguments=(--receiver 10.77.0.2 --certificate-file "$work_directory/certificate" --slot-count "$slot_count")
+arguments=(--receiver 192.0.2.2 --certificate-file "$work_directory/certificate" --slot-count "$slot_count")
 ip netns exec "$receiver" "$benchmark" receive "${arguments[@]}" &
 sleep 1
 ip netns exec "$sender" "$benchmark" send "${arguments[@]}" &
