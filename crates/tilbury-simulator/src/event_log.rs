@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 
 use tilbury_consensus::{Input, Message, Status};
-use tilbury_types::{Ack, BlockId, Vote};
+use tilbury_types::{Ack, BlockId, Statement, Vote};
 
 use crate::GENESIS_TIME_MS;
 use crate::cluster::node::to_node_index;
@@ -74,9 +74,20 @@ pub(crate) fn format_block(id: BlockId) -> impl Display {
     fmt::from_fn(move |formatter| write!(formatter, "{}:{:.4}", id.height, id.hash))
 }
 
-pub(crate) fn format_vote(vote: Vote) -> impl Display {
+fn format_vote(vote: Vote) -> impl Display {
     let (source, target) = (format_block(vote.source), format_block(vote.target));
     fmt::from_fn(move |formatter| write!(formatter, "t{} {source}->{target}", vote.term))
+}
+
+pub(crate) fn format_statement(statement: &Statement) -> impl Display {
+    fmt::from_fn(move |formatter| match *statement {
+        Statement::Vote(vote) => write!(formatter, "vote {}", format_vote(vote)),
+        Statement::Commit(commit) => write!(formatter, "commit t{} {}", commit.term, format_block(commit.block)),
+        Statement::Checkpoint(checkpoint) => {
+            write!(formatter, "checkpoint t{} {}", checkpoint.term, format_block(checkpoint.root))
+        }
+        other => write!(formatter, "{other:?}"),
+    })
 }
 
 fn format_ack(ack: Ack) -> impl Display {
@@ -97,7 +108,7 @@ pub(crate) fn format_message(message: &Message) -> impl Display {
         Message::Lock(certificate) => write!(formatter, "lock {}", format_ack(certificate.ack)),
         Message::Certificate(certificate) => write!(formatter, "certificate {}", format_ack(certificate.ack)),
         Message::Vote(signed) => write!(formatter, "vote {}", format_vote(signed.vote)),
-        Message::Commit { commit, .. } => write!(formatter, "commit t{} {}", commit.term, format_block(commit.block)),
+        Message::Commit { commit, .. } => format_statement(&Statement::Commit(*commit)).fmt(formatter),
         Message::Status(status) => {
             let (is_active, justified) = (status.is_active, status.justified_height);
             write!(formatter, "status active {is_active} finalized {} justified {justified}", status.finalized_height)

@@ -106,6 +106,8 @@ define_report! {
     recovery_block_count,
     /// Final handoffs.
     handoff_count,
+    /// Certificates that finalized a root through a link above it.
+    indirect_root_count,
     /// Seats that changed their key in those handoffs.
     swap_count,
     /// Faults that started.

@@ -11,7 +11,7 @@ use tilbury_types::{
 };
 
 use super::{CheckResult, Violation};
-use crate::event_log::format_block;
+use crate::event_log::{format_block, format_statement};
 use crate::keys::{IndexedSet, ValidatorMask, sign_with_bls};
 use crate::simulation::Simulation;
 
@@ -181,7 +181,7 @@ impl Simulation<'_, '_> {
                 return Ok(());
             }
         };
-        Err(Violation::LightClient(format!("{error} with the signatures of {:?}", offer.statement)))
+        Err(Violation::LightClient(format!("{error} with the signatures of {}", format_statement(&offer.statement))))
     }
 
     /// Returns the certificate of `checkpoint` by the set of `signer_term`.

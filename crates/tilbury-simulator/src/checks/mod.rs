@@ -12,7 +12,7 @@ pub(crate) use statements::StatementRecord;
 use tilbury_consensus::SigningStatus;
 use tilbury_types::{BlockId, Height, Statement};
 
-use crate::event_log::format_block;
+use crate::event_log::{format_block, format_statement};
 
 pub(crate) type CheckResult<T = ()> = Result<T, Violation>;
 
@@ -41,7 +41,7 @@ pub enum Violation {
         block: BlockId,
     },
     /// An honest key signed a slashable pair of statements.
-    #[error("honest validator {validator} signed the conflicting statements {statements:?}")]
+    #[error("honest validator {validator} signed both {} and {}", format_statement(&statements[0]), format_statement(&statements[1]))]
     ConflictingStatements {
         /// The validator.
         validator: usize,
@@ -49,7 +49,7 @@ pub enum Violation {
         statements: Box<[Statement; 2]>,
     },
     /// P2: a statement left a node before everything that it depends on was on disk.
-    #[error("P2: n{node} sent a signature before {missing_data} was on disk: {statement:?}")]
+    #[error("P2: n{node} sent {} before {missing_data} was on disk", format_statement(statement))]
     SentBeforeSync {
         /// The node.
         node: usize,

@@ -144,6 +144,8 @@ impl Simulation<'_, '_> {
     fn record_certificate(&mut self, statement: Statement, set: &IndexedSet, signers: ValidatorMask) -> CheckResult {
         self.statements.tallies.entry(statement).or_default().1 = true;
         if let Some(block) = self.find_finalized_block(&statement) {
+            let is_indirect = matches!(statement, Statement::Vote(vote) if vote.source != block);
+            self.report.indirect_root_count += u64::from(is_indirect && !self.final_chain.contains(block));
             self.extend_final_chain(block)?;
         }
         self.serve_certificate(&statement, set, signers)?;

@@ -7,7 +7,7 @@ use rand::RngExt;
 use tilbury_consensus::{DurableState, PersistId, SignerState};
 use tilbury_types::{Block, FinalityProof, Hash, Height};
 
-use crate::{DiskDamage, Random};
+use crate::{DamagedFiles, DiskDamage, Random};
 
 #[derive(Clone, Debug)]
 pub(crate) enum Write {
@@ -81,14 +81,21 @@ impl Disk {
     /// Applies `damage` to the disk of a node that is not running.
     pub(crate) fn apply_damage(&mut self, damage: DiskDamage, random: &mut Random) {
         let write_count = self.synced_writes.len();
-        let kept_count = match damage {
+        let (files, kept_count) = match damage {
             DiskDamage::None => return,
-            DiskDamage::Wipe => 0,
-            DiskDamage::Rollback if random.random() => write_count.saturating_sub(random.random_range(1..=20)),
-            DiskDamage::Rollback => random.random_range(0..=write_count),
+            DiskDamage::Wipe(files) => (files, 0),
+            DiskDamage::Rollback(files) if random.random() => {
+                (files, write_count.saturating_sub(random.random_range(1..=20)))
+            }
+            DiskDamage::Rollback(files) => (files, random.random_range(0..=write_count)),
         };
-        self.synced_writes.truncate(kept_count);
+        let is_intact = |write: &Write| match write {
+            Write::Signer(_) => files == DamagedFiles::Log,
+            _ => files == DamagedFiles::Signer,
+        };
+        let intact_writes = self.synced_writes.split_off(kept_count).into_iter().filter(is_intact);
+        self.synced_writes.extend(intact_writes);
         *self = Self { pending_writes: std::mem::take(&mut self.synced_writes).into(), ..Self::default() };
-        self.sync_writes(kept_count);
+        self.sync_writes(self.pending_writes.len());
     }
 }

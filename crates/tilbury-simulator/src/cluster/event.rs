@@ -25,7 +25,7 @@ pub(crate) enum Packet {
     SyncRequest(Height),
     /// Final blocks up to the proven one, and whether the sender has more.
     SyncResponse {
-        proof: FinalityProof,
+        proof: Box<FinalityProof>,
         has_more: bool,
     },
 }

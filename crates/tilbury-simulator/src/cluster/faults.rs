@@ -8,7 +8,7 @@ use crate::checks::CheckResult;
 use crate::cluster::event::Event;
 use crate::keys::{ValidatorMask, get_vote_key};
 use crate::simulation::Simulation;
-use crate::{DiskDamage, FaultKind, Trigger};
+use crate::{DamagedFiles, DiskDamage, FaultKind, Trigger};
 
 pub(crate) struct ActiveFault {
     index: usize,
@@ -104,13 +104,13 @@ impl Simulation<'_, '_> {
         let faulty_validators = self.faults.damaged_validators.union(self.adversary.get_validators()).with(validator);
         let is_tolerated = self.elected_sets.iter().all(|set| {
             let ordering = set.compare_with_third(faulty_validators);
-            ordering.is_lt() || (ordering.is_eq() && damage == DiskDamage::Wipe)
+            ordering.is_lt() || (ordering.is_eq() && matches!(damage, DiskDamage::Wipe(_)))
         });
         if is_tolerated {
             self.log_event(format_args!("n{node} disk damage: {damage:?}"));
             self.nodes[node].disk.apply_damage(damage, &mut self.random);
             self.faults.damaged_validators = self.faults.damaged_validators.with(validator);
-            if damage == DiskDamage::Rollback {
+            if matches!(damage, DiskDamage::Rollback(DamagedFiles::All | DamagedFiles::Signer)) {
                 self.statements.forget_history(validator);
             }
         }

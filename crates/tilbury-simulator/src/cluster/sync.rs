@@ -64,7 +64,7 @@ impl Simulation<'_, '_> {
             self.send_response(
                 node,
                 requester,
-                Packet::SyncResponse { proof: proof.clone(), has_more: count < proofs.len() },
+                Packet::SyncResponse { proof: Box::new(proof.clone()), has_more: count < proofs.len() },
             );
         }
     }

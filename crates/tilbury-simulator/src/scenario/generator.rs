@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use tilbury_consensus::AckPolicy;
 use tilbury_types::{Height, Stake, Term};
 
-use super::{BASE_STAKE, Direction, DiskDamage, Fault, FaultKind, Scenario, Strategy, Timing, Trigger};
+use super::{BASE_STAKE, DamagedFiles, Direction, DiskDamage, Fault, FaultKind, Scenario, Strategy, Timing, Trigger};
 use crate::Random;
 
 const STRATEGIES: [Strategy; 7] = [
@@ -17,6 +17,8 @@ const STRATEGIES: [Strategy; 7] = [
     Strategy::Collude,
     Strategy::ColludeAndForge,
 ];
+const DAMAGED_FILES: [DamagedFiles; 4] =
+    [DamagedFiles::All, DamagedFiles::All, DamagedFiles::Log, DamagedFiles::Signer];
 
 impl Scenario {
     /// Derives a scenario from `seed`.
@@ -51,6 +53,15 @@ impl Scenario {
         }
         let fault_count = random.random_range(0..=5);
         scenario.faults = (0..fault_count).map(|_| draw_fault(random, &scenario, &damaged_validators)).collect();
+        // A Byzantine newcomer. The adversary gives up keys if its share of an elected set would reach a third.
+        if let Some(strategy) = common_strategy.filter(|_| random.random_ratio(1, 8)) {
+            scenario.byzantine_validators.push((seat_count, strategy));
+        }
+        let timing = &scenario.timing;
+        let is_local = timing.round_trips_ms == [[2]] && timing.vote_delay_ms == 0 && timing.clock_skew_ms == 0;
+        if is_local && timing.jitter_ms <= 5 && random.random() {
+            scenario.parameters.slot_duration_ms = 250;
+        }
         scenario
     }
 }
@@ -119,7 +130,7 @@ fn draw_fault(random: &mut Random, scenario: &Scenario, damaged_validators: &[us
     nodes.shuffle(random);
     let kind = draw_fault_kind(random, !damaged_validators.is_empty());
     match kind {
-        FaultKind::Crash(DiskDamage::Wipe | DiskDamage::Rollback) => {
+        FaultKind::Crash(DiskDamage::Wipe(_) | DiskDamage::Rollback(_)) => {
             nodes = damaged_validators.to_vec();
             nodes.shuffle(random);
             nodes.truncate(random.random_range(1..=nodes.len()));
@@ -151,8 +162,8 @@ fn draw_fault_kind(random: &mut Random, is_damage_allowed: bool) -> FaultKind {
         11 => FaultKind::SlowDisk(random.random_range(100..=2000)),
         12..15 => FaultKind::Crash(DiskDamage::None),
         15..18 => FaultKind::SelectiveLoss(random.random_range(15..=70)),
-        18 | 19 => FaultKind::Crash(DiskDamage::Wipe),
-        _ => FaultKind::Crash(DiskDamage::Rollback),
+        18 | 19 => FaultKind::Crash(DiskDamage::Wipe(draw_item(random, &DAMAGED_FILES))),
+        _ => FaultKind::Crash(DiskDamage::Rollback(draw_item(random, &DAMAGED_FILES))),
     }
 }
 

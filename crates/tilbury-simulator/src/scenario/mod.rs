@@ -178,10 +178,21 @@ pub enum Direction {
 pub enum DiskDamage {
     /// Nothing.
     None,
-    /// The log and the signer file are lost. Skipped if faulty stake would exceed a third.
-    Wipe,
-    /// The disk returns to an earlier state. Skipped if faulty stake would reach a third.
-    Rollback,
+    /// The files are lost. Skipped if faulty stake would exceed a third.
+    Wipe(DamagedFiles),
+    /// The files return to an earlier state. Skipped if faulty stake would reach a third.
+    Rollback(DamagedFiles),
+}
+
+/// The files that a [`DiskDamage`] affects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DamagedFiles {
+    /// The block log and the signer file.
+    All,
+    /// The block log.
+    Log,
+    /// The signer file.
+    Signer,
 }
 
 impl Scenario {

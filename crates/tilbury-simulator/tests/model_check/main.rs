@@ -101,9 +101,7 @@ mod mutations {
 
     #[test]
     fn detects_finality_above_the_term() {
-        assert_detected(Mutation::FinalizeAboveTerm, || {
-            find_fork(&Bounds { fork_heights: &[1], ..TWO_HANDOFFS })
-        });
+        assert_detected(Mutation::FinalizeAboveTerm, || find_fork(&Bounds { fork_heights: &[1], ..TWO_HANDOFFS }));
     }
 
     #[test]

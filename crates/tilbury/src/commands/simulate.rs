@@ -86,7 +86,11 @@ impl Arguments {
             Some(AckPolicyName::OneRound) => AckPolicy::OneRound,
             Some(AckPolicyName::TwoRounds) => AckPolicy::TwoRounds,
         };
-        Scenario { ack_policy, checks_liveness_bounds: scenario.checks_liveness_bounds && !self.measure_only, ..scenario }
+        Scenario {
+            ack_policy,
+            checks_liveness_bounds: scenario.checks_liveness_bounds && !self.measure_only,
+            ..scenario
+        }
     }
 }
 
