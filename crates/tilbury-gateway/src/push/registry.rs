@@ -129,7 +129,11 @@ impl SubscriberRegistry {
         }
         matches.sort_unstable_by_key(|(generation, index, ..)| (*generation, *index));
         let header = Arc::new(block.executed.header.clone());
-        for group in matches.chunk_by(|first, second| first.0 == second.0) {
+        // The first transfers of a block have waited longest, so pushing them first keeps the fan-out time out of the
+        // highest latencies.
+        let mut groups: Vec<_> = matches.chunk_by(|first, second| first.0 == second.0).collect();
+        groups.sort_unstable_by_key(|group| group[0].1);
+        for group in groups {
             let (generation, _, stream, first_sequence) = group[0];
             let encoded_parts = (group.chunks(MAX_MESSAGE_RECEIPT_COUNT))
                 .map(|part| encode_part(&block.executed, part.iter().map(|(_, index, ..)| *index)))
