@@ -46,6 +46,7 @@ impl SnapshotScheduler {
         let Some(snapshot) = ledger.take_snapshot().filter(|_| !is_present) else { return Ok(()) };
         let (archives, storage) = (self.archives.clone(), self.storage.clone());
         let write_files = move |context: &Arc<Context>| {
+            crate::lower_thread_priority();
             write_snapshot(context, snapshot, &archives)?;
             context.stores.snapshots.prune(RETAINED_SNAPSHOT_COUNT)?;
             let oldest_height = context.stores.snapshots.list_heights()?.first().copied().unwrap_or(height);

@@ -1,15 +1,11 @@
 //! Applies what sync has downloaded and verified. Consensus receives no input while the ledger and the log move.
 
-use std::sync::Arc;
-
 use tilbury_consensus::Input;
-use tilbury_types::NetworkKey;
 use tokio::sync::oneshot;
 
 use super::Driver;
 use crate::NodeError;
 use crate::executor::{ExecutorJob, ExecutorResult};
-use crate::mempool::PooledBatch;
 use crate::storage_worker::{Finalization, StorageJob};
 use crate::sync::{DownloadedSnapshot, SyncEvent, VerifiedBlocks};
 
@@ -38,8 +34,7 @@ impl Driver {
             return Ok(());
         }
         for stored in &blocks {
-            let to_pooled = |batch: &Arc<_>| Arc::new(PooledBatch::new(Arc::clone(batch), NetworkKey::ZERO, 0));
-            self.context.mempool.finalize_batches(stored.batches.iter().map(to_pooled).collect());
+            self.context.mempool.finalize_batches(self.context.mempool.index_stored_batches(&stored.batches));
         }
         let (reply, imported) = oneshot::channel();
         self.send_to_executor(ExecutorJob::Import { blocks, reply })?;

@@ -70,7 +70,7 @@ impl Driver {
     ) -> Self {
         let mut held = HeldBlocks::default();
         for StoredBlock { block, batches } in restored_blocks {
-            let batches = batches.into_iter().map(|batch| Arc::new(PooledBatch::new(batch, NetworkKey::ZERO, 0)));
+            let batches = context.mempool.index_stored_batches(&batches);
             held.insert_with_batches(block.header.compute_hash(), Arc::new(block), batches);
         }
         Self {

@@ -21,7 +21,7 @@ use std::sync::atomic::AtomicUsize;
 
 use parking_lot::{Condvar, Mutex};
 use tilbury_network::Message;
-use tilbury_types::{ChainParameters, Hash};
+use tilbury_types::{Batch, ChainParameters, Hash, NetworkKey};
 use tokio::sync::{Semaphore, mpsc};
 
 use self::admission::AdmissionQueue;
@@ -92,15 +92,32 @@ impl Mempool {
         }
     }
 
+    /// Wraps the `batches` of a block from disk, and serves them to peers for as long as the result is held.
+    pub(crate) fn index_stored_batches(&self, batches: &[Arc<Batch>]) -> Vec<Arc<PooledBatch>> {
+        let pool = &mut self.batches.lock().pool;
+        let index_batch = |batch: &Arc<Batch>| {
+            pool.get_batch(&batch.get_digest()).unwrap_or_else(|| {
+                let pooled = Arc::new(PooledBatch::new(batch.clone(), NetworkKey::ZERO, 0));
+                pool.index_batch(&pooled);
+                pooled
+            })
+        };
+        batches.iter().map(index_batch).collect()
+    }
+
     fn get_batch(&self, digest: &Hash) -> Option<Arc<PooledBatch>> {
-        self.batches.lock().pool.get_batch(digest).cloned()
+        self.batches.lock().pool.get_batch(digest)
     }
 
     /// Returns the held batches among `digests`. The driver receives the others when they arrive.
     pub(crate) fn get_or_await_batches(&self, digests: &[Hash]) -> Vec<Arc<PooledBatch>> {
         let Batches { pool, awaited_digests } = &mut *self.batches.lock();
-        awaited_digests.extend(digests.iter().filter(|digest| pool.get_batch(digest).is_none()));
-        digests.iter().filter_map(|digest| pool.get_batch(digest).cloned()).collect()
+        let get_or_await = |digest: &Hash| {
+            let pooled = pool.get_batch(digest);
+            awaited_digests.extend(pooled.is_none().then_some(digest));
+            pooled
+        };
+        digests.iter().filter_map(get_or_await).collect()
     }
 
     pub(crate) fn set_awaited_digests(&self, digests: HashSet<Hash>) {

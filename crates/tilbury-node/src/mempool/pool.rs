@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use tilbury_types::{Batch, Hash, MAX_BLOCK_BATCH_COUNT, MAX_VALIDITY_MS, NetworkKey};
 
@@ -79,7 +79,8 @@ struct OriginQueue {
 
 /// The pending batches, and the batches of the most recent final blocks.
 pub(crate) struct BatchPool {
-    batches: HashMap<Hash, Arc<PooledBatch>>,
+    /// Every batch that the pool or an unfinalized block holds. A peer may need any of them to execute that block.
+    batches: HashMap<Hash, Weak<PooledBatch>>,
     queues: BTreeMap<NetworkKey, OriginQueue>,
     recent_blocks: VecDeque<Vec<Arc<PooledBatch>>>,
     max_transaction_count: usize,
@@ -92,20 +93,28 @@ impl BatchPool {
     }
 
     pub(crate) fn clear_batches(&mut self) {
-        *self = Self::new(self.max_transaction_count);
+        self.queues.clear();
     }
 
-    pub(crate) fn get_batch(&self, digest: &Hash) -> Option<&Arc<PooledBatch>> {
-        self.batches.get(digest)
+    pub(crate) fn get_batch(&self, digest: &Hash) -> Option<Arc<PooledBatch>> {
+        self.batches.get(digest)?.upgrade()
+    }
+
+    /// Makes `pooled` available through [`Self::get_batch`] for as long as the caller holds it.
+    pub(crate) fn index_batch(&mut self, pooled: &Arc<PooledBatch>) {
+        if self.batches.len() >= self.batches.capacity() {
+            self.batches.retain(|_, batch| batch.strong_count() > 0);
+            self.batches.reserve(self.batches.len());
+        }
+        self.batches.insert(pooled.batch.get_digest(), Arc::downgrade(pooled));
     }
 
     /// Adds `pooled` unless its digest is present. A full pool drops the newest batches of its largest origin.
     pub(crate) fn insert_batch(&mut self, pooled: &Arc<PooledBatch>, needs_verification: bool) {
-        let digest = pooled.batch.get_digest();
-        if self.batches.contains_key(&digest) {
+        if self.get_batch(&pooled.batch.get_digest()).is_some() {
             return;
         }
-        self.batches.insert(digest, pooled.clone());
+        self.index_batch(pooled);
         let queue = self.queues.entry(pooled.origin).or_default();
         queue.transaction_count += pooled.get_transaction_count();
         queue.pending.push_back(pooled.clone());
@@ -129,7 +138,6 @@ impl BatchPool {
         let Some(evicted) = queue.pending.pop_back() else { return };
         queue.unverified.pop_back_if(|last| Arc::ptr_eq(last, &evicted));
         queue.transaction_count -= evicted.get_transaction_count();
-        self.batches.remove(&evicted.batch.get_digest());
     }
 
     /// Returns whether the unverified batches hold `transaction_count` transactions, or one of them awaits its relay.
@@ -199,17 +207,14 @@ impl BatchPool {
             for removed in queue.pending.iter().filter(|pooled| !is_pending(pooled)) {
                 removed.mark_executed();
                 queue.transaction_count -= removed.get_transaction_count();
-                self.batches.remove(&removed.batch.get_digest());
             }
             queue.pending.retain(is_pending);
             !queue.pending.is_empty()
         });
-        self.batches.extend(final_batches.iter().map(|pooled| (pooled.batch.get_digest(), pooled.clone())));
+        final_batches.iter().for_each(|pooled| self.index_batch(pooled));
         self.recent_blocks.push_back(final_batches);
         while self.recent_blocks.len() > MAX_RECENT_BLOCK_COUNT || self.count_recent() > MAX_RECENT_TRANSACTION_COUNT {
-            for pooled in self.recent_blocks.pop_front().into_iter().flatten() {
-                self.batches.remove(&pooled.batch.get_digest());
-            }
+            self.recent_blocks.pop_front();
         }
     }
 
@@ -251,6 +256,16 @@ mod tests {
         let heavy = [insert_valid(&mut pool, 1, 0..4), insert_valid(&mut pool, 1, 4..8)];
         let light = insert_valid(&mut pool, 2, 100..102);
         assert_eq!(collect_digests(pool.iterate_unexecuted()), collect_digests([&heavy[0], &light]));
+    }
+
+    #[test]
+    fn batch_outside_the_queues_is_served_while_a_block_holds_it() {
+        let mut pool = BatchPool::new(1);
+        let evicted = insert_valid(&mut pool, 1, 0..2);
+        let digest = evicted.batch.get_digest();
+        assert_eq!((pool.iterate_unexecuted().count(), pool.get_batch(&digest).is_some()), (0, true));
+        drop(evicted);
+        assert!(pool.get_batch(&digest).is_none());
     }
 
     #[test]
