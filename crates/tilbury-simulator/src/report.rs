@@ -59,7 +59,7 @@ macro_rules! define_report {
         #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
         pub struct Report {
             $($(#[$attribute])* pub $counter: u64,)*
-            /// The highest finality lag of a node while the condition of P4 held.
+            /// The highest finality lag of a node while the condition of P4 held, also in runs that only measure it.
             pub max_finality_lag: u64,
             /// From the submission of a transfer to its finality at each gateway, by the direct-child rule.
             pub latency_ms: Distribution,
@@ -96,6 +96,8 @@ define_report! {
     virtual_ms,
     /// Virtual time during which the condition of P4 held and its bounds were checked.
     liveness_checked_ms,
+    /// Virtual time during which a bound of P4 was exceeded, in runs that only measure the bounds.
+    liveness_exceeded_ms,
     /// Inputs that consensus handled.
     input_count,
     /// Slots up to the last final block.

@@ -150,6 +150,14 @@ impl Simulation<'_, '_> {
             self.report.liveness_checked_ms += u64::from(is_condition_met) * TICK_INTERVAL_MS;
             self.check_progress()?;
             self.check_startup()?;
+        } else {
+            let is_lagging = |node: usize| {
+                self.liveness.nodes[node].is_stable(now_ms)
+                    && self.find_status(node).is_some_and(|status| status.get_lag() > MAX_LAG)
+            };
+            let is_exceeded =
+                (is_condition_met && (0..self.nodes.len()).any(is_lagging)) || self.check_progress().is_err();
+            self.report.liveness_exceeded_ms += u64::from(is_exceeded) * TICK_INTERVAL_MS;
         }
         self.check_recovery_timeout()
     }
