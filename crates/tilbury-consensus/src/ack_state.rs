@@ -102,6 +102,10 @@ impl AckState {
         self.decisions.values().rev().copied()
     }
 
+    pub(crate) fn iterate_own_acks(&self) -> impl Iterator<Item = BlockId> {
+        self.own_acks.values().copied()
+    }
+
     /// Returns the highest acked slot. Acks of future slots predate a backward jump of the clock, and do not count.
     pub(crate) fn get_last_ack_slot(&self, clock: &Clock) -> Option<Slot> {
         self.own_acks.range(..=clock.get_slot().next()).next_back().map(|(slot, _)| *slot)

@@ -151,11 +151,13 @@ impl BlockTree {
         (missing.height > self.finalized.height).then_some(missing)
     }
 
-    /// Returns what a commitment to `id` still requires of a branch through `base`: `id` or its highest ancestor that
-    /// is not invalid. Returns `None` if that block is not above `base` or is known to conflict with it.
+    /// Returns what a commitment to `id` still requires of a branch through the justified block `base`: `id`, cut
+    /// below any block that is invalid or whose source is below `base`. Returns `None` if the result is not above
+    /// `base` or is known to conflict with it.
     pub(crate) fn resolve_commitment(&self, id: BlockId, base: BlockId) -> Option<BlockId> {
-        let invalid_entries = self.iterate_branch(id).take_while(|entry| entry.stage == Stage::Invalid);
-        let id = invalid_entries.last().map_or(id, Entry::get_parent);
+        let is_unusable = |entry: &&Entry| entry.stage == Stage::Invalid || entry.block.header.source.height < base.height;
+        let entries = self.iterate_branch(id).take_while(|entry| entry.id.height > base.height);
+        let id = entries.filter(is_unusable).last().map_or(id, Entry::get_parent);
         let is_compatible = self.find_ancestor(id, base.height).is_none_or(|ancestor| ancestor == base);
         (id.height > base.height && is_compatible).then_some(id)
     }

@@ -22,18 +22,11 @@ impl Consensus {
             return;
         };
         let commit = CommitVote { term: vote.term, block: vote.target };
-        // A commit vote would keep this node from voting for a certified recovery block that spans the justified block.
-        let is_spanned = |certified| {
-            self.tree.iterate_branch(certified).any(|entry| {
-                entry.block.header.source.height < vote.target.height && vote.target.height < entry.id.height
-            })
-        };
         if self.commits.recorded_commit != Some(commit)
             && self.is_active()
             && self.terms[&vote.term].own_seat.is_some()
             && rules::is_committable(&self.parameters, &vote)
             && self.tree.has_reached(vote.target, Stage::Executed)
-            && !self.get_certified_block().is_some_and(is_spanned)
             && self.signer.record_commit(&commit).is_ok()
         {
             self.commits.recorded_commit = Some(commit);

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use tilbury_types::{Block, BlockId, Hash, Height, NetworkKey, SeatIndex, Statement, Term};
 
-use super::sync::MAX_FETCH_DEPTH;
 use super::{Consensus, Sender};
 use crate::timing::RetryTimer;
 use crate::{Effect, Message};
 
+/// Number of blocks that a node fetches one by one on a single seat's word, or while a sync is running.
+const MAX_FETCH_DEPTH: u64 = 8;
 /// Number of peers that one attempt asks for a block.
 const BLOCK_REQUEST_FANOUT: usize = 3;
 /// Number of peers in one [`Effect::FetchBatches`].
@@ -57,6 +58,10 @@ impl Consensus {
         for (term, state) in self.iterate_live_terms() {
             let certified = state.ack_state.get_latest_certificate().map(|held| held.certificate.ack.block);
             for block in certified.into_iter().chain(state.ack_state.iterate_decisions().take(2)) {
+                self.add_needed_branch(&mut needed, block, Holders::Quorum);
+            }
+            // A certificate for an acked block may appear much later, and its signers must then serve the block.
+            for block in state.ack_state.iterate_own_acks().filter(|block| self.tree.get_entry(*block).is_some()) {
                 self.add_needed_branch(&mut needed, block, Holders::Quorum);
             }
             for (statement, tally) in state.votes.iter() {

@@ -93,9 +93,10 @@ impl Consensus {
         self.check_peer_key(sender, &status);
         self.send_missing_attestations(sender, &status);
         status.is_active &= status.slot.0.abs_diff(self.clock.get_slot().0) <= self.timeouts.clock_tolerance_slots;
+        let is_sync_relevant = !self.sync.is_caught_up || status.finalized_height > self.get_caught_up_limit();
         let Some(peer) = self.peers.get_peer_mut(&sender.peer) else { return };
         let has_changed = peer.is_active() != status.is_active
-            || (!self.sync.is_caught_up && peer.get_claimed_height() != Some(status.finalized_height));
+            || (is_sync_relevant && peer.get_claimed_height() != Some(status.finalized_height));
         peer.status = Some(status);
         self.is_dirty |= has_changed && self.is_seated(sender.vote_key);
     }

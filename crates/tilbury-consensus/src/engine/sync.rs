@@ -11,8 +11,8 @@ use crate::peers::Peer;
 use crate::timing::InstantMs;
 use crate::{Effect, FinalizedTip};
 
-/// A node that is more final blocks behind than this is not caught up, and syncs instead of fetching.
-pub(super) const MAX_FETCH_DEPTH: u64 = 8;
+/// A node that is more final blocks behind than this is not caught up, and syncs at once.
+const MAX_CAUGHT_UP_DISTANCE: u64 = 3;
 /// Number of peers in one [`Effect::Sync`].
 const SYNC_PEER_COUNT: usize = 8;
 
@@ -27,17 +27,22 @@ pub(super) struct SyncState {
 }
 
 impl Consensus {
+    /// Returns the highest finalized height of the chain at which this node still counts as caught up.
+    pub(super) fn get_caught_up_limit(&self) -> Height {
+        Height(self.tree.get_finalized().height.0 + MAX_CAUGHT_UP_DISTANCE)
+    }
+
     pub(super) fn update_sync(&mut self) {
         let finalized_height = self.tree.get_finalized().height;
-        let fetch_limit = Height(finalized_height.0 + MAX_FETCH_DEPTH);
+        let caught_up_limit = self.get_caught_up_limit();
         let direct_links =
             self.attestations.iter().map(|attestation| attestation.vote).filter(|vote| vote.is_direct_link());
         let proven_height =
             direct_links.filter(|vote| vote.term >= self.get_open_term()).map(|vote| vote.source.height).max();
         let state = self.get_open_term_state();
         let is_caught_up = if self.sync.is_caught_up {
-            let keys_ahead = self.peers.select_vote_keys(|peer| peer.get_claimed_height() > Some(fetch_limit));
-            proven_height <= Some(fetch_limit) && !state.is_blocking_stake(state.sum_stake(keys_ahead))
+            let keys_ahead = self.peers.select_vote_keys(|peer| peer.get_claimed_height() > Some(caught_up_limit));
+            proven_height <= Some(caught_up_limit) && !state.is_blocking_stake(state.sum_stake(keys_ahead))
         } else {
             let is_matched = |peer: &Peer| {
                 self.is_heard(peer) && peer.get_claimed_height().is_some_and(|height| height <= finalized_height)
@@ -50,11 +55,11 @@ impl Consensus {
             self.sync.is_caught_up = is_caught_up;
         }
         if !self.sync.is_running {
-            self.start_sync(finalized_height, fetch_limit);
+            self.start_sync(finalized_height, caught_up_limit);
         }
     }
 
-    fn start_sync(&mut self, finalized_height: Height, fetch_limit: Height) {
+    fn start_sync(&mut self, finalized_height: Height, caught_up_limit: Height) {
         let has_failed = |peer: &Peer| {
             peer.sync_failed_at
                 .is_some_and(|failed_at| self.clock.get_elapsed_ms(failed_at) < self.timeouts.retention_ms)
@@ -63,7 +68,7 @@ impl Consensus {
             .filter_map(|(key, peer)| Some((peer, key, peer.get_claimed_height()?)))
             .filter(|(peer, _, height)| *height > finalized_height && self.is_heard(peer))
             .collect();
-        let is_far_behind = !self.sync.is_caught_up && claims.iter().any(|(_, _, height)| *height > fetch_limit);
+        let is_far_behind = !self.sync.is_caught_up && claims.iter().any(|(_, _, height)| *height > caught_up_limit);
         let now = self.clock.get_now();
         self.sync.behind_since = (!claims.is_empty()).then(|| self.sync.behind_since.unwrap_or(now));
         let Some(behind_since) = self.sync.behind_since else { return };
@@ -75,7 +80,7 @@ impl Consensus {
         let offset = (usize::from(self.config.random_seed[0]) + self.sync.start_count) % claims.len();
         claims.rotate_left(offset);
         claims.sort_by_cached_key(|(peer, _, height)| {
-            (has_failed(peer), *height <= fetch_limit, !self.is_seated(peer.vote_key))
+            (has_failed(peer), *height <= caught_up_limit, !self.is_seated(peer.vote_key))
         });
         let (target_height, is_retry) = (claims[0].2, has_failed(claims[0].0));
         let peers = claims.iter().take(SYNC_PEER_COUNT).map(|(_, key, _)| *key).collect();
@@ -99,7 +104,7 @@ impl Consensus {
         if tip.header.height <= finalized_height {
             return;
         }
-        self.sync.is_caught_up &= tip.header.height.0 <= finalized_height.0 + MAX_FETCH_DEPTH;
+        self.sync.is_caught_up &= tip.header.height <= self.get_caught_up_limit();
         for entry in self.tree.iter_mut() {
             let reset = Entry::new(entry.id, entry.block.clone(), entry.origin, entry.received_at);
             *entry = Entry { proposed_slot: entry.proposed_slot, has_own_vote: entry.has_own_vote, ..reset };
