@@ -21,6 +21,13 @@ transfer. `Payer` does, by resubmitting whatever has no receipt once the submitt
 Requests are not delayed to fill a batch. A transaction after a gap of 1 ms leaves at once, and batches form only from what
 arrives during that millisecond or while 64 requests are in flight.
 
+Against a server that accepts everything, one submitter sent 140,000 transactions per second for 6 s with 0.26 to 0.28 cores
+and 119 MB (three runs, signing excluded). At 3,000 per second it used 0.22 cores: nearly every transaction is then a request of
+its own, which is the price of adding no delay.
+
+With 4 validators, 5 gateways, the reference delays and 300 transfers per second, killing one gateway gave a p99 of 2.10 s and a
+maximum of 2.33 s over 5,233 payments (one run).
+
 ## Withholding
 
 A gap in the sequence numbers shows only payments that a later one follows. For the newest, the client asks for an account

@@ -1,12 +1,12 @@
-//! A terminal that releases goods exactly once for each final payment to lane 0 of an account.
+//! A terminal that releases goods exactly once for the invoice `INV-1` of 12.50 USD on lane 0 of an account.
 //!
 //! `cargo run -p tilbury-client --example terminal -- GENESIS_FILE DATABASE_FILE ADDRESS GATEWAY_URL...`
 
 use std::path::Path;
 
-use tilbury_client::{Consumer, ConsumerDatabase, ConsumerSetup, GatewayPool, Invoice, Outcome, Terminal};
+use tilbury_client::{Consumer, ConsumerDatabase, ConsumerSetup, GatewayPool, Invoice, Outcome, Terminal, find_asset};
 use tilbury_light::LightClient;
-use tilbury_types::{Amount, AssetId, Lane, ShortBytes};
+use tilbury_types::{Amount, Genesis, Lane, ShortBytes};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -15,11 +15,13 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Err("usage: terminal GENESIS_FILE DATABASE_FILE ADDRESS GATEWAY_URL...".into());
     };
     // The genesis document is the only trusted input, and only the first run uses its validator set.
-    let light_client = LightClient::from_genesis(&serde_json::from_slice(&std::fs::read(genesis_path)?)?)?;
+    let genesis: Genesis = serde_json::from_slice(&std::fs::read(genesis_path)?)?;
+    let light_client = LightClient::from_genesis(&genesis)?;
     let setup = ConsumerSetup { light_client, address: address.parse()?, lane: Lane(0), first_sequence: 1 };
     let database = ConsumerDatabase::open_or_create::<Terminal>(Path::new(database_path), &setup)?;
 
-    let invoice = Invoice { reference: ShortBytes::new(b"INV-1")?, asset: AssetId(0), amount: Amount(1250) };
+    let asset = find_asset(&genesis.assets, "USD").ok_or("the chain has no asset USD")?;
+    let invoice = Invoice { reference: ShortBytes::new(b"INV-1")?, asset, amount: Amount(1250) };
     Terminal::add_invoices(Path::new(database_path), &[invoice])?;
 
     let mut consumer =
