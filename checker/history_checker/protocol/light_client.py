@@ -94,9 +94,10 @@ class _Update:
     def _verify_certificate(
         self, term: int, header: Header, statement: Statement, signature: QuorumSignature
     ) -> None:
+        timestamp_ms = max(map(self._parameters.get_timestamp_ms, (header, self.finalized)))
         require(
-            self._parameters.get_timestamp_ms(header) <= self._now_ms + MAX_CLOCK_DRIFT_MS,
-            "the header's timestamp exceeds the maximum clock drift",
+            timestamp_ms <= self._now_ms + MAX_CLOCK_DRIFT_MS,
+            "a header's timestamp exceeds the maximum clock drift",
         )
         if term not in self.sets:
             raise InvalidDataError(f"signing term {term} is not among trusted {list(self.sets)}")
