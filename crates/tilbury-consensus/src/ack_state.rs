@@ -77,24 +77,39 @@ fn insert_bounded<T>(map: &mut BTreeMap<Slot, T>, slot: Slot, value: T) {
 }
 
 impl AckState {
-    pub(crate) fn get_latest_certificate(&self) -> Option<&HeldCertificate> {
-        self.certificates.values().next_back()
+    /// Iterates, from the latest slot, over the certificates that still require a block, with that block. A certificate
+    /// that requires nothing releases no earlier one.
+    fn iterate_binding<'a>(&self, context: AckContext<'a>) -> impl Iterator<Item = (&HeldCertificate, BlockId)> {
+        self.certificates.values().rev().filter_map(move |held| Some((held, context.resolve_certificate(held)?)))
     }
 
-    /// Returns whether a certificate of `slot` would be the latest one.
-    pub(crate) fn is_latest_slot(&self, slot: Slot) -> bool {
-        self.certificates.keys().next_back().is_none_or(|latest_slot| slot > *latest_slot)
+    /// Returns the latest certificate that requires a block above the justified block, and that block.
+    pub(crate) fn find_latest_certificate(&self, context: AckContext<'_>) -> Option<(&HeldCertificate, BlockId)> {
+        self.iterate_binding(context).next()
+    }
+
+    /// Returns the block of the certificate with the highest slot, whether or not it binds.
+    pub(crate) fn get_last_certified_block(&self) -> Option<BlockId> {
+        self.certificates.values().next_back().map(|held| held.certificate.ack.block)
+    }
+
+    /// Returns whether this node holds a certificate of `slot` or of a later slot.
+    pub(crate) fn is_certified_since(&self, slot: Slot) -> bool {
+        self.certificates.range(slot..).next().is_some()
+    }
+
+    /// Returns whether a certificate of `ack` could become the latest one that binds.
+    pub(crate) fn is_certificate_needed(&self, context: AckContext<'_>, ack: &Ack) -> bool {
+        let mut later_certificates = self.certificates.range(ack.slot..);
+        ack.block.height > context.justified.height
+            && later_certificates.clone().count() < MAX_RETAINED_SLOT_COUNT
+            && later_certificates.all(|(slot, held)| *slot != ack.slot && context.resolve_certificate(held).is_none())
     }
 
     /// Returns the latest certificate whose block is in the log or about to be.
     pub(crate) fn find_durable_certificate(&self, tree: &BlockTree) -> Option<&AckCertificate> {
         let mut certificates = self.certificates.values().rev().map(|held| &held.certificate);
         certificates.find(|certificate| tree.has_reached(certificate.ack.block, Stage::Stored))
-    }
-
-    /// Returns the block above the justified block that the latest certificate requires.
-    pub(crate) fn get_certified_block(&self, context: AckContext<'_>) -> Option<BlockId> {
-        context.resolve_certificate(self.get_latest_certificate()?)
     }
 
     /// Iterates over the decided blocks, from the latest decision.
@@ -113,10 +128,10 @@ impl AckState {
 
     /// Returns whether the lock and the hold allow an ack of `block` in `slot`.
     pub(crate) fn allows_ack(&self, context: AckContext<'_>, slot: Slot, block: BlockId) -> bool {
-        let lock = self.certificates.values().rfind(|held| held.exempt_slot != Some(slot));
-        let satisfies_lock = [lock, self.get_latest_certificate()]
+        let lock = self.iterate_binding(context).find(|(held, _)| held.exempt_slot != Some(slot));
+        let satisfies_lock = [lock, self.find_latest_certificate(context)]
             .into_iter()
-            .any(|held| context.satisfies(block, held.and_then(|held| context.resolve_certificate(held))));
+            .any(|binding| context.satisfies(block, binding.map(|(_, required)| required)));
         satisfies_lock && !self.own_acks.contains_key(&slot) && context.satisfies(block, self.find_hold(context, slot))
     }
 
@@ -146,7 +161,7 @@ impl AckState {
         insert_bounded(&mut self.decisions, ack.slot, ack.block);
     }
 
-    /// Adds a verified certificate that is the latest one. Returns whether it decides its block.
+    /// Adds a verified certificate. Returns whether it decides its block.
     pub(crate) fn record_certificate(&mut self, context: AckContext<'_>, certificate: AckCertificate) -> bool {
         let (ack, clock) = (certificate.ack, context.clock);
         let is_decided = match context.policy {
@@ -168,11 +183,12 @@ impl AckState {
     /// Returns the message to broadcast for the latest certificate: a lock as soon as it is allowed, and a plain relay
     /// if the certificate is new and the lock is not allowed yet.
     pub(crate) fn take_certificate_message(&mut self, context: AckContext<'_>) -> Option<Message> {
-        let held = self.get_latest_certificate().filter(|held| !held.is_lock_sent)?;
+        let (held, _) = self.find_latest_certificate(context).filter(|(held, _)| !held.is_lock_sent)?;
+        let certificate_slot = held.certificate.ack.slot;
         let is_binding = (held.exempt_slot)
             .is_none_or(|slot| slot < context.clock.get_slot() || self.own_acks.range(slot..).next().is_some());
         let may_lock = is_binding && self.are_later_acks_compatible(context.tree, &held.certificate.ack);
-        let held = self.certificates.values_mut().next_back().filter(|held| may_lock || !held.is_relayed)?;
+        let held = self.certificates.get_mut(&certificate_slot).filter(|held| may_lock || !held.is_relayed)?;
         held.is_relayed = true;
         if may_lock {
             (held.is_lock_sent, held.exempt_slot) = (true, None);

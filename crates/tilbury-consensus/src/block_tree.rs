@@ -155,7 +155,11 @@ impl BlockTree {
     /// below any block that is invalid or whose source is below `base`. Returns `None` if the result is not above
     /// `base` or is known to conflict with it.
     pub(crate) fn resolve_commitment(&self, id: BlockId, base: BlockId) -> Option<BlockId> {
-        let is_unusable = |entry: &&Entry| entry.stage == Stage::Invalid || entry.block.header.source.height < base.height;
+        if id.height <= base.height {
+            return None;
+        }
+        let is_unusable =
+            |entry: &&Entry| entry.stage == Stage::Invalid || entry.block.header.source.height < base.height;
         let entries = self.iterate_branch(id).take_while(|entry| entry.id.height > base.height);
         let id = entries.filter(is_unusable).last().map_or(id, Entry::get_parent);
         let is_compatible = self.find_ancestor(id, base.height).is_none_or(|ancestor| ancestor == base);

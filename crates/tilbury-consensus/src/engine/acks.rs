@@ -33,7 +33,9 @@ impl Consensus {
     fn is_certificate_needed(&self, ack: &Ack) -> bool {
         self.is_counting_acks()
             && !self.is_future_slot(ack.slot)
-            && self.get_live_term(ack.term).is_some_and(|state| state.ack_state.is_latest_slot(ack.slot))
+            && self
+                .get_live_term(ack.term)
+                .is_some_and(|state| state.ack_state.is_certificate_needed(self.get_ack_context(), ack))
     }
 
     pub(super) fn receive_ack(&mut self, vote_key: Option<BlsPublicKey>, ack: Ack, signature: BlsSignature) {
@@ -134,7 +136,11 @@ impl Consensus {
         let proposals = self.tree.iter().filter_map(|entry| Some((entry.proposed_slot?, entry.id)));
         proposals
             .filter(|(slot, _)| Some(*slot) > last_ack_slot && self.clock.is_within(*slot, self.timeouts.ack_window_ms))
-            .filter(|(slot, block)| self.is_admissible(*block) && ack_state.allows_ack(context, *slot, *block))
+            .filter(|(slot, block)| {
+                *block != context.justified
+                    && self.is_admissible(*block)
+                    && ack_state.allows_ack(context, *slot, *block)
+            })
             .filter(|(_, block)| term <= self.get_voting_term() || self.is_votable_after_handoff(term, *block))
             .max()
     }

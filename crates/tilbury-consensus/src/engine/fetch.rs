@@ -56,8 +56,9 @@ impl Consensus {
             }
         }
         for (term, state) in self.iterate_live_terms() {
-            let certified = state.ack_state.get_latest_certificate().map(|held| held.certificate.ack.block);
-            for block in certified.into_iter().chain(state.ack_state.iterate_decisions().take(2)) {
+            let binding = state.ack_state.find_latest_certificate(self.get_ack_context()).map(|(_, block)| block);
+            let certified = binding.into_iter().chain(state.ack_state.get_last_certified_block());
+            for block in certified.chain(state.ack_state.iterate_decisions().take(2)) {
                 self.add_needed_branch(&mut needed, block, Holders::Quorum);
             }
             // A certificate for an acked block may appear much later, and its signers must then serve the block.

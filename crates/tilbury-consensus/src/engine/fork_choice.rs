@@ -16,7 +16,8 @@ impl Consensus {
 
     /// Returns the block above the justified block that the latest certificate requires.
     pub(super) fn get_certified_block(&self) -> Option<BlockId> {
-        self.terms[&self.get_voting_term()].ack_state.get_certified_block(self.get_ack_context())
+        let ack_state = &self.terms[&self.get_voting_term()].ack_state;
+        ack_state.find_latest_certificate(self.get_ack_context()).map(|(_, block)| block)
     }
 
     /// Returns whether `block` is available and extends the justified block, and every block in between is certified,

@@ -80,8 +80,8 @@ impl Consensus {
         });
         let certificates =
             self.iterate_live_terms().filter(|(_, state)| state.own_seat.is_some()).filter_map(|(_, state)| {
-                state.ack_state.get_certified_block(self.get_ack_context())?;
-                state.ack_state.get_latest_certificate().filter(|held| is_old(held.received_at))
+                let (held, _) = state.ack_state.find_latest_certificate(self.get_ack_context())?;
+                is_old(held.received_at).then_some(held)
             });
         vote.map(|(signed, _)| Message::Vote(signed))
             .into_iter()

@@ -155,12 +155,29 @@ impl Consensus {
         })
     }
 
+    /// Returns whether a rival of `branch` may have a certificate from the last two slots that is still in transit.
+    fn is_rival_certificate_possible(&self, slot: Slot, branch: BlockId) -> bool {
+        let ack_state = &self.terms[&self.get_voting_term()].ack_state;
+        self.iterate_supported_acks().any(|(acked_slot, block)| {
+            acked_slot.next().next() >= slot
+                && !ack_state.is_certified_since(acked_slot)
+                && self
+                    .tree
+                    .resolve_commitment(block, self.get_justified())
+                    .is_some_and(|block| !self.tree.extends(branch, block))
+        })
+    }
+
     fn use_slot(&mut self, slot: Slot, seat: SeatIndex, parent: BlockId) {
         let is_recovery = self.is_recovery_needed(parent);
         let may_extend = is_recovery || self.is_within_lag_limit(parent);
         let parent_slot = self.tree.get_header(parent).expect("the parent is an executed block").slot;
-        // After a pause the lag limit rises only through new acks, so waiting for it would be of no use.
-        let should_wait = self.is_better_parent_pending(slot, parent) || (!may_extend && parent_slot.next() == slot);
+        // Without a recent certificate the lag limit rises only through new acks, so waiting for it is of no use.
+        let ack_state = &self.terms[&self.get_voting_term()].ack_state;
+        let may_limit_rise = parent_slot.next() == slot && ack_state.is_certified_since(Slot(slot.0.saturating_sub(2)));
+        let should_wait = self.is_better_parent_pending(slot, parent)
+            || self.is_rival_certificate_possible(slot, parent)
+            || (!may_extend && may_limit_rise);
         let wait_end = self.clock.get_slot_start(slot) + self.timeouts.proposer_wait_ms;
         if parent_slot >= slot || (should_wait && !self.clock.poll_deadline(wait_end)) {
             return;

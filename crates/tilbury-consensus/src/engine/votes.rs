@@ -31,12 +31,17 @@ impl Consensus {
         }
     }
 
-    /// Returns the highest vote that has a justified source and a decided, executed target.
-    fn select_vote(&self) -> Option<Vote> {
+    /// Returns the next vote on the branch of the latest decision whose block is executed.
+    fn find_decided_vote(&self) -> Option<Vote> {
         let (state, justified) = (&self.terms[&self.get_voting_term()], self.get_justified());
-        let is_executed = |block: &BlockId| self.tree.has_reached(*block, Stage::Executed);
-        let mut decisions = state.ack_state.iterate_decisions();
-        let decided = decisions.find_map(|block| self.tree.resolve_commitment(block, justified).filter(is_executed));
+        let mut blocks =
+            state.ack_state.iterate_decisions().filter_map(|id| self.tree.resolve_commitment(id, justified));
+        self.find_next_vote(blocks.find(|block| self.tree.has_reached(*block, Stage::Executed))?)
+    }
+
+    /// Returns the highest vote with a justified source and an executed target that an honest validator decided.
+    fn select_vote(&self, decided_vote: Option<Vote>) -> Option<Vote> {
+        let (state, justified) = (&self.terms[&self.get_voting_term()], self.get_justified());
         // Seats that include an honest one vote only for a decided block.
         let supported = state.votes.iter().filter_map(|(statement, tally)| match statement {
             Statement::Vote(vote) if vote.target.height > justified.height && state.is_blocking_stake(tally.stake) => {
@@ -49,8 +54,12 @@ impl Consensus {
             self.build_vote(*block)
                 .is_some_and(|vote| Some(VoteWatermark::from_vote(&vote)) == self.signer.vote_watermark)
         });
-        let blocks = [justified].into_iter().chain(voted_before_restart).chain(decided).chain(supported);
-        blocks.filter(is_executed).filter_map(|block| self.find_next_vote(block)).max_by_key(|vote| vote.target.height)
+        let blocks = [justified].into_iter().chain(voted_before_restart).chain(supported);
+        let executed_blocks = blocks.filter(|block| self.tree.has_reached(*block, Stage::Executed));
+        let votes = executed_blocks.filter_map(|block| self.find_next_vote(block)).chain(decided_vote);
+        votes
+            .filter(|vote| self.signer.vote_watermark.is_none_or(|watermark| watermark.allows(vote)))
+            .max_by_key(|vote| vote.target.height)
     }
 
     /// Records the next vote in the signer. [`Self::release_vote`] follows once it is on disk.
@@ -58,10 +67,11 @@ impl Consensus {
         if !self.is_active() || self.terms[&self.get_voting_term()].own_seat.is_none() {
             return;
         }
-        let Some(vote) = self.select_vote() else { return };
-        if self.voter.decided_vote.is_none_or(|(decided, _)| decided != vote) {
-            self.voter.decided_vote = Some((vote, self.clock.get_now()));
+        let decided_vote = self.find_decided_vote();
+        if decided_vote != self.voter.decided_vote.map(|(vote, _)| vote) {
+            self.voter.decided_vote = decided_vote.map(|vote| (vote, self.clock.get_now()));
         }
+        let Some(vote) = self.select_vote(decided_vote) else { return };
         if self.voter.recorded_vote != Some(vote) && self.signer.record_vote(&vote).is_ok() {
             self.voter.recorded_vote = Some(vote);
             self.counters.fast_vote_count += u64::from(self.voter.fast_decision >= Some(vote.target));
