@@ -42,9 +42,9 @@ two resumed nodes that claimed to be caught up while more than 3 s behind, which
 
 ## What it found
 
-**A permanent stall after a restart of everyone.** Three of the first ten fault runs froze (4, 7 and 10 seats). The
-first guess was a split vote at the handoff, because each of them froze within a block of one. The cause was in the
-node: it did not serve the batches of unfinalized blocks that it had restored from disk, so a validator without such a
+**A permanent stall after a restart of everyone.** Three of eight runs with random faults froze (4, 7 and 10 seats). The
+first guess was a split vote at the handoff, because each froze just below a root. The first run's cause, whose
+symptoms the others share, was in the node: it did not serve the batches of unfinalized blocks that it had restored from disk, so a validator without such a
 block could never vote for it. Two runs with 31 restarts each, which were meant to reproduce it, did not; random faults
 did. After the fix, two of those seeds and a new one ran 180 s each, with 311 fault events, without a violation.
 
