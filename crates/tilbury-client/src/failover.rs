@@ -72,6 +72,11 @@ impl Failover {
         timeout * (1 << (self.timeout_count / self.pool.get_gateways().len()).min(MAX_DOUBLING_COUNT))
     }
 
+    /// Makes the gateway at `index` the next one.
+    pub(crate) fn select_gateway(&mut self, index: usize) {
+        self.gateway_index = index;
+    }
+
     pub(crate) fn record_success(&mut self) {
         (self.failure_count, self.timeout_count) = (0, 0);
     }

@@ -93,7 +93,13 @@ impl GatewayPool {
             .build(connector.clone());
         let create_gateway = |GatewayConfig { url, injected_delay }| {
             let (http_client, connector) = (http_client.clone(), connector.clone());
-            Ok(Arc::new(Gateway { base_url: parse_base_url(url)?, injected_delay, http_client, connector }))
+            Ok(Arc::new(Gateway {
+                last_probe: Default::default(),
+                base_url: parse_base_url(url)?,
+                injected_delay,
+                http_client,
+                connector,
+            }))
         };
         let gateways: Arc<[_]> = gateways.into_iter().map(Into::into).map(create_gateway).collect::<Result<_, _>>()?;
         if gateways.is_empty() { Err(GatewayConfigError::NoGateways) } else { Ok(Self(gateways)) }
@@ -143,6 +149,8 @@ pub struct Gateway {
     pub(crate) injected_delay: Duration,
     http_client: HttpClient<HttpsConnector<HttpConnector>, Full<Bytes>>,
     connector: HttpsConnector<HttpConnector>,
+    /// The time and the result of the last [`Gateway::is_caught_up`].
+    last_probe: tokio::sync::Mutex<Option<(tokio::time::Instant, bool)>>,
 }
 
 impl fmt::Display for Gateway {
@@ -152,6 +160,17 @@ impl fmt::Display for Gateway {
 }
 
 impl Gateway {
+    /// Returns whether the gateway claims to be caught up. All users of this value share one request per second.
+    pub async fn is_caught_up(&self) -> bool {
+        const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+        let mut last_probe = self.last_probe.lock().await;
+        if let Some((_, is_caught_up)) = last_probe.filter(|(time, _)| time.elapsed() < PROBE_INTERVAL) {
+            return is_caught_up;
+        }
+        let status = limit_response_time(PROBE_INTERVAL, self.fetch_status()).await;
+        last_probe.insert((tokio::time::Instant::now(), status.is_ok_and(|status| status.is_caught_up))).1
+    }
+
     /// Returns the gateway's claims about its own state.
     ///
     /// # Errors

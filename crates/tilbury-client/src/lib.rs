@@ -17,6 +17,7 @@ mod bridge;
 mod connection;
 mod consumer;
 mod error;
+mod failback;
 mod failover;
 mod gateway;
 pub mod payer;

@@ -9,7 +9,8 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, OptionFuture};
 use tilbury_api::{
     ClientMessage, FinalityMode, MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, ReceiptStream, ServerMessage, SubscriptionQuery,
 };
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::connection::Connection;
 use crate::error::Failure;
+use crate::failback::Failback;
 use crate::failover::{DEFAULT_MAX_STALENESS, Failover, check_age};
 use crate::query::cross_check_gateway;
 use crate::{ClientError, GatewayError, GatewayPool, get_unix_time_ms, limit_response_time};
@@ -26,7 +28,8 @@ use crate::{ClientError, GatewayError, GatewayPool, get_unix_time_ms, limit_resp
 /// Settings of a [`Subscription`].
 #[derive(Clone, Copy, Debug)]
 pub struct SubscriptionConfig {
-    /// The first gateway to use, modulo the number of gateways. Failover continues with the following ones.
+    /// The preferred gateway, modulo the number of gateways. Failover continues with the following ones, and the
+    /// subscription returns to this one when it has recovered.
     pub gateway_index: usize,
     /// The certificates that count as proof of finality.
     pub finality: FinalityMode,
@@ -105,6 +108,8 @@ struct Session {
     is_audit_pending: bool,
     /// When the message of the last yielded event arrived.
     processing_start_time: Option<Instant>,
+    /// Resolves when the subscription should return to its preferred gateway. `None` if it is connected to that one.
+    preferred_gateway_ready: Option<BoxFuture<'static, ()>>,
 }
 
 /// A verified stream of receipts with gateway failover. It runs inside its caller's task.
@@ -114,6 +119,7 @@ pub struct Subscription {
     next_sequence: u64,
     config: SubscriptionConfig,
     failover: Failover,
+    failback: Failback,
     session: Option<Session>,
     /// Yields a copy of the light client if the other gateway's proof froze it.
     cross_check: Option<BoxFuture<'static, Option<LightClient>>>,
@@ -133,7 +139,16 @@ impl Subscription {
         let settings = Settings { finality_rule, ..*light_client.get_settings() };
         let light_client = light_client.with_settings(settings);
         let failover = Failover::new(pool, config.gateway_index);
-        Self { light_client, stream, next_sequence, config, failover, session: None, cross_check: None }
+        Self {
+            light_client,
+            stream,
+            next_sequence,
+            config,
+            failover,
+            failback: Failback::default(),
+            session: None,
+            cross_check: None,
+        }
     }
 
     /// Returns the trusted state after all yielded events.
@@ -161,6 +176,9 @@ impl Subscription {
         match &kind {
             EventKind::Disconnected(error) => {
                 self.session = None;
+                if gateway_index == self.get_preferred_index() {
+                    self.failback.record_failure(error);
+                }
                 self.failover.record_failure(error);
             }
             EventKind::Subscribed => {}
@@ -170,11 +188,11 @@ impl Subscription {
     }
 
     async fn receive_verified_message(&mut self) -> Result<(EventKind, Bytes, SystemTime), Failure> {
-        if self.session.is_none() {
-            // Boxing keeps the handshake's state out of the future of every idle subscription.
-            self.session = Some(Box::pin(self.open_session()).await?);
-        }
         loop {
+            if self.session.is_none() {
+                // Boxing keeps the handshake's state out of the future of every idle subscription.
+                self.session = Some(Box::pin(self.open_session()).await?);
+            }
             let session = self.session.as_mut().expect("the session was opened above");
             // An audit's answer follows the backlog, so this client's time on the backlog extends the deadline.
             if let Some(start_time) = session.processing_start_time.take().filter(|_| session.is_audit_pending) {
@@ -191,6 +209,11 @@ impl Subscription {
                     self.cross_check = None;
                     frozen_copy.map_or(Ok(()), |frozen_copy| self.light_client.cross_check(&frozen_copy))?;
                 }
+                Some(()) = OptionFuture::from(session.preferred_gateway_ready.as_mut()) => {
+                    self.session = None;
+                    self.failback.record_return();
+                    self.failover.select_gateway(self.get_preferred_index());
+                }
                 message = session.connection.receive_message() => {
                     let (message, received_time, start_time) = (message?, SystemTime::now(), Instant::now());
                     if let Some(kind) = self.verify_message(decode(&message).map_err(GatewayError::from)?)? {
@@ -201,6 +224,10 @@ impl Subscription {
                 }
             }
         }
+    }
+
+    fn get_preferred_index(&self) -> usize {
+        self.config.gateway_index % self.failover.get_pool().get_gateways().len()
     }
 
     fn get_session(&mut self) -> &mut Session {
@@ -223,7 +250,10 @@ impl Subscription {
         let response_timeout = self.failover.scale_timeout(self.config.response_timeout);
         let connection = Connection::open(&gateway, &query, response_timeout, silence_timeout).await?;
         let audit_time = self.config.audit_interval.map(|_| Instant::now());
+        let preferred = self.failover.get_pool().get_gateway(self.config.gateway_index);
+        let is_fallback = self.failover.get_gateway_index() != self.get_preferred_index();
         Ok(Session {
+            preferred_gateway_ready: is_fallback.then(|| self.failback.wait_for_gateway(preferred.clone()).boxed()),
             connection,
             claimed_progress: None,
             audit_time,
