@@ -33,6 +33,8 @@ const IMPORT_TRANSACTION_TARGET: u64 = 100_000;
 const MAX_SOURCE_COUNT: usize = 4;
 /// Number of blocks from which loading a snapshot is quicker than executing them.
 const SNAPSHOT_GAP_THRESHOLD: u64 = 500;
+/// Time for further peers to connect, before a node that needs every block concludes that none retains them.
+const PEER_CONNECTION_TIME: Duration = Duration::from_secs(2);
 /// Time between attempts of a node that has no state to start from.
 const BOOTSTRAP_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -52,22 +54,13 @@ pub(crate) struct SyncTask {
 
 impl SyncTask {
     /// Syncs towards `target_height` in the background, and ends with [`SyncEvent::Finished`].
-    pub(crate) fn start_sync(&self, mut peers: Vec<NetworkKey>, target_height: Height) {
+    pub(crate) fn start_sync(&self, peers: Vec<NetworkKey>, target_height: Height) {
         let task = self.clone();
         self.context.spawn_task(async move {
-            peers.sort_by_cached_key(|peer| task.context.network.get_round_trip(*peer).unwrap_or(Duration::MAX));
-            let mut failed_peers = Vec::new();
-            for (index, peer) in peers.iter().enumerate() {
-                match task.sync_from(&peers[index..peers.len().min(index + MAX_SOURCE_COUNT)], target_height).await {
-                    Ok(()) => break,
-                    Err(SyncError::Local(error)) => return task.context.record_failure(error),
-                    Err(error) => {
-                        tracing::info!(%peer, %error, "sync from a peer failed");
-                        failed_peers.push(*peer);
-                    }
-                }
+            match task.run_sync(peers, target_height).await {
+                Ok(failed_peers) => _ = task.events.send(SyncEvent::Finished { failed_peers }).await,
+                Err(error) => task.context.record_failure(error),
             }
-            let _ = task.events.send(SyncEvent::Finished { failed_peers }).await;
         });
     }
 
@@ -75,11 +68,48 @@ impl SyncTask {
         self.context.status.borrow().finalized.height
     }
 
+    /// Returns whether a snapshot would leave a permanent gap, in a gateway's receipts or an archive's blocks.
+    fn needs_every_block(&self) -> bool {
+        self.context.events.is_some() || self.context.config.storage.archive
+    }
+
+    /// Advances this node from the first of `peers` that can, and returns those whose claim proved unusable.
+    async fn run_sync(&self, mut peers: Vec<NetworkKey>, target_height: Height) -> Result<Vec<NetworkKey>, NodeError> {
+        let context = &self.context;
+        let start_height = self.get_finalized_height();
+        peers.sort_by_cached_key(|peer| context.network.get_round_trip(*peer).unwrap_or(Duration::MAX));
+        let (mut failed_peers, mut pruned_peers) = (Vec::new(), Vec::new());
+        for (index, peer) in peers.iter().enumerate() {
+            let result = self.sync_from(&peers[index..peers.len().min(index + MAX_SOURCE_COUNT)], target_height).await;
+            if matches!(result, Err(SyncError::Unavailable)) {
+                pruned_peers.push(*peer);
+            } else if check_attempt(*peer, result)? {
+                return Ok(failed_peers);
+            } else {
+                failed_peers.push(*peer);
+            }
+        }
+        if self.needs_every_block() && !pruned_peers.is_empty() {
+            tokio::time::sleep(PEER_CONNECTION_TIME).await;
+            for peer in context.network.get_peers() {
+                if !failed_peers.contains(&peer) && check_attempt(peer, self.sync_from(&[peer], target_height).await)? {
+                    return Ok(failed_peers);
+                }
+            }
+        }
+        for peer in pruned_peers {
+            if check_attempt(peer, self.sync_snapshot(peer, start_height).await)? {
+                break;
+            }
+            failed_peers.push(peer);
+        }
+        Ok(failed_peers)
+    }
+
     /// Syncs from `peers[0]` for as long as it has more. Fails if it advances this node by no block.
     async fn sync_from(&self, peers: &[NetworkKey], target_height: Height) -> Result<(), SyncError> {
         let start_height = self.get_finalized_height();
-        // A gateway prefers blocks, because a snapshot would leave a gap in its receipts.
-        if self.context.is_validator() && target_height.0.saturating_sub(start_height.0) > SNAPSHOT_GAP_THRESHOLD {
+        if !self.needs_every_block() && target_height.0.saturating_sub(start_height.0) > SNAPSHOT_GAP_THRESHOLD {
             let min_height = Height(start_height.0 + SNAPSHOT_GAP_THRESHOLD / 2);
             match self.sync_snapshot(peers[0], min_height).await {
                 Ok(()) | Err(SyncError::Unavailable) => {}
@@ -88,7 +118,6 @@ impl SyncTask {
         }
         match self.sync_blocks(peers, target_height).await {
             Err(SyncError::Unavailable) if self.get_finalized_height() > start_height => Ok(()),
-            Err(SyncError::Unavailable) => self.sync_snapshot(peers[0], start_height).await,
             result => result,
         }
     }
@@ -120,12 +149,28 @@ impl SyncTask {
 
     async fn sync_snapshot(&self, peer: NetworkKey, min_height: Height) -> Result<(), SyncError> {
         let Self { context, archives, .. } = self.clone();
+        if context.config.storage.archive && context.stores.blocks.get_retained_range().is_some() {
+            tracing::warn!(%peer, "the peer lacks the next block, and a snapshot would delete this archive's blocks");
+            return Err(SyncError::Unavailable);
+        }
         let download =
             tokio::task::spawn_blocking(move || snapshot::download_snapshot(&context, &archives, peer, min_height));
         let snapshot = download.await.map_err(|_| NodeError::Stopped)??;
         let (reply, imported) = oneshot::channel();
         self.events.send(SyncEvent::Snapshot(Box::new(snapshot), reply)).await.map_err(|_| NodeError::Stopped)?;
         wait_for_import(Some(imported)).await
+    }
+}
+
+/// Returns whether the sync from `peer` succeeded, or the error if the failure is this node's own.
+fn check_attempt(peer: NetworkKey, result: Result<(), SyncError>) -> Result<bool, NodeError> {
+    match result {
+        Ok(()) => Ok(true),
+        Err(SyncError::Local(error)) => Err(error),
+        Err(error) => {
+            tracing::info!(%peer, %error, "sync from a peer failed");
+            Ok(false)
+        }
     }
 }
 
