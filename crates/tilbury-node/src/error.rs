@@ -33,6 +33,9 @@ pub enum NodeError {
         /// The key of the candidate whose endpoint has this node's network key.
         registered: Box<tilbury_types::BlsPublicKey>,
     },
+    /// The node has a validator's network key, and no vote key.
+    #[error("vote_key_file is not set, but the chain records vote key {0} for this node's network key")]
+    MissingVoteKey(Box<tilbury_types::BlsPublicKey>),
     /// A signer command cannot proceed. The signer file is unchanged.
     #[error("{0}")]
     SignerRecovery(String),
@@ -46,7 +49,10 @@ pub enum NodeError {
     },
     /// A disk operation failed.
     #[error("storage failure, so the node has stopped signing: {0}")]
-    Storage(#[from] StorageError),
+    Storage(StorageError),
+    /// A file is locked, exists already, or has another format version. Nothing was changed.
+    #[error(transparent)]
+    StorageRefusal(StorageError),
     /// The data directory lacks something that it must contain.
     #[error("data directory is inconsistent: {0}")]
     InconsistentData(String),
@@ -64,6 +70,16 @@ pub enum NodeError {
     /// Another part of the node has stopped, because of a shutdown or an earlier error.
     #[error("the node has stopped")]
     Stopped,
+}
+
+impl From<StorageError> for NodeError {
+    fn from(error: StorageError) -> Self {
+        use StorageError::{AlreadyExists, Locked, UnsupportedVersion};
+        match error {
+            Locked(_) | AlreadyExists(_) | UnsupportedVersion { .. } => Self::StorageRefusal(error),
+            _ => Self::Storage(error),
+        }
+    }
 }
 
 impl NodeError {

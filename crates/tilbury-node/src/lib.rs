@@ -21,6 +21,7 @@ mod driver;
 mod error;
 mod executor;
 mod handle;
+mod key_check;
 mod mempool;
 mod peers;
 mod priority;

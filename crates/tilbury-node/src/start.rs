@@ -5,7 +5,6 @@ use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
 use tilbury_consensus::{Consensus, RestoredState, SignerState};
-use tilbury_ledger::StakingView;
 use tilbury_network::{Network, NetworkConfig, Receivers, StartError};
 use tilbury_storage::{RecoveredLog, SignerFile};
 use tilbury_types::{BlsSecretKey, ChainId, Ed25519SecretKey, Genesis, Header, Height, Term, decode};
@@ -176,12 +175,12 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     let ChainParts { mut writer, recovered, signer, vote_key, network_events, awaited_batches, signature_queries } =
         parts;
     let RestoredLedger { ledger, snapshot_height } = restore::restore_or_download_ledger(context, &mut writer)?;
-    check_vote_key(context, &ledger.get_staking_view())?;
     let tip = restore::build_tip(context, &ledger)?;
     executor::publish_state(context, &ledger, tip.proof.clone().map(Arc::new));
     context.publish_finalized_header(&tip.header);
     context.trace.record_event(TraceEvent::Started { finalized: tip.header.compute_id() });
     tracing::info!(height = %tip.header.height, %snapshot_height, "loaded the ledger");
+    crate::key_check::start_key_check(context)?;
 
     // Consensus bounds the number of blocks for which executor jobs and results exist.
     let (executor_sender, executor_jobs) = crossbeam_channel::unbounded();
@@ -225,20 +224,4 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     let _ = storage_sender.send(StorageJob::Stop);
     let _ = storage_thread.join();
     result
-}
-
-/// Refuses a vote key that has no role while the chain expects this node to use another.
-fn check_vote_key(context: &Context, staking: &StakingView) -> Result<(), NodeError> {
-    let NodeStatus { vote_key: Some(configured), network_key, .. } = context.get_status() else { return Ok(()) };
-    let seated_keys = staking.validator_set.iter().chain(&staking.elected_set).map(|seat| seat.vote_key);
-    if seated_keys.chain(staking.candidates.iter().map(|candidate| candidate.vote_key)).any(|key| key == configured) {
-        return Ok(());
-    }
-    match staking.candidates.iter().find(|candidate| candidate.endpoint.network_key == network_key) {
-        Some(own) => Err(NodeError::WrongVoteKey { configured: configured.into(), registered: own.vote_key.into() }),
-        None => {
-            tracing::warn!(vote_key = %configured, "the vote key is not registered as of this node's finalized block");
-            Ok(())
-        }
-    }
 }
