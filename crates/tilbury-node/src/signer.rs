@@ -54,17 +54,18 @@ pub fn export_signer(config: &NodeConfig, path: &Path) -> Result<SignerExport, N
     let (mut file, state) = open_signer(config)?;
     let state = state.ok_or_else(|| NodeError::SignerRecovery("the signer file is missing or corrupt".into()))?;
     let export = SignerExport::new(config, state)?;
-    let write_export = || {
-        let mut export_file = File::create_new(path)?;
+    let mut export_file = File::create_new(path).map_err(|error| NodeError::from_file(path, error))?;
+    // The fence is durable first, so that no crash leaves two usable copies of the watermarks.
+    file.write(&encode(&SignerState { fence: Some(Fence::AwaitingNonce), ..state }))?;
+    let mut write_export = || {
         export_file.write_all(&serde_json::to_vec_pretty(&export)?)?;
         export_file.sync_all()
     };
     write_export().map_err(|error| NodeError::from_file(path, error))?;
-    file.write(&encode(&SignerState { fence: Some(Fence::AwaitingNonce), ..state }))?;
     Ok(export)
 }
 
-/// Merges `export` into the signer file of a stopped node, and returns the result.
+/// Merges `export` into the signer file of a stopped node, and returns the result. A corrupt file becomes a fenced one.
 ///
 /// # Errors
 /// Returns [`NodeError`] if the node is running, or `export` is for another format version, chain or key.
@@ -77,7 +78,9 @@ pub fn import_signer(config: &NodeConfig, export: &SignerExport) -> Result<Signe
         )));
     }
     let (mut file, state) = open_signer(config)?;
-    let mut state = state.unwrap_or_default();
+    // The watermarks of a corrupt file are unknown, and can be above those of `export`.
+    let fence = (file.read()? != SignerContent::Missing).then_some(Fence::AwaitingNonce);
+    let mut state = state.unwrap_or(SignerState { fence, ..SignerState::default() });
     state.import(&export.state);
     file.write(&encode(&state))?;
     Ok(state)

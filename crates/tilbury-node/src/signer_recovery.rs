@@ -64,8 +64,8 @@ pub async fn recover_signer(config: &NodeConfig, connection_time: Duration) -> R
     let responder_keys = peer_vote_keys.iter().filter(|entry| has_responded(&entry.0)).filter_map(|entry| entry.1);
     check_responder_quorum(&stores, &responder_keys.chain([vote_key]).collect::<Vec<_>>())?;
     let mut statements = Vec::new();
-    for (_, report) in &reports {
-        statements.extend(verify_report(&stores, &chain_id, vote_key, report)?);
+    for (peer, report) in &reports {
+        statements.extend(verify_report(&stores, &chain_id, vote_key, peer, report)?);
     }
     let mut state = state.unwrap_or_default();
     state.recover(&statements, genesis.parameters.get_slot(get_time_ms()));
@@ -98,6 +98,7 @@ fn verify_report(
     stores: &ChainStores,
     chain_id: &ChainId,
     vote_key: BlsPublicKey,
+    peer: &NetworkKey,
     report: &SignatureReport,
 ) -> Result<Vec<Statement>, NodeError> {
     let own_statements = (report.statements.iter())
@@ -106,8 +107,9 @@ fn verify_report(
     if let Some(attestation) = &report.highest_attestation {
         let (term, statement) = (attestation.vote.term, Statement::Vote(attestation.vote));
         if term.0 >= stores.terms.get_election_count() {
-            let reason =
-                format!("a peer is in term {term}, which this node has not reached; run it until it has caught up");
+            let reason = format!(
+                "peer {peer} reports term {term}, which this node has not reached; run it until it has caught up"
+            );
             return Err(NodeError::SignerRecovery(reason));
         }
         if stores.read_validator_set(term)?.verify_quorum(chain_id, &statement, &attestation.signature).is_ok() {

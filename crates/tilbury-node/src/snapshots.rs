@@ -6,6 +6,7 @@ use std::thread::JoinHandle;
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
 use tilbury_ledger::{Ledger, Snapshot};
+use tilbury_storage::StorageError;
 use tilbury_types::Height;
 use tokio::sync::oneshot;
 
@@ -57,10 +58,17 @@ impl SnapshotScheduler {
     }
 }
 
+/// Reports the failed write of a snapshot as a storage failure.
+pub(crate) fn convert_write_error(context: &Context, error: std::io::Error) -> NodeError {
+    let path = context.config.data_directory.clone();
+    let wrap_cause = |cause| StorageError::Io { operation: "write a snapshot in", path, cause };
+    error.downcast::<StorageError>().unwrap_or_else(wrap_cause).into()
+}
+
 fn write_snapshot(context: &Context, snapshot: Snapshot, archives: &Mutex<Archives>) -> Result<(), NodeError> {
     let height = snapshot.get_header().height;
     let mut writer = context.stores.snapshots.create_writer(height)?;
-    snapshot.write_to(&mut writer).map_err(|error| NodeError::from_file(&context.config.data_directory, error))?;
+    snapshot.write_to(&mut writer).map_err(|error| convert_write_error(context, error))?;
     drop(snapshot);
     // A restart repeats only the blocks from the newest snapshot on, so what earlier blocks produced must be durable.
     archives.lock().sync_files()?;

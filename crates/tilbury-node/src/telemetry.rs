@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use metrics::{counter, gauge};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
-use tilbury_consensus::Status;
+use tilbury_consensus::{SigningStatus, Status};
 use tilbury_types::NetworkKey;
 
 use crate::context::Context;
@@ -34,6 +34,7 @@ pub(crate) fn record_consensus_status(status: &Status) {
         ("tilbury_finality_lag_blocks", status.get_lag()),
         ("tilbury_term", status.term.0),
         ("tilbury_seated", status.seat.is_some().into()),
+        ("tilbury_duplicate_vote_key", (status.signing == SigningStatus::DuplicateKey).into()),
         ("tilbury_reachable_stake", status.reachable_stake.0),
         ("tilbury_total_stake", status.total_stake.0),
     ] {

@@ -16,6 +16,7 @@ use super::protocol::{SnapshotOffer, SyncError, SyncRequest, send_request};
 use crate::chain_store::Archives;
 use crate::context::Context;
 use crate::restore;
+use crate::snapshots::convert_write_error;
 use crate::storage_worker::{FinalBlock, Finalization};
 
 /// Number of chunks that are requested at once.
@@ -51,9 +52,12 @@ pub(super) fn download_snapshot(
 
     let chunks = request_chunks(context, peer, height, chunk_count);
     let writer = context.stores.snapshots.create_writer(height)?;
-    let mut reader = ChunkReader { chunks, current_chunk: Cursor::default(), writer };
-    let mut ledger =
-        Ledger::from_snapshot(&context.genesis, &mut reader, &stored.block.header).map_err(SyncError::from_peer)?;
+    let mut reader = ChunkReader { chunks, current_chunk: Cursor::default(), writer, write_error: None };
+    let ledger = Ledger::from_snapshot(&context.genesis, &mut reader, &stored.block.header);
+    if let Some(error) = reader.write_error {
+        return Err(convert_write_error(context, error).into());
+    }
+    let mut ledger = ledger.map_err(SyncError::from_peer)?;
     reader.writer.publish()?;
     let executed = restore::execute_final_block(&mut ledger, &stored)?;
     let finalization = Finalization { blocks: vec![FinalBlock { stored, executed }], proof: Arc::new(proof) };
@@ -83,6 +87,8 @@ struct ChunkReader {
     chunks: ChunkReceiver,
     current_chunk: Cursor<Vec<u8>>,
     writer: SnapshotWriter,
+    /// A failure of `writer`, which is not the peer's fault.
+    write_error: Option<io::Error>,
 }
 
 impl Read for ChunkReader {
@@ -92,7 +98,9 @@ impl Read for ChunkReader {
             if chunk.len() > SNAPSHOT_CHUNK_SIZE {
                 return Err(io::Error::other("a snapshot chunk is too large"));
             }
-            self.writer.write_all(&chunk)?;
+            if let Err(error) = self.writer.write_all(&chunk) {
+                return Err(self.write_error.insert(error).kind().into());
+            }
             self.current_chunk = Cursor::new(chunk);
         }
         self.current_chunk.read(buffer)
