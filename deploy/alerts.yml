@@ -1,0 +1,104 @@
+# Prometheus alerts for the default parameters: 750 ms slots and 200-block epochs.
+# Alert on free disk space with the machine's own exporter.
+groups:
+  - name: tilbury
+    rules:
+      - alert: TilburyNodeDown
+        expr: up{job="tilbury"} == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The node does not answer. Its last log line names the cause.
+      - alert: TilburyFinalityStalled
+        expr: tilbury_finalized_age_milliseconds > 9000
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: No block became final for 12 slots. See "Stalled chain" in the runbook.
+      - alert: TilburyFinalityLag
+        expr: tilbury_finality_lag_blocks > 3
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: The head is more than 3 blocks above the finalized block.
+      - alert: TilburyQuorumAtRisk
+        expr: tilbury_reachable_stake / tilbury_total_stake < 0.75
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Less than 75% of the stake is reachable. Postpone restarts.
+      - alert: TilburyNotCaughtUp
+        expr: tilbury_caught_up == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node is behind its peers, or reaches no quorum.
+      - alert: TilburyDuplicateVoteKey
+        expr: tilbury_duplicate_vote_key == 1
+        labels: { severity: critical }
+        annotations:
+          summary: Another process uses this vote key. See "Leaked key" in the runbook.
+      - alert: TilburyFenced
+        expr: tilbury_fenced == 1
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: The fence has lasted for more than two terms. See "Lost disk" in the runbook.
+      - alert: TilburyMissedVotes
+        expr: increase(tilbury_missed_votes_total[5m]) > 20
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: This validator missed more than 5% of its votes.
+      - alert: TilburyMissedSlots
+        expr: increase(tilbury_missed_slots_total[5m]) > 20 and tilbury_caught_up == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 5% of the chain's slots have no block.
+      - alert: TilburyCandidateNotReady
+        expr: tilbury_seated == 1 and tilbury_candidate_ready == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: This term's checkpoint signature is not on chain, so the seat can be lost.
+      - alert: TilburyJailed
+        expr: tilbury_candidate_jailed == 1
+        labels: { severity: critical }
+        annotations:
+          summary: The validator was slashed. See "Jailed validator" in the runbook.
+      - alert: TilburyEquivocation
+        expr: increase(tilbury_evidence_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: This node saw a validator sign conflicting statements.
+      - alert: TilburyClockOffset
+        expr: abs(tilbury_clock_offset_milliseconds) > 100
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The clock differs from the proposers' by more than 100 ms.
+      - alert: TilburySlowDisk
+        expr: histogram_quantile(0.99, rate(tilbury_fsync_seconds_bucket[5m])) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The p99 of fsync is above 50 ms, which delays every vote.
+      - alert: TilburyDroppedFrames
+        expr: rate(tilbury_network_dropped_frames_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: A peer's send queue is full.
+      - alert: TilburyBacklog
+        expr: tilbury_mempool_backlog_transactions > 100000
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Transactions arrive faster than blocks include them.
+      - alert: TilburyGatewayOverloaded
+        expr: rate(tilbury_gateway_refusals_total{code="overloaded"}[5m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The gateway refuses clients. Add a gateway.
