@@ -23,7 +23,7 @@ fn parse_lines(bytes: &[u8]) -> Vec<Value> {
 }
 
 /// A process that receives SIGKILL when it is dropped.
-pub(crate) struct Process(Child);
+pub(crate) struct Process(pub(crate) Child);
 
 impl Process {
     /// Returns whether the process has exited successfully, or `None` while it runs.
@@ -63,7 +63,7 @@ impl Workspace {
         parse_lines(&self.read_file(output_name))
     }
 
-    fn build_command(&self, arguments: &str) -> Command {
+    pub(crate) fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tilbury"));
         command.current_dir(self.0.path()).arg("--json").args(arguments.split_whitespace());
         command

@@ -1,0 +1,59 @@
+//! The files of `deploy/` and the tables of `docs/operations.md` agree with the code.
+
+use std::collections::BTreeSet;
+
+use tilbury_gateway::GatewayConfig;
+use tilbury_node::NodeConfig;
+
+use crate::network::Network;
+use crate::node::{GATEWAY_CONFIG, VALIDATOR_CONFIG, send_request};
+use crate::workspace::Workspace;
+
+const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
+const OPERATIONS_PAGE: &str = include_str!("../../../../docs/operations.md");
+
+fn list_metric_names(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    words.filter(|word| word.starts_with("tilbury_")).map(|name| name.trim_end_matches("_bucket")).collect()
+}
+
+#[test]
+fn example_configurations_parse_and_every_default_is_documented() {
+    let validator: NodeConfig = toml::from_str(VALIDATOR_CONFIG).unwrap();
+    let gateway: NodeConfig = toml::from_str(GATEWAY_CONFIG).unwrap();
+    assert_eq!((validator.vote_key_file.is_some(), gateway.vote_key_file), (true, None));
+    let _: GatewayConfig = gateway.gateway.unwrap().try_into().unwrap();
+
+    for (key, value) in toml::Table::try_from(validator).unwrap() {
+        let Some(section) = value.as_table() else {
+            assert!(OPERATIONS_PAGE.contains(&format!("| `{key}` |")), "{key} is not documented");
+            continue;
+        };
+        for (name, value) in section {
+            let default = if value.is_str() { String::new() } else { format!(" `{value}`") };
+            let row = format!("| `{key}.{name}` |{default}");
+            assert!(OPERATIONS_PAGE.contains(&row), "no row starts with {row}");
+        }
+    }
+}
+
+#[test]
+fn alerts_and_documentation_name_the_metrics_that_nodes_serve() {
+    let workspace = Workspace::create();
+    let network = Network::start_traced(&workspace, "", "");
+    network.pay_merchant("1");
+    // A counter with labels appears at its first increment.
+    send_request(&format!("{}/v1/proofs/handoff/1000000", network.gateway.get_gateway_url()), None).unwrap();
+    network.validators[0].wait_for_blocks(8);
+    let pages = [&network.validators[0], &network.gateway].map(|node| node.fetch_admin_page("/metrics").unwrap().1);
+    let declared_names = pages.iter().flat_map(|page| page.lines()).filter_map(|line| line.strip_prefix("# TYPE "));
+    let mut served: BTreeSet<_> = declared_names.flat_map(list_metric_names).collect();
+    assert_eq!(&list_metric_names(ALERTS) - &served, BTreeSet::new());
+    let mut documented = list_metric_names(OPERATIONS_PAGE);
+    // These appear at their first event, and `docs/gateway.md` lists the gateway's own.
+    for names in [&mut served, &mut documented] {
+        names.retain(|name| !["tilbury_invalid_messages_total", "tilbury_requested_batches_total"].contains(name));
+        names.retain(|name| !name.starts_with("tilbury_gateway_"));
+    }
+    assert_eq!(&documented ^ &served, BTreeSet::new());
+}

@@ -1,0 +1,13 @@
+//! The procedures of `docs/operations.md` and `docs/runbook.md`, on real processes and without `devnet`.
+
+mod deployment;
+mod fencing;
+mod network;
+mod new_network;
+mod node;
+mod snapshot_sync;
+mod staking;
+mod startup;
+mod stored_formats;
+#[path = "../client_commands/workspace.rs"]
+mod workspace;

@@ -1,0 +1,86 @@
+//! From key generation to a payout, on a production genesis.
+
+use std::fmt::Write;
+
+use serde_json::json;
+
+use crate::network::{Network, generate_account};
+use crate::workspace::{Workspace, wait_until};
+
+const TERMINAL_ROW_COUNT: usize = 49_000;
+const BRIDGE_ROW_COUNT: usize = 1_000;
+
+#[test]
+fn operators_start_a_chain_that_elects_a_newcomer_and_pays_a_payroll() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 4, "");
+    let assembled = network.assemble_genesis();
+    let verified = workspace.run_command("genesis verify --genesis genesis.json --allocations allocations.bin");
+    assert_eq!(verified, [assembled]);
+    network.start_nodes();
+    let chain = network.format_chain_arguments();
+
+    network.spare.run_command("node --init");
+    network.spare.start_process();
+    let (newcomer, owner) = (&network.spare, network.spare.show_key("owner.key"));
+    let keys = "--vote-key spare/vote.key --network-key spare/network.key";
+    let register = format!("register {keys} --address {}", newcomer.get_peer_address());
+    let error = workspace.run_failing_command(&network.format_staking_command(newcomer, &register));
+    assert!(error.ends_with(": not_admitted"), "{error}");
+    workspace.run_command(&format!("staking admit --owner {owner} {chain} --key authority.key"));
+    network.run_staking_command(newcomer, &register);
+    network.run_staking_command(newcomer, "bond --amount 1100");
+    network.wait_for_balance(&owner, "TIL", "899.97", "");
+    newcomer.wait_for_status("is seated", |status| status.seat.is_some());
+    wait_until("the newcomer has voted", || newcomer.fetch_metric("tilbury_votes_total") > 0.0);
+    assert_eq!(newcomer.fetch_admin_page("/ready"), Some((200, "ready\n".into())));
+    assert_eq!(network.fetch_candidate(newcomer)["bonded_stake"], "1100.00");
+
+    let (merchant, bridge) = (&network.merchant, generate_account(&workspace, "bridge.key"));
+    let mut payroll = String::from("recipient,amount,asset,reference,partner_address\n");
+    (0..TERMINAL_ROW_COUNT).for_each(|index| writeln!(payroll, "{merchant},1.25,USD,INV-{index},").unwrap());
+    (0..BRIDGE_ROW_COUNT).for_each(|_| writeln!(payroll, "{bridge},2.50,USD,,DE-1").unwrap());
+    workspace.write_file("payroll.csv", payroll);
+    let terminal = format!("terminal {chain} --state till.db --address {merchant} --invoices payroll.csv");
+    let mut terminal =
+        workspace.spawn_command(&format!("{terminal} --until-sequence {TERMINAL_ROW_COUNT}"), "till.out");
+    let summary = workspace.run_command(&format!("transfer {chain} --key payer.key --file payroll.csv")).pop().unwrap();
+    assert_eq!(summary["paid_count"], TERMINAL_ROW_COUNT + BRIDGE_ROW_COUNT);
+    wait_until("the terminal has exited", || terminal.poll_success().is_some());
+    assert_eq!(terminal.poll_success(), Some(true));
+    let releases = workspace.read_output("till.out").into_iter().filter(|line| line["event"] == "released");
+    assert!(releases.map(|line| line["sequence"].as_u64().unwrap()).eq(1..=TERMINAL_ROW_COUNT as u64));
+    let payout = format!("bridge {chain} --state partner.db --address {bridge} --until-sequence {BRIDGE_ROW_COUNT}");
+    workspace.run_command(&payout);
+    let balances = workspace.run_command("payments --genesis genesis.json --state partner.db --partner-balances");
+    assert_eq!(balances, [json!({ "partner_address": "DE-1", "asset": "USD", "amount": "2500.00" })]);
+    network.wait_for_balance(merchant, "USD", "61250.00", "");
+
+    for node in network.validators.iter_mut().chain([&mut network.gateway, &mut network.spare]) {
+        node.stop_process();
+    }
+}
+
+#[test]
+fn ceremony_refuses_unworkable_parameters_and_edits_after_signing() {
+    let workspace = Workspace::create();
+    let network = Network::prepare_ceremony(&workspace, 4, "");
+    let chain_id = network.assemble_genesis()["chain_id"].clone();
+    let assemble = "genesis assemble --ceremony ceremony.toml --output-directory other";
+    let reversed = format!("{assemble} validator-3.json validator-2.json validator-1.json validator-0.json");
+    assert_eq!(workspace.run_command(&reversed)[0]["chain_id"], chain_id);
+    let error = workspace.run_failing_command(&format!("{reversed} validator-0.json"));
+    assert!(error.ends_with("repeats the owner, vote key or network key of another validator"), "{error}");
+
+    let edit_file = |file_name, old: &str, new: &str| {
+        workspace.write_file(file_name, String::from_utf8(workspace.read_file(file_name)).unwrap().replace(old, new));
+    };
+    edit_file("genesis.json", "\"epoch_length\": 16", "\"epoch_length\": 17");
+    let error = workspace.run_failing_command("genesis verify --genesis genesis.json --allocations allocations.bin");
+    assert!(error.starts_with("ceremony_id is "), "{error}");
+    edit_file("balances.csv", "USD,1000000", "USD,2000000");
+    assert!(workspace.run_failing_command(&reversed).ends_with("is not valid for this ceremony"));
+    edit_file("ceremony.toml", "switch_delay = 4", "switch_delay = 13");
+    let error = workspace.run_failing_command(&reversed);
+    assert!(error.starts_with("ceremony.toml: switch_delay is 13, but must be from 2 to 12: "), "{error}");
+}

@@ -1,0 +1,103 @@
+//! Leaving, key rotation and slashing, on a running chain.
+
+use tilbury_types::{Evidence, Hash, SignedStatement, Slot, Statement, encode};
+
+use crate::network::Network;
+use crate::node::{Node, send_request};
+use crate::workspace::{Workspace, wait_until};
+
+fn assert_action_fails(network: &Network, node: &Node, action: &str, expected_code: &str) {
+    let error = network.workspace.run_failing_command(&network.format_staking_command(node, action));
+    assert_eq!(error.rsplit_once(": ").unwrap().1, expected_code, "{error}");
+}
+
+#[test]
+fn leaving_validator_withdraws_its_stake_after_the_unbonding_period() {
+    let workspace = Workspace::create();
+    let ceremony = "parameters = { trusting_period_ms = 30000, unbonding_period_ms = 30001 }
+                    assets = [{ code = 'TIL', decimals = 2, fee = '0' }, { code = 'USD', decimals = 2, fee = '0' }]";
+    let network = Network::start_traced(&workspace, ceremony, "");
+    let leaver = &network.validators[0];
+    workspace.run_command("light init --state light.state --genesis genesis.json");
+    assert_action_fails(&network, leaver, "unbond --amount 1000.01 --state light.state", "insufficient_stake");
+    network.run_staking_command(leaver, "unbond --amount 1000 --state light.state");
+    assert_action_fails(&network, leaver, "withdraw --state light.state", "nothing_to_withdraw");
+    leaver.wait_for_status("has left its seat", |status| status.seat.is_none());
+    let candidate = network.fetch_candidate(leaver);
+    assert_eq!([&candidate["bonded_stake"], &candidate["unbonding_stake"]], ["0.00", "1000.00"]);
+
+    let owner = leaver.show_key("owner.key");
+    let sync_state = format!("light sync --state light.state --gateway {}", network.gateway.get_gateway_url());
+    wait_until("the unbonding period has passed", || {
+        workspace.run_command(&sync_state);
+        let (_, body) = leaver.fetch_admin_page("/staking").unwrap();
+        let view: tilbury_ledger::StakingView = serde_json::from_str(&body).unwrap();
+        let release_time_ms = view.find_candidate(&owner.parse().unwrap()).unwrap().unbonding[0].release_time_ms;
+        release_time_ms.is_some_and(|time_ms| time_ms + 250 < tilbury_client::get_unix_time_ms())
+    });
+    network.gateway.wait_for_blocks(4);
+    network.run_staking_command(leaver, "withdraw --state light.state");
+    assert_eq!(network.fetch_candidate(leaver)["unbonding_stake"], "0.00");
+    network.wait_for_balance(&owner, "TIL", "3000.00", "--state light.state");
+}
+
+#[test]
+fn second_node_takes_over_the_seat_after_a_key_rotation() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    network.spare.run_command("node --init");
+    network.spare.start_process();
+    let (old_node, new_node) = (&network.validators[0], &network.spare);
+    new_node.wait_for_blocks(2);
+    let seat = old_node.fetch_status().seat;
+    assert_action_fails(&network, old_node, "rotate-key --vote-key validator-1/vote.key", "vote_key_used");
+    network.run_staking_command(old_node, "rotate-key --vote-key spare/vote.key");
+    let address = new_node.get_peer_address();
+    network.run_staking_command(old_node, &format!("set-endpoint --network-key spare/network.key --address {address}"));
+    assert_eq!(new_node.wait_for_status("is seated", |status| status.seat.is_some()).seat, seat);
+    old_node.wait_for_status("has left its seat", |status| status.seat.is_none());
+    let candidate = network.fetch_candidate(old_node);
+    let expected_node = [new_node.show_key("vote.key"), new_node.show_key("network.key"), address];
+    assert_eq!(["vote_key", "network_key", "address"].map(|name| candidate[name].clone()), expected_node);
+
+    // Without a second genesis validator, the quorum needs the new key.
+    network.validators[0].stop_process();
+    network.validators[1].stop_process();
+    network.spare.wait_for_vote();
+    network.assert_nobody_is_slashed();
+}
+
+#[test]
+fn slashed_validator_returns_with_a_new_key() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let offender = &network.validators[0];
+    assert_action_fails(&network, offender, "unjail", "not_jailed");
+    let (chain_id, key) = (offender.fetch_status().chain_id, offender.get_path("vote.key"));
+    let key = tilbury_keys::read_vote_key(&key).unwrap();
+    let proposals = [1, 2].map(|byte| {
+        let statement = Statement::Proposal { slot: Slot(7), block_hash: Hash([byte; 32]) };
+        SignedStatement::new(statement, key.get_public_key(), key.sign(&statement.to_message(&chain_id)))
+    });
+    let url = format!("{}/v1/evidence", network.gateway.get_gateway_url());
+    let response = send_request(&url, Some(encode(&Evidence::Conflict(Box::new(proposals)))));
+    assert_eq!(response, Some((200, Vec::new())));
+    offender.wait_for_status("has lost its seat", |status| status.seat.is_none());
+    assert_eq!(offender.fetch_metric("tilbury_candidate_jailed"), 1.0);
+    assert_eq!(network.fetch_candidate(offender)["bonded_stake"], "900.00");
+    assert_action_fails(&network, offender, "unjail", "vote_key_slashed");
+
+    // The node's state ends before the rotation, so it still records the old key at the next start.
+    network.validators[0].stop_process();
+    network.validators[0].generate_key("vote", "new-vote.key");
+    let offender = &network.validators[0];
+    network.run_staking_command(offender, "rotate-key --vote-key validator-0/new-vote.key");
+    offender.set_config("vote_key_file = 'new-vote.key'");
+    std::fs::remove_dir_all(offender.get_path("data/signer")).unwrap();
+    offender.run_command("node --init");
+    network.run_staking_command(offender, "unjail");
+    network.run_staking_command(offender, "bond --amount 100");
+    network.validators[0].start_process();
+    network.validators[0].wait_for_vote();
+    network.assert_nobody_is_slashed();
+}

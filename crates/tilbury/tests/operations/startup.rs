@@ -1,0 +1,94 @@
+//! What a node refuses at start, how it reports a stall, and how it stops.
+
+use std::os::unix::fs::PermissionsExt;
+
+use crate::network::Network;
+use crate::workspace::{Workspace, wait_until};
+
+#[test]
+fn start_fails_with_the_cause_of_a_bad_configuration() {
+    let workspace = Workspace::create();
+    let network = Network::prepare_ceremony(&workspace, 4, "genesis_time = 2100-01-01T00:00:00Z");
+    network.assemble_genesis();
+    let node = &network.validators[0];
+    let (registered, other) = (node.show_key("vote.key"), network.spare.show_key("vote.key"));
+    let original_config = std::fs::read(node.get_path("node.toml")).unwrap();
+    let wrong_key_error = format!("vote key {other} differs from {registered}, which the chain records");
+    for (overrides, expected_error) in [
+        ("vote_key_file = 'absent.key'", "key file validator-0/absent.key: No such file or directory"),
+        ("vote_key_file = 'owner.key'", "key file validator-0/owner.key: kind is Account, expected Vote"),
+        ("vote_key_file = '../spare/vote.key'", &wrong_key_error),
+        ("testing = {}", "the [testing] section requires a genesis with is_test_network = true"),
+        ("storage.retention = 1", "unknown field `retention`"),
+        ("storage.segment_bytes = 0", "snapshot_interval_blocks and segment_bytes must be positive"),
+        ("gateway.port = 1", "invalid [gateway] section: unknown field `port`"),
+    ] {
+        node.set_config(overrides);
+        let error = node.run_failing_command("node");
+        assert!(error.contains(expected_error), "{overrides}: {error}");
+        std::fs::write(node.get_path("node.toml"), &original_config).unwrap();
+    }
+    assert_eq!(node.run_failing_command("node --init"), "validator-0/data/signer/state already exists");
+    std::fs::set_permissions(node.get_path("vote.key"), PermissionsExt::from_mode(0o640)).unwrap();
+    assert!(node.run_failing_command("node").ends_with("set it with chmod 600"));
+    node.remove_config_key("vote_key_file");
+    let expected_error =
+        format!("vote_key_file is not set, but the chain records vote key {registered} for this node's network key");
+    assert_eq!(node.run_failing_command("node"), expected_error);
+}
+
+#[test]
+fn wrong_vote_key_stops_a_node_of_a_running_chain() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let (node, other) = (&mut network.validators[0], network.spare.show_key("vote.key"));
+    node.stop_process();
+    node.set_config("vote_key_file = '../spare/vote.key'");
+    node.start_process();
+    let registered = node.show_key("vote.key");
+    let expected_error =
+        format!("vote key {other} differs from {registered}, which the chain records for this node's network key");
+    assert_eq!(node.wait_for_failure(), expected_error);
+}
+
+#[test]
+fn health_shows_a_stall_until_a_quorum_returns() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    network.validators[..2].iter_mut().for_each(|node| node.stop_process());
+    for node in [&network.validators[2], &network.gateway] {
+        wait_until("the node reports the stall", || {
+            let (status_code, body) = node.fetch_admin_page("/health").unwrap();
+            status_code == 503 && body.ends_with("ms old; no quorum is reachable\n")
+        });
+    }
+    network.validators[0].start_process();
+    network.validators[0].wait_for_vote();
+    wait_until("the gateway is healthy", || {
+        network.gateway.fetch_admin_page("/health") == Some((200, "healthy\n".into()))
+    });
+    assert!(network.gateway.fetch_metric("tilbury_finality_lag_blocks") <= 3.0);
+    assert_eq!(network.validators[0].find_log_entries("fenced").len(), 0);
+}
+
+#[test]
+fn failed_write_stops_the_node_and_a_restart_needs_no_repair() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let node = &mut network.validators[0];
+    node.stop_process();
+    // The trace file would reach the limit before the block log does.
+    node.remove_config_key("testing");
+    let segment = node.list_data_files("blocks", "log").remove(0);
+    node.start_with_file_size_limit(segment.metadata().unwrap().len() + (64 << 10));
+    let error = node.wait_for_failure();
+    let expected_prefix = "storage failure, so the node has stopped signing: cannot write validator-0/data/blocks/";
+    assert!(error.starts_with(expected_prefix) && error.contains("File too large"), "{error}");
+
+    // The node would be fenced if it had released a signature that its signer file does not cover.
+    node.set_config("testing.trace_file = 'trace.jsonl'");
+    node.start_process();
+    node.wait_for_vote();
+    assert_eq!(node.find_log_entries("fenced").len(), 0);
+    network.assert_nobody_is_slashed();
+}

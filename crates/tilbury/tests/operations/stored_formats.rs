@@ -1,0 +1,143 @@
+//! Every later version opens the files of `tests/fixtures/format-1`. Never regenerate them: add another directory.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tilbury_devnet::PortLease;
+use tilbury_ledger::Ledger;
+use tilbury_node::{ChainWriter, read_genesis_file};
+use tilbury_types::{Height, Term};
+use walkdir::WalkDir;
+
+use crate::network::{Network, select_ports};
+use crate::node::{GATEWAY_CONFIG, Node, PORTS_PER_NODE, VALIDATOR_CONFIG};
+use crate::workspace::Workspace;
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
+const STORAGE_CONFIG: &str = "storage = { snapshot_interval_blocks = 32, segment_bytes = 32768 }";
+
+/// Copies the files for which `is_included` holds. The copies are private, as key files must be.
+fn copy_files(source: &Path, destination: &Path, is_included: impl Fn(&str) -> bool) {
+    for entry in WalkDir::new(source).into_iter().map(Result::unwrap).filter(|entry| entry.file_type().is_file()) {
+        let name = entry.path().strip_prefix(source).unwrap();
+        if is_included(name.to_str().unwrap()) {
+            let path = destination.join(name);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::copy(entry.path(), &path).unwrap();
+            std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+        }
+    }
+}
+
+/// Starts both nodes. The genesis document has no usable address, so the validator dials the gateway.
+fn start_nodes<'a>(validator: &mut Node<'a>, gateway: &mut Node<'a>) {
+    let (network_key, address) = (gateway.show_key("network.key"), gateway.get_peer_address());
+    validator.set_config(&format!("network.seeds = [{{ network_key = '{network_key}', address = '{address}' }}]"));
+    for node in [&mut *validator, gateway] {
+        node.set_config(STORAGE_CONFIG);
+        node.start_process();
+    }
+    gateway.wait_for_blocks(2);
+}
+
+/// Pays an invoice once, runs the terminal up to `sequence`, and returns the payer's result.
+fn pay_invoice(workspace: &Workspace, gateway: &Node, merchant: &str, sequence: u64) -> Value {
+    let chain = format!("--genesis genesis.json --gateway {}", gateway.get_gateway_url());
+    let terminal = format!("terminal {chain} --state till.db --address {merchant}");
+    workspace.run_command(&format!("{terminal} --until-current"));
+    let payment = format!("--asset USD --amount 12.50 --reference INV-{sequence}");
+    workspace.run_command(&format!("invoice --genesis genesis.json --state till.db {payment}"));
+    let transfer = format!("transfer {chain} --key payer.key --to {merchant} {payment} --batch order-{sequence}");
+    let result = workspace.run_command(&transfer).remove(0);
+    workspace.run_command(&format!("{terminal} --until-sequence {sequence}"));
+    result
+}
+
+/// Reads every block, header, term and snapshot of a stopped node, and returns their summary.
+fn read_whole_chain(workspace: &Workspace, node: &Node) -> Value {
+    let genesis = read_genesis_file(&workspace.get_path("genesis.json")).unwrap();
+    let (ChainWriter { stores, .. }, _) = ChainWriter::open(&node.get_path("data"), &genesis, 1 << 20).unwrap();
+    let retained_range = stores.blocks.get_retained_range().unwrap();
+    let mut parent = stores.history.read_header(Height(0)).unwrap().unwrap();
+    let mut batch_count = 0;
+    for height in (1..=retained_range.end().0).map(Height) {
+        let stored = stores.blocks.read_stored_block(height).unwrap().unwrap();
+        assert_eq!(stored.block.header.parent_hash, parent.compute_hash());
+        assert!(stores.blocks.read_proof(height).unwrap().is_some());
+        parent = stores.history.read_header(height).unwrap().unwrap();
+        assert_eq!(stored.block.header, parent);
+        batch_count += stored.batches.len();
+    }
+    let count_signatures = |term| stores.terms.read_record(Term(term)).unwrap().unwrap().signatures.len();
+    let signature_counts: Vec<_> = (0..stores.terms.get_root_count()).map(count_signatures).collect();
+    let snapshot_heights = stores.snapshots.list_heights().unwrap();
+    for height in &snapshot_heights {
+        let header = stores.history.read_header(*height).unwrap().unwrap();
+        Ledger::from_snapshot(&genesis, stores.snapshots.open_reader(*height).unwrap().unwrap(), &header).unwrap();
+    }
+    json!({
+        "finalized": parent.compute_id(), "batch_count": batch_count,
+        "signature_counts": signature_counts, "snapshot_heights": snapshot_heights,
+    })
+}
+
+#[test]
+fn opens_and_continues_the_files_of_format_1() {
+    let workspace = Workspace::create();
+    copy_files(Path::new(FIXTURE_DIRECTORY), &workspace.get_path(""), |_| true);
+    let expected: Value = serde_json::from_slice(&workspace.read_file("expected.json")).unwrap();
+    workspace.run_command("genesis verify --genesis genesis.json --allocations allocations.bin");
+    // Without this file, a node cannot replace a snapshot that it fails to read.
+    std::fs::remove_file(workspace.get_path("allocations.bin")).unwrap();
+    let lease = PortLease::acquire(2 * PORTS_PER_NODE).unwrap();
+    let mut validator = Node::create(&workspace, "validator-0", VALIDATOR_CONFIG, select_ports(&lease, 0));
+    let mut gateway = Node::create(&workspace, "gateway", GATEWAY_CONFIG, select_ports(&lease, 1));
+    for node in [&validator, &gateway] {
+        assert_eq!(read_whole_chain(&workspace, node), expected[&node.name]);
+    }
+    start_nodes(&mut validator, &mut gateway);
+    assert_eq!(validator.find_log_entries("fenced").len(), 0);
+
+    let (merchant, id) = (expected["merchant"].as_str().unwrap(), expected["id"].as_str().unwrap());
+    let url = gateway.get_gateway_url();
+    workspace.run_command(&format!("light fetch-proof --state light.state --gateway {url} --output old.proof {id}"));
+    let repeated = workspace.run_command(&format!(
+        "transfer --genesis genesis.json --gateway {url} --key payer.key --to {merchant} --asset USD --amount 12.50 \
+         --reference INV-1 --batch order-1"
+    ));
+    assert_eq!((&repeated[0]["id"], &repeated[0]["is_from_earlier_run"]), (&json!(id), &json!(true)));
+    let second = pay_invoice(&workspace, &gateway, merchant, 2);
+    let records = workspace.run_command("payments --genesis genesis.json --state till.db");
+    let outcomes: Vec<_> = records.iter().map(|record| json!([record["event"], record["id"]])).collect();
+    assert_eq!(outcomes, [json!(["released", id]), json!(["released", second["id"]])]);
+}
+
+#[test]
+#[ignore = "writes the fixture, which is done once per format version"]
+fn write_fixture() {
+    assert!(!Path::new(FIXTURE_DIRECTORY).exists(), "{FIXTURE_DIRECTORY} exists");
+    let workspace = Workspace::create();
+    // The trusted states stay usable for a century.
+    let periods = "parameters = { trusting_period_ms = 3_000_000_000_000, unbonding_period_ms = 3_000_000_000_001 }";
+    let mut network = Network::prepare_ceremony(&workspace, 1, periods);
+    let registration = network.register_validator(&network.validators[0], "127.0.0.1:0");
+    workspace.run_command(&format!("genesis assemble --ceremony ceremony.toml --output-directory . {registration}"));
+    let (validator, gateway) = (&mut network.validators[0], &mut network.gateway);
+    validator.run_command("node --init");
+    start_nodes(validator, gateway);
+    let payment = pay_invoice(&workspace, gateway, &network.merchant, 1);
+    workspace.run_command("light init --state light.state --genesis genesis.json");
+    gateway.wait_for_blocks(70);
+    let mut expected = json!({ "merchant": network.merchant, "id": payment["id"] });
+    for node in [gateway, validator] {
+        node.stop_process();
+        expected[&node.name] = read_whole_chain(&workspace, node);
+    }
+    workspace.write_file("expected.json", serde_json::to_vec_pretty(&expected).unwrap());
+    let prefixes = ["gateway/data", "gateway/network", "validator-0/data", "validator-0/network", "validator-0/vote"];
+    let prefixes = [&prefixes[..], &["genesis", "allocations", "expected", "payer", "till", "light"]].concat();
+    copy_files(&workspace.get_path(""), Path::new(FIXTURE_DIRECTORY), |name| {
+        prefixes.iter().any(|prefix| name.starts_with(prefix)) && !name.ends_with("lock")
+    });
+}
