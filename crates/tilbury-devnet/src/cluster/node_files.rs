@@ -107,7 +107,6 @@ impl Cluster {
             testing: Some(TestingSection {
                 trace_file: self.is_traced.then(|| self.get_trace_file(node.name)),
                 conditions,
-                ..TestingSection::default()
             }),
         };
         write_file(&self.get_config_file(node.name), toml::to_string(&config)?.as_bytes())

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tilbury_types::{Height, Stake, Term, is_quorum};
+use tilbury_types::{Height, Seat, Stake, Term, is_quorum};
 
 use super::measurements::Measurements;
 use crate::faults::{FaultAction, FaultEvent};
@@ -15,6 +15,8 @@ use crate::results::{NodeSummary, StatusRecord};
 
 /// The bound of P4 on the distance from the finalized block to the head.
 pub(super) const MAX_FINALITY_LAG: u64 = 3;
+/// P4 applies from this long after a reconnection.
+pub(super) const GRACE_US: u64 = 3_000_000;
 
 /// Disjoint ranges of Unix microseconds, in ascending order.
 pub(super) type Intervals = Vec<Range<u64>>;
@@ -128,7 +130,7 @@ fn find_governing_sets(plan: &ClusterPlan, measurements: &Measurements) -> Vec<(
         0 => 0,
         _ => measurements.chain.range(height..).next().map_or(u64::MAX, |(_, record)| record.time_us),
     };
-    let describe_set = |(term, seats): (Term, &Vec<tilbury_types::Seat>)| {
+    let describe_set = |(term, seats): (Term, &Vec<Seat>)| {
         let start_us = get_finalization_us(Height(parameters.get_root_height(term).0.saturating_sub(MAX_FINALITY_LAG)));
         let members = seats
             .iter()

@@ -1,13 +1,18 @@
 //! Figures about blocks, handoffs and recovery.
 
+use std::ops::Range;
+
 use serde::Serialize;
 use tilbury_types::{Height, Seat, Term};
 
-use super::availability::{MAX_FINALITY_LAG, QuorumCondition, find_quorum_intervals, find_quorum_losses, is_kill_of};
+use super::availability::{
+    GRACE_US, MAX_FINALITY_LAG, QuorumCondition, find_quorum_intervals, find_quorum_losses, is_kill_of,
+};
 use super::measurements::Measurements;
 use crate::faults::FaultAction;
 use crate::histogram::INFINITE_MS;
 use crate::plan::{ClusterPlan, ProcessName};
+use crate::results::FinalizedRecord;
 
 /// One change of term within the measurement.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -33,8 +38,9 @@ pub struct RestartFigures {
     pub at_ms: i64,
     /// Number of finalized blocks that it lacked.
     pub behind_block_count: u64,
-    /// Time until it was caught up. It is [`INFINITE_MS`] if the process or the run ended first.
-    pub catch_up_ms: f64,
+    /// Time until it was caught up. It is `None` if another fault killed it first, and [`INFINITE_MS`] if the run ended
+    /// first.
+    pub catch_up_ms: Option<f64>,
     /// Time until it signed a vote, if it did.
     pub first_vote_ms: Option<f64>,
 }
@@ -48,7 +54,8 @@ pub struct QuorumLossFigures {
     pub duration_ms: u64,
     /// Number of blocks that became final in it. Votes that are in flight at its start can still finalize one.
     pub finalized_block_count: usize,
-    /// Time from its end until a new block was final, or `None` if it lasted until the end of the measurement.
+    /// Time from its end until a new block was final, or `None` if the measurement ended first or the quorum was lost
+    /// again within 3 s and before that block.
     pub resume_ms: Option<f64>,
 }
 
@@ -75,7 +82,7 @@ pub(super) fn list_handoffs(measurements: &Measurements) -> Vec<HandoffFigures> 
         let is_new = |seat: &&Seat| previous.iter().all(|previous_seat| previous_seat.vote_key != seat.vote_key);
         Some(current.iter().filter(is_new).count())
     };
-    let describe_handoff = |root: &crate::results::FinalizedRecord| {
+    let describe_handoff = |root: &FinalizedRecord| {
         let root_height = root.block.height;
         let term = parameters.get_term(root_height.next());
         if term == parameters.get_term(root_height) || !chain.contains_key(&root_height.next()) {
@@ -106,13 +113,17 @@ pub(super) fn list_restarts(measurements: &Measurements) -> Vec<RestartFigures> 
             let lifetime = start.time_us..summary.starts.get(index + 1).map_or(u64::MAX, |next| next.time_us);
             let caught_up =
                 summary.statuses.iter().find(|status| status.is_caught_up && lifetime.contains(&status.time_us));
+            let is_killed =
+                measurements.faults.iter().any(|event| is_kill_of(event, name) && lifetime.contains(&event.time_us));
             let chain_tip = measurements.chain.values().rfind(|record| record.time_us <= restart_us);
             restarts.push(RestartFigures {
                 name,
                 at_ms: measurements.get_offset_ms(restart_us),
                 behind_block_count: chain_tip
                     .map_or(0, |tip| tip.block.height.0.saturating_sub(start.finalized.height.0)),
-                catch_up_ms: caught_up.map_or(INFINITE_MS, |status| get_duration_ms(restart_us, status.time_us)),
+                catch_up_ms: caught_up
+                    .map(|status| get_duration_ms(restart_us, status.time_us))
+                    .or((!is_killed).then_some(INFINITE_MS)),
                 first_vote_ms: start.first_vote_us.map(|vote_us| get_duration_ms(restart_us, vote_us)),
             });
         }
@@ -126,15 +137,17 @@ pub(super) fn list_quorum_losses(plan: &ClusterPlan, measurements: &Measurements
         &find_quorum_intervals(plan, measurements, QuorumCondition::CAUGHT_UP),
         &measurements.period,
     );
-    let describe_loss = |loss: std::ops::Range<u64>| {
+    let describe_loss = |loss: &Range<u64>| {
         let next_block = measurements.chain.values().find(|record| record.time_us >= loss.end);
+        let deadline_us = next_block.map_or(u64::MAX, |record| record.time_us).min(loss.end + GRACE_US);
+        let is_interrupted = losses.iter().any(|next_loss| (loss.end..deadline_us).contains(&next_loss.start));
         let resume_ms = next_block.map_or(INFINITE_MS, |record| get_duration_ms(loss.end, record.time_us));
         QuorumLossFigures {
             at_ms: measurements.get_offset_ms(loss.start),
             duration_ms: (loss.end - loss.start) / 1000,
             finalized_block_count: measurements.chain.values().filter(|record| loss.contains(&record.time_us)).count(),
-            resume_ms: (loss.end < measurements.period.end).then_some(resume_ms),
+            resume_ms: (loss.end < measurements.period.end && !is_interrupted).then_some(resume_ms),
         }
     };
-    losses.into_iter().map(describe_loss).collect()
+    losses.iter().map(describe_loss).collect()
 }

@@ -23,12 +23,14 @@ use self::transfers::TransferWindows;
 pub use self::transfers::{TransferFigures, WindowFigures};
 use crate::faults::FaultAction;
 use crate::files::write_json;
-use crate::histogram::Quantiles;
+use crate::histogram::{DurationHistogram, Quantiles};
 use crate::plan::{ClusterOptions, FORMAT_VERSION, Plan, ProcessName, WorkloadOptions};
 use crate::results::Violation;
 
+/// Length of the window that precedes each fault.
+const BEFORE_FAULT_S: u64 = 3;
 /// Length of the window that follows each fault.
-const FAULT_WINDOW_S: u64 = 10;
+const AFTER_FAULT_S: u64 = 10;
 /// A p99 of the harness's own delays above this is reported as a bottleneck.
 const MAX_HARNESS_DELAY_MS: f64 = 50.0;
 
@@ -132,6 +134,8 @@ pub struct FaultFigures {
     pub action: FaultAction,
     /// The affected processes.
     pub nodes: Vec<ProcessName>,
+    /// The transfers of the 3 s before the second of the fault. The last of them are in flight when it starts.
+    pub previous_3_s: TransferFigures,
     /// The transfers of the 10 s that start with the second of the fault.
     pub next_10_s: TransferFigures,
 }
@@ -223,7 +227,7 @@ fn compute_harness_figures(Measurements { loads, fleets, .. }: &Measurements) ->
 }
 
 fn compute_reconnect_time(plan: &Plan, measurements: &Measurements) -> Option<Quantiles> {
-    let mut total = crate::histogram::DurationHistogram::default();
+    let mut total = DurationHistogram::default();
     measurements.fleets.iter().for_each(|fleet| total.merge_from(&fleet.reconnect_time));
     let terminal_count = u64::from(plan.workload.reconnect_terminals);
     (terminal_count > 0).then(|| total.compute_quantiles(terminal_count.saturating_sub(total.get_count())))
@@ -243,8 +247,13 @@ fn list_faults(measurements: &Measurements, windows: &TransferWindows) -> Vec<Fa
             continue;
         }
         let at_ms = measurements.get_offset_ms(event.time_us);
-        let next_10_s = windows.compute_window(at_ms.max(0) as u64 / 1000, FAULT_WINDOW_S).transfers;
-        faults.push((event.index, FaultFigures { at_ms, action: event.action, nodes: event.nodes.clone(), next_10_s }));
+        let second = at_ms.max(0) as u64 / 1000;
+        let previous_3_s = windows.compute_window(second.saturating_sub(BEFORE_FAULT_S)..second).transfers;
+        let next_10_s = windows.compute_window(second..second + AFTER_FAULT_S).transfers;
+        faults.push((
+            event.index,
+            FaultFigures { at_ms, action: event.action, nodes: event.nodes.clone(), previous_3_s, next_10_s },
+        ));
     }
     faults.into_iter().map(|(_, fault)| fault).collect()
 }

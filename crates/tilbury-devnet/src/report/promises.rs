@@ -2,14 +2,12 @@
 
 use tilbury_types::Height;
 
-use super::availability::{MAX_FINALITY_LAG, QuorumCondition, find_quorum_intervals};
+use super::availability::{GRACE_US, MAX_FINALITY_LAG, QuorumCondition, find_quorum_intervals};
 use super::measurements::Measurements;
 use crate::faults::FaultAction;
 use crate::plan::{Plan, ProcessName};
 use crate::results::{NodeSummary, Promise, StatusRecord, Violations};
 
-/// P4 applies from this long after a reconnection.
-const GRACE_US: u64 = 3_000_000;
 /// The finalized height must rise within `GRACE_US`, and on slower chains within this many slots and vote delays.
 const MAX_STALL_SLOT_COUNT: u64 = 6;
 /// Time within which a running node must catch up with a running quorum.

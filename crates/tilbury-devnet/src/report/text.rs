@@ -5,8 +5,8 @@ use std::fmt;
 use super::{Report, TransferFigures};
 use crate::histogram::{INFINITE_MS, Quantiles};
 
-/// Longer lists of restarts and warnings are only in the JSON report.
-const MAX_LISTED_COUNT: usize = 8;
+/// Further warnings are only in the JSON report.
+const MAX_WARNING_COUNT: usize = 8;
 const MIB: u64 = 1 << 20;
 
 fn format_duration(duration_ms: f64) -> String {
@@ -31,6 +31,28 @@ impl fmt::Display for TransferFigures {
 }
 
 impl Report {
+    /// Describes the slowest restart and the slowest return of finality.
+    fn list_recovery_rows(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let catch_up_times = self.restarts.iter().filter_map(|restart| Some((restart.catch_up_ms?, restart)));
+        let restart_row =
+            catch_up_times.max_by(|first, second| first.0.total_cmp(&second.0)).map(|(time_ms, restart)| {
+                let (count, name, duration) = (self.restarts.len(), restart.name, format_duration(time_ms));
+                (
+                    "restarts",
+                    format!(
+                        "{count}; slowest catch-up: {duration} ({name}, {} blocks behind)",
+                        restart.behind_block_count
+                    ),
+                )
+            });
+        let resume_ms = self.quorum_losses.iter().filter_map(|loss| loss.resume_ms).max_by(f64::total_cmp);
+        let loss_row = (!self.quorum_losses.is_empty()).then(|| {
+            let resume = resume_ms.map(|time_ms| format!("; slowest return of finality: {}", format_duration(time_ms)));
+            ("quorum losses", format!("{}{}", self.quorum_losses.len(), resume.unwrap_or_default()))
+        });
+        restart_row.into_iter().chain(loss_row)
+    }
+
     fn list_rows(&self) -> Vec<(&'static str, String)> {
         let Self { transfers, stages_ms: stages, max_finality_lag, handoff_count, handoff_lost_slot_count, .. } = self;
         let mut rows = vec![
@@ -54,20 +76,8 @@ impl Report {
         ]);
         rows.extend(self.burst.iter().map(|burst| ("burst", format!("{burst}; {}", burst.latency_ms))));
         rows.extend(self.reconnect_ms.map(|reconnect_ms| ("reconnection", reconnect_ms.to_string())));
-        let mut restarts: Vec<_> = self.restarts.iter().collect();
-        restarts.sort_by(|first, second| second.catch_up_ms.total_cmp(&first.catch_up_ms));
-        rows.extend(restarts.iter().take(MAX_LISTED_COUNT).map(|restart| {
-            let (name, at_ms, catch_up) = (restart.name, restart.at_ms, format_duration(restart.catch_up_ms));
-            (
-                "restart",
-                format!("{name} at {at_ms} ms, {} blocks behind, caught up: {catch_up}", restart.behind_block_count),
-            )
-        }));
-        rows.extend(self.quorum_losses.iter().map(|loss| {
-            let resume = format_duration(loss.resume_ms.unwrap_or(INFINITE_MS));
-            ("no quorum", format!("for {} ms from {} ms, finality resumed: {resume}", loss.duration_ms, loss.at_ms))
-        }));
-        rows.extend(self.warnings.iter().take(MAX_LISTED_COUNT).map(|warning| ("warning", warning.clone())));
+        rows.extend(self.list_recovery_rows());
+        rows.extend(self.warnings.iter().take(MAX_WARNING_COUNT).map(|warning| ("warning", warning.clone())));
         rows.extend(self.violations.iter().map(|it| ("VIOLATION", format!("{:?}: {}", it.promise, it.message))));
         let verdict = if self.violations.is_empty() { "all held" } else { "VIOLATED" };
         rows.push(("promises", format!("{verdict} (seed {})", self.seed)));

@@ -1,6 +1,7 @@
 //! The comparison of what the payers sent with what the recipients verified.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::Serialize;
 
@@ -91,14 +92,13 @@ impl TransferWindows {
     /// Returns the figures of the regular senders for each second.
     pub(super) fn list_seconds(&self) -> Vec<WindowFigures> {
         let seconds: BTreeSet<u64> = self.0.keys().filter(|key| !key.is_burst).map(|key| key.second).collect();
-        seconds.into_iter().map(|second| self.compute_window(second, 1)).collect()
+        seconds.into_iter().map(|second| self.compute_window(second..second + 1)).collect()
     }
 
-    /// Returns the figures of the regular senders for `length_s` seconds from `first_second`.
-    pub(super) fn compute_window(&self, first_second: u64, length_s: u64) -> WindowFigures {
-        let is_included =
-            |key: &WindowKey| !key.is_burst && (first_second..first_second + length_s).contains(&key.second);
-        WindowFigures { at_ms: first_second * 1000, transfers: self.compute_figures(is_included).0 }
+    /// Returns the figures of the regular senders for the range `seconds`.
+    pub(super) fn compute_window(&self, seconds: Range<u64>) -> WindowFigures {
+        let is_included = |key: &WindowKey| !key.is_burst && seconds.contains(&key.second);
+        WindowFigures { at_ms: seconds.start * 1000, transfers: self.compute_figures(is_included).0 }
     }
 }
 

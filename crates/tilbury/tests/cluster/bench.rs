@@ -3,9 +3,10 @@
 use std::process::Stdio;
 
 use serde_json::json;
+use tilbury_client::get_unix_time_ms;
 use tilbury_devnet::PortLease;
 
-use crate::workspace::{SMALL_CLUSTER, Workspace, assert_all_verified, list_values};
+use crate::workspace::{SMALL_CLUSTER, Workspace, assert_all_verified, list_values, wait_until};
 
 #[test]
 fn verifies_every_transfer_across_handoffs() {
@@ -56,11 +57,11 @@ fn reports_burst_and_reconnection_with_commit_certificates_and_zipf_stakes() {
 }
 
 #[test]
-fn parts_run_one_by_one_from_a_plan() {
+fn parts_run_one_by_one_and_a_killed_host_rejoins() {
     let workspace = Workspace::create();
     let port_lease = PortLease::acquire(21).unwrap();
     let plan = workspace.run_json_command(&format!(
-        "bench plan --plan plan.json {SMALL_CLUSTER} --terminals 20 --rate 50 --duration-s 6 --drain-timeout-s 10 \
+        "bench plan --plan plan.json {SMALL_CLUSTER} --terminals 20 --rate 50 --duration-s 12 --drain-timeout-s 10 \
          --load-shards 2 --validator-hosts 127.0.0.1,localhost --gateway-hosts localhost --base-port {} \
          --genesis-delay-s 0 --start-delay-s 8",
         port_lease.get_ports()[0]
@@ -77,9 +78,15 @@ fn parts_run_one_by_one_from_a_plan() {
         let arguments = format!("bench {part} --plan plan.json --output results/{index}");
         workspace.build_command(&arguments).stdout(Stdio::null()).spawn().unwrap()
     };
-    let children: Vec<_> = parts.into_iter().enumerate().map(start_part).collect();
+    let mut children: Vec<_> = parts.into_iter().enumerate().map(start_part).collect();
+    wait_until(|| get_unix_time_ms() > plan["start_time_ms"].as_u64().unwrap() + 2000);
+    children[1].kill().unwrap();
+    children[1].wait().unwrap();
+    children[1] = start_part((1, parts[1]));
     children.into_iter().for_each(|mut child| assert!(child.wait().unwrap().success()));
-    assert_all_verified(&workspace.run_json_command("bench report --plan plan.json results"));
+    let report = workspace.run_json_command("bench report --plan plan.json results");
+    assert_all_verified(&report);
+    assert_eq!(report["restarts"].as_array().unwrap().len(), 4);
     let message =
         workspace.run_failing_command("bench report --plan plan.json results/0 results/1 results/2 results/4");
     assert_eq!(message, "error: 1 of 2 load shards have a result file\n");
