@@ -198,7 +198,8 @@ struct ProgressPrinter {
 impl ProgressPrinter {
     fn print_progress(&mut self, progress: &BenchProgress) {
         let previous = self.previous.as_ref();
-        if previous.is_some_and(|(time, previous)| time.elapsed() < self.interval && previous.phase == progress.phase) {
+        let is_due = |time: &Instant| time.elapsed() >= self.interval && progress.phase != BenchPhase::StartingNodes;
+        if previous.is_some_and(|(time, previous)| previous.phase == progress.phase && !is_due(time)) {
             return;
         }
         let rate = previous.map_or(0.0, |(time, previous)| {
