@@ -86,6 +86,7 @@ impl Gateway {
         let (result_sender, writer_result) = mpsc::channel(1);
         let writer_tips = tips.clone();
         spawn_thread("receipt-writer", move || {
+            tilbury_node::lower_thread_priority();
             let _ = result_sender.try_send(run_writer(store, command_receiver, &writer_tips, &parameters));
         })?;
 

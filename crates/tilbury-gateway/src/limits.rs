@@ -50,6 +50,8 @@ pub(crate) struct Limits {
     pub(crate) buffered_bytes: Capacity,
     /// Reads of receipts and blocks, and catch-up planning.
     pub(crate) bulk_reads: ReadQueue,
+    /// Look-ups of transaction states. No payment waits for them, so their threads have a low priority.
+    pub(crate) lookup_reads: ReadQueue,
     /// The small reads that a push can wait for. They never queue behind `bulk_reads`.
     pub(crate) header_reads: ReadQueue,
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
@@ -63,13 +65,15 @@ impl Limits {
         let connection_limit = config.max_connections.get().min(available_file_count).min(u32::MAX as usize);
         tracing::info!(connection_limit, file_limit, "client connection limit");
         let subscription_limit = connection_limit - connection_limit / REQUEST_CONNECTION_DIVISOR;
+        let thread_count = config.get_worker_thread_count();
         Ok(Self {
             connections: Capacity::new("connections", connection_limit),
             subscriptions: Capacity::new("subscriptions", subscription_limit),
             submission_streams: Capacity::new("submission streams", MAX_SUBMISSION_STREAM_COUNT),
             buffered_bytes: Capacity::new("buffered bytes", MAX_BUFFERED_SIZE),
-            bulk_reads: ReadQueue::start("gateway-read", config.get_worker_thread_count())?,
-            header_reads: ReadQueue::start("gateway-header", 1)?,
+            bulk_reads: ReadQueue::start("gateway-read", thread_count, || {})?,
+            lookup_reads: ReadQueue::start("gateway-lookup", thread_count, tilbury_node::lower_thread_priority)?,
+            header_reads: ReadQueue::start("gateway-header", 1, || {})?,
             request_rates: DefaultKeyedRateLimiter::keyed(Quota::per_second(config.max_requests_per_second)),
             max_requests_per_second: config.max_requests_per_second.get(),
         })

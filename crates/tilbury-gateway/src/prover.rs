@@ -14,6 +14,7 @@ use tilbury_types::{
 
 use crate::chain_tips::Tip;
 use crate::failure::{Failure, Result};
+use crate::read_queue::ReadQueue;
 use crate::receipt_store::{BlockReceiptProofs, ReceiptReader};
 use crate::state::GatewayState;
 
@@ -164,14 +165,15 @@ impl GatewayState {
         self.caches.pages.get_or_insert_async(&key, self.limits.bulk_reads.run_read(plan)).await
     }
 
-    /// Calls `read` on a reader thread with the receipts up to the finalized tip, and that tip.
+    /// Calls `read` on a thread of `queue` with the receipts up to the finalized tip, and that tip.
     pub(crate) async fn read_receipts<T: Send + 'static>(
         &self,
+        queue: &ReadQueue,
         read: impl FnOnce(&mut ReceiptReader, Arc<Tip>) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let tip = self.tips.wait_for_stored_tip().await?;
         let source = self.receipts.clone();
-        self.limits.bulk_reads.run_read(move || read(&mut source.create_reader(tip.header.height), tip)).await
+        queue.run_read(move || read(&mut source.create_reader(tip.header.height), tip)).await
     }
 
     /// Returns one page of the final receipts of `stream` from `from_sequence` to `to_sequence`, and the tip it covers.
@@ -196,7 +198,7 @@ impl GatewayState {
         let read = move |reader: &mut ReceiptReader, tip| {
             Ok((reader.prove_stream(&stream, from_sequence..=last_sequence, from_height)?, tip))
         };
-        let (blocks, tip) = self.read_receipts(read).await?;
+        let (blocks, tip) = self.read_receipts(&self.limits.bulk_reads, read).await?;
         if blocks.is_empty() && is_counted && counted_height <= tip.header.height {
             return Err(self.report_pruned_receipt(from_sequence));
         }

@@ -20,10 +20,14 @@ const READ_QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct ReadQueue(Sender<Box<dyn FnOnce() + Send>>);
 
 impl ReadQueue {
-    pub(crate) fn start(thread_name: &str, thread_count: usize) -> std::io::Result<Self> {
+    /// Starts `thread_count` threads, each of which first calls `initialize_thread`.
+    pub(crate) fn start(thread_name: &str, thread_count: usize, initialize_thread: fn()) -> std::io::Result<Self> {
         let (sender, receiver) = crossbeam_channel::bounded::<Box<dyn FnOnce() + Send>>(READ_QUEUE_CAPACITY);
         for jobs in std::iter::repeat_n(receiver, thread_count) {
-            std::thread::Builder::new().name(thread_name.into()).spawn(move || jobs.iter().for_each(|job| job()))?;
+            std::thread::Builder::new().name(thread_name.into()).spawn(move || {
+                initialize_thread();
+                jobs.iter().for_each(|job| job());
+            })?;
         }
         Ok(Self(sender))
     }

@@ -52,7 +52,7 @@ pub(super) async fn get_payment_proof(
 ) -> Result<Binary> {
     state.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
     let (history, first_height) = (state.get_history(), state.receipts.get_first_height());
-    let proof = state.read_receipts(move |reader, tip| match reader.prove_receipt(&id)? {
+    let proof = state.read_receipts(&state.limits.bulk_reads, move |reader, tip| match reader.prove_receipt(&id)? {
         Some(block) => build_payment_proof(&history, &tip, anchor_height, block),
         None => {
             let message = format!("heights {first_height} to {} have no receipt for {id}", tip.header.height);

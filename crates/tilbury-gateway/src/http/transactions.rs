@@ -23,7 +23,7 @@ enum Outcome {
 async fn find_transactions(state: &GatewayState, ids: Vec<TransactionId>, from_height: Height) -> Result<Vec<Outcome>> {
     // A block leaves this list only after it is final, so reading the list first cannot miss it.
     let pending_blocks = state.tips.pending_blocks.lock().clone();
-    let outcomes = state.read_receipts(move |reader, _| {
+    let outcomes = state.read_receipts(&state.limits.lookup_reads, move |reader, _| {
         let find_outcome = |id| {
             Ok(match reader.find_receipt(id, from_height)? {
                 Some((height, receipt)) => Outcome::Final(height, Box::new(receipt)),

@@ -85,6 +85,7 @@ impl Index {
         let (sender, receiver) = sync_channel(1);
         let compactor = shared.clone();
         let thread = std::thread::Builder::new().name("receipt-merge".into()).spawn(move || {
+            tilbury_node::lower_thread_priority();
             let result = receiver.iter().try_for_each(|first_position| compactor.compact_runs(first_position));
             *compactor.compaction_error.lock() = result.err();
         });

@@ -17,7 +17,7 @@ use tilbury_storage::{
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{Hash, Height, Receipt, encode, encode_into};
 
-use super::{ReceiptRetention, Result};
+use super::{ReceiptRetention, Result, SYNC_INTERVAL_SIZE};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRCPT", version: 1 };
 const EXTENSION: &str = "log";
@@ -235,7 +235,11 @@ impl ReceiptLog {
                 encode_into(&(header, chunk), buffer);
                 &buffer[..]
             });
+            let start_length = self.active_file.get_reader().get_length();
             let offsets = self.active_file.append_all(CHUNK_KIND, &Vec::from_iter(payloads))?;
+            if self.active_file.get_reader().get_length() / SYNC_INTERVAL_SIZE > start_length / SYNC_INTERVAL_SIZE {
+                self.active_file.sync()?;
+            }
             chunk_positions.extend(offsets.into_iter().map(|offset| Position::new(self.active_number, offset)));
         }
         Ok(Placement { chunk_positions, end_position: self.get_position_range().end })

@@ -27,6 +27,10 @@ pub use self::reader::{BlockReceiptProofs, ReceiptReader};
 
 type Result<T> = std::result::Result<T, StorageError>;
 
+/// Number of written bytes after which the log or a run is synced. The node's fsync of a block waits for the bytes that
+/// the disk already has queued, so the store never queues many at once.
+const SYNC_INTERVAL_SIZE: u64 = 4 << 20;
+
 /// How much history a [`ReceiptStore`] keeps. It deletes whole segments, oldest first.
 #[derive(Clone, Copy, Debug)]
 pub struct ReceiptRetention {

@@ -2,15 +2,16 @@
 
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use tilbury_storage::{FIRST_RECORD_OFFSET, FileFormat, RECORD_HEADER_SIZE, RecordFile, RecordReader, StorageError};
 use tilbury_types::encode;
 
-use super::Result;
 use super::key::Entry;
 use super::log::{BlockSummary, Position};
+use super::{Result, SYNC_INTERVAL_SIZE};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRIDX", version: 1 };
 const ENTRY_SIZE: usize = size_of::<u128>();
@@ -18,8 +19,6 @@ const PAGE_ENTRY_COUNT: usize = 256;
 const PAGE_SIZE: usize = PAGE_ENTRY_COUNT * ENTRY_SIZE;
 /// Number of pages per write.
 const WRITE_PAGE_COUNT: usize = 64;
-/// Number of bytes between fsyncs while a run is written. One large fsync would delay the node's own.
-const SYNC_INTERVAL_SIZE: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct RunSummary {
@@ -65,8 +64,13 @@ impl Run {
             }
             file.append_all(0, &buffer.chunks(PAGE_SIZE).collect_vec())?;
             written_size += buffer.len();
-            if written_size % SYNC_INTERVAL_SIZE == 0 {
+            if (written_size as u64).is_multiple_of(SYNC_INTERVAL_SIZE) {
+                let start_time = Instant::now();
                 file.sync()?;
+                if summary.level > 0 {
+                    // Nothing waits for a merge, so it takes at most half of the disk's time.
+                    std::thread::sleep(start_time.elapsed());
+                }
             }
         }
         file.publish()?;
