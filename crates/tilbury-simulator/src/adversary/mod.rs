@@ -84,6 +84,11 @@ impl Simulation<'_, '_> {
         self.find_strategy(node).is_some()
     }
 
+    /// Returns whether the adversary controls `node` or has released it. No check relies on such a node.
+    pub(crate) fn was_node_controlled(&self, node: usize) -> bool {
+        self.nodes[node].validator.is_some_and(|validator| self.adversary.was_controlled(validator))
+    }
+
     fn find_strategy(&self, node: usize) -> Option<Strategy> {
         self.adversary.strategies.get(&self.nodes[node].validator?).copied()
     }
@@ -99,7 +104,7 @@ impl Simulation<'_, '_> {
     pub(crate) fn filter_incoming_message(&self, node: usize, sender: usize, message: &Message) -> Option<Message> {
         match (self.find_strategy(node), message) {
             (Some(Strategy::Twins), _) if !self.is_twin_connected(node, sender) => None,
-            (Some(_), Message::SignatureResponse { request_id, .. }) => {
+            (_, Message::SignatureResponse { request_id, .. }) if self.was_node_controlled(node) => {
                 Some(Message::SignatureResponse { request_id: *request_id, statements: Vec::new() })
             }
             _ => Some(message.clone()),
@@ -190,7 +195,8 @@ impl Simulation<'_, '_> {
         self.release_excess_validators();
         for node in 0..self.nodes.len() {
             let signing = self.nodes[node].process.as_ref().map(|process| process.status.signing);
-            if self.is_controlled(node) && matches!(signing, Some(SigningStatus::Fenced | SigningStatus::DuplicateKey))
+            if self.was_node_controlled(node)
+                && matches!(signing, Some(SigningStatus::Fenced | SigningStatus::DuplicateKey))
             {
                 let signer_state = self.nodes[node].disk.content.signer_state.unwrap_or_default();
                 self.restart_with_signer(node, SignerState { fence: None, ..signer_state });
@@ -221,11 +227,9 @@ impl Simulation<'_, '_> {
             self.adversary.controlled_validators = self.adversary.controlled_validators.without(validator);
             let second_twin = (0..self.nodes.len()).rfind(|node| self.nodes[*node].validator == Some(validator));
             second_twin.filter(|node| *node != validator).into_iter().for_each(|node| self.crash_process(node));
-            let mut signer_state = SignerState::default();
-            let own_statements =
-                self.statements.iterate_statements().filter(|(_, signers)| signers.contains(validator));
-            let statements: Vec<_> = own_statements.map(|(statement, _)| statement).collect();
-            signer_state.recover(&statements, self.store.parameters.get_slot(self.get_now_ms()).next());
+            // Its forged votes may have unjustified sources, so a watermark that covered them would never vote again.
+            let proposal_slot = self.store.parameters.get_slot(self.get_now_ms()).next();
+            let signer_state = SignerState { proposal_slot, ..SignerState::default() };
             self.restart_with_signer(validator, signer_state);
         }
     }

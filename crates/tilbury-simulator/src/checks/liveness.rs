@@ -81,10 +81,6 @@ impl Simulation<'_, '_> {
         self.nodes[node].process.as_ref().map(|process| &process.status)
     }
 
-    fn was_node_controlled(&self, node: usize) -> bool {
-        self.nodes[node].validator.is_some_and(|validator| self.adversary.was_controlled(validator))
-    }
-
     /// Returns the sets that propose or finalize the blocks within [`MAX_LAG`] of the final block.
     pub(crate) fn list_governing_sets(&self) -> [&Rc<IndexedSet>; 2] {
         let height = self.final_chain.get_tip().height.0;
