@@ -92,7 +92,8 @@ impl Gateway {
 
         let (events, event_receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let is_stopping = Arc::new(AtomicBool::new(false));
-        let dispatcher = Dispatcher::new(parameters, tips.clone(), subscribers.clone(), commands);
+        let dispatcher =
+            Dispatcher::new(parameters, tips.clone(), subscribers.clone(), commands).map_err(GatewayError::Thread)?;
         let stop_flag = is_stopping.clone();
         spawn_thread("gateway-push", move || dispatcher.run(event_receiver, &stop_flag))?;
         Ok(Self { config, genesis, tips, subscribers, receipts, events, is_stopping, writer_result, server: None })

@@ -2,8 +2,8 @@
 //!
 //! A gateway holds no key that anyone trusts. It runs beside a node that has no vote key, and has four parts:
 //!
-//! - The `push` thread consumes the node's events. It prepares each subscriber's receipts and Merkle paths when a block
-//!   is executed, so that finalization only costs the socket writes.
+//! - The `push` threads consume the node's events. They prepare each subscriber's receipts and Merkle paths when a
+//!   block is executed, so that finalization only costs the socket writes.
 //! - The writer thread appends finalized blocks to the [`receipt_store`]. No push waits for it.
 //! - One task per subscription replays the backlog from the store, then forwards what the push thread queues.
 //! - The `http` handlers run on a runtime of their own, so that clients never delay the node's peer connections.

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{SendError, SyncSender};
+use std::sync::mpsc::{SendError, SyncSender, sync_channel};
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
+use parking_lot::Mutex;
 use tilbury_api::FinalityMode;
 use tilbury_ledger::ExecutedBlock;
 use tilbury_node::ChainEvent;
@@ -20,23 +21,38 @@ use crate::receipt_writer::WriterCommand;
 /// Maximum number of blocks that are prepared and not final. A further block is prepared when it is finalized.
 const MAX_PREPARED_BLOCK_COUNT: usize = 16;
 
+type SharedBlock = Arc<Mutex<PreparedBlock>>;
+
 pub(crate) struct Dispatcher {
     parameters: ChainParameters,
     tips: Arc<ChainTips>,
     subscribers: Arc<SubscriberRegistry>,
     writer: SyncSender<WriterCommand>,
-    prepared_blocks: BTreeMap<BlockId, PreparedBlock>,
+    preparer: SyncSender<SharedBlock>,
+    prepared_blocks: BTreeMap<BlockId, SharedBlock>,
     deferred_commit: Option<Arc<FinalityProof>>,
 }
 
 impl Dispatcher {
+    /// Creates a dispatcher, and starts the thread that prepares its blocks. A block is executed just before its parent
+    /// becomes final, so preparing it on the push thread would delay the parent's push.
     pub(crate) fn new(
         parameters: ChainParameters,
         tips: Arc<ChainTips>,
         subscribers: Arc<SubscriberRegistry>,
         writer: SyncSender<WriterCommand>,
-    ) -> Self {
-        Self { parameters, tips, subscribers, writer, prepared_blocks: BTreeMap::new(), deferred_commit: None }
+    ) -> std::io::Result<Self> {
+        let (preparer, blocks) = sync_channel::<SharedBlock>(MAX_PREPARED_BLOCK_COUNT);
+        let registry = subscribers.clone();
+        std::thread::Builder::new().name("gateway-prepare".into()).spawn(move || {
+            for block in blocks {
+                let start_time = Instant::now();
+                registry.prepare_deliveries(&mut block.lock());
+                metrics::histogram!("tilbury_gateway_prepare_block_seconds").record(start_time.elapsed());
+            }
+        })?;
+        let prepared_blocks = BTreeMap::new();
+        Ok(Self { parameters, tips, subscribers, writer, preparer, prepared_blocks, deferred_commit: None })
     }
 
     /// Handles `events` until the channel closes, the writer fails, or a flush finds `is_stopping` set.
@@ -65,11 +81,10 @@ impl Dispatcher {
         if !is_new || self.prepared_blocks.len() >= MAX_PREPARED_BLOCK_COUNT {
             return;
         }
-        let start_time = Instant::now();
         self.tips.pending_blocks.lock().push(Arc::new(PendingBlock::new(executed.clone())));
-        let block = self.prepared_blocks.entry(executed.id).or_insert(PreparedBlock::new(executed));
-        self.subscribers.prepare_deliveries(block);
-        metrics::histogram!("tilbury_gateway_prepare_block_seconds").record(start_time.elapsed());
+        let block = self.prepared_blocks.entry(executed.id).or_insert(create_shared_block(executed));
+        // Publishing prepares whatever that thread has not.
+        let _ = self.preparer.try_send(block.clone());
     }
 
     /// Pushes a committed child of the finalized block. A higher block waits until its parent is final, because the
@@ -82,9 +97,9 @@ impl Dispatcher {
             return;
         }
         let tip = self.create_tip(proof);
-        if let Some(block) = self.prepared_blocks.get_mut(&id) {
+        if let Some(block) = self.prepared_blocks.get(&id) {
             self.tips.raise_tip(FinalityMode::Commit, &tip);
-            self.subscribers.publish_block(block, FinalityMode::Commit, proof_time);
+            self.subscribers.publish_block(&mut block.lock(), FinalityMode::Commit, proof_time);
         }
     }
 
@@ -101,8 +116,8 @@ impl Dispatcher {
         }
         for executed in &blocks {
             let prepared = self.prepared_blocks.remove(&executed.id);
-            let mut block = prepared.unwrap_or_else(|| PreparedBlock::new(executed.clone()));
-            self.subscribers.publish_block(&mut block, FinalityMode::DirectChild, proof_time);
+            let block = prepared.unwrap_or_else(|| create_shared_block(executed.clone()));
+            self.subscribers.publish_block(&mut block.lock(), FinalityMode::DirectChild, proof_time);
         }
         if let Some(proof) = self.deferred_commit.take() {
             self.publish_commit(proof);
@@ -120,4 +135,8 @@ impl Dispatcher {
         let latency_ms = now_ms.saturating_sub(self.parameters.get_slot_start_ms(proof.get_proven_header().slot));
         Arc::new(Tip::new(proof, latency_ms))
     }
+}
+
+fn create_shared_block(executed: Arc<ExecutedBlock>) -> SharedBlock {
+    Arc::new(Mutex::new(PreparedBlock::new(executed)))
 }

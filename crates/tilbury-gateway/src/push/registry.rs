@@ -29,7 +29,7 @@ pub(super) struct Delivery {
 
 /// The deliveries of one block.
 pub(super) struct PreparedBlock {
-    pub(super) executed: Arc<ExecutedBlock>,
+    executed: Arc<ExecutedBlock>,
     /// The streams up to this generation have been matched against the block.
     generation: u64,
     /// Each delivery with its stream and the generation of that stream's entry.

@@ -4,7 +4,7 @@
 //! keeps the longest gapless chain of the largest runs, so no manifest is needed and a missing run is rebuilt.
 
 use std::cmp::Reverse;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -23,7 +23,7 @@ use tilbury_types::{Height, Receipt};
 use super::Result;
 use super::key::{Entry, KeyHasher};
 use super::log::{BlockSummary, CHUNK_RECEIPT_COUNT, Placement, Position};
-use super::run::{Run, RunSummary};
+use super::run::{Run, RunSummary, select_entries};
 
 const SECRET_FORMAT: FileFormat = FileFormat { magic: *b"TLBYRKEY", version: 1 };
 const RUN_EXTENSION: &str = "run";
@@ -34,10 +34,36 @@ const MAX_MEMORY_ENTRY_COUNT: usize = 1 << 21;
 /// Number of runs of one level that are merged into a run of the next level.
 pub(super) const MERGE_RUN_COUNT: usize = 8;
 
+/// Each step reduces the distance to the searched key to about its square root.
+const INTERPOLATION_STEP_COUNT: usize = 4;
+
 /// The sorted entries of one block.
 pub(super) struct MemoryRun {
     pub(super) height: Height,
     pub(super) entries: Vec<Entry>,
+}
+
+impl MemoryRun {
+    /// Returns the entries whose key is in `keys`. Interpolation touches about 4 cache lines, and bisection about 16.
+    pub(super) fn find_entries(&self, keys: &RangeInclusive<u64>) -> &[Entry] {
+        let (entries, key) = (&self.entries[..], *keys.start());
+        let Some(last_index) = entries.len().checked_sub(1) else { return entries };
+        let mut guess: usize = 0;
+        for _ in 0..INTERPOLATION_STEP_COUNT {
+            let key_distance = i128::from(key) - i128::from(entries[guess].get_key());
+            guess =
+                guess.saturating_add_signed(((key_distance * entries.len() as i128) >> 64) as isize).min(last_index);
+        }
+        let mut radius = 4;
+        loop {
+            let (start, end) = (guess.saturating_sub(radius), (guess + radius).min(last_index));
+            let is_start_below = start == 0 || entries[start].get_key() < key;
+            if is_start_below && (end == last_index || entries[end].get_key() > *keys.end()) {
+                return select_entries(&entries[start..=end], keys);
+            }
+            radius *= 4;
+        }
+    }
 }
 
 /// A consistent state of the index. Both lists are in ascending order of height.

@@ -132,7 +132,7 @@ impl ReceiptReader {
         loop {
             let known_count = entries.len();
             if let Some(run) = memory_runs.next() {
-                entries.extend_from_slice(select_entries(&run.entries, &keys));
+                entries.extend_from_slice(run.find_entries(&keys));
             } else if let Some(run) = runs.next() {
                 run.find_entries(&keys, entries)?;
             } else {
