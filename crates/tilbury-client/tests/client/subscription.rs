@@ -255,3 +255,23 @@ async fn uses_https_and_checks_the_certificate() {
     let error = untrusting_pool.get_gateway(0).fetch_status().await.unwrap_err();
     assert_eq!(error, GatewayError::Transport("invalid peer certificate: UnknownIssuer".into()));
 }
+
+#[tokio::test]
+async fn returns_to_the_preferred_gateway_after_a_failover() {
+    let chain = start_chain_with_payments();
+    let gateways = [MockGateway::start(&chain, Fault::Silent), MockGateway::start(&chain, Fault::None)];
+    let config = SubscriptionConfig { response_timeout: Duration::from_secs(2), ..Default::default() };
+    let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, config);
+    assert_eq!(receive_until_audit(&mut subscription).await.0, [1, 2, 3, 4]);
+    // The silent gateway's status claims that it is caught up, so the subscription tries it again.
+    let event = limit_time(async {
+        loop {
+            let event = subscription.receive_event().await.unwrap();
+            if event.gateway_index == 0 {
+                return event;
+            }
+            assert!(!matches!(event.kind, EventKind::Disconnected(_) | EventKind::Receipts(_)), "{event:?}");
+        }
+    });
+    assert!(matches!(event.await.kind, EventKind::Disconnected(GatewayError::Timeout(_))));
+}
