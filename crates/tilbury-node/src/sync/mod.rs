@@ -17,6 +17,7 @@ use rand::seq::IndexedRandom;
 use tilbury_light::LightClient;
 use tilbury_types::{ChainParameters, Header, Height, NetworkKey, Term};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout};
 
 pub(crate) use self::blocks::VerifiedBlocks;
 use self::protocol::{MAX_REQUESTED_BLOCK_COUNT, SyncError};
@@ -35,6 +36,8 @@ const MAX_SOURCE_COUNT: usize = 4;
 const SNAPSHOT_GAP_THRESHOLD: u64 = 500;
 /// Time for further peers to connect, before a node that needs every block concludes that none retains them.
 const PEER_CONNECTION_TIME: Duration = Duration::from_secs(2);
+/// Time by which a peer may fall behind twice the chain's speed before the next peer takes over.
+const SLOW_PEER_ALLOWANCE: Duration = Duration::from_secs(8);
 /// Time between attempts of a node that has no state to start from.
 const BOOTSTRAP_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -126,15 +129,22 @@ impl SyncTask {
         let mut parent = self.context.stores.read_header(self.get_finalized_height())?;
         let mut block_count = 2;
         let mut previous_import = None;
+        let mut allowance = SLOW_PEER_ALLOWANCE;
         while parent.height < target_height {
             // The download overlaps the import of the previous range, unless it needs the set that the import yields.
             let term = self.context.genesis.parameters.get_open_term(parent.height);
             if term.0 >= self.context.stores.terms.get_root_count() {
                 wait_for_import(previous_import.take()).await?;
             }
-            let download = blocks::download_blocks(&self.context, peers, &parent, block_count).await;
+            let start_time = Instant::now();
+            let download =
+                timeout(allowance, blocks::download_blocks(&self.context, peers, &parent, block_count)).await;
+            allowance = allowance.saturating_sub(start_time.elapsed());
             wait_for_import(previous_import.take()).await?;
-            let verified = download?;
+            let verified =
+                download.map_err(|_| SyncError::from_peer("the peer serves blocks slower than the chain grows"))??;
+            let slots_ms = verified.blocks.len() as u64 * self.context.genesis.parameters.slot_duration_ms;
+            allowance = (allowance + Duration::from_millis(slots_ms / 2)).min(SLOW_PEER_ALLOWANCE);
             let batches = verified.blocks.iter().flat_map(|stored| &stored.batches);
             let transaction_count: u64 = batches.map(|batch| batch.get_entries().len() as u64).sum();
             let target_count = IMPORT_TRANSACTION_TARGET * verified.blocks.len() as u64 / transaction_count.max(1);
