@@ -3,10 +3,10 @@
 //! A validator has one vote per height, and votes that split force a recovery with a lag above 3. So validators first
 //! agree, and vote only on a *decided* block:
 //!
-//! - **Hold.** A validator that acked a block in slot `s` acks only descendants of that block in slot `s + 1`.
+//! - **Hold.** An ack may promise a hold: its sender then acks only descendants of the block in the next slot.
 //! - **Lock.** A validator acks only descendants of the block of its latest certificate, and relays that certificate.
-//! - **Fast decision.** A certificate that a validator obtains within its own slot `s` decides its block. Honest seats
-//!   with more than a third of the stake are held during `s + 1`, and are locked by the relay before `s + 2`.
+//! - **Fast decision.** A certificate and a quorum of holds, both obtained within their own slot `s`, decide the block.
+//!   Honest seats with more than a third of the stake are held during `s + 1`, and the relay locks them before `s + 2`.
 //! - **Slow decision.** A quorum of [`Message::Lock`]s for one certificate decides its block, whatever the delays.
 
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ use tilbury_types::{Ack, BlockId, Slot};
 
 use crate::block_tree::{BlockTree, Stage};
 use crate::timing::{Clock, InstantMs, Timeouts};
-use crate::{AckCertificate, AckPolicy, Message};
+use crate::{AckCertificate, Message};
 
 /// Number of slots for which own acks, certificates and decisions are kept.
 const MAX_RETAINED_SLOT_COUNT: usize = 32;
@@ -46,7 +46,6 @@ pub(crate) struct AckContext<'a> {
     pub(crate) justified: BlockId,
     pub(crate) clock: &'a Clock,
     pub(crate) timeouts: &'a Timeouts,
-    pub(crate) policy: AckPolicy,
 }
 
 impl AckContext<'_> {
@@ -65,6 +64,8 @@ impl AckContext<'_> {
 #[derive(Debug, Default)]
 pub(crate) struct AckState {
     own_acks: BTreeMap<Slot, BlockId>,
+    /// The last ack that promised a hold.
+    hold: Option<Ack>,
     certificates: BTreeMap<Slot, HeldCertificate>,
     decisions: BTreeMap<Slot, BlockId>,
 }
@@ -137,20 +138,17 @@ impl AckState {
 
     /// Returns the block that an ack in `slot` must extend because it may have been decided in the previous slot.
     fn find_hold(&self, context: AckContext<'_>, slot: Slot) -> Option<BlockId> {
-        let previous_slot = slot.previous().filter(|_| context.policy == AckPolicy::Adaptive)?;
-        let acked = *self.own_acks.get(&previous_slot)?;
-        // The lock replaces the hold. A certificate one slot earlier held enough seats to exclude a conflicting one.
-        let earlier = previous_slot.previous().and_then(|earlier_slot| self.certificates.get(&earlier_slot));
-        let is_released = self.certificates.contains_key(&previous_slot)
-            || !context.satisfies(acked, earlier.and_then(|held| context.resolve_certificate(held)));
-        context.tree.resolve_commitment(acked, context.justified).filter(|_| !is_released)
+        let hold = self.hold.filter(|hold| hold.slot.next() == slot)?;
+        // A slot has one certificate, and its honest signers promise no hold for a rival in the next slot.
+        let mut recent_certificates = self.certificates.range(hold.slot.previous()?..=hold.slot);
+        let is_released =
+            recent_certificates.any(|(_, held)| !context.satisfies(hold.block, context.resolve_certificate(held)));
+        context.tree.resolve_commitment(hold.block, context.justified).filter(|_| !is_released)
     }
 
-    pub(crate) fn record_own_ack(&mut self, ack: &Ack, policy: AckPolicy) {
+    pub(crate) fn record_own_ack(&mut self, ack: &Ack, is_held: bool) {
         insert_bounded(&mut self.own_acks, ack.slot, ack.block);
-        if policy == AckPolicy::NoRound {
-            self.record_decision(ack);
-        }
+        self.hold = is_held.then_some(*ack);
     }
 
     pub(crate) fn is_decided(&self, slot: Slot) -> bool {
@@ -161,23 +159,27 @@ impl AckState {
         insert_bounded(&mut self.decisions, ack.slot, ack.block);
     }
 
-    /// Adds a verified certificate. Returns whether it decides its block.
-    pub(crate) fn record_certificate(&mut self, context: AckContext<'_>, certificate: AckCertificate) -> bool {
+    /// Decides the block of `ack` without the locking round, if this node holds its certificate. Returns whether it did.
+    pub(crate) fn decide_early(&mut self, tree: &BlockTree, ack: &Ack) -> bool {
+        let is_allowed = !self.is_decided(ack.slot) && self.are_later_acks_compatible(tree, ack);
+        let Some(held) = self.certificates.get_mut(&ack.slot).filter(|held| is_allowed && held.certificate.ack == *ack)
+        else {
+            return false;
+        };
+        held.exempt_slot = None;
+        self.record_decision(ack);
+        true
+    }
+
+    /// Adds a verified certificate.
+    pub(crate) fn record_certificate(&mut self, context: AckContext<'_>, certificate: AckCertificate) {
         let (ack, clock) = (certificate.ack, context.clock);
-        let is_decided = match context.policy {
-            AckPolicy::Adaptive => clock.get_slot() <= ack.slot,
-            AckPolicy::OneRound => true,
-            AckPolicy::NoRound | AckPolicy::TwoRounds => false,
-        } && self.are_later_acks_compatible(context.tree, &ack);
-        if is_decided {
-            self.record_decision(&ack);
-        }
         let upcoming_slot = clock.get_slot_after(context.timeouts.lock_margin_ms);
-        let exempt_slot = (ack.slot.next() < upcoming_slot).then_some(upcoming_slot);
+        let is_held_anyway = self.hold == Some(ack) && ack.slot.next() == upcoming_slot;
+        let exempt_slot = (ack.slot < upcoming_slot && !is_held_anyway).then_some(upcoming_slot);
         let received_at = clock.get_now();
         let held = HeldCertificate { certificate, received_at, exempt_slot, is_relayed: false, is_lock_sent: false };
         insert_bounded(&mut self.certificates, ack.slot, held);
-        is_decided
     }
 
     /// Returns the message to broadcast for the latest certificate: a lock as soon as it is allowed, and a plain relay

@@ -72,6 +72,8 @@ pub enum Message {
         ack: Ack,
         /// The signature of [`Statement::Ack`] by the sender's vote key.
         signature: BlsSignature,
+        /// Whether the sender promises to ack only descendants of the block in the next slot.
+        is_held: bool,
     },
     /// The second round: the sender acks no block that conflicts with this certificate, until it holds a later one.
     Lock(AckCertificate),

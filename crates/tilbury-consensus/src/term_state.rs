@@ -16,6 +16,8 @@ pub(crate) struct TermState {
     pub(crate) own_seat: Option<SeatIndex>,
     pub(crate) ack_state: AckState,
     pub(crate) acks: SignaturePool,
+    /// The acks that promise a hold, without their signatures.
+    pub(crate) holds: SignaturePool,
     /// Keyed by the ack of the locked certificate. Locks have no signature.
     pub(crate) locks: SignaturePool,
     pub(crate) votes: SignaturePool,
@@ -37,6 +39,7 @@ impl TermState {
             set,
             ack_state: AckState::default(),
             acks: SignaturePool::default(),
+            holds: SignaturePool::default(),
             locks: SignaturePool::default(),
             votes: SignaturePool::default(),
             commits: SignaturePool::default(),

@@ -9,7 +9,9 @@ pub(crate) struct Timeouts {
     /// 3 s from a slot's start: the slot is acked until then, unless a later one is. A long window lets an overloaded
     /// network make progress, and agreement does not depend on it.
     pub(crate) ack_window_ms: u64,
-    /// 187 ms: a certificate of an old slot that arrives this close to a slot's start does not bind in that slot.
+    /// 375 ms from a slot's start: a later ack promises no hold.
+    pub(crate) hold_window_ms: u64,
+    /// 187 ms: a certificate of an earlier slot that arrives this close to a slot's start does not bind in that slot.
     pub(crate) lock_margin_ms: u64,
     /// 200 ms from a slot's start: a proposer waits this long for a better parent or for the lag limit to rise.
     pub(crate) proposer_wait_ms: u64,
@@ -43,6 +45,7 @@ impl Timeouts {
         let reachability_ms = 3 * status_interval_ms;
         Self {
             ack_window_ms: 4 * reachability_ms,
+            hold_window_ms: slot_duration_ms / 2,
             lock_margin_ms: slot_duration_ms / 4,
             proposer_wait_ms: slot_duration_ms * 4 / 15,
             proposal_window_ms: (2 * status_interval_ms).min(slot_duration_ms),

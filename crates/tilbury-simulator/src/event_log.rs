@@ -104,7 +104,9 @@ pub(crate) fn format_message(message: &Message) -> impl Display {
         Message::Announcement { slot, block } => {
             write!(formatter, "announcement {} in slot {slot}", format_block(*block))
         }
-        Message::Ack { ack, .. } => write!(formatter, "ack {}", format_ack(*ack)),
+        Message::Ack { ack, is_held, .. } => {
+            write!(formatter, "ack {}{}", format_ack(*ack), if *is_held { "" } else { " without hold" })
+        }
         Message::Lock(certificate) => write!(formatter, "lock {}", format_ack(certificate.ack)),
         Message::Certificate(certificate) => write!(formatter, "certificate {}", format_ack(certificate.ack)),
         Message::Vote(signed) => write!(formatter, "vote {}", format_vote(signed.vote)),

@@ -1,20 +1,20 @@
 //! Sends and counts acks, certificates and locks. [`crate::ack_state`] has the rules.
 
-use tilbury_types::{Ack, BlockId, BlsPublicKey, BlsSignature, Slot, Statement, Term};
+use tilbury_types::{Ack, BlockId, BlsPublicKey, BlsSignature, SeatIndex, Slot, Statement, Term};
 
 use super::{Consensus, Sender};
 use crate::ack_state::{AckContext, AckState};
+use crate::block_tree::Entry;
 use crate::{AckCertificate, AckPolicy, Message, StatementSignature};
+
+/// Holds and locks are authenticated by their connection only.
+fn to_unsigned(ack: Ack) -> StatementSignature {
+    StatementSignature { statement: Statement::Ack(ack), signature: BlsSignature::ZERO }
+}
 
 impl Consensus {
     pub(super) fn get_ack_context(&self) -> AckContext<'_> {
-        AckContext {
-            tree: &self.tree,
-            justified: self.get_justified(),
-            clock: &self.clock,
-            timeouts: &self.timeouts,
-            policy: self.config.ack_policy,
-        }
+        AckContext { tree: &self.tree, justified: self.get_justified(), clock: &self.clock, timeouts: &self.timeouts }
     }
 
     fn update_ack_state<T>(&mut self, term: Term, update: impl FnOnce(&mut AckState, AckContext<'_>) -> T) -> T {
@@ -38,11 +38,43 @@ impl Consensus {
                 .is_some_and(|state| state.ack_state.is_certificate_needed(self.get_ack_context(), ack))
     }
 
-    pub(super) fn receive_ack(&mut self, vote_key: Option<BlsPublicKey>, ack: Ack, signature: BlsSignature) {
-        if !self.is_certificate_needed(&ack) {
-            return;
-        }
+    pub(super) fn receive_ack(
+        &mut self,
+        vote_key: Option<BlsPublicKey>,
+        ack: Ack,
+        signature: BlsSignature,
+        is_held: bool,
+    ) {
         let Some(seat) = self.find_live_seat(ack.term, vote_key) else { return };
+        if self.is_certificate_needed(&ack) {
+            self.pool_ack(seat, ack, signature);
+        }
+        if is_held && self.is_counting_acks() && !self.is_future_slot(ack.slot) {
+            let state = self.get_term_mut(ack.term);
+            if !state.ack_state.is_decided(ack.slot) {
+                state.holds.insert(seat, state.get_stake(seat), &to_unsigned(ack));
+                self.try_fast_decision(ack);
+            }
+        }
+    }
+
+    fn try_fast_decision(&mut self, ack: Ack) {
+        let state = self.terms.get_mut(&ack.term).expect("the term of a counted ack is tracked");
+        let is_allowed = match self.config.ack_policy {
+            AckPolicy::Adaptive => {
+                let holds = state.holds.get_tally(&Statement::Ack(ack));
+                self.clock.get_slot() <= ack.slot && holds.is_some_and(|tally| state.set.is_quorum(tally.stake))
+            }
+            AckPolicy::OneRound => true,
+            AckPolicy::NoRound | AckPolicy::TwoRounds => false,
+        };
+        if is_allowed && state.ack_state.decide_early(&self.tree, &ack) {
+            self.voter.fast_decision = Some(ack.block);
+            self.is_dirty = true;
+        }
+    }
+
+    fn pool_ack(&mut self, seat: SeatIndex, ack: Ack, signature: BlsSignature) {
         let (statement, acks) = (Statement::Ack(ack), &self.terms[&ack.term].acks);
         if acks
             .get_statements(seat)
@@ -73,9 +105,8 @@ impl Consensus {
     pub(super) fn store_certificate(&mut self, certificate: AckCertificate) {
         let ack = certificate.ack;
         if self.get_live_term(ack.term).is_some() {
-            if self.update_ack_state(ack.term, |state, context| state.record_certificate(context, certificate)) {
-                self.voter.fast_decision = Some(ack.block);
-            }
+            self.update_ack_state(ack.term, |state, context| state.record_certificate(context, certificate));
+            self.try_fast_decision(ack);
             self.is_dirty = true;
         }
     }
@@ -93,8 +124,11 @@ impl Consensus {
         if state.ack_state.is_decided(ack.slot) {
             return;
         }
-        let lock = StatementSignature { statement: Statement::Ack(ack), signature: BlsSignature::ZERO };
-        if state.locks.insert(seat, state.get_stake(seat), &lock).is_some_and(|stake| state.set.is_quorum(stake)) {
+        if state
+            .locks
+            .insert(seat, state.get_stake(seat), &to_unsigned(ack))
+            .is_some_and(|stake| state.set.is_quorum(stake))
+        {
             state.ack_state.record_decision(&ack);
             self.is_dirty = true;
         }
@@ -121,12 +155,30 @@ impl Consensus {
 
     fn send_ack(&mut self, ack: Ack) {
         let policy = self.config.ack_policy;
-        self.get_term_mut(ack.term).ack_state.record_own_ack(&ack, policy);
-        if policy != AckPolicy::NoRound {
-            let signature = self.sign_statement(&Statement::Ack(ack));
-            self.broadcast_message(Message::Ack { ack, signature });
-            self.receive_ack(self.own_key, ack, signature);
+        let is_held = policy == AckPolicy::Adaptive && self.is_uncontested(&ack);
+        let ack_state = &mut self.get_term_mut(ack.term).ack_state;
+        ack_state.record_own_ack(&ack, is_held);
+        if policy == AckPolicy::NoRound {
+            return ack_state.record_decision(&ack);
         }
+        let signature = self.sign_statement(&Statement::Ack(ack));
+        self.broadcast_message(Message::Ack { ack, signature, is_held });
+        self.receive_ack(self.own_key, ack, signature, is_held);
+    }
+
+    /// Returns whether the block arrived early enough for the next proposer to extend it, and has no rival. Otherwise
+    /// a hold could waste the next slot, and the locking round is worth its delay.
+    fn is_uncontested(&self, ack: &Ack) -> bool {
+        let justified = self.get_justified();
+        let is_rival = |entry: &Entry| {
+            entry.proposed_slot.is_some()
+                && self.tree.extends(entry.id, justified)
+                && self
+                    .tree
+                    .resolve_commitment(entry.id, justified)
+                    .is_some_and(|block| !self.tree.extends(ack.block, block))
+        };
+        self.clock.is_within(ack.slot, self.timeouts.hold_window_ms) && !self.tree.iter().any(is_rival)
     }
 
     /// Returns the acceptable proposal of the latest slot that is open for acks in `term`.

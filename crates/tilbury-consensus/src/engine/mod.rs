@@ -181,7 +181,7 @@ impl Consensus {
         match message {
             Message::Proposal(block) => self.receive_proposal(sender, block),
             Message::Announcement { slot, block } => self.receive_announcement(sender, slot, block),
-            Message::Ack { ack, signature } => self.receive_ack(sender.vote_key, ack, signature),
+            Message::Ack { ack, signature, is_held } => self.receive_ack(sender.vote_key, ack, signature, is_held),
             Message::Lock(certificate) => self.receive_lock(sender, certificate),
             Message::Certificate(certificate) => self.receive_certificate(sender, certificate),
             Message::Vote(signed) => self.receive_vote(sender.vote_key, signed),

@@ -54,7 +54,8 @@ impl Consensus {
         let has_timed_out = (self.voter.decided_vote).is_some_and(|(decided, decided_at)| {
             decided == vote && self.clock.get_elapsed_ms(decided_at) >= timeout_ms
         });
-        has_timed_out
+        // A node that is blocked itself needs no timeout to know that the split is real.
+        (has_timed_out || self.signer.vote_watermark.is_some_and(is_blocked))
             && state.set.is_quorum(sum_stake(&|watermark| watermark == voted_watermark || is_blocked(watermark)))
     }
 }

@@ -68,7 +68,10 @@ impl Consensus {
             .filter_map(|(key, peer)| Some((peer, key, peer.get_claimed_height()?)))
             .filter(|(peer, _, height)| *height > finalized_height && self.is_heard(peer))
             .collect();
-        let is_far_behind = !self.sync.is_caught_up && claims.iter().any(|(_, _, height)| *height > caught_up_limit);
+        // Fetching takes one round trip per block, so a sync is faster if final blocks are missing.
+        let missing_block = self.tree.find_missing_block(self.get_justified());
+        let is_far_behind = missing_block.is_some_and(|block| block.height > caught_up_limit)
+            || (!self.sync.is_caught_up && claims.iter().any(|(_, _, height)| *height > caught_up_limit));
         let now = self.clock.get_now();
         self.sync.behind_since = (!claims.is_empty()).then(|| self.sync.behind_since.unwrap_or(now));
         let Some(behind_since) = self.sync.behind_since else { return };

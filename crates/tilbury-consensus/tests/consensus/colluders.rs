@@ -65,7 +65,7 @@ impl Adversary {
         for from in &self.colluders {
             let signature = cluster.sign_statement(*from, &Statement::Ack(ack));
             for to in &self.honest_nodes[..recipient_count] {
-                cluster.inject_message(*from, *to, delay_ms, Message::Ack { ack, signature });
+                cluster.inject_message(*from, *to, delay_ms, Message::Ack { ack, signature, is_held: true });
             }
         }
     }

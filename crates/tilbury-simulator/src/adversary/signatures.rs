@@ -26,7 +26,7 @@ impl Simulation<'_, '_> {
             let signature = sign_statement(&self.chain_id, &statement, vec![validator; 1 + usize::from(is_invalid)]);
             let signer = self.adversary.signers.entry(validator).or_default();
             let (message, is_allowed) = match statement {
-                Statement::Ack(ack) => (Message::Ack { ack, signature }, true),
+                Statement::Ack(ack) => (Message::Ack { ack, signature, is_held: true }, true),
                 Statement::Vote(vote) => {
                     (Message::Vote(SignedVote { vote, signature }), signer.record_vote(&vote).is_ok())
                 }
