@@ -9,6 +9,7 @@ use serde::Deserialize;
 use tilbury_api::parse_amount;
 use tilbury_client::payment_file::{ReadOptions, read_payment_file};
 use tilbury_types::{Address, Allocation, Amount, AssetRecord, ChainParameters, Stake};
+use toml::value::{Datetime, Offset};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -16,7 +17,7 @@ pub(crate) struct CeremonyDocument {
     pub(crate) network_name: String,
     #[serde(default)]
     pub(crate) is_test_network: bool,
-    genesis_time: toml::value::Datetime,
+    genesis_time: Datetime,
     pub(crate) authority: Address,
     balances_file: PathBuf,
     #[serde(default)]
@@ -69,9 +70,9 @@ impl CeremonyDocument {
     }
 
     pub(crate) fn build_parameters(&self) -> Result<ChainParameters> {
-        let genesis_time = humantime::parse_rfc3339(&self.genesis_time.to_string())
-            .map_err(|_| "genesis_time must be a time in UTC, such as 2027-03-01T12:00:00Z")?;
-        let genesis_time_ms = genesis_time.duration_since(UNIX_EPOCH)?.as_millis().try_into()?;
+        let genesis_time_ms = convert_to_unix_ms(self.genesis_time).ok_or(
+            "genesis_time must be a date and time from 1970 on with a UTC offset, such as 2027-03-01T12:00:00Z",
+        )?;
         let overrides = &self.parameters;
         let defaults = ChainParameters::new(genesis_time_ms, overrides.seat_count.unwrap_or(DEFAULT_SEAT_COUNT));
         let staking_decimals = self.assets.first().ok_or("assets must have at least one entry")?.decimals;
@@ -104,5 +105,31 @@ impl CeremonyDocument {
             }
         }
         Ok(allocations.into_values().collect())
+    }
+}
+
+fn convert_to_unix_ms(datetime: Datetime) -> Option<u64> {
+    let offset_minutes = match datetime.offset? {
+        Offset::Z => 0,
+        Offset::Custom { minutes } => i64::from(minutes),
+    };
+    let local_time = humantime::parse_rfc3339(&Datetime { offset: Some(Offset::Z), ..datetime }.to_string()).ok()?;
+    let local_time_ms = u64::try_from(local_time.duration_since(UNIX_EPOCH).ok()?.as_millis()).ok()?;
+    local_time_ms.checked_add_signed(-offset_minutes * 60_000)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn applies_the_offset_and_refuses_a_time_without_one() {
+        let convert_text = |text: &str| convert_to_unix_ms(text.parse().unwrap());
+        for text in ["2027-03-01T12:00:00Z", "2027-03-01 17:30:00+05:30", "2027-03-01T05:00:00.000-07:00"] {
+            assert_eq!(convert_text(text), Some(1_803_902_400_000), "{text}");
+        }
+        for text in ["2027-03-01T12:00:00", "2027-03-01", "1970-01-01T00:00:00+01:00"] {
+            assert_eq!(convert_text(text), None, "{text}");
+        }
     }
 }
