@@ -90,22 +90,26 @@ fn moved_validator_is_not_fenced_and_import_never_lowers_a_watermark() {
     assert_eq!(first_state["fence"], Value::Null);
     assert_eq!(node.run_command("signer import --input first.json")["fence"], "awaiting_nonce");
 
-    node.set_config("data_directory = 'new-data'");
+    let node = &mut network.spare;
+    let error = node.run_failing_command("signer import --input first.json");
+    assert!(error.ends_with(&format!("vote_key {}", node.show_key("vote.key"))), "{error}");
+    node.remove_config_key("vote_key_file");
+    node.start_process();
+    node.wait_for_blocks(2);
+    node.stop_process();
+    node.set_config("vote_key_file = '../validator-0/vote.key'\nnetwork_key_file = '../validator-0/network.key'");
     assert_eq!(node.run_command("signer import --input first.json"), first_state);
     node.start_process();
     node.wait_for_vote();
     node.wait_for_vote();
     node.stop_process();
     assert_eq!(node.find_log_entries("fenced").len(), 0);
-    let signer_path = node.get_path("new-data/signer/state");
+    let signer_path = node.get_path(SIGNER_FILE);
     let newer_content = std::fs::read(&signer_path).unwrap();
     assert_ne!(node.run_command("signer import --input first.json")["vote_watermark"], first_state["vote_watermark"]);
     assert_eq!(std::fs::read(&signer_path).unwrap(), newer_content);
     std::fs::write(&signer_path, b"damaged").unwrap();
     assert_eq!(node.run_command("signer import --input first.json")["fence"], "awaiting_nonce");
-
-    let error = network.spare.run_failing_command("signer import --input first.json");
-    assert!(error.ends_with(&format!("vote_key {}", network.spare.show_key("vote.key"))), "{error}");
     network.assert_nobody_is_slashed();
 }
 

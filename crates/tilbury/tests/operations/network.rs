@@ -91,7 +91,7 @@ impl<'a> Network<'a> {
     /// Starts the genesis validators and the gateway, and waits until all have finalized blocks.
     pub(crate) fn start_nodes(&mut self) {
         self.validators.iter_mut().chain([&mut self.gateway]).for_each(Node::start_process);
-        self.validators.iter().chain([&self.gateway]).for_each(|node| drop(node.wait_for_blocks(2)));
+        self.validators.iter().chain([&self.gateway]).for_each(|node| _ = node.wait_for_blocks(2));
     }
 
     /// Assembles a test network of four validators that trace their signatures. Every node has the keys of `config`.

@@ -186,16 +186,23 @@ impl<'a> Node<'a> {
         self.read_lines("log.jsonl").into_iter().filter(has_text).collect()
     }
 
+    /// Returns the trace of the latest process.
+    pub(crate) fn read_trace(&self) -> impl Iterator<Item = TraceEvent> {
+        self.read_lines("trace.jsonl")
+            .into_iter()
+            .map(|line| serde_json::from_value::<TraceRecord>(line).unwrap().event)
+    }
+
     /// Returns the votes that the latest process has sent.
     pub(crate) fn read_votes(&self) -> Vec<Vote> {
-        let read_vote = |line| match serde_json::from_value::<TraceRecord>(line).unwrap().event {
+        let read_vote = |event| match event {
             TraceEvent::Signed { statement, .. } => match decode(&statement).unwrap() {
                 Statement::Vote(vote) => Some(vote),
                 _ => None,
             },
             _ => None,
         };
-        self.read_lines("trace.jsonl").into_iter().filter_map(read_vote).collect()
+        self.read_trace().filter_map(read_vote).collect()
     }
 
     /// Waits until the node sends a further vote, and returns it.

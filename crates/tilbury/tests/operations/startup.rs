@@ -2,6 +2,8 @@
 
 use std::os::unix::fs::PermissionsExt;
 
+use tilbury_node::TraceEvent;
+
 use crate::network::Network;
 use crate::workspace::{Workspace, wait_until};
 
@@ -90,5 +92,45 @@ fn failed_write_stops_the_node_and_a_restart_needs_no_repair() {
     node.start_process();
     node.wait_for_vote();
     assert_eq!(node.find_log_entries("fenced").len(), 0);
+    network.assert_nobody_is_slashed();
+}
+
+#[test]
+fn sigterm_ends_a_node_that_waits_for_a_snapshot() {
+    let workspace = Workspace::create();
+    let mut network = Network::assemble_traced(&workspace, "", "");
+    for node in [&mut network.validators[0], &mut network.gateway] {
+        node.remove_config_key("allocations_file");
+        node.start_process();
+        wait_until("the node waits", || !node.find_log_entries("waiting for a peer's snapshot").is_empty());
+        assert_eq!(node.fetch_admin_page("/ready"), Some((503, "not caught up\n".into())));
+        node.stop_process();
+    }
+}
+
+#[test]
+fn rolling_restart_under_load_keeps_the_lag_within_three_blocks() {
+    const ROUND_ROW_COUNT: usize = 2000;
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let transfer = format!("transfer {} --key payer.key --file payroll.csv", network.format_chain_arguments());
+    let row = format!("{},1,USD\n", network.merchant);
+    workspace.write_file("payroll.csv", format!("recipient,amount,asset\n{}", row.repeat(ROUND_ROW_COUNT)));
+    for node in &mut network.validators {
+        let mut payer = workspace.spawn_command(&format!("{transfer} --batch {}", node.name), "payer.out");
+        node.stop_process();
+        network.gateway.wait_for_blocks(4);
+        node.start_process();
+        node.wait_for_vote();
+        assert_eq!(node.find_log_entries("fenced").len(), 0);
+        wait_until("the payer has finished", || payer.poll_success().is_some());
+        assert_eq!(payer.poll_success(), Some(true));
+    }
+    for event in network.gateway.read_trace() {
+        if let TraceEvent::Status { head_height, finalized_height, .. } = event {
+            assert!(head_height.0 <= finalized_height.0 + 3, "{event:?}");
+        }
+    }
+    network.wait_for_balance(&network.merchant, "USD", "8000.00", "");
     network.assert_nobody_is_slashed();
 }
