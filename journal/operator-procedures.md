@@ -1,0 +1,47 @@
+# What following the runbook changed
+
+The operator commands and the node's recovery paths were first run by the tests in `crates/tilbury/tests/operations`, which
+use the documented commands and the files of `deploy/`. This file records the decisions that came out of that.
+
+## Blocks or a snapshot
+
+**Problem.** A test started an archive node on a chain of ten blocks, and its log said `downloading a snapshot`. Sync asked the
+nearest peer for blocks and, if that one had pruned them, took the same peer's snapshot. For a validator that is harmless. For a
+gateway it leaves a permanent gap in the receipts although other peers hold the blocks, and the nearest peer lacks them
+whenever it has itself just loaded a snapshot. On an archive, the reset of the log deletes every earlier block.
+
+| option | result |
+|---|---|
+| Ask all peers that consensus names, then take a snapshot | not enough: a sync starts at the first claim, when one peer may be connected |
+| Never take a snapshot on a gateway | a gateway beyond every peer's retention would need an operator |
+| Wait 2 s, ask every connected peer, then take a snapshot (chosen) | costs a gateway 2 s only when the first peers lack the blocks |
+
+An archive that holds blocks refuses the snapshot and logs why, because its blocks may be the last copy.
+
+## When a wrong vote key is an error
+
+**Problem.** The start failed if the loaded ledger recorded another vote key for the node's network key. But the runbook for a
+jailed validator is to stop the node, rotate the key and start it. Its ledger then ends before the rotation, so it could never
+start again. The same held for a wiped node that starts from the genesis allocations.
+
+| option | result |
+|---|---|
+| Fail only if the local state is recent | wrong: a state from a second before the rotation is recent |
+| Only warn | a validator with a wrong key looks healthy and never votes |
+| Fail at once before the genesis time, and otherwise after 4 slots of being caught up (chosen) | on a stalled chain that the node cannot catch up with, there is only the warning |
+
+A configuration without `vote_key_file`, on a validator's network key, now fails in the same way.
+
+## Signer moves
+
+`signer export` wrote the file and then fenced the node, so a crash between the two left two usable copies. It now fences
+first; a failed write then costs one term. `signer import` treated a corrupt file like a missing one, which replaced unknown
+watermarks with possibly lower ones. It now keeps such a node fenced.
+
+## Wrong guesses
+
+- The first pruning test compared a validator's log with a follower's, and failed at 51,092 bytes against a bound of 50,563. A
+  validator also stores its consensus state: 2.5 kB per block against 1.3 kB in the fixture. The reference is now an archive
+  validator, with the same formula.
+- A UTC-only `genesis_time` looked like the safe choice. An offset is not ambiguous, so it is now applied; a time without one is
+  still refused.
