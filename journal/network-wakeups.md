@@ -24,12 +24,19 @@ one pass. First sweep, one run each, two nodes sampled, on a busy 32-core machin
 Three alternating runs of the final code: 0.092-0.119 cores without the sleep, and 0.074-0.091 with 2 ms. The p50 was
 1.3-3.3 ms and 2.1-2.4 ms. The p99 was noise from other jobs (9-41 ms and 7-93 ms).
 
-## Choice
+## First choice
 
-2 ms, in `build_runtime`. It adds about 1 ms per hop: an injected delay of 40 ms measures 41.3 ms at p50 without it, and
+2 ms. It adds about 1 ms per hop: an injected delay of 40 ms measures 41.3 ms at p50 without it, and
 42.3 ms with it. What remains is proportional to the message count (500 messages/s cost 0.03 cores), so further savings
 must come from sending fewer messages. Heartbeats and timeouts already share one 100 ms timer, and heartbeats are sent
 only on idle connections.
+
+## In the real node, it lost
+
+With 60 validators at 3,000 transfers/s on separate machines, coalescing took a validator from 0.126 to 0.123 cores, and
+the p99 from proposal to justification from 436 to 447 ms (one 40 s run each, side by side). A node handles about half the
+messages of the benchmark, and votes arrive in bursts that share a wakeup anyway. The node uses a plain runtime; the
+coalescing one remains in `benchmarks/transport`.
 
 ## Bulk traffic
 

@@ -2,6 +2,7 @@
 
 mod loss;
 mod mesh;
+mod runtime;
 mod sample;
 
 use std::time::Duration;
@@ -32,7 +33,7 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     let Arguments { worker_count, coalescing_ms, command } = Arguments::parse();
-    let runtime = tilbury_network::build_runtime(worker_count, Duration::from_millis(coalescing_ms))?;
+    let runtime = runtime::build_runtime(worker_count, Duration::from_millis(coalescing_ms))?;
     runtime.block_on(runtime.spawn(async {
         match command {
             Command::Receive(arguments) => loss::run_receiver(arguments).await,

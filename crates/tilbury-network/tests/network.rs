@@ -351,8 +351,8 @@ async fn keeps_session_with_link_delay_above_redial_silence() {
 }
 
 #[test]
-fn sends_from_thread_outside_coalescing_runtime() {
-    let runtime = build_runtime(1, DEFAULT_COALESCING_INTERVAL).unwrap();
+fn sends_from_thread_outside_the_runtime() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     let (first, mut second) = runtime.block_on(start_pair());
     first.network.broadcast(Channel::Bulk, "batch".into());
     assert_eq!(second.receivers.bulk.blocking_recv().unwrap().payload, "batch");

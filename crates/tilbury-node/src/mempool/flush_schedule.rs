@@ -1,8 +1,8 @@
 //! When the batcher sends a batch.
 //!
 //! A transaction needs only to reach the next proposer before the slot starts. Batches are therefore rare, and cheap to
-//! verify, for most of a slot, and their interval halves as that deadline approaches. A batch that is late by `t`
-//! holds at most `t` worth of transactions, so the schedule needs no estimate of the jitter.
+//! verify, for most of a slot, and each interval is a quarter of the time that remains. If jitter or clock skew brings
+//! the real deadline forward by `t`, batching adds at most `t / 3` to that, so the schedule needs no estimate of either.
 
 /// Longest time between batches.
 const MAX_INTERVAL_MS: u64 = 64;
@@ -13,7 +13,7 @@ const MIN_INTERVAL_MS: u64 = 3;
 /// leave for the next block, or `None` if the proposer is not connected.
 pub(super) fn compute_interval_ms(now_ms: u64, deadline_ms: Option<u64>) -> u64 {
     match deadline_ms {
-        Some(deadline_ms) => (deadline_ms.saturating_sub(now_ms) / 2).clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS),
+        Some(deadline_ms) => (deadline_ms.saturating_sub(now_ms) / 4).clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS),
         None => MAX_INTERVAL_MS / 4,
     }
 }
@@ -23,9 +23,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn interval_halves_towards_the_deadline() {
-        let get_next_time = |time_ms: &u64| Some(time_ms + compute_interval_ms(*time_ms, Some(256)));
-        let times: Vec<u64> = std::iter::successors(Some(0), get_next_time).take_while(|time| *time < 256).collect();
-        assert_eq!(times, [0, 64, 128, 192, 224, 240, 248, 252, 255]);
+    fn interval_shrinks_towards_the_deadline() {
+        let get_next_time = |time_ms: &u64| Some(time_ms + compute_interval_ms(*time_ms, Some(320)));
+        let times: Vec<u64> = std::iter::successors(Some(0), get_next_time).take_while(|time| *time < 320).collect();
+        assert_eq!(times, [0, 64, 128, 176, 212, 239, 259, 274, 285, 293, 299, 304, 308, 311, 314, 317]);
     }
 }

@@ -1,14 +1,11 @@
-//! A Tokio runtime for the network's tasks.
+//! A Tokio runtime that coalesces wakeups. Nodes do not use it: see `journal/network-wakeups.md`.
 
 use std::io;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Runtime};
 
-/// The `coalescing_interval` that `journal/network-wakeups.md` recommends.
-pub const DEFAULT_COALESCING_INTERVAL: Duration = Duration::from_millis(2);
-
-/// Builds a runtime on which to call [`crate::Network::start`].
+/// Builds a runtime on which to call `Network::start`.
 ///
 /// Waking a thread costs more than decrypting a small message. A worker that runs out of work therefore sleeps for
 /// `coalescing_interval`, and then handles all that arrived in one pass. This delays every task and timer on the
@@ -16,7 +13,7 @@ pub const DEFAULT_COALESCING_INTERVAL: Duration = Duration::from_millis(2);
 ///
 /// # Errors
 /// Returns the operating system's error if the runtime cannot be created.
-pub fn build_runtime(worker_count: usize, coalescing_interval: Duration) -> io::Result<Runtime> {
+pub(crate) fn build_runtime(worker_count: usize, coalescing_interval: Duration) -> io::Result<Runtime> {
     Builder::new_multi_thread()
         .worker_threads(worker_count)
         .thread_name("network")
