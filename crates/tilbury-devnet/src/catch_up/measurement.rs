@@ -17,6 +17,8 @@ use crate::histogram::{DurationHistogram, Quantiles};
 
 /// The time over which the terminals' reconnections are spread evenly.
 const RECONNECT_WINDOW: Duration = Duration::from_secs(2);
+/// Long enough that a saturated benchmark process reports high latencies instead of failing.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The terminals went offline during the first part in this many of the history: three hours of three days.
 const OFFLINE_SPREAD_DIVISOR: u64 = 24;
 
@@ -66,7 +68,7 @@ pub(super) struct Target<'a> {
 
 /// Catches up from `client` over a new connection.
 async fn catch_up(url: String, client: LightClient, final_height: Option<Height>) -> Result<QueryClient> {
-    let mut config = QueryConfig::default();
+    let mut config = QueryConfig { response_timeout: RESPONSE_TIMEOUT, ..QueryConfig::default() };
     if final_height.is_some() {
         config.max_staleness = Duration::from_millis(client.get_parameters().trusting_period_ms);
     }
