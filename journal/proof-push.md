@@ -39,9 +39,9 @@ one core; a client trades that against detection time with `heartbeat_ms`.
   search for a subscriber that missed nothing, 12,000 terminals joined 6,000 at a load average of 185 with no such refusal
   and no unverified transfer; the slowest was current after 3.96 s. These are single runs of different scenarios.
 - **One push thread.** A block is executed about 100 ms before its parent becomes final. At 50,000 transfers per second,
-  preparing it took 104 ms of wall time, so the parent's certificate queued behind it: final to received was 96 ms at p50,
-  of which the push itself was 16. Preparation now has its own thread.
+  preparing it took 104 ms of wall time, so the parent's certificate could queue behind it: final to received was 96 ms at p50,
+  while the push itself took a mean of 16. Preparation now has its own thread. Its gain is not measured.
 - **Push order.** Streams were pushed in order of subscription. The highest latencies belong to a block's oldest transfers,
-  so those now go first. The gain is at most the fan-out time above; it was below this machine's noise and is not measured.
+  so those now go first. The gain is at most the fan-out time above, and is not measured.
 - **A commit certificate can overtake the finalization of its parent**, which waits for an fsync. It is now kept until then,
   and not dropped.
