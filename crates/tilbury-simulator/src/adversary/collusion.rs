@@ -91,12 +91,15 @@ impl Simulation<'_, '_> {
         self.release_certificate(&later, &Delivery { recipients: later_group, arrival_delay_ms: 0 })
     }
 
-    /// Sends the colluders' acks or locks for `certificate`, and sometimes their votes.
+    /// Sends the colluders' acks, locks or both for `certificate`, and sometimes their votes.
     fn release_certificate(&mut self, certificate: &AckCertificate, delivery: &Delivery) -> CheckResult {
         let ack = certificate.ack;
-        if self.random.random_ratio(1, 4) {
+        let (has_acks, has_locks) =
+            [(true, false), (false, true), (true, true), (true, true)][self.random.random_range(0..4)];
+        if has_acks {
             self.send_signatures(COLLUSION, Statement::Ack(ack), delivery)?;
-        } else {
+        }
+        if has_locks {
             for validator in self.adversary.list_validators(COLLUSION) {
                 self.deliver_message(validator, Message::Lock(certificate.clone()), delivery)?;
             }

@@ -73,12 +73,13 @@ impl Simulation<'_, '_> {
         };
         let second_group = honest_nodes.split_off(first_count);
         let slot_duration_ms = self.store.parameters.slot_duration_ms;
-        let arrival_delay_ms = match (strategy, self.random.random_range(0..4)) {
+        let margin_ms = self.scenario.timing.clock_skew_ms.unsigned_abs() + self.random.random_range(5..=60);
+        // The last moments at which an ack still promises a hold, and at which it is still within its slot.
+        let arrival_delay_ms = match (strategy, self.random.random_range(0..6)) {
             (Strategy::Equivocate, _) | (_, 0) => 0,
             (_, 1) => self.random.random_range(0..=slot_duration_ms),
-            _ => {
-                slot_duration_ms - self.scenario.timing.clock_skew_ms.unsigned_abs() - self.random.random_range(5..=60)
-            }
+            (_, 2 | 3) => (slot_duration_ms / 2).saturating_sub(margin_ms),
+            _ => slot_duration_ms.saturating_sub(margin_ms),
         };
         [honest_nodes, second_group].map(|recipients| Delivery { recipients, arrival_delay_ms })
     }
