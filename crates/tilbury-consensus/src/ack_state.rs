@@ -24,7 +24,7 @@ const MAX_RETAINED_SLOT_COUNT: usize = 32;
 pub(crate) struct HeldCertificate {
     pub(crate) certificate: AckCertificate,
     pub(crate) received_at: InstantMs,
-    /// The slot whose proposer may not know the certificate. If it bound the ack of that slot, colluding seats could
+    /// The slot whose proposer may not know the certificate and may prefer a rival. If it bound the ack of that slot, colluding seats could
     /// fail every honest proposal by releasing a withheld certificate to one validator just before it.
     exempt_slot: Option<Slot>,
     is_relayed: bool,
@@ -175,8 +175,11 @@ impl AckState {
     pub(crate) fn record_certificate(&mut self, context: AckContext<'_>, certificate: AckCertificate) {
         let (ack, clock) = (certificate.ack, context.clock);
         let upcoming_slot = clock.get_slot_after(context.timeouts.lock_margin_ms);
-        let is_held_anyway = self.hold == Some(ack) && ack.slot.next() == upcoming_slot;
-        let exempt_slot = (ack.slot < upcoming_slot && !is_held_anyway).then_some(upcoming_slot);
+        let is_on_branch = |block| context.tree.extends(block, ack.block) || context.tree.extends(ack.block, block);
+        let is_contested =
+            self.own_acks.values().next_back().is_none_or(|acked| !context.tree.extends(*acked, ack.block))
+                || !self.iterate_binding(context).all(|(_, block)| is_on_branch(block));
+        let exempt_slot = (ack.slot < upcoming_slot && is_contested).then_some(upcoming_slot);
         let received_at = clock.get_now();
         let held = HeldCertificate { certificate, received_at, exempt_slot, is_relayed: false, is_lock_sent: false };
         insert_bounded(&mut self.certificates, ack.slot, held);

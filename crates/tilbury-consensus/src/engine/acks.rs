@@ -170,8 +170,12 @@ impl Consensus {
     /// a hold could waste the next slot, and the locking round is worth its delay.
     fn is_uncontested(&self, ack: &Ack) -> bool {
         let justified = self.get_justified();
+        let certificate = self.terms[&ack.term].ack_state.find_latest_certificate(self.get_ack_context());
+        let certified_slot = certificate
+            .filter(|(_, block)| self.tree.extends(ack.block, *block))
+            .map(|(held, _)| held.certificate.ack.slot);
         let is_rival = |entry: &Entry| {
-            entry.proposed_slot.is_some()
+            entry.proposed_slot > certified_slot
                 && self.tree.extends(entry.id, justified)
                 && self
                     .tree
