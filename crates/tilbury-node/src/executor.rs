@@ -12,6 +12,8 @@ use tilbury_storage::StoredBlock;
 use tilbury_types::{Batch, Block, BlockTemplate, FinalityProof, Hash, Slot};
 use tokio::sync::{mpsc, oneshot};
 
+use crate::block_size::BlockSizeLimiter;
+use crate::clock::get_time_ms;
 use crate::context::{Context, ProvenState};
 use crate::mempool::{PooledBatch, verify_group};
 use crate::snapshots::SnapshotScheduler;
@@ -49,6 +51,7 @@ pub(crate) struct Executor {
     pub(crate) context: Arc<Context>,
     pub(crate) ledger: Ledger,
     pub(crate) snapshots: SnapshotScheduler,
+    pub(crate) block_size: BlockSizeLimiter,
     pub(crate) results: mpsc::UnboundedSender<ExecutorResult>,
 }
 
@@ -135,7 +138,10 @@ impl Executor {
     fn build_block(&mut self, template: BlockTemplate, excluded_digests: HashSet<Hash>) -> ExecutorResult {
         let slot = template.slot;
         let mempool = &self.context.mempool;
-        let max_count = self.context.genesis.parameters.max_block_transaction_count as usize;
+        let parent_count =
+            self.ledger.get_executed_block(&template.parent.hash).map_or(0, |parent| parent.receipts.len());
+        let (parameters, finalized) = (&self.context.genesis.parameters, self.ledger.get_finalized_header());
+        let max_count = self.block_size.compute_limit(parameters, finalized, slot, parent_count);
         let batches = mempool.select_batches(&excluded_digests, max_count);
         let candidates = mempool.operations.lock().list_operations();
         let operations = self.ledger.filter_operations(&template.parent.hash, candidates);
@@ -153,6 +159,8 @@ impl Executor {
 
     fn finalize_block(&mut self, proof: Arc<FinalityProof>) -> Result<(), NodeError> {
         restore::finalize_in_ledger(&mut self.ledger, proof.get_proven_header().compute_id())?;
+        let current_slot = self.context.genesis.parameters.get_slot(get_time_ms());
+        self.block_size.record_finalization(proof.get_proven_header(), current_slot);
         publish_state(&self.context, &self.ledger, Some(proof));
         self.snapshots.take_snapshot_if_due(&self.context, &self.ledger)
     }

@@ -13,6 +13,7 @@
 
 mod admin;
 mod admin_api;
+mod block_size;
 mod chain_store;
 mod clock;
 mod config;

@@ -190,7 +190,13 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     let (sync_sender, sync_events) = mpsc::channel(1);
     let sync = SyncTask { context: context.clone(), archives: writer.archives.clone(), events: sync_sender };
     let snapshots = SnapshotScheduler::new(writer.archives.clone(), storage_sender.clone(), snapshot_height);
-    let executor = Executor { context: context.clone(), ledger, snapshots, results: result_sender };
+    let executor = Executor {
+        context: context.clone(),
+        ledger,
+        snapshots,
+        block_size: Default::default(),
+        results: result_sender,
+    };
     context.spawn_thread("executor", |_| executor.run_jobs(executor_jobs))?;
     let (signer_file, signer_state) = signer.unzip();
     let executor = executor_sender.clone();

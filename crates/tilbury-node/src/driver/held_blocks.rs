@@ -13,12 +13,16 @@ use crate::mempool::PooledBatch;
 const FIRST_REQUEST_DELAY_MS: u64 = 60;
 /// Time between requests for the missing batches of a block.
 const REQUEST_INTERVAL_MS: u64 = 200;
+/// Time between those requests while earlier ones are being answered.
+const MAX_REQUEST_INTERVAL_MS: u64 = 800;
 
 struct Fetch {
     missing_digests: HashSet<Hash>,
     peers: Vec<NetworkKey>,
     request_count: usize,
     next_request_ms: u64,
+    /// Bounds the postponement of the next request, so that a peer cannot stall a block by trickling its batches.
+    latest_request_ms: u64,
 }
 
 pub(super) struct HeldBlock {
@@ -72,10 +76,15 @@ impl HeldBlocks {
         peers: Vec<NetworkKey>,
         now_ms: u64,
     ) {
-        let previous = self.fetches.remove(&hash);
-        let (request_count, next_request_ms) =
-            previous.map_or((0, now_ms + FIRST_REQUEST_DELAY_MS), |fetch| (fetch.request_count, fetch.next_request_ms));
-        self.fetches.insert(hash, Fetch { missing_digests, peers, request_count, next_request_ms });
+        let first_fetch = Fetch {
+            missing_digests: HashSet::new(),
+            peers: Vec::new(),
+            request_count: 0,
+            next_request_ms: now_ms + FIRST_REQUEST_DELAY_MS,
+            latest_request_ms: now_ms + REQUEST_INTERVAL_MS,
+        };
+        let fetch = self.fetches.entry(hash).or_insert(first_fetch);
+        (fetch.missing_digests, fetch.peers) = (missing_digests, peers);
     }
 
     pub(super) fn end_fetch(&mut self, hash: &Hash) {
@@ -83,11 +92,14 @@ impl HeldBlocks {
     }
 
     /// Gives `pooled` to the blocks that lack it, and returns those that are now complete.
-    pub(super) fn add_batch(&mut self, pooled: &Arc<PooledBatch>) -> Vec<Hash> {
+    pub(super) fn add_batch(&mut self, pooled: &Arc<PooledBatch>, now_ms: u64) -> Vec<Hash> {
         let digest = pooled.batch.get_digest();
         let completed = self.fetches.extract_if(|hash, fetch| {
             if let Some(held) = self.blocks.get_mut(hash).filter(|_| fetch.missing_digests.remove(&digest)) {
                 held.batches.insert(digest, pooled.clone());
+                // While batches keep arriving, another request would only transfer them twice.
+                fetch.next_request_ms =
+                    fetch.next_request_ms.max(now_ms + FIRST_REQUEST_DELAY_MS).min(fetch.latest_request_ms);
             }
             fetch.missing_digests.is_empty()
         });
@@ -98,7 +110,8 @@ impl HeldBlocks {
     pub(super) fn take_due_requests(&mut self, now_ms: u64) -> Vec<(NetworkKey, Vec<Hash>)> {
         let due_fetches = self.fetches.values_mut().filter(|fetch| fetch.next_request_ms <= now_ms);
         let build_request = |fetch: &mut Fetch| {
-            fetch.next_request_ms = now_ms + REQUEST_INTERVAL_MS;
+            (fetch.next_request_ms, fetch.latest_request_ms) =
+                (now_ms + REQUEST_INTERVAL_MS, now_ms + MAX_REQUEST_INTERVAL_MS);
             let peer = fetch.peers[fetch.request_count.checked_rem(fetch.peers.len())?];
             fetch.request_count += 1;
             Some((peer, fetch.missing_digests.iter().copied().collect()))
