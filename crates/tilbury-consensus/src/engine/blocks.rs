@@ -121,7 +121,7 @@ impl Consensus {
         }
     }
 
-    /// Moves each needed block through as many stages as its parent and its data allow.
+    /// Moves each needed block towards [`Stage::Available`], as far as its parent and its data allow.
     pub(super) fn process_blocks(&mut self, needed_blocks: &NeededBlocks) {
         for (&id, holders) in &needed_blocks.known {
             let Some(entry) = self.tree.get_entry(id) else { continue };
@@ -144,14 +144,28 @@ impl Consensus {
             if stage == Stage::Linked && has_batches && parent_stage >= Some(Stage::Available) {
                 stage = Stage::Available;
             }
-            if stage == Stage::Available && parent_stage >= Some(Stage::Executed) {
-                stage = Stage::Executing;
-                self.effects.push(Effect::ExecuteBlock { hash: id.hash, block });
-            }
             self.tree.set_stage(id, stage);
             if stage != Stage::Invalid && !has_batches {
                 self.request_batches(id, holders);
             }
+        }
+    }
+
+    /// Starts the executions whose parents are executed. A block that nobody has agreed on yet must be on `branch` and
+    /// waits for an idle driver, so that rival proposals cannot queue up ahead of the blocks that votes need.
+    pub(super) fn execute_blocks(&mut self, needed_blocks: &NeededBlocks, branch: BlockId) {
+        let is_idle = self.tree.iter().all(|entry| entry.stage != Stage::Executing);
+        let is_due = |entry: &&Entry| {
+            entry.stage == Stage::Available
+                && self.tree.has_reached(entry.get_parent(), Stage::Executed)
+                && (entry.is_restored
+                    || needed_blocks.agreed.contains(&entry.id)
+                    || (is_idle && self.tree.extends(branch, entry.id)))
+        };
+        let due_blocks: Vec<_> = self.tree.iter().filter(is_due).map(|entry| (entry.id, entry.block.clone())).collect();
+        for (id, block) in due_blocks {
+            self.tree.set_stage(id, Stage::Executing);
+            self.effects.push(Effect::ExecuteBlock { hash: id.hash, block });
         }
     }
 

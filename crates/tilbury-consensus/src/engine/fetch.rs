@@ -1,6 +1,6 @@
 //! Decides which blocks the node needs, and requests the missing ones from the peers that name them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tilbury_types::{Block, BlockId, Hash, Height, NetworkKey, SeatIndex, Statement, Term};
@@ -31,6 +31,8 @@ pub(super) enum Holders {
 #[derive(Debug, Default)]
 pub(super) struct NeededBlocks {
     pub(super) known: BTreeMap<BlockId, Holders>,
+    /// The known blocks that an attestation, a certificate or an honest vote refers to.
+    pub(super) agreed: BTreeSet<BlockId>,
     missing: BTreeMap<BlockId, Holders>,
 }
 
@@ -61,15 +63,17 @@ impl Consensus {
             for block in certified.chain(state.ack_state.iterate_decisions().take(2)) {
                 self.add_needed_branch(&mut needed, block, Holders::Quorum);
             }
-            // A certificate for an acked block may appear much later, and its signers must then serve the block.
-            for block in state.ack_state.iterate_own_acks().filter(|block| self.tree.get_entry(*block).is_some()) {
-                self.add_needed_branch(&mut needed, block, Holders::Quorum);
-            }
             for (statement, tally) in state.votes.iter() {
                 if let (Statement::Vote(vote), true) = (statement, state.is_blocking_stake(tally.stake)) {
                     self.add_needed_branch(&mut needed, vote.target, Holders::Signers(term, *statement));
                 }
             }
+        }
+        needed.agreed = needed.known.keys().copied().collect();
+        // A certificate for an acked block may appear much later, and its signers must then serve the block.
+        let own_acks = self.iterate_live_terms().flat_map(|(_, state)| state.ack_state.iterate_own_acks());
+        for block in own_acks.filter(|block| self.tree.get_entry(*block).is_some()) {
+            self.add_needed_branch(&mut needed, block, Holders::Quorum);
         }
         // One seat can make up the remaining references, so they must be close to a block that an honest seat names.
         let highest_height = needed.known.keys().chain(needed.missing.keys()).map(|id| id.height).max();

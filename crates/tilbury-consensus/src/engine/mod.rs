@@ -208,6 +208,7 @@ impl Consensus {
         self.update_sync();
         self.update_fencing();
         self.update_reachable_stake();
+        self.execute_blocks(&needed_blocks, self.select_branch());
         self.send_acks();
         let branch = self.select_branch();
         self.head = self.find_head(branch);

@@ -101,6 +101,14 @@ impl Consensus {
                 entry.proposed_slot = entry.proposed_slot.max(Some(slot));
             }
         }
+        // A backup's block becomes acceptable without any message, when the earlier ranks have been silent long enough.
+        if self.iterate_unaccepted_proposals().any(|(slot, _)| slot == current_slot) {
+            self.clock.poll_deadline(self.clock.get_now() + self.timeouts.fetch_delay_ms.max(1));
+        }
+    }
+
+    fn iterate_unaccepted_proposals(&self) -> impl Iterator<Item = (Slot, BlockId)> {
+        self.tree.iter().filter(|entry| entry.proposed_slot.is_none()).map(|entry| (entry.block.header.slot, entry.id))
     }
 
     /// Iterates over the slots and blocks whose acks include an honest one.
@@ -143,15 +151,16 @@ impl Consensus {
         }
     }
 
-    /// Returns whether the previous slot has a proposal above `branch` that this node is still fetching.
+    /// Returns whether the previous slot has a proposal above `branch` that this node may still accept.
     fn is_better_parent_pending(&self, slot: Slot, branch: BlockId) -> bool {
         let branch_slot = self.tree.get_entry(branch).and_then(|entry| entry.proposed_slot);
         let proposed = self.tree.iter().filter_map(|entry| Some((entry.proposed_slot?, entry.id)));
-        proposed.chain(self.iterate_supported_acks()).any(|(proposed_slot, block)| {
+        let is_incomplete = |block| matches!(self.tree.get_stage(block), None | Some(Stage::Received | Stage::Linked));
+        let incomplete = proposed.chain(self.iterate_supported_acks()).filter(|(_, block)| is_incomplete(*block));
+        incomplete.chain(self.iterate_unaccepted_proposals()).any(|(proposed_slot, block)| {
             proposed_slot.next() == slot
                 && Some(proposed_slot) > branch_slot
                 && block.height > self.get_justified().height
-                && matches!(self.tree.get_stage(block), None | Some(Stage::Received | Stage::Linked))
         })
     }
 
@@ -210,20 +219,34 @@ impl Consensus {
             Some((_, write_id)) => self.proposer.unsigned_block.replace((block, write_id)).map(|(block, _)| block),
             None => Some(block),
         };
-        self.discard_blocks(unused.iter().map(|block| block.header.compute_hash()).collect());
+        unused.iter().for_each(|block| self.discard_built_block(block));
         self.release_proposal();
+    }
+
+    /// A second process with the same key can have sent the identical block, which the driver must then keep.
+    fn discard_built_block(&mut self, block: &Block) {
+        let id = block.header.compute_id();
+        if self.tree.get_stage(id).is_none() {
+            self.discard_blocks(vec![id.hash]);
+        }
     }
 
     /// Signs and sends the built block once the reservation of its slot is on disk.
     fn release_proposal(&mut self) {
         let built = self.proposer.unsigned_block.take_if(|(_, write_id)| self.persistence.is_complete(*write_id));
-        let Some((mut block, _)) = built else { return };
+        let Some((mut block, write_id)) = built else { return };
         let (id, slot) = (block.header.compute_id(), block.header.slot);
         if !self.is_active()
             || id.height <= self.tree.get_finalized().height
             || !self.clock.is_within(slot, self.timeouts.ack_window_ms)
         {
-            return self.discard_blocks(vec![id.hash]);
+            return self.discard_built_block(&block);
+        }
+        // If a better parent arrived meanwhile, the block would only be a rival. Nothing is signed, so the slot is unused.
+        if self.select_branch().hash != block.header.parent_hash && self.signer.proposal_slot == slot {
+            (self.proposer.reservation, self.proposer.used_slot) = (Some((slot, write_id)), None);
+            self.is_dirty = true;
+            return self.discard_built_block(&block);
         }
         block.proposer_signature = self.sign_statement(&block.to_proposal());
         let block = Arc::new(block);

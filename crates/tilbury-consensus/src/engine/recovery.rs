@@ -7,7 +7,7 @@
 use tilbury_types::{BlockId, Vote};
 
 use super::Consensus;
-use crate::VoteWatermark;
+use crate::{AckPolicy, VoteWatermark};
 
 /// The timeout doubles with every recovery block that is not justified, at most this many times.
 const MAX_BACKOFF_EXPONENT: usize = 4;
@@ -54,8 +54,11 @@ impl Consensus {
         let has_timed_out = (self.voter.decided_vote).is_some_and(|(decided, decided_at)| {
             decided == vote && self.clock.get_elapsed_ms(decided_at) >= timeout_ms
         });
-        // A node that is blocked itself needs no timeout to know that the split is real.
-        (has_timed_out || self.signer.vote_watermark.is_some_and(is_blocked))
+        // A node that is blocked itself needs no timeout to know that the split is real. Without acks it would vote for
+        // its own recovery block alone, and be blocked again.
+        let is_self_blocked =
+            self.config.ack_policy != AckPolicy::NoRound && self.signer.vote_watermark.is_some_and(is_blocked);
+        (has_timed_out || is_self_blocked)
             && state.set.is_quorum(sum_stake(&|watermark| watermark == voted_watermark || is_blocked(watermark)))
     }
 }

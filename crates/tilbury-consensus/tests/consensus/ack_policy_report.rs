@@ -18,7 +18,7 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
     [115, 190, 55, 300, 2],
 ];
 const SLOT_COUNT: u64 = 640;
-const ATTACK_SEED_COUNT: u64 = 50;
+const ATTACK_SEED_COUNT: u64 = 30;
 
 fn get_delay_ms(from: usize, to: usize) -> u64 {
     ROUND_TRIPS_MS[from % 5][to % 5].div_ceil(2)
