@@ -4,6 +4,7 @@ mod failure_cases;
 #[cfg(tilbury_mutations)]
 mod mutations;
 mod named_scenarios;
+mod regressions;
 mod seeds;
 
 use tilbury_simulator::{Fault, FaultKind, Report, Scenario, Trigger, run_scenario};

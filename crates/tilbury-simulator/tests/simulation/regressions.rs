@@ -1,0 +1,38 @@
+//! Every seed that has ever failed. `journal/simulator-findings.md` has the causes.
+//!
+//! A change to consensus changes the course of a run, so a seed keeps its scenario but not its exact failure.
+
+use tilbury_simulator::{Scenario, run_seeds};
+
+use crate::run_passing_scenario;
+
+/// Seeds that once deadlocked or exceeded a bound of P4, and now pass.
+const FIXED_SEEDS: &[u64] = &[
+    734, 1535, 1978, 2414, 2485, 3627, 4802, 4969, 5159, 5503, 7130, 7395, 8549, 9367, 10075, 11319, 12496, 12803,
+    14192, 14988, 15049, 15254, 15372, 15528, 16075, 17203, 17259, 17470, 17540, 17919, 18191, 19304, 20629, 20915,
+    22718, 22744, 26236, 27524, 27563, 27621, 28423, 29355, 29551, 30179, 31021, 31053, 31356, 32051, 32393, 32515,
+    34452, 35381, 35786, 36020, 36529, 37228, 38661, 40591, 41416, 42528, 42791, 43315, 48371, 50027, 50730, 50799,
+    50812, 51314, 51378, 51401, 51515, 51707, 52998, 55298, 55564, 55586, 55847, 57806, 57828, 59469, 61761, 62289,
+    62351, 65815, 66835, 67057, 67399, 67745, 68377, 68530, 68537, 69263, 71009, 72175, 74232, 74962, 74991, 75680,
+    76142, 76574, 77304, 78255, 78948, 78971, 79694, 80412, 80915, 81067, 81251, 83630, 83983, 84209, 86875, 87033,
+    88516, 89236, 91004, 93758, 95437, 95534, 96320, 96619, 97024, 97679, 98573, 99303, 99368,
+];
+/// Seeds that still exceed a bound of P4. `docs/simulation.md` describes this limit.
+const OPEN_SEEDS: &[u64] = &[14944, 21460, 26927, 30681, 45493, 48455, 51830, 66211, 72860, 73492, 90559, 98195];
+/// The longest time for which one of [`OPEN_SEEDS`] exceeds a bound.
+const MAX_EXCEEDED_MS: u64 = 525;
+
+#[test]
+fn passes_the_fixed_seeds() {
+    let build_scenario = |index| Scenario::generate(FIXED_SEEDS[index as usize]);
+    let (_, failures) = run_seeds(0..FIXED_SEEDS.len() as u64, 0, build_scenario, |_| {}).unwrap();
+    assert_eq!(failures, []);
+}
+
+#[test]
+fn open_seeds_are_safe_and_get_no_worse() {
+    for seed in OPEN_SEEDS {
+        let report = run_passing_scenario(&Scenario { checks_liveness_bounds: false, ..Scenario::generate(*seed) });
+        assert!(report.liveness_exceeded_ms <= MAX_EXCEEDED_MS, "seed {seed}: {report}");
+    }
+}
