@@ -166,7 +166,7 @@ impl Consensus {
         self.receive_ack(self.own_key, ack, signature, is_held);
     }
 
-    /// Returns whether the block arrived early enough for the next proposer to extend it, and has no rival. Otherwise
+    /// Returns whether the block arrived early enough for the next proposer to extend it, and has no recent rival. Otherwise
     /// a hold could waste the next slot, and the locking round is worth its delay.
     fn is_uncontested(&self, ack: &Ack) -> bool {
         let justified = self.get_justified();
@@ -176,13 +176,18 @@ impl Consensus {
             .map(|(held, _)| held.certificate.ack.slot);
         let is_rival = |entry: &Entry| {
             entry.proposed_slot > certified_slot
+                && entry.proposed_slot >= ack.slot.previous()
                 && self.tree.extends(entry.id, justified)
                 && self
                     .tree
                     .resolve_commitment(entry.id, justified)
                     .is_some_and(|block| !self.tree.extends(ack.block, block))
         };
-        self.clock.is_within(ack.slot, self.timeouts.hold_window_ms) && !self.tree.iter().any(is_rival)
+        // After a slot without an ack, backups and returning proposers may be proposing at the same time.
+        let last_ack_slot = self.terms[&ack.term].ack_state.get_last_ack_slot(&self.clock);
+        last_ack_slot.is_none_or(|slot| slot.next() == ack.slot)
+            && self.clock.is_within(ack.slot, self.timeouts.hold_window_ms)
+            && !self.tree.iter().any(is_rival)
     }
 
     /// Returns the acceptable proposal of the latest slot that is open for acks in `term`.
