@@ -50,5 +50,5 @@ watermarks with possibly lower ones. It now keeps such a node fenced.
 
 Two runs at nice 10, on a machine with a load average near 200, did not show a catch-up within 60 s. In the first, the node had not
 caught up after 68 s. In the second, it got a fifth of a core, and took 101 s to load the genesis allocations, which it then
-replaced with a peer's snapshot. The runbook therefore advises removing `allocations_file`; the node could skip it by itself
+replaced with a peer's snapshot; it was caught up after 153 s, with 35 s of CPU time. The runbook therefore advises removing `allocations_file`; the node could skip it by itself
 when a peer offers a snapshot.
