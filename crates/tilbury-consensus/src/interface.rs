@@ -14,7 +14,7 @@ use crate::{AckCertificate, BlsScheme, Message, SignatureScheme, SignerState};
 /// The rounds of acks that precede a vote. `journal/ack-rounds.md` has the measurements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum AckPolicy {
-    /// Vote on an ack certificate that forms within its own slot, and after the locking round otherwise.
+    /// Vote on an uncontested ack certificate that forms within its own slot, and after the locking round otherwise.
     #[default]
     Adaptive,
     /// Vote on receipt. Saves one network delay, but one equivocating proposer raises the lag above 3. For
@@ -23,7 +23,8 @@ pub enum AckPolicy {
     /// Vote on a quorum of acks. Saves a slot after an equivocation, but colluding seats can raise the lag above
     /// 3. For measurements only.
     OneRound,
-    /// Always wait for the locking round. Costs one network delay on every block. For measurements only.
+    /// Always wait for the locking round. Votes then never split because of a partition, but every block costs one more
+    /// network delay. Choose it if P4 under colluding seats and partitions matters more than about 100 ms of latency.
     TwoRounds,
 }
 
