@@ -8,7 +8,7 @@ use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
 use tilbury_types::state::StatePath;
 use tilbury_types::{
     AccountRecord, Address, Allocation, Batch, Block, BlockTemplate, BlsSignature, Body, Genesis, Hash, Header,
-    MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION, ValidatorSet, compute_attestations_root,
+    MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION, ValidatorSet, compute_attestations_root, encode,
 };
 
 use crate::account::Account;
@@ -26,6 +26,9 @@ use crate::{
 
 /// Maximum number of executed blocks that are not final.
 pub const MAX_UNFINALIZED_BLOCK_COUNT: usize = 4096;
+/// Maximum encoded size of the operations that a proposer selects. Evidence can name 1,024 keys, and a block must fit
+/// in one consensus message of 1 MiB.
+const MAX_SELECTED_OPERATIONS_SIZE: usize = 512 << 10;
 
 #[derive(Clone, Debug)]
 struct UnfinalizedBlock {
@@ -258,7 +261,7 @@ impl Ledger {
     }
 
     /// Returns the `candidates` that would each have an effect in one child of `parent_hash`, at most
-    /// [`MAX_BLOCK_OPERATION_COUNT`] and the most urgent first. An unknown parent yields none.
+    /// [`MAX_BLOCK_OPERATION_COUNT`] and 512 KiB, the most urgent first. An unknown parent yields none.
     pub fn filter_operations(
         &self,
         parent_hash: &Hash,
@@ -268,7 +271,14 @@ impl Ledger {
         let (mut staking, time_ms) = (parent.staking.clone(), parent.get_time_ms());
         let mut candidates: Vec<_> = candidates.into_iter().collect();
         candidates.sort_by_cached_key(|operation| staking.get_operation_priority(operation));
-        let effective = candidates.into_iter().filter(|operation| staking.apply_operation(operation, time_ms).is_ok());
+        let mut total_size = 0;
+        let effective = candidates.into_iter().filter(|operation| {
+            let size = encode(operation).len();
+            let is_selected = total_size + size <= MAX_SELECTED_OPERATIONS_SIZE
+                && staking.apply_operation(operation, time_ms).is_ok();
+            total_size += if is_selected { size } else { 0 };
+            is_selected
+        });
         effective.take(MAX_BLOCK_OPERATION_COUNT).collect()
     }
 
@@ -287,11 +297,6 @@ impl Ledger {
     /// See [`FinalizedState::get_header`].
     pub fn get_finalized_header(&self) -> &Header {
         self.finalized.get_header()
-    }
-
-    /// See [`FinalizedState::get_history`].
-    pub fn get_finalized_history(&self) -> MerkleFrontier {
-        self.finalized.get_history().clone()
     }
 
     /// See [`FinalizedState::get_account`].

@@ -71,7 +71,7 @@ fn history_root_covers_all_ancestors() {
     let leaves = (0..7).map(|height| hash_history_leaf(&chain.get_id(height).hash)).collect();
     let expected_root = MerkleTree::new(leaves).compute_root();
     assert_eq!(chain.get_header(7).history_root, expected_root);
-    assert_eq!(chain.ledger.get_finalized_history().compute_root(), expected_root);
+    assert_eq!(chain.ledger.get_finalized_state().get_history().compute_root(), expected_root);
 }
 
 #[test]

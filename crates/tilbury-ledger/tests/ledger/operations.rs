@@ -7,8 +7,8 @@ use tilbury_ledger::OperationRejection::{
 use tilbury_ledger::fixture::derive_authority_key;
 use tilbury_types::StakingAction::{Unbond, Unjail, Withdraw};
 use tilbury_types::{
-    BlockId, Checkpoint, CommitVote, Hash, Height, MAX_BLOCK_OPERATION_COUNT, Operation, ResultCode, STAKING_ASSET,
-    Slot, Stake, Statement, Term, Vote,
+    BlockId, BlsPublicKey, BlsSignature, Checkpoint, CommitVote, Evidence, Hash, Height, MAX_BLOCK_OPERATION_COUNT,
+    Operation, ResultCode, STAKING_ASSET, SignedStatement, Slot, Stake, Statement, Term, Vote, encode,
 };
 
 use crate::test_chain::{OWNER_BALANCE, TestChain, describe_network, get_vote_key};
@@ -218,4 +218,24 @@ fn filter_returns_at_most_one_block_of_operations() {
     let nonces: Vec<_> = (0..160).map(|index| chain.sign_fence_nonce(index / 4, index as u8)).collect();
     let operations = chain.ledger.filter_operations(&chain.get_id(0).hash, nonces.clone());
     assert_eq!(operations, nonces[..MAX_BLOCK_OPERATION_COUNT]);
+}
+
+#[test]
+fn filter_keeps_a_block_of_padded_evidence_within_the_message_size() {
+    let chain = TestChain::from_builder(&describe_network(4, 196));
+    let mut vote_keys: Vec<_> = chain.genesis.validators.iter().map(|entry| entry.registration.key.vote_key).collect();
+    vote_keys.sort_unstable();
+    let build_evidence = |offender: &BlsPublicKey| {
+        let [first, second] =
+            [1, 2].map(|byte| SignedStatement::new(build_vote(0, 0, 1, byte), *offender, BlsSignature::ZERO));
+        Operation::Evidence(Evidence::Conflict(Box::new([
+            first,
+            SignedStatement { signers: vote_keys.clone(), ..second },
+        ])))
+    };
+    let evidence: Vec<_> = vote_keys.iter().map(build_evidence).collect();
+    assert_eq!(encode(&evidence[0]).len(), 10_028);
+    let operations = chain.ledger.filter_operations(&chain.get_id(0).hash, evidence.clone());
+    assert_eq!((operations.len(), encode(&operations).len()), (52, 521_460));
+    assert_eq!(operations, evidence[..52]);
 }
