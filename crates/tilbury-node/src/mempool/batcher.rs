@@ -26,7 +26,7 @@ const REPEAT_SLOT_COUNT: u64 = 2;
 
 pub(super) async fn broadcast_batches(context: Arc<Context>) {
     let mut batcher = Batcher { context: &context, unconfirmed: VecDeque::new() };
-    let mempool = &context.mempool;
+    let (mempool, own_key) = (&context.mempool, context.status.borrow().network_key);
     loop {
         let now_ms = get_time_ms();
         let mut entries = mempool.admission.lock().take_ready(now_ms).into_iter();
@@ -34,7 +34,7 @@ pub(super) async fn broadcast_batches(context: Arc<Context>) {
             batcher.send_batch(entries.by_ref().take(MAX_BATCH_TRANSACTION_COUNT).collect(), now_ms);
         }
         batcher.repeat_batches(now_ms);
-        mempool.backlog_count.store(mempool.count_backlog(), Ordering::Relaxed);
+        mempool.backlog_count.store(mempool.batches.lock().pool.count_backlog_of(&own_key), Ordering::Relaxed);
         let deadline_ms = find_next_deadline_ms(&context, now_ms);
         let next_time_ms = now_ms + compute_interval_ms(now_ms, deadline_ms);
         // Tokio rounds a sleep up to its next millisecond tick.

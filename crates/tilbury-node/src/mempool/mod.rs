@@ -6,7 +6,7 @@
 mod admission;
 mod batcher;
 #[cfg(test)]
-mod fixtures;
+pub(crate) mod fixtures;
 mod flush_schedule;
 mod gossip;
 mod operations;
@@ -53,7 +53,8 @@ pub(crate) struct Mempool {
     unverified_signal: Condvar,
     awaited_batches: mpsc::UnboundedSender<Arc<PooledBatch>>,
     admission: Mutex<AdmissionQueue>,
-    /// Number of transactions that this node knows of and that no executed block contains.
+    /// [`BatchPool::count_backlog_of`] this node. A gateway does not verify its peers' batches, so their total is no
+    /// reason to refuse a client.
     backlog_count: AtomicUsize,
     verification_permits: Semaphore,
     pub(crate) operations: Mutex<OperationPool>,
@@ -144,7 +145,7 @@ impl Mempool {
 
     /// Returns the number of pending transactions that no executed block contains.
     pub(crate) fn count_backlog(&self) -> usize {
-        self.batches.lock().pool.iterate_unexecuted().map(|pooled| pooled.get_transaction_count()).sum()
+        self.batches.lock().pool.count_backlog()
     }
 }
 

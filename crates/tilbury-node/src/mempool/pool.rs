@@ -26,13 +26,22 @@ pub(crate) struct PooledBatch {
     /// Whether the origin asked this node to send the batch to the other peers.
     pub(crate) needs_relay: bool,
     has_valid_signatures: OnceLock<bool>,
+    was_queued_for_verification: AtomicBool,
     is_executed: AtomicBool,
 }
 
 impl PooledBatch {
     pub(crate) fn new(batch: impl Into<Arc<Batch>>, origin: NetworkKey, arrival_ms: u64) -> Self {
-        let (has_valid_signatures, is_executed) = Default::default();
-        Self { batch: batch.into(), origin, arrival_ms, needs_relay: false, has_valid_signatures, is_executed }
+        let (has_valid_signatures, was_queued_for_verification, is_executed) = Default::default();
+        Self {
+            batch: batch.into(),
+            origin,
+            arrival_ms,
+            needs_relay: false,
+            has_valid_signatures,
+            was_queued_for_verification,
+            is_executed,
+        }
     }
 
     pub(crate) fn get_transaction_count(&self) -> usize {
@@ -77,6 +86,12 @@ struct OriginQueue {
     transaction_count: usize,
 }
 
+impl OriginQueue {
+    fn count_unexecuted(&self) -> usize {
+        self.pending.iter().filter(|pooled| !pooled.is_executed()).map(|pooled| pooled.get_transaction_count()).sum()
+    }
+}
+
 /// The pending batches, and the batches of the most recent final blocks.
 pub(crate) struct BatchPool {
     /// Every batch that the pool or an unfinalized block holds. A peer may need any of them to execute that block.
@@ -110,8 +125,15 @@ impl BatchPool {
     }
 
     /// Adds `pooled` unless its digest is present. A full pool drops the newest batches of its largest origin.
+    ///
+    /// A copy that will never be verified, and so never proposed, does not count as present for one that will.
     pub(crate) fn insert_batch(&mut self, pooled: &Arc<PooledBatch>, needs_verification: bool) {
-        if self.get_batch(&pooled.batch.get_digest()).is_some() {
+        let is_sufficient = |copy: Arc<PooledBatch>| {
+            !needs_verification
+                || copy.get_validity().is_some()
+                || copy.was_queued_for_verification.load(Ordering::Relaxed)
+        };
+        if self.get_batch(&pooled.batch.get_digest()).is_some_and(is_sufficient) {
             return;
         }
         self.index_batch(pooled);
@@ -119,6 +141,7 @@ impl BatchPool {
         queue.transaction_count += pooled.get_transaction_count();
         queue.pending.push_back(pooled.clone());
         if needs_verification {
+            pooled.was_queued_for_verification.store(true, Ordering::Relaxed);
             queue.unverified.push_back(pooled.clone());
         }
         while self.sum_queues(|queue| queue.transaction_count) > self.max_transaction_count {
@@ -190,9 +213,17 @@ impl BatchPool {
         selected.collect()
     }
 
-    /// Iterates over the pending batches that no executed block names.
-    pub(crate) fn iterate_unexecuted(&self) -> impl Iterator<Item = &Arc<PooledBatch>> {
-        self.queues.values().flat_map(|queue| &queue.pending).filter(|pooled| !pooled.is_executed())
+    /// Returns the number of pending transactions that no executed block contains.
+    pub(crate) fn count_backlog(&self) -> usize {
+        self.sum_queues(OriginQueue::count_unexecuted)
+    }
+
+    /// Returns the number of transactions that [`Self::select_batches`] takes up to the last one of `origin`.
+    ///
+    /// Origins take turns, so no other origin counts for more than `origin` itself, whatever it sends.
+    pub(crate) fn count_backlog_of(&self, origin: &NetworkKey) -> usize {
+        let origin_count = self.queues.get(origin).map_or(0, OriginQueue::count_unexecuted);
+        self.sum_queues(|queue| queue.count_unexecuted().min(origin_count))
     }
 
     /// Ends the pending state of `final_batches`, of invalid batches, and of batches that have expired at `now_ms`.
@@ -255,7 +286,10 @@ mod tests {
         let mut pool = BatchPool::new(9);
         let heavy = [insert_valid(&mut pool, 1, 0..4), insert_valid(&mut pool, 1, 4..8)];
         let light = insert_valid(&mut pool, 2, 100..102);
-        assert_eq!(collect_digests(pool.iterate_unexecuted()), collect_digests([&heavy[0], &light]));
+        assert_eq!(
+            collect_digests(pool.queues.values().flat_map(|queue| &queue.pending)),
+            collect_digests([&heavy[0], &light])
+        );
     }
 
     #[test]
@@ -263,9 +297,18 @@ mod tests {
         let mut pool = BatchPool::new(1);
         let evicted = insert_valid(&mut pool, 1, 0..2);
         let digest = evicted.batch.get_digest();
-        assert_eq!((pool.iterate_unexecuted().count(), pool.get_batch(&digest).is_some()), (0, true));
+        assert_eq!((pool.count_backlog(), pool.get_batch(&digest).is_some()), (0, true));
         drop(evicted);
         assert!(pool.get_batch(&digest).is_none());
+    }
+
+    #[test]
+    fn backlog_of_an_origin_counts_only_the_transactions_before_its_last() {
+        let mut pool = BatchPool::new(100);
+        insert_valid(&mut pool, 1, 0..20);
+        insert_valid(&mut pool, 2, 20..23);
+        insert_valid(&mut pool, 2, 23..28).mark_executed();
+        assert_eq!([1, 2, 3].map(|origin| pool.count_backlog_of(&NetworkKey([origin; 32]))), [23, 6, 0]);
     }
 
     #[test]
@@ -276,6 +319,21 @@ mod tests {
         assert_eq!(pool.select_batches(&HashSet::new(), 9).len(), 0);
         assert!(pool.take_unverified(1)[0].verify_signatures());
         assert_eq!(pool.select_batches(&HashSet::new(), 9).len(), 1);
+    }
+
+    #[test]
+    fn copy_from_a_penalized_peer_does_not_suppress_the_origins_batch() {
+        let (mut pool, batch) = (BatchPool::new(9), Arc::new(Batch::new(build_entries(0, 0..2)).unwrap()));
+        for (origin, needs_verification) in [(1, false), (2, true), (3, true)] {
+            pool.insert_batch(
+                &Arc::new(PooledBatch::new(batch.clone(), NetworkKey([origin; 32]), 0)),
+                needs_verification,
+            );
+        }
+        let unverified = pool.take_unverified(9);
+        assert_eq!(unverified.iter().map(|pooled| pooled.origin).collect::<Vec<_>>(), [NetworkKey([2; 32])]);
+        assert!(unverified[0].verify_signatures());
+        assert_eq!(collect_digests(&pool.select_batches(&HashSet::new(), 9)), [batch.get_digest()]);
     }
 
     #[test]

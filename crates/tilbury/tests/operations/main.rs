@@ -1,6 +1,7 @@
 //! The procedures of `docs/operations.md` and `docs/runbook.md`, on real processes and without `devnet`.
 
 mod deployment;
+mod faulty_peers;
 mod fencing;
 mod network;
 mod new_network;

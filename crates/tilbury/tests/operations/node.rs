@@ -19,7 +19,7 @@ pub(crate) const VALIDATOR_CONFIG: &str = include_str!("../../../../deploy/valid
 pub(crate) const GATEWAY_CONFIG: &str = include_str!("../../../../deploy/gateway.toml");
 pub(crate) const PORTS_PER_NODE: usize = 3;
 
-static RUNTIME: LazyLock<Runtime> =
+pub(crate) static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
 
 /// Sends a GET request, or a POST request with `body`. Returns `None` if the server does not answer.
