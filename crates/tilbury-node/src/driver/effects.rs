@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tilbury_consensus::{Effect, Input, Message};
+use tilbury_consensus::{Effect, Message};
 use tilbury_network::Channel;
 use tilbury_types::{Block, BlockId, BlsSignature, FinalityProof, Hash, NetworkKey, Operation, Statement, encode};
 
@@ -94,12 +94,13 @@ impl Driver {
     fn fetch_batches(&mut self, hash: Hash, block: Arc<Block>, peers: Vec<NetworkKey>) {
         let available_batches = self.context.mempool.get_or_await_batches(&block.body.batch_digests);
         let missing_digests = self.held.insert_with_batches(hash, block, available_batches);
-        if missing_digests.is_empty() {
-            self.held.end_fetch(&hash);
-            self.inputs.push_back(Input::BatchesAvailable(hash));
-        } else {
-            self.held.start_fetch(hash, missing_digests, peers, get_time_ms());
-        }
+        self.held.start_fetch(hash, missing_digests, peers, get_time_ms());
+        self.report_fetch_results();
+    }
+
+    pub(super) fn report_fetch_results(&mut self) {
+        let max_transaction_count = self.context.genesis.parameters.max_block_transaction_count as usize;
+        self.inputs.extend(self.held.take_fetch_results(max_transaction_count));
     }
 
     fn finalize_blocks(&mut self, ids: &[BlockId], proof: FinalityProof) -> Result<(), NodeError> {

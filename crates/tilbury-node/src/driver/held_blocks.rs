@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use tilbury_consensus::Input;
 use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::StoredBlock;
 use tilbury_types::{Block, Hash, NetworkKey};
@@ -29,9 +30,26 @@ pub(super) struct HeldBlock {
     pub(super) block: Arc<Block>,
     pub(super) executed: Option<Arc<ExecutedBlock>>,
     batches: HashMap<Hash, Arc<PooledBatch>>,
+    /// How often the block names each digest.
+    digest_counts: HashMap<Hash, usize>,
+    /// Number of the block's transactions that `batches` holds, with every repetition.
+    transaction_count: usize,
 }
 
 impl HeldBlock {
+    fn new(block: Arc<Block>) -> Self {
+        let mut digest_counts = HashMap::new();
+        block.body.batch_digests.iter().for_each(|digest| *digest_counts.entry(*digest).or_default() += 1);
+        Self { block, executed: None, batches: HashMap::new(), digest_counts, transaction_count: 0 }
+    }
+
+    fn insert_batch(&mut self, pooled: Arc<PooledBatch>) {
+        let (digest, transaction_count) = (pooled.batch.get_digest(), pooled.get_transaction_count());
+        if self.batches.insert(digest, pooled).is_none() {
+            self.transaction_count += transaction_count * self.digest_counts.get(&digest).unwrap_or(&0);
+        }
+    }
+
     /// Returns the batches in execution order. All of them must be held.
     pub(super) fn list_batches(&self) -> Vec<Arc<PooledBatch>> {
         self.block.body.batch_digests.iter().map(|digest| self.batches[digest].clone()).collect()
@@ -53,7 +71,7 @@ pub(super) struct HeldBlocks {
 impl HeldBlocks {
     /// Returns the entry of `block`, and creates it if necessary.
     pub(super) fn insert_block(&mut self, hash: Hash, block: Arc<Block>) -> &mut HeldBlock {
-        self.blocks.entry(hash).or_insert_with(|| HeldBlock { block, executed: None, batches: HashMap::new() })
+        self.blocks.entry(hash).or_insert_with(|| HeldBlock::new(block))
     }
 
     /// Adds `block` with some of its batches, and returns the digests of those that are still missing.
@@ -64,7 +82,7 @@ impl HeldBlocks {
         batches: impl IntoIterator<Item = Arc<PooledBatch>>,
     ) -> HashSet<Hash> {
         let held = self.insert_block(hash, block);
-        held.batches.extend(batches.into_iter().map(|pooled| (pooled.batch.get_digest(), pooled)));
+        batches.into_iter().for_each(|pooled| held.insert_batch(pooled));
         held.block.body.batch_digests.iter().filter(|digest| !held.batches.contains_key(digest)).copied().collect()
     }
 
@@ -87,23 +105,34 @@ impl HeldBlocks {
         (fetch.missing_digests, fetch.peers) = (missing_digests, peers);
     }
 
-    pub(super) fn end_fetch(&mut self, hash: &Hash) {
-        self.fetches.remove(hash);
-    }
-
-    /// Gives `pooled` to the blocks that lack it, and returns those that are now complete.
-    pub(super) fn add_batch(&mut self, pooled: &Arc<PooledBatch>, now_ms: u64) -> Vec<Hash> {
+    /// Gives `pooled` to the blocks that lack it.
+    pub(super) fn add_batch(&mut self, pooled: &Arc<PooledBatch>, now_ms: u64) {
         let digest = pooled.batch.get_digest();
-        let completed = self.fetches.extract_if(|hash, fetch| {
+        for (hash, fetch) in &mut self.fetches {
             if let Some(held) = self.blocks.get_mut(hash).filter(|_| fetch.missing_digests.remove(&digest)) {
-                held.batches.insert(digest, pooled.clone());
+                held.insert_batch(pooled.clone());
                 // While batches keep arriving, another request would only transfer them twice.
                 fetch.next_request_ms =
                     fetch.next_request_ms.max(now_ms + FIRST_REQUEST_DELAY_MS).min(fetch.latest_request_ms);
             }
-            fetch.missing_digests.is_empty()
+        }
+    }
+
+    /// Ends the fetches of the blocks that are complete or above `max_transaction_count`, and returns their results.
+    ///
+    /// A block can name batches of many times that limit, so it must be dropped before all of them are held.
+    pub(super) fn take_fetch_results(&mut self, max_transaction_count: usize) -> Vec<Input> {
+        let mut results = Vec::new();
+        self.fetches.retain(|hash, fetch| {
+            if self.blocks[hash].transaction_count > max_transaction_count {
+                self.blocks.remove(hash);
+                results.push(Input::BlockInvalid(*hash));
+                return false;
+            }
+            results.extend(fetch.missing_digests.is_empty().then_some(Input::BatchesAvailable(*hash)));
+            !fetch.missing_digests.is_empty()
         });
-        completed.map(|(hash, _)| hash).collect()
+        results
     }
 
     /// Returns the requests that are due at `now_ms`. Successive requests for a block go to successive peers.
@@ -150,5 +179,49 @@ impl HeldBlocks {
         let branch =
             std::iter::successors(self.blocks.get(hash), |held| self.blocks.get(&held.block.header.parent_hash));
         branch.flat_map(|held| &held.block.body.batch_digests).copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::fixtures::build_genesis;
+    use tilbury_types::{Batch, BlsSignature, Body, ChainParameters, Stake};
+
+    use super::*;
+    use crate::mempool::fixtures::build_entries;
+
+    fn build_batches() -> [Arc<PooledBatch>; 4] {
+        let build_batch = |salts| Batch::new(build_entries(0, salts)).unwrap();
+        [0..2, 2..4, 4..6, 6..8].map(|salts| Arc::new(PooledBatch::new(build_batch(salts), NetworkKey::ZERO, 0)))
+    }
+
+    /// Starts the fetch of a block that names `batches`, of which only the first has arrived.
+    fn start_block_fetch(held: &mut HeldBlocks, hash: Hash, batches: &[Arc<PooledBatch>]) {
+        let header = build_genesis(ChainParameters::new(0, 1), &[Stake(1)], 0).0.build_header();
+        let batch_digests = batches.iter().map(|pooled| pooled.batch.get_digest()).collect();
+        let body = Body { batch_digests, operations: Vec::new() };
+        let block = Block { header, attestations: Vec::new(), body, proposer_signature: BlsSignature::ZERO };
+        let missing_digests = held.insert_with_batches(hash, Arc::new(block), [batches[0].clone()]);
+        held.start_fetch(hash, missing_digests, Vec::new(), 0);
+    }
+
+    #[test]
+    fn block_is_dropped_as_soon_as_its_batches_exceed_the_transaction_limit() {
+        let (mut held, batches) = (HeldBlocks::default(), build_batches());
+        let (valid_hash, oversized_hash) = (Hash([1; 32]), Hash([2; 32]));
+        start_block_fetch(&mut held, valid_hash, &batches[..2]);
+        start_block_fetch(&mut held, oversized_hash, &batches);
+        held.add_batch(&batches[1], 0);
+        assert!(matches!(held.take_fetch_results(4)[..], [Input::BatchesAvailable(hash)] if hash == valid_hash));
+        held.add_batch(&batches[2], 0);
+        assert!(matches!(held.take_fetch_results(4)[..], [Input::BlockInvalid(hash)] if hash == oversized_hash));
+        assert_eq!((Arc::strong_count(&batches[2]), held.collect_missing_digests().len()), (1, 0));
+    }
+
+    #[test]
+    fn every_repetition_of_a_batch_counts_towards_the_transaction_limit() {
+        let (mut held, [batch, ..]) = (HeldBlocks::default(), build_batches());
+        start_block_fetch(&mut held, Hash::ZERO, &vec![batch; 3]);
+        assert!(matches!(held.take_fetch_results(5)[..], [Input::BlockInvalid(Hash::ZERO)]));
     }
 }

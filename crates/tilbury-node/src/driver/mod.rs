@@ -100,7 +100,8 @@ impl Driver {
                 Some(id) = inbox.persisted_ids.recv() => self.inputs.push_back(Input::Persisted(id)),
                 Some(result) = inbox.executor_results.recv() => self.handle_executor_result(result)?,
                 Some(pooled) = inbox.awaited_batches.recv() => {
-                    self.inputs.extend(self.held.add_batch(&pooled, get_time_ms()).into_iter().map(Input::BatchesAvailable));
+                    self.held.add_batch(&pooled, get_time_ms());
+                    self.report_fetch_results();
                 }
                 Some(event) = inbox.sync_events.recv() => self.handle_sync_event(event).await?,
                 () = std::future::ready(()), if timeout.is_zero() => self.handle_timer(),
