@@ -9,7 +9,7 @@ use tilbury_types::{
     BlsPublicKey, BlsSignature, Checkpoint, FinalityProof, Header, Height, MAX_SEAT_COUNT, NetworkKey, Statement, Term,
 };
 
-use super::protocol::{SyncError, SyncRequest, send_request};
+use super::protocol::{MAX_HEADER_COUNT, MAX_TERM_COUNT, SyncError, SyncRequest, send_request};
 use super::{check_header_chain, create_verifier};
 use crate::chain_store::Archives;
 use crate::clock::get_time_ms;
@@ -39,8 +39,9 @@ impl<'a> Backfill<'a> {
         let first_term = Term(context.stores.terms.get_root_count() - 1).min(last_term);
         let mut verifier = create_verifier(context, first_term)?;
         for term in (first_term.0..last_term.0).map(Term) {
-            let signatures = self.fetch_record(term)?.signatures.clone();
-            let handoff = self.fetch_record(term.next())?.election.handoff.clone().ok_or(SyncError::Unavailable)?;
+            let signatures = self.fetch_record(term, last_term)?.signatures.clone();
+            let handoff =
+                self.fetch_record(term.next(), last_term)?.election.handoff.clone().ok_or(SyncError::Unavailable)?;
             let proven = verifier.verify_handoff(&handoff, get_time_ms()).map_err(SyncError::from_peer)?;
             let set =
                 verifier.get_validator_set(term.next()).ok_or(SyncError::from_peer("a handoff is for another term"))?;
@@ -49,22 +50,29 @@ impl<'a> Backfill<'a> {
             self.archives.lock().terms.append_election(term.next(), &election)?;
         }
         let proven = verifier.verify_finality(proof, get_time_ms()).map_err(SyncError::from_peer)?;
-        let signatures = self.fetch_record(last_term)?.signatures.clone();
+        let signatures = self.fetch_record(last_term, last_term)?.signatures.clone();
         self.store_term(last_term, proven.get_header(), signatures)?;
         Ok(self.archives.lock().sync_files()?)
     }
 
-    fn fetch_record(&mut self, term: Term) -> Result<&TermRecord, SyncError> {
+    fn fetch_record(&mut self, term: Term, last_term: Term) -> Result<&TermRecord, SyncError> {
         self.records.retain(|entry| entry.0 >= term);
         if self.records.is_empty() {
-            let page: Vec<TermRecord> = self.send_request(SyncRequest::Terms { first_term: term })?;
+            let min_count = (last_term.0 - term.0 + 1).min(MAX_TERM_COUNT);
+            let page: Vec<TermRecord> = self.request_page(SyncRequest::Terms { first_term: term }, min_count)?;
             self.records = (term.0..).map(Term).zip(page).collect();
         }
         self.records.front().map(|entry| &entry.1).ok_or(SyncError::Unavailable)
     }
 
-    fn send_request<T: borsh::BorshDeserialize>(&self, request: SyncRequest) -> Result<T, SyncError> {
-        self.context.runtime.block_on(send_request(&self.context.network, self.peer, request))
+    /// Refuses a page with fewer than `min_count` items, with which a peer could cost a request timeout per item.
+    fn request_page<T: borsh::BorshDeserialize>(
+        &self,
+        request: SyncRequest,
+        min_count: u64,
+    ) -> Result<Vec<T>, SyncError> {
+        let page: Vec<T> = self.context.runtime.block_on(send_request(&self.context.network, self.peer, request))?;
+        (page.len() as u64 >= min_count).then_some(page).ok_or(SyncError::Unavailable)
     }
 
     /// Stores the headers up to `proven`, a final header of `term`, and the root and `signatures` of `term`.
@@ -100,10 +108,8 @@ impl<'a> Backfill<'a> {
         self.headers.retain(|header| header.height > parent.height);
         while (self.headers.len() as u64) < missing_count {
             let first_height = Height(parent.height.0 + 1 + self.headers.len() as u64);
-            let page: Vec<Header> = self.send_request(SyncRequest::Headers { first_height })?;
-            if page.is_empty() {
-                return Err(SyncError::Unavailable);
-            }
+            let min_count = (missing_count - self.headers.len() as u64).min(MAX_HEADER_COUNT);
+            let page: Vec<Header> = self.request_page(SyncRequest::Headers { first_height }, min_count)?;
             self.headers.extend(page);
         }
         let headers: Vec<Header> = self.headers.drain(..missing_count as usize).collect();

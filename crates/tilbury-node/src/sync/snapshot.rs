@@ -9,7 +9,9 @@ use tilbury_ledger::Ledger;
 use tilbury_storage::{SNAPSHOT_CHUNK_SIZE, SnapshotWriter};
 use tilbury_types::{Height, NetworkKey};
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 
+use super::SLOW_PEER_ALLOWANCE;
 use super::backfill::Backfill;
 use super::blocks::download_batches;
 use super::protocol::{SnapshotOffer, SyncError, SyncRequest, send_request};
@@ -47,7 +49,11 @@ pub(super) fn download_snapshot(
         return Err(SyncError::from_peer("the snapshot is too large, or its proof is for another block"));
     }
     Backfill::new(context, archives, peer).extend_to(&proof)?;
-    let stored = context.runtime.block_on(download_batches(context, peer, block))?;
+    let download = async { timeout(SLOW_PEER_ALLOWANCE, download_batches(context, peer, block)).await };
+    let stored = context
+        .runtime
+        .block_on(download)
+        .map_err(|_| SyncError::from_peer("the peer serves batches too slowly"))??;
     tracing::info!(%height, %peer, chunk_count, "downloading a snapshot");
 
     let chunks = request_chunks(context, peer, height, chunk_count);
@@ -98,11 +104,38 @@ impl Read for ChunkReader {
             if chunk.len() > SNAPSHOT_CHUNK_SIZE {
                 return Err(io::Error::other("a snapshot chunk is too large"));
             }
+            // With the request timeout, this sets a minimum download rate.
+            if (1..SNAPSHOT_CHUNK_SIZE).contains(&self.current_chunk.get_ref().len()) {
+                return Err(io::Error::other("a snapshot chunk before the last is not full"));
+            }
             if let Err(error) = self.writer.write_all(&chunk) {
                 return Err(self.write_error.insert(error).kind().into());
             }
             self.current_chunk = Cursor::new(chunk);
         }
         self.current_chunk.read(buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_storage::SnapshotStore;
+
+    use super::*;
+
+    fn read_chunks(chunk_sizes: &[usize]) -> Result<u64, String> {
+        let directory = tempfile::tempdir().unwrap();
+        let writer = SnapshotStore::open(directory.path()).unwrap().create_writer(Height(1)).unwrap();
+        let (sender, chunks) = mpsc::channel(chunk_sizes.len());
+        chunk_sizes.iter().for_each(|size| sender.try_send(Ok(vec![0; *size])).unwrap());
+        drop(sender);
+        let mut reader = ChunkReader { chunks, current_chunk: Cursor::default(), writer, write_error: None };
+        io::copy(&mut reader, &mut io::sink()).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn only_the_last_chunk_may_be_short() {
+        assert_eq!(read_chunks(&[SNAPSHOT_CHUNK_SIZE, 1]), Ok(SNAPSHOT_CHUNK_SIZE as u64 + 1));
+        assert_eq!(read_chunks(&[1, 1]), Err("a snapshot chunk before the last is not full".into()));
     }
 }
