@@ -3,11 +3,11 @@
 use std::fmt::Display;
 
 use axum::Json;
-use axum::extract::rejection::{BytesRejection, PathRejection, QueryRejection};
+use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use tilbury_api::{ApiError, ErrorCode, MAX_REQUEST_BODY_SIZE};
+use tilbury_api::{ApiError, ErrorCode};
 use tilbury_light::PlanError;
 use tilbury_node::SubmitError;
 use tilbury_storage::StorageError;
@@ -31,7 +31,7 @@ impl Failure {
     }
 
     /// Counts the failure in the metrics, and returns the error to send.
-    pub(crate) fn report(self) -> ApiError {
+    pub(crate) fn record_refusal(self) -> ApiError {
         metrics::counter!("tilbury_gateway_refusals_total", "code" => self.0.code.to_string()).increment(1);
         self.0
     }
@@ -40,7 +40,7 @@ impl Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.code.get_http_status()).expect("every code has a valid status");
-        (status, Json(self.report())).into_response()
+        (status, Json(self.record_refusal())).into_response()
     }
 }
 
@@ -68,15 +68,6 @@ impl From<SubmitError> for Failure {
             SubmitError::Overloaded => Self::new(ErrorCode::Overloaded, error),
             SubmitError::NotCaughtUp => Self::new(ErrorCode::NotCaughtUp, error),
         }
-    }
-}
-
-impl From<BytesRejection> for Failure {
-    fn from(rejection: BytesRejection) -> Self {
-        if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE {
-            return Self::new(ErrorCode::RequestTooLarge, format!("body exceeds {MAX_REQUEST_BODY_SIZE} bytes"));
-        }
-        Self::new(ErrorCode::MalformedRequest, rejection)
     }
 }
 

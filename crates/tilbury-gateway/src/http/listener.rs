@@ -109,7 +109,7 @@ async fn serve_connection(stream: TcpStream, connection: Connection, router: Rou
 
 /// Answers the first request with `failure`, and reads until the client closes, so that no reset discards the answer.
 async fn refuse_connection(mut stream: TcpStream, failure: Failure) -> io::Result<u64> {
-    let body = serde_json::to_string(&failure.report())?;
+    let body = serde_json::to_string(&failure.record_refusal())?;
     let response = format!(
         "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\ncontent-type: application/json\r\n\
          content-length: {}\r\n\r\n{body}",

@@ -13,8 +13,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::body::{Bytes, HttpBody};
-use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, MatchedPath, Request, State};
+use axum::body::Bytes;
+use axum::extract::{FromRequest, FromRequestParts, MatchedPath, Request, State};
 use axum::http::request::Parts;
 use axum::http::{Method, Uri, header};
 use axum::middleware::{self, Next};
@@ -22,6 +22,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use borsh::BorshSerialize;
+use futures_util::TryStreamExt;
 use serde::de::DeserializeOwned;
 use tilbury_api::{BINARY_MEDIA_TYPE, ErrorCode, MAX_REQUEST_BODY_SIZE, paths};
 use tokio::sync::OwnedSemaphorePermit;
@@ -74,7 +75,6 @@ fn build_router(state: Arc<GatewayState>) -> Router {
             Failure::new(ErrorCode::MalformedRequest, format!("{} does not support {method}", uri.path()))
         })
         .layer(middleware::from_fn_with_state(state.clone(), admit_request))
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BODY_SIZE))
         // The API is public and uses no credentials, so any web page may call it.
         .layer(CorsLayer::permissive())
         .with_state(state)
@@ -135,14 +135,30 @@ impl FromRequest<Arc<GatewayState>> for BufferedBody {
     type Rejection = Failure;
 
     async fn from_request(request: Request, state: &Arc<GatewayState>) -> Result<Self> {
-        let declared_size = request.body().size_hint().upper().unwrap_or(u64::MAX);
-        let permit = state.limits.buffered_bytes.reserve(declared_size.min(MAX_REQUEST_BODY_SIZE as u64) as usize)?;
-        let Ok(bytes) = tokio::time::timeout(BODY_TIMEOUT, Bytes::from_request(request, state)).await else {
-            let message = format!("body did not arrive within {} s", BODY_TIMEOUT.as_secs());
-            return Err(Failure::new(ErrorCode::MalformedRequest, message));
-        };
-        Ok(Self { bytes: bytes?, _permit: permit })
+        tokio::time::timeout(BODY_TIMEOUT, read_body(request, state)).await.map_err(|_| {
+            Failure::new(
+                ErrorCode::MalformedRequest,
+                format!("body did not arrive within {} s", BODY_TIMEOUT.as_secs()),
+            )
+        })?
     }
+}
+
+/// Reserves bytes as they arrive. Reserving the declared size would let idle connections exhaust the limit.
+async fn read_body(request: Request, state: &GatewayState) -> Result<BufferedBody> {
+    let (mut chunks, capacity) = (request.into_body().into_data_stream(), &state.limits.buffered_bytes);
+    let (mut bytes, mut permit) = (Vec::new(), capacity.reserve(0)?);
+    while let Some(chunk) = chunks.try_next().await.map_err(|error| Failure::new(ErrorCode::MalformedRequest, error))? {
+        if bytes.len() + chunk.len() > MAX_REQUEST_BODY_SIZE {
+            return Err(Failure::new(
+                ErrorCode::RequestTooLarge,
+                format!("body exceeds {MAX_REQUEST_BODY_SIZE} bytes"),
+            ));
+        }
+        permit.merge(capacity.reserve(chunk.len())?);
+        bytes.extend_from_slice(&chunk);
+    }
+    Ok(BufferedBody { bytes: bytes.into(), _permit: permit })
 }
 
 /// A response in the Borsh encoding.

@@ -154,5 +154,5 @@ async fn answer_message(state: Arc<GatewayState>, connection: Connection, bytes:
         let _permit = state.limits.buffered_bytes.reserve(bytes.len())?;
         submit_binary(&state, transactions).await
     };
-    encode(&SubmitReply { request_id, result: result.await.map_err(Failure::report) }).into()
+    encode(&SubmitReply { request_id, result: result.await.map_err(Failure::record_refusal) }).into()
 }

@@ -90,7 +90,7 @@ pub(crate) async fn run_subscription(
         next_audit_time: Instant::now(),
     };
     if let Err(Ending::Failed(failure)) = subscription.serve_client().await {
-        let _ = subscription.send_message(&ServerMessage::Error(failure.report())).await;
+        let _ = subscription.send_message(&ServerMessage::Error(failure.record_refusal())).await;
     }
     let _ = timeout(WRITE_TIMEOUT, subscription.socket.close()).await;
 }

@@ -4,6 +4,8 @@ use std::sync::atomic::Ordering;
 use tilbury_api::{ErrorCode, LookupRequest, MAX_LOOKUP_ID_COUNT, MAX_REQUEST_BODY_SIZE, Status, paths};
 use tilbury_gateway::GatewayConfig;
 use tilbury_types::{Evidence, Height, SignedStatement, Statement, TransactionId, encode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::scripted_chain::{ScriptedChain, get_address, send_request};
 
@@ -96,4 +98,24 @@ async fn client_above_its_rate_is_refused() {
     let responses = futures_util::future::join_all((0..50).map(|_| send_request(chain.build_get(paths::STATUS)))).await;
     let error = responses.into_iter().find_map(Result::err).unwrap();
     assert_eq!(error.to_string(), "rate_limited: 127.0.0.1 exceeds 1 requests per second");
+}
+
+#[tokio::test]
+async fn requests_that_declare_a_body_and_send_none_block_no_submission() {
+    let mut chain = ScriptedChain::start();
+    let mut connections = Vec::new();
+    for body_size in [MAX_REQUEST_BODY_SIZE; 85].into_iter().chain([1 << 20]) {
+        let mut connection = TcpStream::connect(&chain.address).await.unwrap();
+        let path = paths::TRANSACTIONS;
+        let head = format!("POST {path} HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: {body_size}\r\n\r\n");
+        connection.write_all(head.as_bytes()).await.unwrap();
+        // This response shows that the gateway waits for the body.
+        let mut status_line = [0; 12];
+        connection.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(&status_line, b"HTTP/1.1 100");
+        connections.push(connection);
+    }
+    let payments = chain.sign_payments(1);
+    send_request(chain.build_binary_post(paths::TRANSACTIONS, encode(&payments))).await.unwrap();
+    assert_eq!(*chain.node.accepted_transactions.lock(), payments);
 }
