@@ -1,0 +1,18 @@
+//! Input: a payment file.
+
+#![no_main]
+
+use tilbury_client::payment_file::{ReadOptions, read_payment_file};
+use tilbury_fuzz::CHAIN;
+use tilbury_types::{AssetId, MAX_LANE_COUNT};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let options = ReadOptions { default_asset: Some(AssetId(1)), decimal_separator: None };
+    match read_payment_file(input, &CHAIN.genesis.assets, options) {
+        Ok(file) => {
+            assert!(file.rows.is_sorted_by(|first, second| first.line_number < second.line_number));
+            assert!(file.rows.iter().all(|row| row.transfer.amount.0 > 0 && row.transfer.lane.0 < MAX_LANE_COUNT));
+        }
+        Err(error) => assert_ne!(error.to_string(), ""),
+    }
+});
