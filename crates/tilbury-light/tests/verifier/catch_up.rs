@@ -37,7 +37,17 @@ fn negate_key(mut key: BlsPublicKey) -> BlsPublicKey {
 
 #[test]
 fn crosses_1728_set_changes_in_short_pages_with_restarts() {
-    let chain = build_short_epoch_chain(Churn::Replace, 3, 1728);
+    assert_catches_up_with_restarts(1728);
+}
+
+#[test]
+#[ignore = "signs and verifies for more than a minute"]
+fn crosses_20000_set_changes_in_short_pages_with_restarts() {
+    assert_catches_up_with_restarts(20_000);
+}
+
+fn assert_catches_up_with_restarts(change_count: u64) {
+    let chain = build_short_epoch_chain(Churn::Replace, 3, change_count);
     let (mut stored_state, mut page_count) = (chain.create_client().to_bytes(), 0);
     loop {
         let mut client = LightClient::from_bytes(&stored_state).unwrap();
@@ -50,7 +60,10 @@ fn crosses_1728_set_changes_in_short_pages_with_restarts() {
         (stored_state, page_count) = (client.to_bytes(), page_count + 1);
         assert!(stored_state.len() < 1100);
         if progress.is_complete {
-            assert_eq!((client.get_finalized_height(), client.get_term()), (Height(6 * 1728 + 3), Term(1728)));
+            assert_eq!(
+                (client.get_finalized_height(), client.get_term()),
+                (Height(6 * change_count + 3), Term(change_count))
+            );
             return;
         }
     }

@@ -4,7 +4,7 @@ use tilbury_light::test_chain::{Churn, TEST_STAKE};
 use tilbury_light::{LightClient, Recovery, VerifyError};
 use tilbury_types::{
     Checkpoint, CheckpointCertificate, FinalityCertificate, HandoffProof, Height, Proof, QuorumError, Seat, SeatIndex,
-    SetDifference, Stake, Statement, Term, ValidatorSetError,
+    SetDifference, Stake, Statement, Term, ValidatorSetError, Vote,
 };
 
 use crate::support::*;
@@ -88,6 +88,22 @@ fn accepts_handoff_whose_epoch_block_is_final_only_through_a_descendant() {
     let finality = chain.prove_through(Term(0), Height(200), Height(210));
     client.verify_handoff(&HandoffProof { finality, ..chain.prove_handoff(Term(1)) }, chain.get_time_ms()).unwrap();
     assert_eq!(client.get_validator_set(Term(1)), Some(chain.get_set(Term(1))));
+}
+
+#[test]
+fn refuses_handoff_whose_epoch_block_is_justified_and_not_final() {
+    let chain = build_chain(Churn::Replace, 215);
+    let get_id = |height| chain.get_header(Height(height)).compute_id();
+    for (source_height, target_height) in [(199, 200), (200, 202)] {
+        let vote = Vote { term: Term(0), source: get_id(source_height), target: get_id(target_height) };
+        let signature = chain.sign_with_quorum(Term(0), &Statement::Vote(vote));
+        let mut proof = chain.prove_handoff(Term(1));
+        assert_eq!(proof.finality.header.height, Height(200));
+        proof.finality.certificate =
+            FinalityCertificate::DirectChild { term: Term(0), child_hash: vote.target.hash, signature };
+        let error = get_refusal(&chain.create_client(), |client| client.verify_handoff(&proof, chain.get_time_ms()));
+        assert_eq!(error, SIGNATURE_MISMATCH);
+    }
 }
 
 #[test]

@@ -61,14 +61,23 @@ fn rejects_registration_that_the_owner_did_not_sign_for_this_ceremony() {
 }
 
 #[test]
-fn rejects_borrowed_possession_proof() {
-    let owner_key = derive_owner_key(9);
-    let owner = owner_key.get_address();
-    let (stake, registration) = (Stake(5), fixtures::build_genesis_validator(8, Stake(5)).registration);
-    let message = encode(&(Domain::GenesisRegistration as u8, CEREMONY_ID, owner, stake, &registration));
-    let validator = GenesisValidator { owner, stake, registration, owner_signature: owner_key.sign(&message) };
-    let result = validate_edited(|genesis| genesis.validators.push(validator));
-    assert_eq!(result, Err(GenesisError::InvalidPossessionProof(owner, BlsError::SignatureMismatch)));
+fn rejects_missing_borrowed_and_wrong_domain_possession_proofs() {
+    let (owner_key, vote_key, stake) = (derive_owner_key(9), derive_vote_key(8), Stake(5));
+    let (owner, mut registration) = (owner_key.get_address(), fixtures::build_genesis_validator(8, stake).registration);
+    let possession_message = encode(&(Domain::Possession as u8, CEREMONY_ID, owner, vote_key.get_public_key()));
+    for (possession_proof, expected_cause) in [
+        (BlsSignature::ZERO, BlsError::MalformedSignature),
+        (registration.key.possession_proof, BlsError::SignatureMismatch),
+        (vote_key.prove_possession(&Hash::ZERO, &owner), BlsError::SignatureMismatch),
+        (vote_key.sign(&possession_message), BlsError::SignatureMismatch),
+    ] {
+        registration.key.possession_proof = possession_proof;
+        let message = encode(&(Domain::GenesisRegistration as u8, CEREMONY_ID, owner, stake, &registration));
+        let (registration, owner_signature) = (registration.clone(), owner_key.sign(&message));
+        let validator = GenesisValidator { owner, stake, registration, owner_signature };
+        let result = validate_edited(|genesis| genesis.validators.push(validator));
+        assert_eq!(result, Err(GenesisError::InvalidPossessionProof(owner, expected_cause)));
+    }
 }
 
 #[test]
