@@ -117,7 +117,7 @@ pub(crate) struct LoadResult {
     pub(crate) retry_count: u64,
     /// Repetitions of transfers that no gateway knew long after their submission.
     pub(crate) timeout_resubmission_count: u64,
-    /// From the intended send time to the hand-over to the SDK.
+    /// From the intended send time to the submission to the SDK.
     pub(crate) send_lateness: DurationHistogram,
     pub(crate) cpu_cores: f64,
     pub(crate) violations: Violations,

@@ -54,7 +54,7 @@ struct Arguments {
 struct Timings(BTreeMap<&'static str, (Vec<f64>, f64)>);
 
 impl Timings {
-    fn measure<T>(&mut self, stage_name: &'static str, run_stage: impl FnOnce() -> T) -> Result<T> {
+    fn measure_stage<T>(&mut self, stage_name: &'static str, run_stage: impl FnOnce() -> T) -> Result<T> {
         let (initial_cpu_ms, start) = (read_cpu_ms()?, Instant::now());
         let output = run_stage();
         let (wall_times_ms, cpu_ms) = self.0.entry(stage_name).or_default();
@@ -134,10 +134,11 @@ fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, tim
             generate_batches(arguments, &chain_id, genesis.parameters.get_slot_start_ms(slot), &mut random_source)?;
         let parent = ids[ids.len() - 1];
         let template = BlockTemplate { parent, slot, source: parent, proposer: SeatIndex(0), attestations: Vec::new() };
-        let (_, executed) = timings.measure("execute", || ledger.build_block(template, Vec::new(), &batches))??;
+        let (_, executed) =
+            timings.measure_stage("execute", || ledger.build_block(template, Vec::new(), &batches))??;
         ensure!(executed.receipts.iter().filter_map(|receipt| receipt.get_payment()).count() == arguments.transfers);
-        timings.measure("state root", || ledger.prepare_state_root(&executed.id.hash))?;
-        timings.measure("finalize", || ledger.finalize(&ids[ids.len() - FINALITY_LAG].hash))??;
+        timings.measure_stage("state root", || ledger.prepare_state_root(&executed.id.hash))?;
+        timings.measure_stage("finalize", || ledger.finalize(&ids[ids.len() - FINALITY_LAG].hash))??;
         ids.push(executed.id);
     }
     println!("last block: {}", ids[ids.len() - 1].hash);
@@ -155,21 +156,22 @@ fn main() -> Result<()> {
     file.rewind()?;
     print_peak_memory("generating genesis")?;
 
-    let mut ledger = timings.measure("load genesis", || Ledger::from_genesis_file(&genesis, file))??;
+    let mut ledger = timings.measure_stage("load genesis", || Ledger::from_genesis_file(&genesis, file))??;
     print_peak_memory("loading genesis")?;
     run_blocks(&arguments, &genesis, &mut ledger, &mut timings)?;
     print_peak_memory("executing blocks")?;
 
     if !arguments.skip_snapshot {
         let mut file = tempfile::tempfile()?;
-        let snapshot = timings.measure("take snapshot", || ledger.take_snapshot())?.context("no block is final")?;
-        timings.measure("write snapshot", || snapshot.write_to(&file))??;
+        let snapshot =
+            timings.measure_stage("take snapshot", || ledger.take_snapshot())?.context("no block is final")?;
+        timings.measure_stage("write snapshot", || snapshot.write_to(&file))??;
         println!("snapshot: {} bytes", file.stream_position()?);
         print_peak_memory("writing a snapshot")?;
         let header = snapshot.get_header().clone();
         drop((ledger, snapshot));
         file.rewind()?;
-        timings.measure("load snapshot", || Ledger::from_snapshot(&genesis, file, &header))??;
+        timings.measure_stage("load snapshot", || Ledger::from_snapshot(&genesis, file, &header))??;
     }
     timings.print();
     Ok(())

@@ -104,9 +104,11 @@ async fn read_frames(
                     deliver_consensus_message(shared, session, frame, permit);
                 }
             }
-            FrameKind::Request => drop(Request::admit(session, frame).map(|request| shared.requests.send(request))),
-            FrameKind::Response => session.pending_requests.complete(frame.id, Ok(frame.payload)),
-            FrameKind::Decline => session.pending_requests.complete(frame.id, Err(RequestError::Declined)),
+            FrameKind::Request => {
+                drop(Request::admit_frame(session, frame).map(|request| shared.requests.send(request)))
+            }
+            FrameKind::Response => session.pending_requests.complete_request(frame.id, Ok(frame.payload)),
+            FrameKind::Decline => session.pending_requests.complete_request(frame.id, Err(RequestError::Declined)),
             FrameKind::Endpoints if now < next_exchange_time => {}
             FrameKind::Endpoints => {
                 next_exchange_time = now + ENDPOINT_EXCHANGE_INTERVAL / 2;

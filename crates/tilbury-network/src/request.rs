@@ -33,7 +33,7 @@ pub struct Responder {
 
 impl Request {
     /// Returns the request in `frame`, or declines it if the peer is at its limit of unanswered requests.
-    pub(crate) fn admit(session: &Arc<Session>, frame: Frame) -> Option<Self> {
+    pub(crate) fn admit_frame(session: &Arc<Session>, frame: Frame) -> Option<Self> {
         let byte_permit = session.budget.try_acquire(Route::Requests, frame.payload.len());
         let Some(permits) = byte_permit.zip(session.budget.requests.clone().try_acquire_owned().ok()) else {
             session.send(Route::Requests, Frame::new_empty(FrameKind::Decline, frame.id));
@@ -88,7 +88,7 @@ impl Drop for PendingGuard<'_> {
 }
 
 impl PendingRequests {
-    fn register(&self, sender: oneshot::Sender<Outcome>) -> PendingGuard<'_> {
+    fn register_request(&self, sender: oneshot::Sender<Outcome>) -> PendingGuard<'_> {
         let mut state = self.0.lock();
         let id = state.last_id.wrapping_add(1);
         state.last_id = id;
@@ -97,7 +97,7 @@ impl PendingRequests {
     }
 
     /// Passes `outcome` to the caller of request `id`, if it is still waiting.
-    pub(crate) fn complete(&self, id: u32, outcome: Outcome) {
+    pub(crate) fn complete_request(&self, id: u32, outcome: Outcome) {
         if let Some(sender) = self.0.lock().senders.remove(&id) {
             let _ = sender.send(outcome);
         }
@@ -107,7 +107,7 @@ impl PendingRequests {
 /// Sends a request and waits for its outcome or the end of `session`.
 pub(crate) async fn send_request(session: &Session, payload: Bytes) -> Outcome {
     let (sender, receiver) = oneshot::channel();
-    let guard = session.pending_requests.register(sender);
+    let guard = session.pending_requests.register_request(sender);
     if !session.send(Route::Requests, Frame { kind: FrameKind::Request, id: guard.id, payload }) {
         return Err(RequestError::QueueFull);
     }

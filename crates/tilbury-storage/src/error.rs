@@ -103,12 +103,12 @@ pub(crate) struct FailureLatch {
 
 impl FailureLatch {
     /// Refuses to start a write to `path` after a failure.
-    pub(crate) fn check(&self, path: &Path) -> Result<()> {
+    pub(crate) fn check_unset(&self, path: &Path) -> Result<()> {
         if self.has_failed { Err(StorageError::WriterFailed(path.into())) } else { Ok(()) }
     }
 
     /// Records the `result` of a write and returns it.
-    pub(crate) fn record<T>(&mut self, result: Result<T>) -> Result<T> {
+    pub(crate) fn record_result<T>(&mut self, result: Result<T>) -> Result<T> {
         self.has_failed |= result.is_err();
         result
     }

@@ -228,7 +228,7 @@ impl RecordFile {
     /// Moves an unpublished file, with all of its records, to its path atomically and durably.
     pub fn publish(&mut self) -> Result<()> {
         self.write_synced_length(self.reader.get_length())?;
-        self.failure.record(publish_file(&self.reader.0.file, &self.reader.0.path))
+        self.failure.record_result(publish_file(&self.reader.0.file, &self.reader.0.path))
     }
 
     /// Returns a reader, which can be cloned.
@@ -238,13 +238,13 @@ impl RecordFile {
 
     /// Returns [`StorageError::WriterFailed`] after a failed write.
     pub(crate) fn check_writable(&self) -> Result<()> {
-        self.failure.check(self.reader.get_path())
+        self.failure.check_unset(self.reader.get_path())
     }
 
     fn modify_file(&mut self, operation: &'static str, modify: impl FnOnce(&File) -> io::Result<()>) -> Result<()> {
         let SharedFile { file, path, .. } = &*self.reader.0;
-        self.failure.check(path)?;
-        self.failure.record(modify(file).add_context(operation, path))
+        self.failure.check_unset(path)?;
+        self.failure.record_result(modify(file).add_context(operation, path))
     }
 
     fn write_synced_length(&mut self, synced_length: u64) -> Result<()> {

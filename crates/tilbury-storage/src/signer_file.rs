@@ -66,7 +66,7 @@ impl SignerFile {
     /// # Errors
     /// Returns the write failure, and [`StorageError::WriterFailed`] for every later call.
     pub fn write(&mut self, state: &[u8]) -> Result<()> {
-        self.failure.check(&self.path)?;
-        self.failure.record(write_atomic_file(&self.path, FORMAT, state))
+        self.failure.check_unset(&self.path)?;
+        self.failure.record_result(write_atomic_file(&self.path, FORMAT, state))
     }
 }

@@ -68,7 +68,7 @@ async fn refuses_truncated_and_endless_pages() {
 #[tokio::test]
 async fn one_call_passes_foreign_stale_and_lying_gateways() {
     let chain = MockChain::new();
-    let stale_gateway = MockGateway::start(&chain.fork(), Fault::None);
+    let stale_gateway = MockGateway::start(&chain.create_fork(), Fault::None);
     let chain = chain.start_blocks();
     let foreign_chain = loop {
         let candidate = MockChain::start();
@@ -108,7 +108,7 @@ async fn proves_the_requested_account_or_its_absence() {
 #[tokio::test]
 async fn cross_check_freezes_the_stored_state_on_a_fork() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
-    let fork = chain.fork();
+    let fork = chain.create_fork();
     chain.execute_transfers([build_transfer(1, "")]);
     fork.execute_transfers([build_transfer(2, "")]);
     let gateways = [&chain, &fork].map(|chain| MockGateway::start(chain, Fault::None));

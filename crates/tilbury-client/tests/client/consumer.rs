@@ -151,7 +151,7 @@ async fn failed_commit_stores_nothing_and_skips_nothing() {
 #[tokio::test]
 async fn frozen_bridge_pays_nothing_until_a_checkpoint_is_imported() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
-    let (fork, path) = (chain.fork(), directory.path().join("partner.db"));
+    let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
     chain.execute_transfers([build_payout(1, b"A")]);
     fork.execute_transfers([build_payout(1000, b"B")]);
     let gateways = [&chain, &fork].map(|chain| MockGateway::start(chain, Fault::None));

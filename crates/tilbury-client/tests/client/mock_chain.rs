@@ -86,7 +86,7 @@ impl MockChain {
     }
 
     /// Returns an independent copy that does not advance by itself.
-    pub(crate) fn fork(&self) -> Self {
+    pub(crate) fn create_fork(&self) -> Self {
         Self(Arc::new(Mutex::new(self.lock().clone())))
     }
 

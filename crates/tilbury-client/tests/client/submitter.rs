@@ -24,7 +24,7 @@ fn submit_amount(chain: &MockChain, submitter: &Submitter, amount: u64) -> Resul
 async fn transfer_survives_the_death_of_the_gateway_that_accepted_it() {
     let chain = MockChain::start();
     // This gateway's chain does not advance, so nothing that it accepts is settled before it dies.
-    let first_gateway = MockGateway::start(&chain.fork(), Fault::DiscardedTransactions);
+    let first_gateway = MockGateway::start(&chain.create_fork(), Fault::DiscardedTransactions);
     let second_gateway = MockGateway::start(&chain, Fault::None);
     let config = SubmitterConfig { response_timeout: crate::TEST_TIMEOUT, ..Default::default() };
     let (submitter, refusals) = start_submitter(&chain, &create_pool([&first_gateway, &second_gateway]), config);
@@ -40,7 +40,7 @@ async fn transfer_survives_the_death_of_the_gateway_that_accepted_it() {
 async fn resubmits_past_disconnected_overloaded_and_lying_gateways() {
     let chain = MockChain::start();
     let gateways = [
-        MockGateway::start(&chain.fork(), Fault::None),
+        MockGateway::start(&chain.create_fork(), Fault::None),
         MockGateway::start(&chain, Fault::RefusedTransactions(ErrorCode::Overloaded)),
         MockGateway::start(&chain, Fault::RefusedTransactions(ErrorCode::InvalidSignature)),
         MockGateway::start(&chain, Fault::None),

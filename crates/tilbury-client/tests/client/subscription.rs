@@ -132,7 +132,7 @@ async fn slow_processing_of_a_backlog_is_not_a_gateway_failure() {
 #[tokio::test]
 async fn leaves_a_gateway_whose_proofs_are_old() {
     let chain = MockChain::new();
-    let stale_gateway = MockGateway::start(&chain.fork(), Fault::None);
+    let stale_gateway = MockGateway::start(&chain.create_fork(), Fault::None);
     let chain = chain.start_blocks();
     chain.execute_transfers((1..=4).map(|amount| build_transfer(amount, "")));
     assert!(matches!(find_first_error(&chain, stale_gateway).await, GatewayError::Stale { age_ms: 3_000_000.., .. }));

@@ -109,7 +109,7 @@ pub struct Report {
 /// What the benchmark itself cost.
 #[derive(Clone, Debug, Serialize)]
 pub struct HarnessFigures {
-    /// From the intended send time to the hand-over to the SDK. It is part of the latency.
+    /// From the intended send time to the submission to the SDK. It is part of the latency.
     pub send_lateness_ms: Quantiles,
     /// How long a runnable task of the fleet waited for a thread. It is part of the latency.
     pub verification_queueing_ms: Quantiles,

@@ -25,7 +25,7 @@ pub(crate) struct ActionContext<'a> {
     pub(crate) action_counts: &'a mut BTreeMap<Address, usize>,
 }
 
-fn require(condition: bool, code: ResultCode) -> Result<(), ResultCode> {
+fn check_condition(condition: bool, code: ResultCode) -> Result<(), ResultCode> {
     condition.then_some(()).ok_or(code)
 }
 
@@ -34,15 +34,15 @@ impl Staking {
         let ActionContext { sender, time_ms, action_counts } = context;
         let owner = sender.address;
         if let StakingAction::Admit(admitted_owner) = action {
-            require(owner == self.chain.authority, ResultCode::NOT_AUTHORITY)?;
-            require(self.candidates.get(admitted_owner).is_none(), ResultCode::ALREADY_ADMITTED)?;
+            check_condition(owner == self.chain.authority, ResultCode::NOT_AUTHORITY)?;
+            check_condition(self.candidates.get(admitted_owner).is_none(), ResultCode::ALREADY_ADMITTED)?;
             self.store_candidate(Candidate::new(*admitted_owner));
             return Ok(());
         }
         let mut candidate = Candidate::clone(self.candidates.get(&owner).ok_or(ResultCode::NOT_ADMITTED)?);
         let action_count = action_counts.entry(owner).or_default();
         *action_count += 1;
-        require(*action_count <= MAX_CANDIDATE_ACTION_COUNT, ResultCode::TOO_MANY_ACTIONS)?;
+        check_condition(*action_count <= MAX_CANDIDATE_ACTION_COUNT, ResultCode::TOO_MANY_ACTIONS)?;
         match (action, candidate.node.clone()) {
             (StakingAction::Admit(_), _) => unreachable!("Admit returned above"),
             (StakingAction::Register(_), Some(_)) => return Err(ResultCode::ALREADY_REGISTERED),
@@ -53,7 +53,7 @@ impl Staking {
             }
             (_, None) => return Err(ResultCode::NOT_REGISTERED),
             (StakingAction::Bond(stake), Some(_)) => {
-                require(stake.0 > 0, ResultCode::ZERO_AMOUNT)?;
+                check_condition(stake.0 > 0, ResultCode::ZERO_AMOUNT)?;
                 sender.debit(STAKING_ASSET, Amount(stake.0)).ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
                 candidate.stake.0 += stake.0;
             }
@@ -61,12 +61,12 @@ impl Staking {
             (StakingAction::Withdraw, Some(_)) => {
                 let released = candidate.unbonding.extract_if(.., |entry| self.is_released(entry.last_term, time_ms));
                 let amount = Amount(released.map(|entry| entry.stake.0).sum());
-                require(amount.0 > 0, ResultCode::NOTHING_TO_WITHDRAW)?;
+                check_condition(amount.0 > 0, ResultCode::NOTHING_TO_WITHDRAW)?;
                 sender.credit(STAKING_ASSET, amount);
             }
             (StakingAction::Unjail, Some(node)) => {
-                require(candidate.is_jailed, ResultCode::NOT_JAILED)?;
-                require(!self.get_key_record(&node.vote_key).is_slashed, ResultCode::VOTE_KEY_SLASHED)?;
+                check_condition(candidate.is_jailed, ResultCode::NOT_JAILED)?;
+                check_condition(!self.get_key_record(&node.vote_key).is_slashed, ResultCode::VOTE_KEY_SLASHED)?;
                 candidate.is_jailed = false;
             }
             (StakingAction::RotateVoteKey(key), Some(node)) => {
@@ -83,14 +83,14 @@ impl Staking {
     }
 
     fn check_vote_key(&self, owner: &Address, key: &ProvenVoteKey) -> Result<(), ResultCode> {
-        require(self.vote_keys.get(&key.vote_key).is_none(), ResultCode::VOTE_KEY_USED)?;
+        check_condition(self.vote_keys.get(&key.vote_key).is_none(), ResultCode::VOTE_KEY_USED)?;
         let verification = key.vote_key.verify_possession(&Hash(self.chain.id.0), owner, &key.possession_proof);
-        require(verification.is_ok(), ResultCode::INVALID_POSSESSION_PROOF)
+        check_condition(verification.is_ok(), ResultCode::INVALID_POSSESSION_PROOF)
     }
 
     fn check_endpoint(&self, owner: &Address, endpoint: &Endpoint) -> Result<(), ResultCode> {
         let record = self.network_keys.get(&endpoint.network_key);
-        require(record.is_none_or(|record| record.owner == *owner), ResultCode::NETWORK_KEY_USED)
+        check_condition(record.is_none_or(|record| record.owner == *owner), ResultCode::NETWORK_KEY_USED)
     }
 
     /// Sets the node of `candidate`, and records those of its keys that are new.
@@ -106,7 +106,7 @@ impl Staking {
     }
 
     fn unbond(&self, candidate: &mut Candidate, stake: Stake) -> Result<(), ResultCode> {
-        require(stake.0 > 0, ResultCode::ZERO_AMOUNT)?;
+        check_condition(stake.0 > 0, ResultCode::ZERO_AMOUNT)?;
         candidate.stake = candidate.stake.checked_sub(stake).ok_or(ResultCode::INSUFFICIENT_STAKE)?;
         let (last_term, is_full) = (self.elected_term, candidate.unbonding.len() == MAX_UNBONDING_ENTRY_COUNT);
         let merged_entry = candidate.unbonding.pop_if(|newest| is_full || newest.last_term == last_term);

@@ -78,12 +78,12 @@ impl<L: Leaf> Branch<L> {
         for index in (0..CHILD_COUNT).filter(|index| changed_mask >> (CHILD_COUNT + index) & 1 == 0) {
             branch.children[index] = self.children[index].clone();
         }
-        let hash = branch.rehash(changed_mask);
+        let hash = branch.update_hashes(changed_mask);
         UpdatedNode { node: Node::Branch(copy), hash, inserted_count }
     }
 
     /// Refreshes the hashes above the positions in `changed_mask`, and returns the top hash.
-    fn rehash(&mut self, mut changed_mask: u32) -> Hash {
+    fn update_hashes(&mut self, mut changed_mask: u32) -> Hash {
         let leaf_counts = self.count_leaves();
         for position in (1..CHILD_COUNT).rev() {
             let (left, right) = (2 * position, 2 * position + 1);
@@ -113,7 +113,7 @@ impl<L: Leaf> Branch<L> {
 
     /// Follows a path from the depth `siblings.len()`, appending each sibling. Returns the child that it reaches or,
     /// if it first reaches a subtree with at most one leaf, the child that holds that subtree's content.
-    pub(super) fn descend(&self, siblings: &mut Vec<Hash>, is_right_branch: impl Fn(usize) -> bool) -> &Node<L> {
+    pub(super) fn follow_path(&self, siblings: &mut Vec<Hash>, is_right_branch: impl Fn(usize) -> bool) -> &Node<L> {
         let leaf_counts = self.count_leaves();
         let mut position = 1;
         while position < CHILD_COUNT {

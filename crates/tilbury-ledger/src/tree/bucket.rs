@@ -72,13 +72,13 @@ fn build<L: Leaf>(
     depth: usize,
     inserted_count: u64,
 ) -> UpdatedNode<L> {
-    let hash = rehash(Arc::get_mut(&mut entries).expect("a new bucket is not shared"), changed_mask, depth);
+    let hash = update_hashes(Arc::get_mut(&mut entries).expect("a new bucket is not shared"), changed_mask, depth);
     UpdatedNode { node: Node::Bucket(entries), hash, inserted_count }
 }
 
 /// Returns the hash of the subtree of `entries` at `depth`, and refreshes the cached hashes above each entry whose
 /// bit in `changed_mask` is set.
-fn rehash<L: Leaf>(entries: &mut [Entry<L>], changed_mask: u32, depth: usize) -> Hash {
+fn update_hashes<L: Leaf>(entries: &mut [Entry<L>], changed_mask: u32, depth: usize) -> Hash {
     let (first, last) = match &*entries {
         [] => return Hash::ZERO,
         [entry] => return entry.located.leaf.compute_hash(),
@@ -88,8 +88,8 @@ fn rehash<L: Leaf>(entries: &mut [Entry<L>], changed_mask: u32, depth: usize) ->
     let split_index = entries.partition_point(|entry| !entry.located.is_right_branch(split_depth));
     if changed_mask != 0 {
         let (left, right) = entries.split_at_mut(split_index);
-        let left_hash = rehash(left, changed_mask & !(ALL_CHANGED << split_index), split_depth + 1);
-        let right_hash = rehash(right, changed_mask >> split_index, split_depth + 1);
+        let left_hash = update_hashes(left, changed_mask & !(ALL_CHANGED << split_index), split_depth + 1);
+        let right_hash = update_hashes(right, changed_mask >> split_index, split_depth + 1);
         let hash_parent = |hash, parent_depth| match right[0].located.is_right_branch(parent_depth) {
             true => hash_account_node(&Hash::ZERO, &hash),
             false => hash_account_node(&hash, &Hash::ZERO),
@@ -101,7 +101,7 @@ fn rehash<L: Leaf>(entries: &mut [Entry<L>], changed_mask: u32, depth: usize) ->
 }
 
 /// Follows `path` from the depth `siblings.len()` to a subtree with at most one leaf, appending each sibling.
-pub(super) fn descend<'a, L: Leaf>(
+pub(super) fn follow_path<'a, L: Leaf>(
     mut entries: &'a [Entry<L>],
     path: &Hash,
     siblings: &mut Vec<Hash>,
@@ -112,7 +112,7 @@ pub(super) fn descend<'a, L: Leaf>(
         let sibling;
         (entries, sibling) = if is_right_branch(path, depth) { (right, left) } else { (left, right) };
         // A sibling at an arbitrary depth need not be cached.
-        siblings.push(rehash(&mut sibling.to_vec(), ALL_CHANGED, depth + 1));
+        siblings.push(update_hashes(&mut sibling.to_vec(), ALL_CHANGED, depth + 1));
     }
     entries.first().map(|entry| &entry.located.leaf)
 }

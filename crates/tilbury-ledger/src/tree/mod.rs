@@ -153,9 +153,9 @@ impl<L: Leaf> Tree<L> {
         let path = L::compute_path(key);
         let (mut node, mut siblings) = (&self.top, Vec::new());
         while let Node::Branch(branch) = node {
-            node = branch.descend(&mut siblings, |depth| is_right_branch(&path, depth));
+            node = branch.follow_path(&mut siblings, |depth| is_right_branch(&path, depth));
         }
-        (bucket::descend(node.get_entries(), &path, &mut siblings), siblings)
+        (bucket::follow_path(node.get_entries(), &path, &mut siblings), siblings)
     }
 
     /// Returns whether this tree, which ends with `last_leaf`, holds exactly the leaves up to that one of the tree with

@@ -190,7 +190,7 @@ impl BlockLog {
     }
 
     fn check_writable(&self) -> Result<()> {
-        self.failure.check(&self.reader.directory)?;
+        self.failure.check_unset(&self.reader.directory)?;
         self.active.file.check_writable()
     }
 
@@ -206,7 +206,7 @@ impl BlockLog {
             return Ok(());
         }
         let result = self.seal_segment();
-        self.failure.record(result)
+        self.failure.record_result(result)
     }
 
     fn create_next_segment(&self, header: SegmentHeader) -> Result<(ActiveSegment, SegmentSummary)> {
@@ -255,9 +255,9 @@ impl BlockLog {
         let (mut segment, summary) = self.create_next_segment(SegmentHeader::new_first(id.height))?;
         segment.append_block(block, batches)?;
         segment.append_finalized(&[id], proof)?;
-        self.failure.record(segment.file.publish())?;
+        self.failure.record_result(segment.file.publish())?;
         self.activate_segment(segment, summary, |catalog| catalog.sealed_segments.clear());
-        self.failure.record(remove_segments(&self.reader.directory, summary.number))
+        self.failure.record_result(remove_segments(&self.reader.directory, summary.number))
     }
 
     /// Removes the oldest sealed segments that `policy` selects. The blocks from `first_required_height` on, the

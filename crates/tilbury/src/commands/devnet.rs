@@ -1,4 +1,4 @@
-//! `tilbury devnet`: a local cluster that stays up, and faults by hand.
+//! `tilbury devnet`: a local cluster that stays up, and manually injected faults.
 
 use std::fmt::Write;
 use std::path::PathBuf;

@@ -1,4 +1,4 @@
-//! A cluster that stays up, with faults by hand.
+//! A cluster that stays up, with manually injected faults.
 
 use serde_json::Value;
 
