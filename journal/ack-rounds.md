@@ -71,6 +71,13 @@ the rows, and a sixth of the adaptive rows' seeds run without acks to provoke sp
 | 3ca3c8b, every ack is held | 13 | 19 | 5 |
 | ece9b46, holds per ack, every late lock deferred | 9 | 72 | 12 |
 | ece9b46, two rounds | 1 | 6 | 0 |
+| 6927ea6, the rules of `docs/consensus.md` | 2 | 11 | 0 |
+
+In both remaining lag cases (seeds 11313 and 94574) a validator that receives but cannot send votes alone, and a
+colluder gets a rival certified. Not built: requiring, for a fast decision, that peers' statuses show that they hear
+this node. It would cover the long cut of 11313, and not the cut of 94574, which starts in the same slot. The stalls
+that were traced have acks 200 ms late and lose an honest slot to a rival block. The fixes were chosen from failures
+in this same seed range, so fresh seeds may fail somewhat more often.
 
 So the fast path is not free under faults. Two rounds is the stricter policy for P4, and misses the latency targets
 and the slot target at +400 ms. `AckPolicy::TwoRounds` selects it.
