@@ -46,6 +46,11 @@ Splits stay rare under the default policy, which left recovery untested. A sixth
 acks, and check only safety and that finality resumes. That raised the recovery blocks to 209 in 3,000 seeds, and found
 a deadlock in the same 3,000.
 
+The mutation that ignores the watermark of commit votes needs an attestation that arrives after a vote for a recovery
+block. Random scenarios detected it in seed 230 at first, and after later changes to consensus not within three minutes
+of search. The mutation tests therefore use one scenario with a colluder, no acks, votes 400 ms late and a minute of
+selective loss. It detects each of the seven mutations within three seeds, and also runs without a mutation.
+
 ## When P4 applies
 
 - A node's own `is_caught_up` and signing status decide when it is up, so a node that never reports them would switch the

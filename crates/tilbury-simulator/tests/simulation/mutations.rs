@@ -2,24 +2,21 @@
 
 use std::ops::Range;
 
-use tilbury_simulator::{AckPolicy, Scenario, Violation, run_scenario};
+use tilbury_simulator::{Violation, run_scenario};
 use tilbury_types::mutation::{Mutation, set_mutation};
 
-const SEEDS: Range<u64> = 0..3000;
-const ROOT_PROOF: &str = "the finality proof of the term's root";
+use crate::{build_split_scenario, run_passing_scenario};
 
-/// Returns the scenario of `seed` without acks. Some mutations need split votes, which acks make rare.
-fn build_scenario(seed: u64) -> Scenario {
-    Scenario { ack_policy: AckPolicy::NoRound, checks_liveness_bounds: false, ..Scenario::generate(seed) }
-}
+const SEEDS: Range<u64> = 0..500;
+const ROOT_PROOF: &str = "the finality proof of the term's root";
 
 /// Asserts that `mutation` causes a violation that satisfies `is_expected`, in a seed that passes without it.
 fn assert_detected(mutation: Mutation, is_expected: impl Fn(&Violation) -> bool) {
     set_mutation(Some(mutation));
-    let mut failures = SEEDS.filter_map(|seed| run_scenario(&build_scenario(seed), None).err());
+    let mut failures = SEEDS.filter_map(|seed| run_scenario(&build_split_scenario(seed), None).err());
     let failure = failures.find(|failure| is_expected(&failure.violation)).expect("a seed detects the mutation");
     set_mutation(None);
-    crate::run_passing_scenario(&build_scenario(failure.seed));
+    run_passing_scenario(&build_split_scenario(failure.seed));
     println!("{mutation:?} is detected by the simulator: {failure}");
 }
 

@@ -2,7 +2,7 @@
 
 use tilbury_simulator::{EventLog, Scenario, run_scenario, run_seeds};
 
-use crate::run_passing_scenario;
+use crate::{build_split_scenario, run_passing_scenario};
 
 fn record_log(seed: u64) -> Vec<String> {
     let mut lines = Vec::new();
@@ -22,6 +22,13 @@ fn keeps_every_promise_in_the_first_seeds() {
     for count in [report.recovery_block_count, report.sync_count, report.fence_count, report.jailed_count] {
         assert!(count > 0, "{report}");
     }
+}
+
+#[test]
+fn stays_safe_while_votes_split_for_a_minute() {
+    let (report, failures) = run_seeds(0..100, 0, build_split_scenario, |_| {}).unwrap();
+    assert_eq!(failures, []);
+    assert!(report.recovery_block_count >= report.run_count && report.indirect_root_count > 0, "{report}");
 }
 
 #[test]
