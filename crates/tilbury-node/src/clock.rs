@@ -8,6 +8,6 @@ pub(crate) fn get_time_us() -> u64 {
 }
 
 /// Returns the Unix time in milliseconds.
-pub(crate) fn get_time_ms() -> u64 {
+pub fn get_time_ms() -> u64 {
     get_time_us() / 1000
 }

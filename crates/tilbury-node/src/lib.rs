@@ -38,6 +38,7 @@ mod trace;
 
 pub use admin_api::*;
 pub use chain_store::{ChainStores, ChainWriter};
+pub use clock::get_time_ms;
 pub use config::*;
 pub use error::NodeError;
 pub use handle::{ChainEvent, NodeHandle, SubmitError};

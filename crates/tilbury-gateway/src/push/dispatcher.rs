@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{SendError, SyncSender, sync_channel};
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tilbury_api::FinalityMode;
@@ -131,8 +131,8 @@ impl Dispatcher {
     }
 
     fn create_tip(&self, proof: Arc<FinalityProof>) -> Arc<Tip> {
-        let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |duration| duration.as_millis() as u64);
-        let latency_ms = now_ms.saturating_sub(self.parameters.get_slot_start_ms(proof.get_proven_header().slot));
+        let latency_ms = tilbury_node::get_time_ms()
+            .saturating_sub(self.parameters.get_slot_start_ms(proof.get_proven_header().slot));
         Arc::new(Tip::new(proof, latency_ms))
     }
 }
