@@ -10,6 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tilbury_api::{ApiError, ErrorCode};
 use tilbury_types::{ChainParameters, Transaction, encode};
@@ -32,6 +34,8 @@ const TRANSACTION_COUNT_PER_PERMIT: usize = 256;
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(1);
 /// Time between status requests to a gateway that has unsettled transactions or is unavailable.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+/// Number of slots by which another gateway must be ahead for a gateway to count as behind.
+const MIN_LEAD_SLOT_COUNT: u64 = 2;
 /// Time before a retry when a gateway is overloaded or no gateway is available.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -316,14 +320,42 @@ impl Shared {
                 continue;
             }
             match limit_response_time(self.config.response_timeout, route.gateway.fetch_status()).await {
-                Ok(status) => self.settle_submissions(index, status.finalized_timestamp_ms),
+                Ok(status) => {
+                    // In a stall of the whole chain every gateway is late, and a failover would only add duplicates.
+                    if let Err(cause) = self.settle_submissions(index, status.finalized_timestamp_ms)
+                        && self.is_other_gateway_ahead(index, status.finalized_timestamp_ms).await
+                    {
+                        self.fail_over(index, cause);
+                    }
+                }
                 Err(cause) => self.fail_over(index, cause),
             }
         }
     }
 
-    /// Releases the transactions that the gateway accepted at least one slot before its latest finalized block.
-    fn settle_submissions(self: &Arc<Self>, index: usize, finalized_time_ms: u64) {
+    /// Returns whether another gateway claims a finalized block that is several slots later than `finalized_time_ms`.
+    async fn is_other_gateway_ahead(&self, index: usize, finalized_time_ms: u64) -> bool {
+        let is_ahead = |time_ms: u64| {
+            time_ms > finalized_time_ms.saturating_add(MIN_LEAD_SLOT_COUNT * self.parameters.slot_duration_ms)
+        };
+        let other_routes = self.routes.iter().enumerate().filter(|(other_index, _)| *other_index != index);
+        let mut statuses: FuturesUnordered<_> = other_routes
+            .map(|(_, route)| limit_response_time(self.config.response_timeout, route.gateway.fetch_status()))
+            .collect();
+        while let Some(status) = statuses.next().await {
+            if status.is_ok_and(|status| is_ahead(status.finalized_timestamp_ms)) {
+                // When a stall ends, the gateways learn of the first final block at slightly different times.
+                sleep(STATUS_INTERVAL).await;
+                let own = limit_response_time(self.config.response_timeout, self.routes[index].gateway.fetch_status());
+                return !own.await.is_ok_and(|status| status.finalized_timestamp_ms > finalized_time_ms);
+            }
+        }
+        false
+    }
+
+    /// Releases the transactions that the gateway accepted at least one slot before its latest finalized block. Fails if
+    /// one of the others is overdue.
+    fn settle_submissions(&self, index: usize, finalized_time_ms: u64) -> Result<(), GatewayError> {
         let route = &self.routes[index];
         let slot_duration_ms = self.parameters.slot_duration_ms;
         let mut unsettled = route.unsettled.lock();
@@ -337,10 +369,10 @@ impl Shared {
         let check_time = |time_ms: u64| {
             check_age(&self.parameters, get_unix_time_ms().saturating_sub(time_ms), self.config.response_timeout)
         };
-        if let Some(Err(cause)) = oldest_accepted_ms.map(check_time) {
-            self.fail_over(index, cause);
-        } else if check_time(finalized_time_ms).is_ok() {
+        oldest_accepted_ms.map_or(Ok(()), check_time)?;
+        if check_time(finalized_time_ms).is_ok() {
             route.is_available.store(true, Ordering::Relaxed);
         }
+        Ok(())
     }
 }

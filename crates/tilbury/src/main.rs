@@ -1,7 +1,7 @@
 //! The `tilbury` command line.
 
+mod allocator;
 mod commands;
-mod heap_meter;
 mod output;
 
 use std::process::ExitCode;
@@ -22,6 +22,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    allocator::configure_allocator();
     let arguments = Arguments::parse();
     let output = Output { is_json: arguments.json };
     match arguments.command.run(output) {

@@ -83,7 +83,7 @@ fn to_milliseconds(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1000.0
 }
 
-pub(super) fn measure_catch_up(target: &Target, heap_meter: HeapMeter) -> Result<CatchUpCost> {
+pub(super) fn measure_catch_up(target: &Target, allocator: HeapMeter) -> Result<CatchUpCost> {
     let stored_state = target.client.to_bytes();
     let run_client = || {
         let (start_cpu_time, start_time) = (ThreadTime::now(), Instant::now());
@@ -103,8 +103,8 @@ pub(super) fn measure_catch_up(target: &Target, heap_meter: HeapMeter) -> Result
         })
     };
     let mut result: Option<Result<CatchUpCost>> = None;
-    let peak_heap_bytes = heap_meter(&mut || result = Some(run_client()));
-    Ok(CatchUpCost { peak_heap_bytes, ..result.context("heap_meter did not run the client")?? })
+    let peak_heap_bytes = allocator(&mut || result = Some(run_client()));
+    Ok(CatchUpCost { peak_heap_bytes, ..result.context("allocator did not run the client")?? })
 }
 
 /// Returns one client per term from 0 to `last_term`.

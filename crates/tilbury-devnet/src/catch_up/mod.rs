@@ -73,7 +73,7 @@ pub struct CatchUpReport {
 pub fn run_catch_up_bench(
     options: &CatchUpOptions,
     executable: &Path,
-    heap_meter: HeapMeter,
+    allocator: HeapMeter,
     report_progress: impl Fn(&str),
 ) -> Result<CatchUpReport> {
     let generated_gateway;
@@ -85,7 +85,7 @@ pub fn run_catch_up_bench(
         }
     };
     let target = measurement::Target { url, client: LightClient::from_genesis(&genesis)?, final_height };
-    let runs: Vec<_> = (0..options.runs).map(|_| measure_catch_up(&target, heap_meter)).collect::<Result<_>>()?;
+    let runs: Vec<_> = (0..options.runs).map(|_| measure_catch_up(&target, allocator)).collect::<Result<_>>()?;
     let mut sorted_runs = runs.clone();
     sorted_runs.sort_by(|first, second| first.cpu_ms.total_cmp(&second.cpu_ms));
     let peak_heap_bytes = runs.iter().map(|run| run.peak_heap_bytes).max().context("no run was measured")?;

@@ -23,9 +23,13 @@ const MIN_RELAYED_COUNT: usize = 192;
 const RELAY_ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(20);
 /// Number of slots from a batch's broadcast to the final block whose lack of it causes another broadcast.
 const REPEAT_SLOT_COUNT: u64 = 2;
+/// Rate limit of those broadcasts. Under overload a batch waits without being lost, and repeating all would add load.
+const REPEATED_TRANSACTIONS_PER_MS: u64 = 2;
+/// Time for which unused rate accumulates.
+const MAX_REPEAT_BURST_MS: u64 = 100;
 
 pub(super) async fn broadcast_batches(context: Arc<Context>) {
-    let mut batcher = Batcher { context: &context, unconfirmed: VecDeque::new() };
+    let mut batcher = Batcher { context: &context, unconfirmed: VecDeque::new(), next_repeat_ms: 0 };
     let (mempool, own_key) = (&context.mempool, context.status.borrow().network_key);
     loop {
         let now_ms = get_time_ms();
@@ -73,6 +77,8 @@ struct Batcher<'a> {
     context: &'a Context,
     /// This node's batches with the time of their last broadcast, oldest first. The pool bounds their number.
     unconfirmed: VecDeque<(u64, Weak<PooledBatch>)>,
+    /// The time from which the rate limit allows the next repetition.
+    next_repeat_ms: u64,
 }
 
 impl Batcher<'_> {
@@ -98,10 +104,13 @@ impl Batcher<'_> {
         let finalized_time_ms = parameters.get_slot_start_ms(self.context.status.borrow().finalized_slot);
         let last_due_time_ms = finalized_time_ms.saturating_sub(REPEAT_SLOT_COUNT * parameters.slot_duration_ms);
         for _ in 0..self.unconfirmed.len() {
-            let Some((_, batch)) = self.unconfirmed.pop_front_if(|entry| entry.0 < last_due_time_ms) else { break };
+            let is_due = |entry: &mut (u64, _)| entry.0 < last_due_time_ms && self.next_repeat_ms <= now_ms;
+            let Some((_, batch)) = self.unconfirmed.pop_front_if(is_due) else { break };
             if let Some(pooled) = batch.upgrade().filter(|pooled| !pooled.is_executed()) {
                 self.context.network.broadcast(Channel::Bulk, BulkMessage::from_batch(&pooled.batch).to_payload());
                 self.unconfirmed.push_back((now_ms, batch));
+                let duration_ms = pooled.get_transaction_count() as u64 / REPEATED_TRANSACTIONS_PER_MS;
+                self.next_repeat_ms = self.next_repeat_ms.max(now_ms.saturating_sub(MAX_REPEAT_BURST_MS)) + duration_ms;
             }
         }
     }

@@ -10,6 +10,16 @@ use mimalloc::MiMalloc;
 #[global_allocator]
 static ALLOCATOR: CountingAllocator<MiMalloc> = CountingAllocator(MiMalloc);
 
+/// Time for which freed memory stays mapped. With the default of 1 s, a node returns a block's buffers to the kernel just
+/// before it needs them again, and zeroing pages took a third of its CPU time after a stall.
+const PURGE_DELAY_MS: std::ffi::c_long = 20_000;
+
+/// Configures the allocator. It must run before other threads start.
+pub(crate) fn configure_allocator() {
+    // SAFETY: the function stores an integer, and no other thread reads the options yet.
+    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY_MS) }
+}
+
 thread_local! {
     /// The current and the peak bytes since the measurement started, or `None` outside a measurement.
     static USAGE: Cell<Option<(isize, isize)>> = const { Cell::new(None) };
