@@ -9,9 +9,6 @@ use tilbury_types::{
 
 use crate::VoteWatermark;
 
-/// Maximum size of an encoded [`Message`]. The driver drops larger ones.
-pub const MAX_MESSAGE_SIZE: usize = 1 << 20;
-
 /// A vote with its signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedVote {

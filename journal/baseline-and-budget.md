@@ -1,0 +1,43 @@
+# The baseline, the budget, and where the time went
+
+## Baseline
+
+Tag `baseline`, commit b26b23b. It already has backup proposers and commit votes.
+`tilbury bench --network benchmarks/scenarios/reference-network.json --terminals 6000`, one run of 510 s on a 32-core
+machine that also ran builds:
+
+| p50 / p99 / p99.9 | verified | unresolved | lag | slots | handoffs | per validator |
+|---|--:|--:|--:|--:|---|---|
+| 1,627 / 2,078 / 2,171 ms | 1,527,916 | 0 | 2 | 100% | 3, with 45 swaps and no lost slot | 0.224 cores, 300 MiB |
+
+The other 3,109 transfers were planned overdrafts. The fault scenarios were first run on later commits.
+
+## Budget
+
+Per transfer and validator: 190 bytes in and to disk, one signature (5 to 13 µs), about 1 µs of execution and 3 µs of state
+hashing. Per block: three synced writes before votes (the block, the vote's watermark, the commit's), one at finality, and
+about five pairings. At 3,000/s that is 0.05 cores; the rest of the measured cost is about 1,000 small messages a second.
+
+Per stage at p50, in ms, on separate machines before the clocks were synchronized:
+
+| stage | floor | measured | the difference |
+|---|--:|--:|---|
+| submit to the slot's start | about 450 | 468 | batching, the client's hop, clock skew |
+| slot start to justified at a gateway | 283 | 299 + 3 | building 5, four pairings, two fsyncs, three timer roundings of the injected delay |
+| the child's slot | 750 | 751 | |
+| push and verification | 1 | 40 | the simulated fleet: 1,300 pairings arrive at once on 32 cores |
+
+## The largest gap was not in the nodes
+
+The stage from final to received was 88 ms at p50. Three guesses were wrong:
+
+1. *The fleet's pairings.* Its own probe showed 1 ms of queueing, and six times as many fleet machines made it 120 ms.
+2. *The tunnels between the test machines.* They did queue at connection time, but one machine showed 78 ms too.
+3. *The gateway's push path.* Its histogram was below 1 ms.
+
+That histogram also showed one gateway with 386 pushes and another with 2,120. Terminals had connected while their own
+gateway was still starting, had failed over to another continent, and never came back. Real terminals would do the same
+after every gateway restart. The SDK now returns to its preferred gateway, and the fleet waits for the gateways before it
+connects. The stage fell to 38 ms, and p99 from 2,078 to 2,003 ms.
+
+So part of every latency gain against the baseline is this start-up effect, and not faster nodes.
