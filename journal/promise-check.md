@@ -27,9 +27,11 @@ a newer commit, with the same flags. No limit of either checker was changed.
 | 5 | ece9b46 | 5928 | 40, 270, 4 | 174 | | | | interrupted after 30 s, for a newer commit | not run |
 | 6 | 326262c | 13714 | 40, 270, 6 | 197 | 24 | 5 | 2.6 s | **P4** | **P4/stall** (4), **P4/trailing_node** (1) |
 | 7 | 326262c | 7221 | 60, 270, 6 | 182 | 22 | 4 | 2.4 s | pass | pass |
-| 8 | 6927ea6 | 5928 | 40, 270, 4 | 112 | 27 | 5 | 1.9 s | pass | pending |
+| 8 | 6927ea6 | 5928 | 40, 270, 4 | 112 | 27 | 5 | 1.9 s | pass | **P4/stall** (1) |
+| 9 | beb2782 | 13714 | 40, 270, 6 | 67 | 24 | 5 | 1.5 s | pass | pass |
+| 10 | 4819274 | 5928 | 40, 270, 4 | 47 | 27 | 5 | 1.5 s | pass | pending |
 
-The completed runs cover 31 minutes and 5.5 million transfers. The resume time runs from the moment at which a
+The completed runs cover 40 minutes and 7.1 million transfers. The resume time runs from the moment at which a
 quorum is up again, after any wait at start, to the next final block. The rolling restart sends SIGKILL to one of the 45
 first validators every 5 s and starts it again.
 
@@ -52,13 +54,21 @@ Run 6 still paused four times, all after a restart of everyone, with every core 
 received 27.7 MB of batches for about 10.6 MB of transfers. During a stall every gateway looks stale, so the SDK sent all
 unsettled transfers to the next one, again and again. In run 8 gateways refused 61,576 transfers as `overloaded`. A
 profile of a recovery also had a third of the nodes' CPU time in the kernel's zeroing of pages. beb2782 changes the
-resubmission, limits repeats of batches and raises the allocator's purge delay. Their gains were not measured separately.
+resubmission, limits repeats of batches and raises the allocator's purge delay. Their gains were not measured separately,
+and the machine was quieter from run 9 on. The binary of run 9 was d139d5c plus the change of beb2782.
+
+### Open: a restart of everyone during a partition (seed 5928)
+
+Everyone restarted at a handoff, and a partition left neither side a quorum. Finality resumed 4.1 s after the partition
+ended. A validator's 3 s wait at start begins only when a quorum has answered it, which is a fixed rule of the design.
+`bench` starts P4's clock after that wait, and the checker 3 s after the process starts, so only the checker fails. The
+checker was left as it is, because this does miss "finality resumes within 3 s of reconnection".
 
 ### Two earlier doubts
 
 - **A restart of everyone takes more than 3 s.** That is by design: a starting validator waits 3 s for a final block that
   cannot come. In run 1 the first final block came 7.6 s after the kill: 3.4 s until the median process had loaded its
-  state, 3.9 s for connecting and the wait, and 0.3 s more. Both checkers start P4's clock after the wait.
+  state, 3.9 s for connecting and the wait, and 0.3 s more. Both checkers allow for the wait.
 - **Resumed nodes report `is_caught_up` while they are behind.** The flag falls only when the node hears that it is more
   than 3 blocks behind, so it is stale between SIGCONT and the first messages. Such a node shows an old final block, never
   a wrong one. The checker tests the time to catch up as `P4/trailing_node`.
