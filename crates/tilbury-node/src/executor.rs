@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::block_size::BlockSizeLimiter;
 use crate::clock::get_time_ms;
 use crate::context::{Context, ProvenState};
-use crate::mempool::{PooledBatch, verify_group};
+use crate::mempool::{PooledBatch, verify_group, verify_partial_group};
 use crate::snapshots::SnapshotScheduler;
 use crate::storage_worker::FinalBlock;
 use crate::{NodeError, TraceEvent, peers, restore};
@@ -142,6 +142,7 @@ impl Executor {
             self.ledger.get_executed_block(&template.parent.hash).map_or(0, |parent| parent.receipts.len());
         let (parameters, finalized) = (&self.context.genesis.parameters, self.ledger.get_finalized_header());
         let max_count = self.block_size.compute_limit(parameters, finalized, slot, parent_count);
+        verify_partial_group(&self.context);
         let batches = mempool.select_batches(&excluded_digests, max_count);
         let candidates = mempool.operations.lock().list_operations();
         let operations = self.ledger.filter_operations(&template.parent.hash, candidates);

@@ -11,7 +11,7 @@ use tilbury_network::Channel;
 use tilbury_types::{Batch, BatchEntry, MAX_BATCH_TRANSACTION_COUNT, NetworkKey, Slot};
 
 use super::PooledBatch;
-use super::flush_schedule::compute_interval_ms;
+use super::flush_schedule::FlushSchedule;
 use super::gossip::BulkMessage;
 use crate::clock::get_time_ms;
 use crate::context::Context;
@@ -31,6 +31,7 @@ const MAX_REPEAT_BURST_MS: u64 = 100;
 pub(super) async fn broadcast_batches(context: Arc<Context>) {
     let mut batcher = Batcher { context: &context, unconfirmed: VecDeque::new(), next_repeat_ms: 0 };
     let (mempool, own_key) = (&context.mempool, context.status.borrow().network_key);
+    let mut schedule = FlushSchedule::default();
     loop {
         let now_ms = get_time_ms();
         let mut entries = mempool.admission.lock().take_ready(now_ms).into_iter();
@@ -40,7 +41,7 @@ pub(super) async fn broadcast_batches(context: Arc<Context>) {
         batcher.repeat_batches(now_ms);
         mempool.backlog_count.store(mempool.batches.lock().pool.count_backlog_of(&own_key), Ordering::Relaxed);
         let deadline_ms = find_next_deadline_ms(&context, now_ms);
-        let next_time_ms = now_ms + compute_interval_ms(now_ms, deadline_ms);
+        let next_time_ms = now_ms + schedule.compute_interval_ms(now_ms, deadline_ms);
         // Tokio rounds a sleep up to its next millisecond tick.
         tokio::time::sleep(Duration::from_millis((next_time_ms - 1).saturating_sub(get_time_ms().max(now_ms)))).await;
     }

@@ -8,7 +8,7 @@ use tilbury_network::{Channel, Message};
 use tilbury_types::{Batch, Hash, MAX_BLOCK_BATCH_COUNT, NetworkKey, Operation, decode, encode};
 use tokio::sync::mpsc;
 
-use super::{PooledBatch, operations};
+use super::{PooledBatch, operations, verifier};
 use crate::clock::get_time_ms;
 use crate::context::Context;
 use crate::telemetry;
@@ -78,6 +78,9 @@ fn receive_batch(context: &Context, peer: NetworkKey, bytes: Vec<u8>, needs_rela
     let mut pooled = PooledBatch::new(batch, peer, get_time_ms());
     pooled.needs_relay = needs_relay;
     context.mempool.insert_batch(Arc::new(pooled), needs_verification);
+    if needs_verification && verifier::is_next_proposer(context) {
+        context.mempool.unverified_signal.notify_one();
+    }
     Ok(())
 }
 

@@ -31,7 +31,7 @@ pub(crate) use self::operations::{submit_client_operation, submit_own_operation}
 use self::pool::BatchPool;
 pub(crate) use self::pool::PooledBatch;
 pub(crate) use self::submission::submit_transactions;
-pub(crate) use self::verifier::verify_group;
+pub(crate) use self::verifier::{verify_group, verify_partial_group};
 use crate::NodeError;
 use crate::clock::get_time_ms;
 use crate::context::Context;
@@ -48,7 +48,6 @@ struct Batches {
 }
 
 pub(crate) struct Mempool {
-    parameters: ChainParameters,
     batches: Mutex<Batches>,
     unverified_signal: Condvar,
     awaited_batches: mpsc::UnboundedSender<Arc<PooledBatch>>,
@@ -65,7 +64,6 @@ impl Mempool {
     pub(crate) fn new(parameters: &ChainParameters, awaited_batches: mpsc::UnboundedSender<Arc<PooledBatch>>) -> Self {
         let pool = BatchPool::new(POOL_BLOCK_COUNT * parameters.max_block_transaction_count as usize);
         Self {
-            parameters: *parameters,
             batches: Mutex::new(Batches { pool, awaited_digests: HashSet::new() }),
             unverified_signal: Condvar::new(),
             awaited_batches,
@@ -84,9 +82,7 @@ impl Mempool {
             // The driver has ended if the node is stopping.
             let _ = self.awaited_batches.send(pooled);
         }
-        let is_due = needs_verification
-            && (verifier::get_accumulation_time(&self.parameters).is_zero()
-                || batches.pool.is_verification_due(verifier::VERIFICATION_GROUP_SIZE));
+        let is_due = needs_verification && batches.pool.is_verification_due(verifier::VERIFICATION_GROUP_SIZE);
         drop(batches);
         if is_due {
             self.unverified_signal.notify_one();

@@ -1,12 +1,12 @@
 //! The threads that verify peers' batches ahead of their block.
 //!
-//! A signature is cheaper in a large group, so batches accumulate. Only a proposer needs them verified early, and only
-//! at the start of a slot; the executor verifies what remains of a peer's block while the acks are in transit.
+//! A signature is cheaper in a large group, so batches accumulate. Only the next proposer verifies each on arrival.
+//! The executor verifies what remains of a peer's block while the acks are in transit.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tilbury_types::ChainParameters;
+use tilbury_consensus::rank_proposers;
 
 use super::PooledBatch;
 use super::gossip::relay_batch;
@@ -19,38 +19,41 @@ use crate::{NodeError, telemetry};
 pub(super) const VERIFICATION_GROUP_SIZE: usize = 512;
 /// Number of signatures from which a group takes no further batch, so that the other threads share a backlog.
 const MAX_GROUP_SIZE: usize = 2048;
-/// Time before the start of a slot from which every batch is verified on arrival.
-const EAGER_INTERVAL: Duration = Duration::from_millis(30);
 /// Time after which an idle thread checks whether the node has stopped.
 pub(super) const STOP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns the time until batches must be verified on arrival. It is zero shortly before each slot.
-pub(super) fn get_accumulation_time(parameters: &ChainParameters) -> Duration {
-    let now_ms = get_time_ms();
-    let next_slot_ms = parameters.get_slot_start_ms(parameters.get_slot(now_ms).next());
-    Duration::from_millis(next_slot_ms.saturating_sub(now_ms)).saturating_sub(EAGER_INTERVAL)
+/// Returns whether this node is the first in line to propose in the next slot.
+pub(super) fn is_next_proposer(context: &Context) -> bool {
+    let Some(seat) = context.status.borrow().seat else { return false };
+    let proven_state = context.proven_state.read();
+    let seat_count = proven_state.as_ref().map_or(0, |it| it.state.get_child_validator_set().get_seats().len());
+    rank_proposers(context.genesis.parameters.get_slot(get_time_ms()).next(), seat_count).next() == Some(seat)
 }
 
 pub(super) fn verify_batches(context: &Context) -> Result<(), NodeError> {
     let mempool = &context.mempool;
-    let mut batches = mempool.batches.lock();
     while !context.stop_token.is_cancelled() {
-        let accumulation_time = get_accumulation_time(&context.genesis.parameters);
-        let group = match accumulation_time.is_zero() || batches.pool.is_verification_due(VERIFICATION_GROUP_SIZE) {
-            true => batches.pool.take_unverified(MAX_GROUP_SIZE),
-            false => Vec::new(),
-        };
-        if group.is_empty() {
-            let timeout = if accumulation_time.is_zero() { EAGER_INTERVAL } else { accumulation_time };
-            mempool.unverified_signal.wait_for(&mut batches, timeout.min(STOP_POLL_INTERVAL));
-            continue;
+        let group_size = if is_next_proposer(context) { 1 } else { VERIFICATION_GROUP_SIZE };
+        let mut batches = mempool.batches.lock();
+        if batches.pool.is_verification_due(group_size) {
+            drop(batches);
+            verify_waiting_batches(context, MAX_GROUP_SIZE);
+        } else {
+            mempool.unverified_signal.wait_for(&mut batches, STOP_POLL_INTERVAL);
         }
-        parking_lot::MutexGuard::unlocked(&mut batches, || {
-            verify_group(&group);
-            group.iter().for_each(|pooled| handle_result(context, pooled));
-        });
     }
     Ok(())
+}
+
+/// Verifies the batches that wait for their group to fill, so that a proposal can include them.
+pub(crate) fn verify_partial_group(context: &Context) {
+    verify_waiting_batches(context, VERIFICATION_GROUP_SIZE);
+}
+
+fn verify_waiting_batches(context: &Context, transaction_count: usize) {
+    let group = context.mempool.batches.lock().pool.take_unverified(transaction_count);
+    verify_group(&group);
+    group.iter().for_each(|pooled| handle_result(context, pooled));
 }
 
 fn handle_result(context: &Context, pooled: &PooledBatch) {
