@@ -29,9 +29,10 @@ a newer commit, with the same flags. No limit of either checker was changed.
 | 7 | 326262c | 7221 | 60, 270, 6 | 182 | 22 | 4 | 2.4 s | pass | pass |
 | 8 | 6927ea6 | 5928 | 40, 270, 4 | 112 | 27 | 5 | 1.9 s | pass | **P4/stall** (1) |
 | 9 | beb2782 | 13714 | 40, 270, 6 | 67 | 24 | 5 | 1.5 s | pass | pass |
-| 10 | 4819274 | 5928 | 40, 270, 4 | 47 | 27 | 5 | 1.5 s | pass | pending |
+| 10 | 4819274 | 5928 | 40, 270, 4 | 47 | 27 | 5 | 1.5 s | pass | **P4/stall** (1) |
+| 11 | 4819274 | 22223 | 60, 270, 6; votes 200 ms late | 55 | 22 | 5 | 2.2 s | pass | pending |
 
-The completed runs cover 40 minutes and 7.1 million transfers. The resume time runs from the moment at which a
+The completed runs cover 44 minutes and 7.9 million transfers. The resume time runs from the moment at which a
 quorum is up again, after any wait at start, to the next final block. The rolling restart sends SIGKILL to one of the 45
 first validators every 5 s and starts it again.
 
@@ -59,10 +60,17 @@ and the machine was quieter from run 9 on. The binary of run 9 was d139d5c plus 
 
 ### Open: a restart of everyone during a partition (seed 5928)
 
-Everyone restarted at a handoff, and a partition left neither side a quorum. Finality resumed 4.1 s after the partition
-ended. A validator's 3 s wait at start begins only when a quorum has answered it, which is a fixed rule of the design.
+Everyone restarted at a handoff, and a partition left neither side a quorum. Finality resumed 4.1 s (run 8) and 4.4 s
+(run 10) after the partition ended. A validator's 3 s wait at start begins only when a quorum has answered it, which is a fixed rule of the design.
 `bench` starts P4's clock after that wait, and the checker 3 s after the process starts, so only the checker fails. The
 checker was left as it is, because this does miss "finality resumes within 3 s of reconnection".
+
+### Open: a lock on a dropped block (simulator seed 5000805)
+
+`tilbury simulate --seeds 5000000..5001000`, a range that development had not used, had one failure on 4819274, and
+that seed fails on a91ed80 too. Finality stops for 7.7 s, which is 3.2 s beyond the bound. A colluder completes a
+certificate for a block whose parent then loses to a rival. The nodes drop the block, request it from each other in vain,
+and stay locked until the 6 s expiry. Remembering the IDs of dropped blocks should release the lock; that was not tried.
 
 ### Two earlier doubts
 
