@@ -30,15 +30,21 @@ a newer commit, with the same flags. No limit of either checker was changed.
 | 8 | 6927ea6 | 5928 | 40, 270, 4 | 112 | 27 | 5 | 1.9 s | pass | **P4/stall** (1) |
 | 9 | beb2782 | 13714 | 40, 270, 6 | 67 | 24 | 5 | 1.5 s | pass | pass |
 | 10 | 4819274 | 5928 | 40, 270, 4 | 47 | 27 | 5 | 1.5 s | pass | **P4/stall** (1) |
-| 11 | 4819274 | 22223 | 60, 270, 6; votes 200 ms late | 55 | 22 | 5 | 2.2 s | pass | pending |
+| 11 | 4819274 | 22223 | 60, 270, 6; votes 200 ms late | 55 | 22 | 5 | 2.2 s | pass | pass |
+| 12 | a91ed80 | 26050 | 60, 270, 6 | 115 | 22 | 4 | 1.1 s | pass | pass |
+| 13 | a91ed80 | 28256 | 60, 250, rolling restart; 100,000 accounts | 116 | 45 | 5 |  | pass | pass |
 
-The completed runs cover 44 minutes and 7.9 million transfers. The resume time runs from the moment at which a
+The completed runs cover 53 minutes and 9.5 million transfers. The resume time runs from the moment at which a
 quorum is up again, after any wait at start, to the next final block. The rolling restart sends SIGKILL to one of the 45
 first validators every 5 s and starts it again.
 
 ## Findings
 
-No run violated P1, P2, P3 or P5, signed conflicting votes, exceeded a lag of 3 or left a transfer unresolved. Every
+**Result on the final commit, a91ed80:** a random fault run and a rolling restart, side by side, passed both checkers
+(runs 12 and 13). Two misses of P4's 3 s bound are open, and are described below. Of the three seeds that had failed, 7221
+passed on 326262c, 13714 passed in run 9, and 5928 still fails; none of them was repeated on a91ed80.
+
+No cluster run violated P1, P2, P3 or P5, signed conflicting votes, exceeded a lag of 3 or left a transfer unresolved. Every
 failure is a pause of finality above 3 s, or a node that trailed by more than 3 s.
 
 ### The first blocks after a stall held the whole backlog (runs 2 and 4)
@@ -67,8 +73,8 @@ checker was left as it is, because this does miss "finality resumes within 3 s o
 
 ### Open: a lock on a dropped block (simulator seed 5000805)
 
-`tilbury simulate --seeds 5000000..5001000`, a range that development had not used, had one failure on 4819274, and
-that seed fails on a91ed80 too. Finality stops for 7.7 s, which is 3.2 s beyond the bound. A colluder completes a
+`tilbury simulate --seeds 5000000..5001000`, a range that development had not used, had one failure, which
+replays on a91ed80. Finality stops for 7.7 s, which is 3.2 s beyond the bound. A colluder completes a
 certificate for a block whose parent then loses to a rival. The nodes drop the block, request it from each other in vain,
 and stay locked until the 6 s expiry. Remembering the IDs of dropped blocks should release the lock; that was not tried.
 
