@@ -27,7 +27,10 @@ halved the interval. The run above suggested that clock skew made this costly, s
 remaining time: about 22 batches a slot instead of 75. That last step was not measured by itself.
 
 **Verification in groups.** Only the proposer needs a batch verified early. Batches accumulate until 512 signatures wait,
-except in the last 30 ms of a slot. The executor verifies the rest of a block while the acks travel.
+except at the next proposer. The executor verifies the rest of a block while the acks travel. The first version, which the
+table measures, made *every* validator verify on arrival in the last 30 ms of a slot. On one shared machine those 60
+simultaneous bursts delayed the proposer, and the p99 from submission to the slot rose from 875 to 980 ms.
+With the fix, and with batches also sent densely just after the deadline, that p99 has not been measured on the same machine.
 
 **Relays.** At 140,000/s over ten gateways, a direct broadcast is 2.7 MB/s × 57 peers = 150 MB/s from each. A batch of 192
 or more goes to one nearby validator, which verifies and broadcasts it, so each validator uploads about what it

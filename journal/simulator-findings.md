@@ -12,6 +12,11 @@ changes the course of every run, so a seed that passes after a fix shows little.
 | `ece9b46` | 100,000 | 93 | 12 |
 | The same with two ack rounds on every block | 100,000 | 7 | 0 |
 | `6927ea6`, with colluders that aim at the hold window | 100,000 | 13 | 0 |
+| `4819274`, the same rules on the fresh seeds 100,000 to 199,999 | 100,000 | 25 | 0 |
+
+The fresh failures are not traced: 100627, 104355, 106113, 114494, 115960, 120418, 123627, 130638, 131552, 134690, 135139,
+141027, 142685, 144357, 145154, 150507, 153125, 156749, 159094, 161821, 167734, 174196, 175100, 183224 and 193453. Twice
+the rate of the first range shows how much of that range's result came from fixing its own seeds.
 
 ## Causes
 
