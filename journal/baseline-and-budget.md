@@ -41,3 +41,22 @@ after every gateway restart. The SDK now returns to its preferred gateway, and t
 connects. The stage fell to 38 ms, and p99 from 2,078 to 2,003 ms.
 
 So part of every latency gain against the baseline is this start-up effect, and not faster nodes.
+
+## Capacity, run by run
+
+140,000/s offered, 4-core validators. Each is one run, and the machines' speeds varied between them.
+
+| build | accounts | gateway cores | verified per second | p99, ms | refused or unresolved |
+|---|--:|--:|--:|--:|--:|
+| scalar signatures | 1 million | 4 | 129,557 | unbounded | 418,648 |
+| vector signatures, early block writes | 10 million | 4 | 139,252 | 2,666 | 31,120 |
+| gateway indexing at low priority; some gateways started late | 10 million | 4 | 136,668 | unbounded | 181,793 |
+| the same | 1 million | 4 | 139,593 | 2,992 | 0 |
+| 6927ea6 | 10 million | 4 | 138,356 | unbounded | 84,611 |
+| 4819274 | 10 million | 8 | 139,723 | 2,845 | 0 |
+| a91ed80 | 10 million | 8 | 139,673 | 2,946 | 4,712 |
+
+The target of 2,500 ms was not reached. Most seconds meet it. The tail is the first seconds of load, and single proposers that
+need 0.7 s where the median is 0.08 s. First-touch page faults are the suspect for both, but that is not established. Not tried:
+touching the memory at start, executing batches before the slot starts, and gateways that take receipts from a validator
+instead of executing. The cause of the unresolved transfers under refusals was not found either.

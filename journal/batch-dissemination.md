@@ -30,7 +30,8 @@ remaining time: about 22 batches a slot instead of 75. That last step was not me
 except at the next proposer. The executor verifies the rest of a block while the acks travel. The first version, which the
 table measures, made *every* validator verify on arrival in the last 30 ms of a slot. On one shared machine those 60
 simultaneous bursts delayed the proposer, and the p99 from submission to the slot rose from 875 to 980 ms.
-With the fix, and with batches also sent densely just after the deadline, that p99 has not been measured on the same machine.
+With the fix, and with batches also sent densely just after the deadline, that p99 was 866 ms. That was on another machine,
+with IFMA, where the baseline had 871 ms; the machine that showed the regression was not measured again.
 
 **Relays.** At 140,000/s over ten gateways, a direct broadcast is 2.7 MB/s × 57 peers = 150 MB/s from each. A batch of 192
 or more goes to one nearby validator, which verifies and broadcasts it, so each validator uploads about what it
