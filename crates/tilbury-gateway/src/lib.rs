@@ -12,6 +12,7 @@
 
 #![forbid(unsafe_code)]
 
+mod buffer_pool;
 mod chain_node;
 mod chain_tips;
 mod config;

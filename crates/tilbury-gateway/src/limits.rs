@@ -8,6 +8,7 @@ use tilbury_api::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::GatewayConfig;
+use crate::buffer_pool::BufferPool;
 use crate::failure::{Failure, Result};
 use crate::read_queue::ReadQueue;
 
@@ -16,7 +17,7 @@ const RESERVED_FILE_COUNT: usize = 1024;
 /// Subscriptions leave one connection in this many to other requests.
 const REQUEST_CONNECTION_DIVISOR: usize = 32;
 const MAX_SUBMISSION_STREAM_COUNT: usize = 1024;
-/// Maximum total size of the request bodies, submissions and block contents in memory.
+/// Size of each [`BufferPool`].
 const MAX_BUFFERED_SIZE: usize = 256 << 20;
 
 /// A counted resource whose exhaustion is a refusal.
@@ -47,7 +48,10 @@ pub(crate) struct Limits {
     pub(crate) connections: Capacity,
     pub(crate) subscriptions: Capacity,
     pub(crate) submission_streams: Capacity,
-    pub(crate) buffered_bytes: Capacity,
+    /// Request bodies, and submissions until they are answered.
+    pub(crate) request_buffers: Arc<BufferPool>,
+    /// Block contents and waiting look-ups. They are separate because a request of a few bytes can fill megabytes.
+    pub(crate) read_buffers: Arc<BufferPool>,
     /// Reads of receipts and blocks, and catch-up planning.
     pub(crate) bulk_reads: ReadQueue,
     /// Look-ups of transaction states. No payment waits for them, so their threads have a low priority.
@@ -70,7 +74,8 @@ impl Limits {
             connections: Capacity::new("connections", connection_limit),
             subscriptions: Capacity::new("subscriptions", subscription_limit),
             submission_streams: Capacity::new("submission streams", MAX_SUBMISSION_STREAM_COUNT),
-            buffered_bytes: Capacity::new("buffered bytes", MAX_BUFFERED_SIZE),
+            request_buffers: BufferPool::new("request bodies", MAX_BUFFERED_SIZE),
+            read_buffers: BufferPool::new("block contents and look-ups", MAX_BUFFERED_SIZE),
             bulk_reads: ReadQueue::start("gateway-read", thread_count, || {})?,
             lookup_reads: ReadQueue::start("gateway-lookup", thread_count, tilbury_node::lower_thread_priority)?,
             header_reads: ReadQueue::start("gateway-header", 1, || {})?,

@@ -3,20 +3,24 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::Bytes;
+use axum::body::Body;
 use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
 use tilbury_api::{
-    AccountView, AmountView, BlockContents, BlockView, CandidateView, ErrorCode, LaneView, SeatView, Status,
-    ValidatorsView, format_amount, paths,
+    AccountView, AmountView, BINARY_MEDIA_TYPE, BlockContents, BlockView, CandidateView, ErrorCode, LaneView, SeatView,
+    Status, ValidatorsView, format_amount, paths,
 };
 use tilbury_types::{Address, Amount, Genesis, Height, STAKING_ASSET, Seat, encode};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::openapi::BinaryBody;
-use super::{Binary, Path, SharedState};
+use super::{Path, SharedState};
 use crate::failure::{Failure, Result};
 use crate::prover::read_header;
 use crate::state::GatewayState;
+
+/// Size of the parts in which block contents are copied to a connection's write buffer.
+const RESPONSE_CHUNK_SIZE: usize = 32 << 10;
 
 /// Returns the gateway's state. It answers while the gateway is syncing, too.
 #[utoipa::path(get, path = paths::STATUS, tag = "chain", responses((status = 200, body = Status)))]
@@ -126,22 +130,10 @@ pub(super) async fn get_block(State(state): SharedState, Path(height): Path<Heig
     }))
 }
 
-/// Bytes that count against the limit of buffered bytes until the client has read them.
-struct BufferedBytes {
-    bytes: Vec<u8>,
-    _permit: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for BufferedBytes {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
 /// Returns a finalized block with its batches of transactions.
 #[utoipa::path(get, path = paths::BLOCK_CONTENTS, tag = "chain", params(("height" = u64, Path)),
     responses((status = 200, description = "Borsh `BlockContents`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn get_block_contents(State(state): SharedState, Path(height): Path<Height>) -> Result<Binary> {
+pub(super) async fn get_block_contents(State(state): SharedState, Path(height): Path<Height>) -> Result<Response> {
     check_final(&state, height)?;
     let reader_state = state.clone();
     let read_contents = move || {
@@ -151,8 +143,12 @@ pub(super) async fn get_block_contents(State(state): SharedState, Path(height): 
             return Err(Failure::new(ErrorCode::Pruned, format!("gateway does not retain the body of block {height}")));
         };
         let bytes = encode(&BlockContents { block, batches });
-        let permit = reader_state.limits.buffered_bytes.reserve(bytes.len())?;
-        Ok(Binary(Bytes::from_owner(BufferedBytes { bytes, _permit: permit })))
+        Ok((bytes.len(), reader_state.limits.read_buffers.insert_buffer(bytes)?))
     };
-    state.limits.bulk_reads.run_read(read_contents).await
+    let (size, buffer) = state.limits.bulk_reads.run_read(read_contents).await?;
+    // The error after an eviction closes the connection.
+    let copy_chunk = move |offset| buffer.copy_chunk(offset, RESPONSE_CHUNK_SIZE).map_err(Failure::record_refusal);
+    let chunks = futures_util::stream::iter((0..size).step_by(RESPONSE_CHUNK_SIZE).map(copy_chunk));
+    let headers = [(header::CONTENT_TYPE, BINARY_MEDIA_TYPE.into()), (header::CONTENT_LENGTH, size.to_string())];
+    Ok((headers, Body::from_stream(chunks)).into_response())
 }

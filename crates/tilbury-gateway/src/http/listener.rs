@@ -54,7 +54,8 @@ async fn run_maintenance(state: Arc<GatewayState>) {
         limits.prune_request_rates();
         metrics::gauge!("tilbury_gateway_connections").set(limits.connections.get_used_count() as f64);
         metrics::gauge!("tilbury_gateway_subscriptions").set(limits.subscriptions.get_used_count() as f64);
-        metrics::gauge!("tilbury_gateway_buffered_bytes").set(limits.buffered_bytes.get_used_count() as f64);
+        let buffered_size = limits.request_buffers.get_used_size() + limits.read_buffers.get_used_size();
+        metrics::gauge!("tilbury_gateway_buffered_bytes").set(buffered_size as f64);
         metrics::gauge!("tilbury_gateway_first_receipt_height").set(state.receipts.get_first_height().0 as f64);
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
     }

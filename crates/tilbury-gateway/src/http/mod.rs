@@ -29,6 +29,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tower_http::cors::CorsLayer;
 
 pub(crate) use self::listener::start_server;
+use crate::buffer_pool::Reservation;
 use crate::failure::{Failure, Result};
 use crate::state::GatewayState;
 
@@ -125,10 +126,10 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
     }
 }
 
-/// A request body that counts against the limit of buffered bytes.
+/// A complete request body that counts against the limit of `request_buffers`.
 struct BufferedBody {
-    bytes: Bytes,
-    _permit: OwnedSemaphorePermit,
+    bytes: Vec<u8>,
+    _reservation: Reservation,
 }
 
 impl FromRequest<Arc<GatewayState>> for BufferedBody {
@@ -144,21 +145,28 @@ impl FromRequest<Arc<GatewayState>> for BufferedBody {
     }
 }
 
-/// Reserves bytes as they arrive. Reserving the declared size would let idle connections exhaust the limit.
+/// Counts bytes as they arrive. Counting the declared size would let idle connections evict other bodies.
 async fn read_body(request: Request, state: &GatewayState) -> Result<BufferedBody> {
-    let (mut chunks, capacity) = (request.into_body().into_data_stream(), &state.limits.buffered_bytes);
-    let (mut bytes, mut permit) = (Vec::new(), capacity.reserve(0)?);
-    while let Some(chunk) = chunks.try_next().await.map_err(|error| Failure::new(ErrorCode::MalformedRequest, error))? {
-        if bytes.len() + chunk.len() > MAX_REQUEST_BODY_SIZE {
+    let mut chunks = request.into_body().into_data_stream();
+    let (mut buffer, mut size) = (state.limits.request_buffers.insert_buffer(Vec::new())?, 0);
+    loop {
+        let chunk = tokio::select! {
+            biased;
+            chunk = chunks.try_next() => chunk.map_err(|error| Failure::new(ErrorCode::MalformedRequest, error))?,
+            failure = buffer.wait_for_eviction() => return Err(failure),
+        };
+        let Some(chunk) = chunk else { break };
+        size += chunk.len();
+        if size > MAX_REQUEST_BODY_SIZE {
             return Err(Failure::new(
                 ErrorCode::RequestTooLarge,
                 format!("body exceeds {MAX_REQUEST_BODY_SIZE} bytes"),
             ));
         }
-        permit.merge(capacity.reserve(chunk.len())?);
-        bytes.extend_from_slice(&chunk);
+        buffer.append_chunk(&chunk)?;
     }
-    Ok(BufferedBody { bytes: bytes.into(), _permit: permit })
+    let (bytes, reservation) = buffer.take_bytes()?;
+    Ok(BufferedBody { bytes, _reservation: reservation })
 }
 
 /// A response in the Borsh encoding.

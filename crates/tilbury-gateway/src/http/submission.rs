@@ -151,7 +151,7 @@ async fn answer_message(state: Arc<GatewayState>, connection: Connection, bytes:
     let result = async {
         state.limits.check_request_rate(connection.client_address)?;
         state.check_caught_up()?;
-        let _permit = state.limits.buffered_bytes.reserve(bytes.len())?;
+        let _reservation = state.limits.request_buffers.reserve_bytes(bytes.len())?;
         submit_binary(&state, transactions).await
     };
     encode(&SubmitReply { request_id, result: result.await.map_err(Failure::record_refusal) }).into()

@@ -63,6 +63,9 @@ pub(super) async fn get_transaction(
 pub(super) async fn look_up_transactions(State(state): SharedState, body: BufferedBody) -> Result<Binary> {
     let LookupRequest { from_height, ids } = decode(&body.bytes)?;
     check_item_count("IDs", ids.len(), MAX_LOOKUP_ID_COUNT)?;
+    // Look-ups wait for low-priority threads, and must not hold the memory of submissions meanwhile.
+    let _reservation = state.limits.read_buffers.reserve_bytes(body.bytes.len())?;
+    drop(body);
     let mut states = Vec::with_capacity(ids.len());
     for chunk in ids.chunks(LOOKUP_CHUNK_SIZE) {
         let outcomes = find_transactions(&state, chunk.to_vec(), from_height).await?;

@@ -4,6 +4,7 @@
 mod bad_input;
 mod proofs;
 mod scripted_chain;
+mod slow_clients;
 mod status_page;
 mod submission;
 mod subscriber;
