@@ -33,6 +33,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node is behind its peers, or reaches no quorum.
+      - alert: TilburySyncedFromExpiredState
+        expr: tilbury_synced_from_expired_state == 1
+        labels: { severity: warning }
+        annotations:
+          summary: The node's chain needs a second source. See "Sync from an expired state" in the runbook.
       - alert: TilburyDuplicateVoteKey
         expr: tilbury_duplicate_vote_key == 1
         labels: { severity: critical }

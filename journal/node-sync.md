@@ -26,7 +26,9 @@ contiguous, and no reader has a "not yet" case. The cost grows with the chain's 
 
 A node accepts a proof of any age, because it must restart after a halt of any length. A node that starts from a state
 older than the unbonding period and hears only from an attacker with a quorum of retired keys can be led onto a false
-chain. That fools no light client, and such a validator is fenced.
+chain. That fools no light client, and such a validator is fenced. The node logs a warning and sets a gauge when it syncs from a state
+older than the trusting period. `/health` and `/ready` ignore it: every new node of an old chain starts that way, and nothing
+on the node can tell when the operator has compared hashes.
 
 ## Mistakes
 

@@ -38,6 +38,19 @@ A configuration without `vote_key_file`, on a validator's network key, now fails
 first; a failed write then costs one term. `signer import` treated a corrupt file like a missing one, which replaced unknown
 watermarks with possibly lower ones. It now keeps such a node fenced.
 
+## A lying peer in `signer recover`
+
+**Problem.** The command refused if any report held an attestation of a term whose set the node lacked. It could not verify that
+attestation, so any peer, even one without a seat, could keep a halted chain halted.
+
+| option | result |
+|---|---|
+| Skip the attestation | a node that really is behind would recover with an old set's quorum and without the highest attestation |
+| Skip it, and don't count the peer | a quorum of lagging or lying members of the old set would outweigh an honest peer that shows the truth |
+| Ask the peer for the first handoff proof that the node lacks (chosen) | a valid proof is a refusal; otherwise the peer counts as silent |
+
+An invalid signature was skipped before, while its sender still counted towards the quorum. It now makes the peer silent too.
+
 ## Wrong guesses
 
 - The first pruning test compared a validator's log with a follower's, and failed at 51,092 bytes against a bound of 50,563. A

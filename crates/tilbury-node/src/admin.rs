@@ -28,6 +28,7 @@ pub(crate) async fn start_admin_server(context: &Arc<Context>) -> Result<(), Nod
     let address = context.config.admin.listen_address;
     let listener =
         TcpListener::bind(address).await.map_err(|error| NodeError::Listen { address, reason: error.to_string() })?;
+    metrics::gauge!(crate::sync::EXPIRED_STATE_METRIC).set(0);
     let mut router = Router::new()
         .route(STATUS_PATH, get(get_status))
         .route(STAKING_PATH, get(get_staking))

@@ -9,24 +9,25 @@ mod protocol;
 mod server;
 mod snapshot;
 
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tilbury_light::LightClient;
-use tilbury_types::{ChainParameters, Header, Height, NetworkKey, Term};
+use tilbury_types::{ChainId, ChainParameters, Header, Height, NetworkKey, Term};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 pub(crate) use self::blocks::VerifiedBlocks;
 use self::protocol::{MAX_REQUESTED_BLOCK_COUNT, SyncError};
-pub(crate) use self::protocol::{SignatureReport, request_signatures};
+pub(crate) use self::protocol::{SignatureReport, request_handoff, request_signatures};
 pub(crate) use self::server::{SignatureQuery, serve_requests};
 pub(crate) use self::snapshot::DownloadedSnapshot;
-use crate::NodeError;
+use crate::admin::get_finalized_age_ms;
 use crate::chain_store::Archives;
 use crate::context::Context;
+use crate::{ChainStores, NodeError};
 
 /// Number of transactions that one import should contain. It bounds memory and the pause of consensus.
 const IMPORT_TRANSACTION_TARGET: u64 = 100_000;
@@ -40,6 +41,9 @@ const PEER_CONNECTION_TIME: Duration = Duration::from_secs(2);
 const SLOW_PEER_ALLOWANCE: Duration = Duration::from_secs(8);
 /// Time between attempts of a node that has no state to start from.
 const BOOTSTRAP_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The gauge that is 1 from the first sync that starts at a state older than the trusting period.
+pub(crate) const EXPIRED_STATE_METRIC: &str = "tilbury_synced_from_expired_state";
 
 /// What sync hands to the driver. The driver replies once it has applied the data.
 pub(crate) enum SyncEvent {
@@ -211,15 +215,37 @@ pub(crate) fn bootstrap_from_snapshot(
     Err(NodeError::Stopped)
 }
 
+/// Returns the light client that verifies a peer's data from the root of `term`, and reports an expired state.
+fn create_verifier(context: &Context, term: Term) -> Result<LightClient, NodeError> {
+    static WARNING: Once = Once::new();
+    let (age_ms, trusting_period_ms) = (get_finalized_age_ms(context), context.genesis.parameters.trusting_period_ms);
+    if age_ms > trusting_period_ms {
+        metrics::gauge!(EXPIRED_STATE_METRIC).set(1);
+        WARNING.call_once(|| {
+            tracing::warn!(
+                age_ms,
+                trusting_period_ms,
+                "syncing from a state older than the trusting period, so retired keys could sign a false chain; \
+                 compare the finalized hash with another operator's"
+            );
+        });
+    }
+    create_light_client(&context.stores, context.chain_id, context.genesis.parameters, term)
+}
+
 /// Returns a light client at the root of `term`, which must be archived.
 ///
 /// It has no trusting period: a node accepts a proof of any age, because it acts only once peers with a quorum of the
 /// latest proven set show nothing higher.
-fn create_verifier(context: &Context, term: Term) -> Result<LightClient, NodeError> {
-    let parameters = ChainParameters { trusting_period_ms: u64::MAX, ..context.genesis.parameters };
-    let root = context.stores.read_header(parameters.get_root_height(term))?;
-    let set = context.stores.read_validator_set(term)?;
-    LightClient::from_trusted_root(context.chain_id, parameters, root, set)
+pub(crate) fn create_light_client(
+    stores: &ChainStores,
+    chain_id: ChainId,
+    parameters: ChainParameters,
+    term: Term,
+) -> Result<LightClient, NodeError> {
+    let parameters = ChainParameters { trusting_period_ms: u64::MAX, ..parameters };
+    let (root, set) = (stores.read_header(parameters.get_root_height(term))?, stores.read_validator_set(term)?);
+    LightClient::from_trusted_root(chain_id, parameters, root, set)
         .ok_or_else(|| NodeError::InconsistentData(format!("the root of term {term} does not name its set")))
 }
 

@@ -5,8 +5,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_consensus::StatementSignature;
 use tilbury_network::Network;
-use tilbury_storage::StorageError;
-use tilbury_types::{Attestation, Block, BlsPublicKey, FinalityProof, Height, NetworkKey, Term, decode, encode};
+use tilbury_storage::{StorageError, TermRecord};
+use tilbury_types::{
+    Attestation, Block, BlsPublicKey, FinalityProof, HandoffProof, Height, NetworkKey, Term, decode, encode,
+};
 
 use crate::NodeError;
 
@@ -97,6 +99,16 @@ pub(crate) async fn request_signatures(
     vote_key: BlsPublicKey,
 ) -> Result<SignatureReport, SyncError> {
     send_request(network, peer, SyncRequest::Signatures(vote_key)).await
+}
+
+/// Returns the unverified proof of the set of `term` that `peer` holds.
+pub(crate) async fn request_handoff(
+    network: &Network,
+    peer: NetworkKey,
+    term: Term,
+) -> Result<HandoffProof, SyncError> {
+    let records: Vec<TermRecord> = send_request(network, peer, SyncRequest::Terms { first_term: term }).await?;
+    records.into_iter().next().and_then(|record| record.election.handoff).ok_or(SyncError::Unavailable)
 }
 
 pub(super) async fn send_request<T: BorshDeserialize>(

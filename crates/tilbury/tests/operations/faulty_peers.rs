@@ -16,14 +16,14 @@ use crate::workspace::{Workspace, wait_until};
 const BATCH_TAG: u8 = 0;
 const RELAY_REQUEST_TAG: u8 = 3;
 
-struct TestPeer {
-    network: tilbury_network::Network,
-    receivers: Receivers,
+pub(crate) struct TestPeer {
+    pub(crate) network: tilbury_network::Network,
+    pub(crate) receivers: Receivers,
     node_key: NetworkKey,
 }
 
 impl TestPeer {
-    fn connect_to(node: &Node, key_index: usize) -> Self {
+    pub(crate) fn connect_to(node: &Node, key_index: usize) -> Self {
         let (status, _runtime_guard) = (node.fetch_status(), RUNTIME.enter());
         let (network, receivers) = tilbury_network::Network::start(NetworkConfig {
             listen_address: ([127, 0, 0, 1], 0).into(),

@@ -6,6 +6,7 @@ mod fencing;
 mod network;
 mod new_network;
 mod node;
+mod signer_recovery;
 mod snapshot_sync;
 mod staking;
 mod startup;
