@@ -22,6 +22,13 @@ no grace period. Unit tests on synthetic traces show that each check can fail.
 - One run showed finality returning 3,756 ms after a quorum was back. The traces showed that the quorum had been back for
   20 ms before the next kill. An interrupted recovery now has no figure.
 
+**It was weaker than the history checker**, in three ways, so `bench` passed runs that the checker failed.
+- Its limit on a stall was 6 slots, 4.5 s, and not 3 s.
+- A stall counted from the end of the grace period. After a reconnection the chain thus had 7.5 s, and not 3 s. The gap now
+  counts from the chain's last new block, and a node that keeps rising but trails the others by 3 s is a violation too.
+- It waited for a starting node's own claim to be caught up, so a slow start excused itself. A node that holds the highest final
+  block now counts from 3 s after its start, whatever it says.
+
 **Overload is not excused.** With the machine's load average above 100 and another cluster at a higher priority, 8 of 14
 end-to-end tests failed, several with stalls of 3 to 7.5 s. The harness's own threads were 2 s late in those runs, and the
 report's warnings said so. The limit stayed as it was; the tests run one at a time on small machines.

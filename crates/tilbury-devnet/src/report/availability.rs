@@ -2,6 +2,9 @@
 //!
 //! A node is up while its process runs, is not paused and is caught up. Its stake counts unless it is fenced. With a
 //! grace period, a node or a link counts only after it has been up for that long. A failure starts no grace period.
+//!
+//! A node's own flag cannot keep it out of P4. As in the history checker, it is also caught up from the time at which it
+//! holds the highest finalized height of any node, after its wait at start, until its next fault.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -17,6 +20,9 @@ use crate::results::{NodeSummary, StatusRecord};
 pub(super) const MAX_FINALITY_LAG: u64 = 3;
 /// P4 applies from this long after a reconnection.
 pub(super) const GRACE_US: u64 = 3_000_000;
+
+/// The longest wait of a starting validator, from the start of its process.
+const STARTUP_WAIT_US: u64 = 3_000_000;
 
 /// Disjoint ranges of Unix microseconds, in ascending order.
 pub(super) type Intervals = Vec<Range<u64>>;
@@ -45,6 +51,8 @@ pub(super) struct QuorumCondition {
     pub(super) is_voter: StatusFilter,
     /// A node or a link counts only after it has been up for this long.
     pub(super) grace_us: u64,
+    /// Whether the filters see `is_caught_up` set for a node that has caught up but does not say so.
+    pub(super) infers_catch_up: bool,
 }
 
 impl QuorumCondition {
@@ -53,6 +61,7 @@ impl QuorumCondition {
         is_observer: |status| status.is_some_and(|status| status.is_caught_up),
         is_voter: |status| status.is_some_and(|status| status.is_caught_up && !status.is_fenced),
         grace_us: 0,
+        infers_catch_up: true,
     };
 }
 
@@ -61,6 +70,32 @@ enum Change<'a> {
     Running(bool),
     Paused(bool),
     Status(&'a StatusRecord),
+    Partition,
+    StartupWaitEnd,
+}
+
+/// The times at which the highest finalized height of any node rose, with the new heights. Both ascend.
+pub(super) struct ChainRises(pub(super) Vec<(u64, Height)>);
+
+impl ChainRises {
+    pub(super) fn new(measurements: &Measurements) -> Self {
+        let statuses = measurements.nodes.values().flat_map(|summary| &summary.statuses);
+        let mut rises: Vec<_> = statuses.map(|status| (status.time_us, status.finalized_height)).collect();
+        rises.sort_unstable();
+        rises.insert(0, (0, Height(0)));
+        rises.dedup_by(|later, earlier| later.1 <= earlier.1);
+        Self(rises)
+    }
+
+    /// Returns the index of the last rise at or before `time_us`.
+    pub(super) fn find_index(&self, time_us: u64) -> usize {
+        self.0.partition_point(|rise| rise.0 <= time_us) - 1
+    }
+
+    /// Returns when the first height above `height` became final.
+    pub(super) fn find_time_above(&self, height: Height) -> Option<u64> {
+        self.0.get(self.0.partition_point(|rise| rise.1 <= height)).map(|rise| rise.0)
+    }
 }
 
 /// Returns whether `event` ended the process `name`.
@@ -69,14 +104,17 @@ pub(super) fn is_kill_of(event: &FaultEvent, name: ProcessName) -> bool {
     matches!(event.action, Kill | Restart | RestartAll | Wipe) && event.nodes.contains(&name)
 }
 
-/// Returns when the node `name` was running and not paused, with a status that `is_counted` accepts.
+/// Returns when the node `name` was running and not paused, with a status that `is_counted` accepts. With
+/// `rises`, it infers `is_caught_up`.
 fn find_up_intervals(
     name: ProcessName,
     summary: &NodeSummary,
     faults: &[FaultEvent],
+    rises: Option<&ChainRises>,
     is_counted: StatusFilter,
 ) -> Intervals {
-    let mut changes = Vec::new();
+    let partitions = faults.iter().filter(|event| matches!(event.action, FaultAction::Partition | FaultAction::Heal));
+    let mut changes: Vec<_> = partitions.map(|event| (event.time_us, Change::Partition)).collect();
     for event in faults.iter().filter(|event| event.nodes.contains(&name)) {
         match event.action {
             FaultAction::Pause | FaultAction::Resume => {
@@ -96,18 +134,27 @@ fn find_up_intervals(
         }
     }
     changes.extend(summary.starts.iter().map(|start| (start.time_us, Change::Running(true))));
+    changes.extend(summary.starts.iter().map(|start| (start.time_us + STARTUP_WAIT_US, Change::StartupWaitEnd)));
     changes.extend(summary.statuses.iter().map(|status| (status.time_us, Change::Status(status))));
     changes.sort_by_key(|change| change.0);
 
     let (mut is_running, mut is_paused, mut status) = (false, false, None);
+    let (mut start_us, mut has_caught_up) = (0, false);
     let mut intervals = Vec::new();
     for (index, &(time_us, change)) in changes.iter().enumerate() {
         match change {
-            Change::Running(value) => (is_running, is_paused, status) = (value, false, None),
+            Change::Running(value) => (is_running, is_paused, status, start_us) = (value, false, None, time_us),
             Change::Paused(value) => is_paused = value,
             Change::Status(value) => status = Some(value),
+            Change::Partition | Change::StartupWaitEnd => {}
         }
-        if is_running && !is_paused && is_counted(status) {
+        has_caught_up &= matches!(change, Change::Status(_) | Change::StartupWaitEnd);
+        has_caught_up |= status.zip(rises).is_some_and(|(status, rises)| {
+            (status.is_caught_up || time_us >= start_us + STARTUP_WAIT_US)
+                && status.finalized_height >= rises.0[rises.find_index(time_us)].1
+        });
+        let inferred = status.map(|it| StatusRecord { is_caught_up: it.is_caught_up || has_caught_up, ..*it });
+        if is_running && !is_paused && is_counted(inferred.as_ref()) {
             push_interval(&mut intervals, time_us..changes.get(index + 1).map_or(u64::MAX, |next| next.0));
         }
     }
@@ -145,11 +192,13 @@ fn find_governing_sets(plan: &ClusterPlan, measurements: &Measurements) -> Vec<(
 pub(super) fn find_quorum_intervals(
     plan: &ClusterPlan,
     measurements: &Measurements,
-    QuorumCondition { is_observer, is_voter, grace_us }: QuorumCondition,
+    QuorumCondition { is_observer, is_voter, grace_us, infers_catch_up }: QuorumCondition,
 ) -> BTreeMap<ProcessName, Intervals> {
+    let rises = infers_catch_up.then(|| ChainRises::new(measurements));
     let find_all_up_intervals = |is_counted| -> BTreeMap<ProcessName, Intervals> {
         let find_intervals = |(name, summary): (&ProcessName, &NodeSummary)| {
-            let intervals = find_up_intervals(*name, summary, &measurements.faults, is_counted).into_iter();
+            let intervals =
+                find_up_intervals(*name, summary, &measurements.faults, rises.as_ref(), is_counted).into_iter();
             (*name, intervals.map(|interval| interval.start + grace_us..interval.end).collect())
         };
         measurements.nodes.iter().map(find_intervals).collect()

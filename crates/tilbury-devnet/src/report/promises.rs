@@ -1,15 +1,19 @@
 //! The checks of P1, P2 and P4 over the traces of all nodes and the blocks that clients accepted.
 
+use std::ops::Range;
+
 use tilbury_types::Height;
 
-use super::availability::{GRACE_US, MAX_FINALITY_LAG, QuorumCondition, find_quorum_intervals};
+use super::availability::{ChainRises, GRACE_US, MAX_FINALITY_LAG, QuorumCondition, find_quorum_intervals};
 use super::measurements::Measurements;
 use crate::faults::FaultAction;
 use crate::plan::{Plan, ProcessName};
 use crate::results::{NodeSummary, Promise, StatusRecord, Violations};
 
-/// The finalized height must rise within `GRACE_US`, and on slower chains within this many slots and vote delays.
-const MAX_STALL_SLOT_COUNT: u64 = 6;
+/// The finalized height must rise within `GRACE_US`, and on slower chains within this many slots.
+const MAX_STALL_SLOT_COUNT: u64 = 4;
+/// Beyond the delay bound of P4, the finalized height must rise within this many slots and vote delays.
+const MAX_DELAYED_STALL_SLOT_COUNT: u64 = 6;
 /// Time within which a running node must catch up with a running quorum.
 const CATCH_UP_TIMEOUT_US: u64 = 60_000_000;
 
@@ -80,43 +84,77 @@ pub(super) fn get_lag(status: &StatusRecord) -> u64 {
     status.head_height.0.saturating_sub(status.finalized_height.0)
 }
 
+/// Returns the longest permitted stall without a vote delay, which is also the time to resume after an outage.
+fn get_stall_timeout_us(plan: &Plan) -> u64 {
+    GRACE_US.max(MAX_STALL_SLOT_COUNT * plan.cluster.options.slot_ms * 1000)
+}
+
+/// Returns whether `stall` is longer than the vote delay at its end permits.
+fn exceeds_stall_limit(plan: &Plan, measurements: &Measurements, stall: &Range<u64>) -> bool {
+    let options = &plan.cluster.options;
+    let earlier_faults = measurements.faults.iter().rev().filter(|event| event.time_us < stall.end);
+    let fault_delays_ms = earlier_faults.take_while(|it| it.action != FaultAction::Heal).filter_map(|it| it.delay_ms);
+    let delay_ms = options.vote_delay_ms + fault_delays_ms.max().unwrap_or(0);
+    // An ack and a vote are both delayed.
+    let mut limit_us = get_stall_timeout_us(plan) + 2 * delay_ms * 1000;
+    if 4 * delay_ms > 3 * options.slot_ms {
+        limit_us = limit_us.max(MAX_DELAYED_STALL_SLOT_COUNT * (options.slot_ms + delay_ms) * 1000);
+    }
+    stall.end.saturating_sub(stall.start) > limit_us
+}
+
+/// Returns the periods between the ascending `rise_times_us`, and from the last one to `end_us`.
+fn list_gaps(rise_times_us: impl Iterator<Item = u64>, end_us: u64) -> Vec<Range<u64>> {
+    let times_us: Vec<_> = rise_times_us.take_while(|time_us| *time_us < end_us).chain([end_us]).collect();
+    times_us.windows(2).map(|pair| pair[0]..pair[1]).collect()
+}
+
 /// Checks P4 on every node, at every change of its state.
 pub(super) fn check_liveness(plan: &Plan, measurements: &Measurements, violations: &mut Violations) -> Liveness {
-    let options = &plan.cluster.options;
-    let vote_delay_ms =
-        options.vote_delay_ms + measurements.faults.iter().filter_map(|it| it.delay_ms).max().unwrap_or(0);
-    let gap_limit_us = GRACE_US.max(MAX_STALL_SLOT_COUNT * (options.slot_ms + vote_delay_ms) * 1000);
-    let mut liveness = Liveness::default();
+    let (mut liveness, rises) = (Liveness::default(), ChainRises::new(measurements));
     let condition = QuorumCondition { grace_us: GRACE_US, ..QuorumCondition::CAUGHT_UP };
     for (name, intervals) in find_quorum_intervals(&plan.cluster, measurements, condition) {
-        let statuses = &measurements.nodes[&name].statuses;
-        let (mut worst_lag, mut worst_gap) = ((0, 0), (0, 0));
+        let all_statuses = &measurements.nodes[&name].statuses;
+        let (mut worst_lag, mut gaps, mut delays) = ((0, 0), Vec::new(), Vec::new());
         for interval in intervals {
             liveness.checked_us += interval.end - interval.start;
             // The status that is in force when the interval starts counts too.
-            let first_index = statuses.partition_point(|status| status.time_us <= interval.start).saturating_sub(1);
-            let (mut rise_us, mut finalized_height) = (interval.start, statuses[first_index].finalized_height);
-            for status in statuses[first_index..].iter().take_while(|status| status.time_us < interval.end) {
-                worst_lag = worst_lag.max((get_lag(status), status.time_us.max(interval.start)));
-                if status.finalized_height > finalized_height {
-                    worst_gap = worst_gap.max((status.time_us.saturating_sub(rise_us), rise_us));
-                    (rise_us, finalized_height) = (status.time_us, status.finalized_height);
-                }
+            let first_index = all_statuses.partition_point(|it| it.time_us <= interval.start).saturating_sub(1);
+            let end_index = all_statuses.partition_point(|status| status.time_us < interval.end);
+            let statuses = &all_statuses[first_index..end_index];
+            let lags = statuses.iter().map(|status| (get_lag(status), status.time_us.max(interval.start)));
+            worst_lag = lags.fold(worst_lag, Ord::max);
+            let node_rises = statuses.windows(2).filter(|pair| pair[1].finalized_height > pair[0].finalized_height);
+            let rise_times_us = [interval.start].into_iter().chain(node_rises.map(|pair| pair[1].time_us));
+            gaps.extend(list_gaps(rise_times_us, interval.end));
+
+            // These two count from before the interval, so that finality must resume within the grace period.
+            let start_us = interval.start + get_stall_timeout_us(plan) - GRACE_US;
+            if start_us < interval.end {
+                gaps.extend(list_gaps(rises.0[rises.find_index(start_us)..].iter().map(|it| it.0), interval.end));
             }
-            worst_gap = worst_gap.max((interval.end - rise_us, rise_us));
+            let end_times_us = statuses.iter().skip(1).map(|status| status.time_us).chain([interval.end]);
+            for (status, end_us) in statuses.iter().zip(end_times_us).filter(|(_, end_us)| *end_us > start_us) {
+                delays.extend(rises.find_time_above(status.finalized_height).map(|rise_us| rise_us..end_us));
+            }
         }
         if worst_lag.0 > MAX_FINALITY_LAG {
             let (lag, offset_ms) = (worst_lag.0, measurements.get_offset_ms(worst_lag.1));
             violations
                 .add_violation(Promise::P4, format!("{name} had a lag of {lag} at {offset_ms} ms with a quorum up"));
         }
-        if worst_gap.0 > gap_limit_us {
-            let (gap_ms, offset_ms) = (worst_gap.0 / 1000, measurements.get_offset_ms(worst_gap.1));
-            let message = format!("{name} finalized nothing for {gap_ms} ms from {offset_ms} ms with a quorum up");
+        let describe_worst = |periods: &[Range<u64>], verb: &str| {
+            let violating = periods.iter().filter(|period| exceeds_stall_limit(plan, measurements, period));
+            let worst = violating.max_by_key(|period| period.end - period.start)?;
+            let (duration_ms, offset_ms) = ((worst.end - worst.start) / 1000, measurements.get_offset_ms(worst.start));
+            Some(format!("{name} {verb} for {duration_ms} ms from {offset_ms} ms with a quorum up"))
+        };
+        let stall = describe_worst(&gaps, "finalized nothing");
+        if let Some(message) = stall.or_else(|| describe_worst(&delays, "lacked a block that was final elsewhere")) {
             violations.add_violation(Promise::P4, message);
         }
         liveness.max_lag = liveness.max_lag.max(worst_lag.0);
-        liveness.max_gap_us = liveness.max_gap_us.max(worst_gap.0);
+        liveness.max_gap_us = gaps.iter().map(|gap| gap.end - gap.start).fold(liveness.max_gap_us, Ord::max);
     }
     liveness
 }
@@ -124,7 +162,8 @@ pub(super) fn check_liveness(plan: &Plan, measurements: &Measurements, violation
 /// Checks that no node escapes P4 by never reporting that it has caught up.
 pub(super) fn check_catch_up(plan: &Plan, measurements: &Measurements, violations: &mut Violations) {
     let is_observer = |status: Option<&StatusRecord>| status.is_none_or(|status| !status.is_caught_up);
-    let condition = QuorumCondition { is_observer, is_voter: |_| true, grace_us: CATCH_UP_TIMEOUT_US };
+    let condition =
+        QuorumCondition { is_observer, is_voter: |_| true, grace_us: CATCH_UP_TIMEOUT_US, infers_catch_up: false };
     for (name, intervals) in find_quorum_intervals(&plan.cluster, measurements, condition) {
         if let Some(interval) = intervals.first() {
             let (timeout_s, offset_ms) = (CATCH_UP_TIMEOUT_US / 1_000_000, measurements.get_offset_ms(interval.start));
@@ -137,8 +176,6 @@ pub(super) fn check_catch_up(plan: &Plan, measurements: &Measurements, violation
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use tilbury_types::{BlockId, Hash, Slot};
 
     use super::*;
@@ -230,6 +267,54 @@ mod tests {
             assert_eq!(count_liveness_violations(build_run(11..22, 22, &faults)), 0);
             assert_eq!(count_liveness_violations(build_run(11..22, 23, &faults)), 4);
             assert_eq!(count_liveness_violations(build_run(11..40, 0, &faults)), 4);
+        }
+    }
+
+    #[test]
+    fn stall_of_more_than_three_seconds_is_a_violation() {
+        assert_eq!(count_liveness_violations(build_run(11..13, 0, &[])), 0);
+        assert_eq!(count_liveness_violations(build_run(11..14, 0, &[])), 4);
+    }
+
+    #[test]
+    fn finality_must_resume_within_three_seconds_of_reconnection() {
+        let faults = [(10, FaultAction::Partition, &[0, 1][..]), (20, FaultAction::Heal, &[][..])];
+        assert_eq!(count_liveness_violations(build_run(11..23, 0, &faults)), 0);
+        assert_eq!(count_liveness_violations(build_run(11..24, 0, &faults)), 4);
+    }
+
+    #[test]
+    fn wait_at_start_counts_from_the_start_of_the_process() {
+        for (resume_second, expected_count) in [(26, 0), (27, 4)] {
+            let (plan, mut measurements) =
+                build_run(11..resume_second, 0, &[(11, FaultAction::RestartAll, &[0, 1, 2, 3])]);
+            for summary in measurements.nodes.values_mut() {
+                summary.starts.push(build_start(20, 10));
+                let status = StatusRecord { time_us: 20 * SECOND_US, is_caught_up: false, ..summary.statuses[9] };
+                summary.statuses.insert(10, status);
+            }
+            assert_eq!(count_liveness_violations((plan, measurements)), expected_count);
+        }
+    }
+
+    #[test]
+    fn node_that_trails_by_more_than_three_seconds_is_a_violation() {
+        for (block_count, expected_count) in [(2, 0), (3, 1)] {
+            let (plan, mut measurements) = build_run(0..0, 0, &[]);
+            for status in &mut measurements.nodes.get_mut(&ProcessName::Validator(0)).unwrap().statuses {
+                status.time_us += block_count * SECOND_US + 1000;
+            }
+            assert_eq!(count_liveness_violations((plan, measurements)), expected_count);
+        }
+    }
+
+    #[test]
+    fn vote_delay_extends_the_stall_limit_only_while_it_lasts() {
+        for (heal_second, stall, expected_count) in [(30, 11..14, 0), (30, 11..15, 4), (8, 11..14, 4)] {
+            let faults = [(5, FaultAction::DelayVotes, &[][..]), (heal_second, FaultAction::Heal, &[][..])];
+            let (plan, mut measurements) = build_run(stall, 0, &faults);
+            measurements.faults[0].delay_ms = Some(500);
+            assert_eq!(count_liveness_violations((plan, measurements)), expected_count);
         }
     }
 
