@@ -51,6 +51,25 @@ attestation, so any peer, even one without a seat, could keep a halted chain hal
 
 An invalid signature was skipped before, while its sender still counted towards the quorum. It now makes the peer silent too.
 
+## The frozen bridge
+
+The procedure had been tested against mock gateways only. It was then followed on a devnet that two of four validators forked by
+running twice, with one gateway on each side. Freezing and the import worked. The rest did not:
+
+- **A bridge that had paid more on the abandoned chain than the continuing one had received printed `current`, and would have
+  skipped the next payments without a word**: its counter was 6 and the lane's 3. Lowering the counter would pay a sequence
+  number twice, and refusing to start would stop a bridge that only has to wait. It now warns, and the runbook has the operator
+  use up those numbers, and list the real payments among them.
+- **Slashing worked only by luck.** It did in the run by hand, where both chains were at the same height. In the test that
+  repeats it, the second gateway was ahead, proved the block with its newest certificate and an ancestry proof, and
+  `export-evidence` failed with `the two signed statements break no slashing rule`. A gateway now answers `?height=` with the
+  block's own certificate, if that is of the current term.
+- The runbook compared `block_hash`, which `payments` prints only with `--json`, and did not say with what.
+- `light sync` moved a state from one chain to the other without complaint, as it must while both have the same set. So "a state
+  that follows that chain" was not something that an operator could know without comparing hashes.
+- The import refused a checkpoint below the bridge's height, which the runbook did not mention.
+- `export-evidence` did not name the offenders, and a second submission failed with a message that looked like bad evidence.
+
 ## Wrong guesses
 
 - The first pruning test compared a validator's log with a follower's, and failed at 51,092 bytes against a bound of 50,563. A

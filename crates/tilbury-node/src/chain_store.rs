@@ -42,7 +42,10 @@ impl ChainStores {
     }
 
     /// Returns the stored proof whose proven block is exactly at `height`.
-    pub(crate) fn read_exact_proof(&self, height: Height) -> Result<Option<FinalityProof>, StorageError> {
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if the block log is unreadable.
+    pub fn read_exact_proof(&self, height: Height) -> Result<Option<FinalityProof>, StorageError> {
         Ok(self.blocks.read_proof(height)?.filter(|proof| proof.get_proven_header().height == height))
     }
 }

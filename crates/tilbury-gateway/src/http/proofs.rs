@@ -21,7 +21,18 @@ pub(super) async fn get_finality_proof(
     let (tip, history) = (state.tips.get_finalized_tip(), state.get_history());
     let proof = match query.height {
         None => (**tip.get_proof()?).clone(),
-        Some(height) => state.limits.bulk_reads.run_read(move || build_finality_proof(&history, &tip, height)).await?,
+        Some(height) => {
+            let (stores, parameters) = (state.node.get_stores().clone(), state.genesis.parameters);
+            let read_proof = move || {
+                let tip_proof = build_finality_proof(&history, &tip, height)?;
+                // A cross-check yields slashing evidence only with the block's own certificate. A client that follows
+                // the tip has dropped the sets of earlier terms.
+                let term = tip_proof.get_signer_term(&parameters);
+                let own_proof = stores.read_exact_proof(height)?;
+                Ok(own_proof.filter(|proof| proof.get_signer_term(&parameters) == term).unwrap_or(tip_proof))
+            };
+            state.limits.bulk_reads.run_read(read_proof).await?
+        }
     };
     Ok(Binary::encode(&Proof::Finality(proof)))
 }

@@ -43,6 +43,22 @@ async fn handoffs_lead_from_genesis_to_a_proof_of_every_height() {
     assert_eq!(chain.get_error_code("/v1/proofs/catch-up?term=4").await, ErrorCode::NotFinal);
 }
 
+/// Two proofs are slashing evidence only if their certificates are for the same height.
+#[tokio::test]
+async fn earlier_block_of_the_current_term_is_proven_by_its_own_certificate() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(EPOCH_LENGTH + 4, 0).await;
+    chain.execute_block(&[]).await;
+    chain.execute_block(&[]).await;
+    chain.finalize_blocks(2).await;
+    // Height 10 is the last of term 0, and height 13 became final with its child.
+    for (height, expected_certified_height) in [(10, 14), (11, 11), (12, 12), (13, 14), (14, 14)] {
+        let path = format!("{}?height={height}", paths::FINALITY_PROOF);
+        let Proof::Finality(proof) = chain.get_binary(&path).await else { panic!() };
+        assert_eq!((proof.get_proven_header().height.0, proof.header.height.0), (height, expected_certified_height));
+    }
+}
+
 #[tokio::test]
 async fn catch_up_crosses_many_terms_in_one_step() {
     let mut chain = ScriptedChain::start();

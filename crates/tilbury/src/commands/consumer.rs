@@ -9,9 +9,9 @@ use serde_json::json;
 use tilbury_api::{AmountView, FinalityMode, ReferenceView};
 use tilbury_client::{
     Consumer, ConsumerDatabase, ConsumerSetup, EventKind, GatewayPool, Outcome, PaymentHandler, PaymentRecord,
-    SubscriptionConfig, Terminal,
+    SubscriptionConfig, Terminal, read_payment_records,
 };
-use tilbury_light::{LightClient, Settings};
+use tilbury_light::{LightClient, Settings, VerifiedAccount};
 use tilbury_types::{Address, AssetRecord, Genesis, Hash, Height, Lane, TransactionId};
 
 use super::client_arguments::{
@@ -114,6 +114,7 @@ impl ConsumerArguments {
                 }
                 EventKind::Audited(account) if !is_current => {
                     is_current = true;
+                    self.warn_if_counter_is_behind::<H>(&account, next_sequence - 1, output)?;
                     let height = account.get_block().get_height();
                     output.print_result(
                         &json!({ "event": "current", "height": height, "next_sequence": next_sequence }),
@@ -125,6 +126,25 @@ impl ConsumerArguments {
                 }
                 EventKind::Audited(_) | EventKind::Receipts(_) | EventKind::Advanced => {}
             }
+        }
+        Ok(())
+    }
+
+    /// Warns if `account` proves that the payment `last_sequence`, which the database holds, is not on this chain.
+    fn warn_if_counter_is_behind<H: PaymentHandler>(
+        &self,
+        account: &VerifiedAccount,
+        last_sequence: u64,
+        output: Output,
+    ) -> anyhow::Result<()> {
+        let counter = account.get_record().map_or(0, |record| record.get_incoming_sequence(self.lane));
+        // The counter includes only the payments below the account's block.
+        let is_counted = |record: &PaymentRecord| record.payment.block.height < account.get_block().get_height();
+        if counter < last_sequence && read_payment_records::<H>(&self.state, last_sequence, 1)?.iter().any(is_counted) {
+            output.print_warning(format_args!(
+                "the lane's counter is {counter}, but this database has processed payment #{last_sequence} of another \
+                 chain, so it skips the payments up to that number; see \"Frozen bridge\" in the runbook"
+            ));
         }
         Ok(())
     }

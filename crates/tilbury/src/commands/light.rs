@@ -1,5 +1,6 @@
 //! `tilbury light`
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -10,7 +11,7 @@ use tilbury_client::{
     limit_response_time, open_state_store, read_light_client, read_small_file, to_finality_rule, write_file_atomically,
 };
 use tilbury_light::{CheckpointFile, Conflict, LightClient, Recovery, Settings, Verified, VerifyError};
-use tilbury_types::{Address, AssetRecord, Proof, TransactionId, decode, encode};
+use tilbury_types::{Address, AssetRecord, Evidence, Proof, TransactionId, decode, encode};
 
 use super::client_arguments::{
     GatewayArguments, GenesisArguments, create_finality_parser, create_runtime, explain_error,
@@ -246,10 +247,12 @@ fn submit_evidence(conflict: &Conflict, gateway_url: String) -> anyhow::Result<(
 fn export_evidence(conflict: &Conflict, path: &Path, output: Output) -> anyhow::Result<()> {
     write_file_atomically(path, &encode(&(EVIDENCE_FORMAT_VERSION, conflict)))?;
     let [trusted, conflicting] = [&conflict.trusted, &conflict.conflicting].map(|claim| claim.header.compute_id());
+    let offenders: BTreeSet<_> = conflict.to_evidence().iter().flat_map(Evidence::get_offenders).collect();
+    let offender_lines: String = offenders.iter().map(|key| format!("\n  vote key {key} signed both")).collect();
     output.print_result(
-        &json!({ "trusted": trusted, "conflicting": conflicting }),
+        &json!({ "trusted": trusted, "conflicting": conflicting, "offenders": offenders }),
         format_args!(
-            "block {} at height {} conflicts with block {} at height {}; wrote {}",
+            "block {} at height {} conflicts with block {} at height {}; wrote {}{offender_lines}",
             conflicting.hash,
             conflicting.height,
             trusted.hash,

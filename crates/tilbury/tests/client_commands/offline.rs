@@ -77,7 +77,9 @@ fn conflicting_proof_files_freeze_the_state_and_yield_evidence() {
     );
     let [trusted, conflicting] = [chain, fork].map(|branch| branch.get_header(Height(1)).compute_id());
     let evidence = workspace.run_command("light export-evidence --state light.state --output conflict.evidence");
-    assert_eq!(evidence, [json!({ "trusted": trusted, "conflicting": conflicting })]);
+    let offenders = &evidence[0]["offenders"];
+    assert_ne!(offenders.as_array().unwrap().len(), 0);
+    assert_eq!(evidence, [json!({ "trusted": trusted, "conflicting": conflicting, "offenders": offenders })]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod deployment;
 mod faulty_peers;
 mod fencing;
+mod frozen_bridge;
 mod network;
 mod new_network;
 mod node;

@@ -23,7 +23,7 @@ pub(crate) struct Network<'a> {
     pub(crate) spare: Node<'a>,
     pub(crate) workspace: &'a Workspace,
     pub(crate) merchant: String,
-    _port_lease: PortLease,
+    pub(crate) port_lease: PortLease,
 }
 
 pub(crate) fn generate_account(workspace: &Workspace, file_name: &str) -> String {
@@ -65,7 +65,7 @@ impl<'a> Network<'a> {
         workspace.write_file("ceremony.toml", merge_toml(&merge_toml(CEREMONY, &settings), overrides));
         workspace.write_file("balances.csv", balances);
         let merchant = generate_account(workspace, "merchant.key");
-        Self { validators, gateway, spare, workspace, merchant, _port_lease: port_lease }
+        Self { validators, gateway, spare, workspace, merchant, port_lease }
     }
 
     /// Signs the registration of `node` with the peer address `address`, and returns the name of its file.

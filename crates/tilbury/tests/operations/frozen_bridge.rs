@@ -1,0 +1,108 @@
+//! The runbook's "Frozen bridge", on a chain that two of four validators fork by running twice.
+
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+
+use crate::network::{Network, generate_account, select_ports};
+use crate::node::{GATEWAY_CONFIG, Node, VALIDATOR_CONFIG, send_request};
+use crate::workspace::{Workspace, wait_until};
+
+/// Starts validators 0 to 2 with the gateway, and separately validator 3 with twins of validators 0 and 1 and another
+/// gateway. Returns the twins and that gateway.
+fn start_fork<'a>(network: &mut Network<'a>) -> [Node<'a>; 3] {
+    let create_node = |name, template, index| {
+        let node = Node::create(network.workspace, name, template, select_ports(&network.port_lease, index));
+        node.generate_key("network", "network.key");
+        node
+    };
+    let mut fork_nodes = [
+        create_node("twin-0", VALIDATOR_CONFIG, 4),
+        create_node("twin-1", VALIDATOR_CONFIG, 6),
+        create_node("fork-gateway", GATEWAY_CONFIG, 7),
+    ];
+    for (index, twin) in fork_nodes[..2].iter().enumerate() {
+        twin.set_config(&format!("vote_key_file = '../validator-{index}/vote.key'"));
+        twin.run_command("node --init");
+    }
+    let main_nodes = network.validators[..3].iter().chain([&network.gateway]);
+    let main_keys: Vec<_> = main_nodes.map(|node| node.show_key("network.key")).collect();
+    for node in fork_nodes.iter().chain([&network.validators[3]]) {
+        node.set_config(&format!("testing.conditions.blocked_peers = {main_keys:?}"));
+    }
+    fork_nodes.iter_mut().for_each(Node::start_process);
+    network.start_nodes();
+    fork_nodes[2].wait_for_blocks(2);
+    fork_nodes
+}
+
+fn select_events(lines: &[Value], event: &str) -> Vec<Value> {
+    lines.iter().filter(|line| line["event"] == event).map(|line| json!([line["sequence"], line["amount"]])).collect()
+}
+
+#[test]
+fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
+    let workspace = Workspace::create();
+    // Without a handoff, both chains keep the same validator set.
+    let mut network = Network::assemble_traced(&workspace, "parameters.epoch_length = 10000", "");
+    let fork_nodes = start_fork(&mut network);
+    let (url, fork_url) = (network.gateway.get_gateway_url(), fork_nodes[2].get_gateway_url());
+    let (address, operator) = (&network.merchant, generate_account(&workspace, "operator.key"));
+    let pay_bridge = |url: &str, arguments: &str| {
+        let chain = format!("--genesis genesis.json --gateway {url}");
+        workspace.run_command(&format!("transfer {chain} --key payer.key --to {address} --asset USD {arguments}"));
+    };
+    pay_bridge(&url, "--amount 1 --partner-address DE-1");
+    (0..2).for_each(|_| pay_bridge(&fork_url, "--amount 500 --partner-address DE-2"));
+    let bridge = format!("bridge --genesis genesis.json --state partner.db --address {address} --operator {operator}");
+    workspace.run_command(&format!("{bridge} --gateway {fork_url} --until-sequence 2"));
+    let (database, export) =
+        (workspace.read_file("partner.db"), "light export-evidence --state partner.db --output conflict.evidence");
+    // A gateway that finalizes several blocks at once holds no certificate for the lower ones.
+    wait_until("a cross-check finds two certificates for one height", || {
+        workspace.write_file("partner.db", &database);
+        let error = workspace.run_failing_command(&format!("{bridge} --gateway {fork_url},{url} --cross-check"));
+        assert!(error.starts_with("client is frozen"), "{error}");
+        workspace.run_command(export)[0]["offenders"] != json!([])
+    });
+
+    // Step 2: the two validators that signed both blocks are slashed.
+    let mut offenders = [0, 1].map(|index| network.validators[index].show_key("vote.key"));
+    offenders.sort();
+    let evidence = workspace.run_command(&format!("{export} --gateway {url}")).remove(0);
+    assert_eq!(evidence["offenders"], json!(offenders));
+    for node in &network.validators[..2] {
+        wait_until("the offender is jailed", || network.fetch_candidate(node)["is_jailed"] == true);
+    }
+
+    // Step 4: both payouts are from the abandoned chain.
+    let records = workspace.run_command("payments --genesis genesis.json --state partner.db");
+    assert_eq!(select_events(&records, "paid"), [json!([1, "500.00"]), json!([2, "500.00"])]);
+    let frozen_height = evidence["trusted"]["height"].as_u64().unwrap();
+    network.gateway.wait_for_status("is above the bridge", |status| status.finalized.height.0 > frozen_height + 8);
+    for record in &records {
+        let (_, body) = send_request(&format!("{url}/v1/blocks/{}", record["height"]), None).unwrap();
+        assert_ne!(serde_json::from_slice::<Value>(&body).unwrap()["hash"].as_str().unwrap(), record["block_hash"]);
+    }
+
+    // Step 5.
+    workspace.run_command("light init --state recovery.state --genesis genesis.json");
+    workspace.run_command(&format!("light sync --state recovery.state --gateway {url}"));
+    workspace
+        .run_command("light create-checkpoint --state recovery.state --key operator.key --output today.checkpoint");
+    workspace.run_command("light import-checkpoint --state partner.db today.checkpoint");
+    let mut command = workspace.build_command(&format!("{bridge} --gateway {url} --until-current"));
+    let log = String::from_utf8(command.stdout(Stdio::null()).output().unwrap().stderr).unwrap();
+    assert!(log.contains("the lane's counter is 1, but this database has processed payment #2"), "{log}");
+
+    // Step 6: a filler transfer uses up the second sequence number, and the first is settled by hand.
+    pay_bridge(&url, "--amount 0.01");
+    let terminal = format!("terminal --genesis genesis.json --gateway {url} --state unpaid.db --address {address}");
+    let unpaid = workspace.run_command(&format!("{terminal} --first-sequence 1 --until-sequence 2"));
+    assert_eq!(select_events(&unpaid, "parked"), [json!([1, "1.00"]), json!([2, "0.01"])]);
+
+    // Step 7.
+    pay_bridge(&url, "--amount 3 --partner-address DE-3");
+    let lines = workspace.run_command(&format!("{bridge} --gateway {url} --until-sequence 3"));
+    assert_eq!(select_events(&lines, "paid"), [json!([3, "3.00"])]);
+}
