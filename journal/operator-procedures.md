@@ -70,6 +70,15 @@ running twice, with one gateway on each side. Freezing and the import worked. Th
 - The import refused a checkpoint below the bridge's height, which the runbook did not mention.
 - `export-evidence` did not name the offenders, and a second submission failed with a message that looked like bad evidence.
 
+## Alerts and the systemd unit
+
+Prometheus 2.42 loaded the two example files, and scraped a devnet of four validators and a gateway. No alert was pending while it
+was healthy. After two validators were killed, `TilburyFinalityStalled` fired in 26 s, and `TilburyNodeDown` and
+`TilburyQuorumAtRisk` had fired 45 s later. All three had ended 20 s after the restart.
+
+`systemd-analyze verify` exits with 0 for a misspelled key, so `scripts/check-deployment` fails on its messages too. The unit has
+not run under systemd.
+
 ## Wrong guesses
 
 - The first pruning test compared a validator's log with a follower's, and failed at 51,092 bytes against a bound of 50,563. A

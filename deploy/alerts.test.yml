@@ -1,0 +1,214 @@
+# promtool test rules deploy/alerts.test.yml
+# In each case, the alert must fire for the instance `faulty` and not for the instance `healthy`.
+rule_files:
+  - alerts.yml
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{instance="faulty", job="tilbury"}', values: 0x30 }
+      - { series: 'up{instance="healthy", job="tilbury"}', values: 1x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyNodeDown
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical, job: tilbury }
+            exp_annotations:
+              summary: The node does not answer. Its last log line names the cause.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_finalized_age_milliseconds{instance="faulty"}', values: 9001x30 }
+      - { series: 'tilbury_finalized_age_milliseconds{instance="healthy"}', values: 9000x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyFinalityStalled
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: No block became final for 12 slots. See "Stalled chain" in the runbook.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_finality_lag_blocks{instance="faulty"}', values: 4x30 }
+      - { series: 'tilbury_finality_lag_blocks{instance="healthy"}', values: 3x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyFinalityLag
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The head is more than 3 blocks above the finalized block.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_reachable_stake{instance="faulty"}', values: 33x30 }
+      - { series: 'tilbury_total_stake{instance="faulty"}', values: 45x30 }
+      - { series: 'tilbury_reachable_stake{instance="healthy"}', values: 34x30 }
+      - { series: 'tilbury_total_stake{instance="healthy"}', values: 45x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyQuorumAtRisk
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: Less than 75% of the stake is reachable. Postpone restarts.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_caught_up{instance="faulty"}', values: 0x30 }
+      - { series: 'tilbury_caught_up{instance="healthy"}', values: 0x4 1x25 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyNotCaughtUp
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The node is behind its peers, or reaches no quorum.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_synced_from_expired_state{instance="faulty"}', values: 1x30 }
+      - { series: 'tilbury_synced_from_expired_state{instance="healthy"}', values: 0x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburySyncedFromExpiredState
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The node's chain needs a second source. See "Sync from an expired state" in the runbook.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_duplicate_vote_key{instance="faulty"}', values: 1x30 }
+      - { series: 'tilbury_duplicate_vote_key{instance="healthy"}', values: 0x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyDuplicateVoteKey
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: Another process uses this vote key. See "Leaked key" in the runbook.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_fenced{instance="faulty"}', values: 1x30 }
+      - { series: 'tilbury_fenced{instance="healthy"}', values: 0x9 1x6 0x14 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyFenced
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: The fence has lasted for more than two terms. See "Lost disk" in the runbook.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_missed_votes_total{instance="faulty"}', values: 0+5x30 }
+      - { series: 'tilbury_missed_votes_total{instance="healthy"}', values: 0+3x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyMissedVotes
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: This validator missed more than 5% of its votes.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_missed_slots_total{instance="faulty"}', values: 0+5x30 }
+      - { series: 'tilbury_caught_up{instance="faulty"}', values: 1x30 }
+      - { series: 'tilbury_missed_slots_total{instance="healthy"}', values: 0+5x30 }
+      - { series: 'tilbury_caught_up{instance="healthy"}', values: 0x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyMissedSlots
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: More than 5% of the chain's slots have no block.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_seated{instance="faulty"}', values: 1x30 }
+      - { series: 'tilbury_candidate_ready{instance="faulty"}', values: 0x30 }
+      - { series: 'tilbury_seated{instance="healthy"}', values: 0x30 }
+      - { series: 'tilbury_candidate_ready{instance="healthy"}', values: 0x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyCandidateNotReady
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: This term's checkpoint signature is not on chain, so the seat can be lost.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_candidate_jailed{instance="faulty"}', values: 1x30 }
+      - { series: 'tilbury_candidate_jailed{instance="healthy"}', values: 0x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyJailed
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: critical }
+            exp_annotations:
+              summary: The validator was slashed. See "Jailed validator" in the runbook.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_evidence_total{instance="faulty"}', values: 0x10 1x20 }
+      - { series: 'tilbury_evidence_total{instance="healthy"}', values: 1x10 0x20 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyEquivocation
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: This node saw a validator sign conflicting statements.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_clock_offset_milliseconds{instance="faulty"}', values: -101x30 }
+      - { series: 'tilbury_clock_offset_milliseconds{instance="healthy"}', values: 100x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyClockOffset
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The clock differs from the proposers' by more than 100 ms.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_fsync_seconds_bucket{instance="faulty", le="0.05"}', values: 0+95x30 }
+      - { series: 'tilbury_fsync_seconds_bucket{instance="faulty", le="0.1"}', values: 0+100x30 }
+      - { series: 'tilbury_fsync_seconds_bucket{instance="faulty", le="+Inf"}', values: 0+100x30 }
+      - { series: 'tilbury_fsync_seconds_bucket{instance="healthy", le="0.05"}', values: 0+100x30 }
+      - { series: 'tilbury_fsync_seconds_bucket{instance="healthy", le="0.1"}', values: 0+100x30 }
+      - { series: 'tilbury_fsync_seconds_bucket{instance="healthy", le="+Inf"}', values: 0+100x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburySlowDisk
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The p99 of fsync is above 50 ms, which delays every vote.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_network_dropped_frames_total{instance="faulty", channel="bulk"}', values: 0+1x30 }
+      - { series: 'tilbury_network_dropped_frames_total{instance="healthy", channel="bulk"}', values: 0x10 9x20 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyDroppedFrames
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning, channel: bulk }
+            exp_annotations:
+              summary: A peer's send queue is full.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_mempool_backlog_transactions{instance="faulty"}', values: 100001x30 }
+      - { series: 'tilbury_mempool_backlog_transactions{instance="healthy"}', values: 100000x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyBacklog
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: Transactions arrive faster than blocks include them.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_gateway_refusals_total{instance="faulty", code="overloaded"}', values: 0+1x30 }
+      - { series: 'tilbury_gateway_refusals_total{instance="healthy", code="overloaded"}', values: 7x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyGatewayOverloaded
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning, code: overloaded }
+            exp_annotations:
+              summary: The gateway refuses clients. Add a gateway.
