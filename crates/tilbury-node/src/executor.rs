@@ -111,7 +111,6 @@ impl Executor {
             self.ledger.discard_blocks(&[executed.id.hash]);
             return Err(reason);
         }
-        batches.iter().for_each(|pooled| pooled.mark_executed());
         metrics::histogram!("tilbury_execution_seconds").record(duration);
         let duration_us = duration.as_micros() as u64;
         self.context.trace.record_event(TraceEvent::Executed { block: executed.id, duration_us });

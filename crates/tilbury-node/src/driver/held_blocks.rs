@@ -8,7 +8,7 @@ use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::StoredBlock;
 use tilbury_types::{Block, Hash, NetworkKey};
 
-use crate::mempool::PooledBatch;
+use crate::mempool::{BatchClaim, PooledBatch};
 
 /// Time after a block's arrival in which its missing batches are assumed to be in transit.
 const FIRST_REQUEST_DELAY_MS: u64 = 60;
@@ -29,7 +29,7 @@ struct Fetch {
 pub(super) struct HeldBlock {
     pub(super) block: Arc<Block>,
     pub(super) executed: Option<Arc<ExecutedBlock>>,
-    batches: HashMap<Hash, Arc<PooledBatch>>,
+    batches: HashMap<Hash, BatchClaim>,
     /// How often the block names each digest.
     digest_counts: HashMap<Hash, usize>,
     /// Number of the block's transactions that `batches` holds, with every repetition.
@@ -45,18 +45,19 @@ impl HeldBlock {
 
     fn insert_batch(&mut self, pooled: Arc<PooledBatch>) {
         let (digest, transaction_count) = (pooled.batch.get_digest(), pooled.get_transaction_count());
-        if self.batches.insert(digest, pooled).is_none() {
+        if self.batches.insert(digest, BatchClaim::new(pooled)).is_none() {
             self.transaction_count += transaction_count * self.digest_counts.get(&digest).unwrap_or(&0);
         }
     }
 
     /// Returns the batches in execution order. All of them must be held.
     pub(super) fn list_batches(&self) -> Vec<Arc<PooledBatch>> {
-        self.block.body.batch_digests.iter().map(|digest| self.batches[digest].clone()).collect()
+        self.block.body.batch_digests.iter().map(|digest| self.batches[digest].get_pooled().clone()).collect()
     }
 
     pub(super) fn to_stored(&self) -> StoredBlock {
-        let batches = self.block.body.batch_digests.iter().map(|digest| self.batches[digest].batch.clone());
+        let batches =
+            self.block.body.batch_digests.iter().map(|digest| self.batches[digest].get_pooled().batch.clone());
         StoredBlock { block: (*self.block).clone(), batches: batches.collect() }
     }
 }

@@ -1,8 +1,7 @@
 //! Turns accepted transactions into batches, broadcasts them, and repeats those that no block takes.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -13,23 +12,17 @@ use tilbury_types::{Batch, BatchEntry, MAX_BATCH_TRANSACTION_COUNT, NetworkKey, 
 use super::PooledBatch;
 use super::flush_schedule::FlushSchedule;
 use super::gossip::BulkMessage;
+use super::unsettled::{Route, UnsettledBatches};
 use crate::clock::get_time_ms;
 use crate::context::Context;
 
-/// Size from which a validator broadcasts a batch on this node's behalf. That adds a nearby hop and a verification, and
-/// spreads the upload of a busy node over the validators. A batch that a relay drops is repeated without one.
-const MIN_RELAYED_COUNT: usize = 192;
 /// Round trip by which a relay may be more distant than the nearest eighth of the validators.
 const RELAY_ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(20);
 /// Number of slots from a batch's broadcast to the final block whose lack of it causes another broadcast.
 const REPEAT_SLOT_COUNT: u64 = 2;
-/// Rate limit of those broadcasts. Under overload a batch waits without being lost, and repeating all would add load.
-const REPEATED_TRANSACTIONS_PER_MS: u64 = 2;
-/// Time for which unused rate accumulates.
-const MAX_REPEAT_BURST_MS: u64 = 100;
 
 pub(super) async fn broadcast_batches(context: Arc<Context>) {
-    let mut batcher = Batcher { context: &context, unconfirmed: VecDeque::new(), next_repeat_ms: 0 };
+    let mut batcher = Batcher { context: &context, unsettled: UnsettledBatches::default() };
     let (mempool, own_key) = (&context.mempool, context.status.borrow().network_key);
     let mut schedule = FlushSchedule::default();
     loop {
@@ -39,7 +32,8 @@ pub(super) async fn broadcast_batches(context: Arc<Context>) {
             batcher.send_batch(entries.by_ref().take(MAX_BATCH_TRANSACTION_COUNT).collect(), now_ms);
         }
         batcher.repeat_batches(now_ms);
-        mempool.backlog_count.store(mempool.batches.lock().pool.count_backlog_of(&own_key), Ordering::Relaxed);
+        let pooled_count = mempool.batches.lock().pool.count_backlog_of(&own_key);
+        mempool.backlog_count.store(pooled_count.max(batcher.unsettled.count_backlog()), Ordering::Relaxed);
         let deadline_ms = find_next_deadline_ms(&context, now_ms);
         let next_time_ms = now_ms + schedule.compute_interval_ms(now_ms, deadline_ms);
         // Tokio rounds a sleep up to its next millisecond tick.
@@ -76,43 +70,38 @@ fn choose_relay(context: &Context) -> Option<NetworkKey> {
 
 struct Batcher<'a> {
     context: &'a Context,
-    /// This node's batches with the time of their last broadcast, oldest first. The pool bounds their number.
-    unconfirmed: VecDeque<(u64, Weak<PooledBatch>)>,
-    /// The time from which the rate limit allows the next repetition.
-    next_repeat_ms: u64,
+    unsettled: UnsettledBatches,
 }
 
 impl Batcher<'_> {
     fn send_batch(&mut self, entries: Vec<BatchEntry>, now_ms: u64) {
         let batch = Batch::new(entries).expect("the chunk size is a valid batch size");
+        let pooled = PooledBatch::new(batch, self.context.status.borrow().network_key, now_ms);
+        pooled.mark_valid();
+        self.transmit_batch(Route::choose_for(&pooled), &pooled.batch);
+        self.unsettled.push_batch(self.context.mempool.insert_batch(pooled, false), now_ms);
+    }
+
+    fn transmit_batch(&self, route: Route, batch: &Batch) {
         let network = &self.context.network;
-        match (batch.get_entries().len() >= MIN_RELAYED_COUNT).then(|| choose_relay(self.context)).flatten() {
+        match (route == Route::Relay).then(|| choose_relay(self.context)).flatten() {
             Some(relay) => {
                 network.send(relay, Channel::Bulk, BulkMessage::RelayRequest(batch.as_bytes().into()).to_payload())
             }
-            None => network.broadcast(Channel::Bulk, BulkMessage::from_batch(&batch).to_payload()),
+            None => network.broadcast(Channel::Bulk, BulkMessage::from_batch(batch).to_payload()),
         }
-        let pooled = Arc::new(PooledBatch::new(batch, self.context.status.borrow().network_key, now_ms));
-        pooled.mark_valid();
-        self.unconfirmed.push_back((now_ms, Arc::downgrade(&pooled)));
-        self.context.mempool.insert_batch(pooled, false);
     }
 
-    /// Repeats batches that were lost in a partition or a restart. A batch is lost, and not merely waiting, if blocks
-    /// of later slots are final.
+    /// Repeats batches that were lost in a partition, a restart or an eviction. A batch can be lost, and not merely in
+    /// transit, if blocks of later slots are final.
     fn repeat_batches(&mut self, now_ms: u64) {
         let parameters = &self.context.genesis.parameters;
         let finalized_time_ms = parameters.get_slot_start_ms(self.context.status.borrow().finalized_slot);
         let last_due_time_ms = finalized_time_ms.saturating_sub(REPEAT_SLOT_COUNT * parameters.slot_duration_ms);
-        for _ in 0..self.unconfirmed.len() {
-            let is_due = |entry: &mut (u64, _)| entry.0 < last_due_time_ms && self.next_repeat_ms <= now_ms;
-            let Some((_, batch)) = self.unconfirmed.pop_front_if(is_due) else { break };
-            if let Some(pooled) = batch.upgrade().filter(|pooled| !pooled.is_executed()) {
-                self.context.network.broadcast(Channel::Bulk, BulkMessage::from_batch(&pooled.batch).to_payload());
-                self.unconfirmed.push_back((now_ms, batch));
-                let duration_ms = pooled.get_transaction_count() as u64 / REPEATED_TRANSACTIONS_PER_MS;
-                self.next_repeat_ms = self.next_repeat_ms.max(now_ms.saturating_sub(MAX_REPEAT_BURST_MS)) + duration_ms;
-            }
+        for (route, pooled) in self.unsettled.take_repetitions(last_due_time_ms, now_ms) {
+            metrics::counter!("tilbury_mempool_repeated_transactions_total")
+                .increment(pooled.get_transaction_count() as u64);
+            self.transmit_batch(route, &pooled.batch);
         }
     }
 }

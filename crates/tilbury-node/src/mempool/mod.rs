@@ -11,8 +11,10 @@ mod flush_schedule;
 mod gossip;
 mod operations;
 mod pool;
+mod request_quota;
 mod signatures;
 mod submission;
+mod unsettled;
 mod verifier;
 
 use std::collections::HashSet;
@@ -29,14 +31,14 @@ pub(crate) use self::gossip::request_batches;
 use self::operations::OperationPool;
 pub(crate) use self::operations::{submit_client_operation, submit_own_operation};
 use self::pool::BatchPool;
-pub(crate) use self::pool::PooledBatch;
+pub(crate) use self::pool::{BatchClaim, PooledBatch};
 pub(crate) use self::submission::submit_transactions;
 pub(crate) use self::verifier::{verify_group, verify_partial_group};
 use crate::NodeError;
 use crate::clock::get_time_ms;
 use crate::context::Context;
 
-/// Number of full blocks that the pool can hold.
+/// Number of full blocks that the pool can hold in addition to the unfinalized blocks.
 const POOL_BLOCK_COUNT: usize = 5;
 /// Maximum number of threads that verify batches, and of concurrent verifications of large submissions.
 const MAX_VERIFIER_COUNT: usize = 4;
@@ -75,18 +77,22 @@ impl Mempool {
         }
     }
 
-    fn insert_batch(&self, pooled: Arc<PooledBatch>, needs_verification: bool) {
+    /// See [`BatchPool::insert_batch`].
+    fn insert_batch(&self, pooled: PooledBatch, needs_verification: bool) -> Arc<PooledBatch> {
         let mut batches = self.batches.lock();
-        batches.pool.insert_batch(&pooled, needs_verification);
+        let pooled = batches.pool.insert_batch(Arc::new(pooled), needs_verification);
         if batches.awaited_digests.remove(&pooled.batch.get_digest()) {
             // The driver has ended if the node is stopping.
-            let _ = self.awaited_batches.send(pooled);
+            let _ = self.awaited_batches.send(pooled.clone());
         }
-        let is_due = needs_verification && batches.pool.is_verification_due(verifier::VERIFICATION_GROUP_SIZE);
-        drop(batches);
-        if is_due {
-            self.unverified_signal.notify_one();
-        }
+        pooled
+    }
+
+    /// Returns whether another copy of the batch `digest` would have no effect.
+    fn is_redundant(&self, digest: &Hash, needs_verification: bool) -> bool {
+        let batches = self.batches.lock();
+        !batches.awaited_digests.contains(digest)
+            && batches.pool.find_sufficient_copy(digest, needs_verification).is_some()
     }
 
     /// Wraps the `batches` of a block from disk, and serves them to peers for as long as the result is held.
@@ -139,7 +145,7 @@ impl Mempool {
         self.batches.lock().pool.clear_batches();
     }
 
-    /// Returns the number of pending transactions that no executed block contains.
+    /// Returns the number of pending transactions that no block names.
     pub(crate) fn count_backlog(&self) -> usize {
         self.batches.lock().pool.count_backlog()
     }

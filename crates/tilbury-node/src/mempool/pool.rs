@@ -3,7 +3,7 @@
 //! Verification, block building and eviction treat origins equally, so one peer cannot displace another's batches.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 
 use tilbury_types::{Batch, Hash, MAX_BLOCK_BATCH_COUNT, MAX_VALIDITY_MS, NetworkKey};
@@ -27,12 +27,14 @@ pub(crate) struct PooledBatch {
     pub(crate) needs_relay: bool,
     has_valid_signatures: OnceLock<bool>,
     was_queued_for_verification: AtomicBool,
-    is_executed: AtomicBool,
+    /// Number of [`BatchClaim`]s.
+    claim_count: AtomicUsize,
+    is_final: AtomicBool,
 }
 
 impl PooledBatch {
     pub(crate) fn new(batch: impl Into<Arc<Batch>>, origin: NetworkKey, arrival_ms: u64) -> Self {
-        let (has_valid_signatures, was_queued_for_verification, is_executed) = Default::default();
+        let (has_valid_signatures, was_queued_for_verification, claim_count, is_final) = Default::default();
         Self {
             batch: batch.into(),
             origin,
@@ -40,7 +42,8 @@ impl PooledBatch {
             needs_relay: false,
             has_valid_signatures,
             was_queued_for_verification,
-            is_executed,
+            claim_count,
+            is_final,
         }
     }
 
@@ -68,13 +71,39 @@ impl PooledBatch {
         self.has_valid_signatures.get_or_init(|| true);
     }
 
-    /// Records that an executed block names this batch.
-    pub(crate) fn mark_executed(&self) {
-        self.is_executed.store(true, Ordering::Relaxed);
+    /// Returns the number of transactions, or zero while a block names this batch.
+    pub(super) fn get_backlog_count(&self) -> usize {
+        let is_in_block = self.is_final() || self.claim_count.load(Ordering::Relaxed) > 0;
+        if is_in_block { 0 } else { self.get_transaction_count() }
     }
 
-    pub(crate) fn is_executed(&self) -> bool {
-        self.is_executed.load(Ordering::Relaxed)
+    pub(super) fn is_final(&self) -> bool {
+        self.is_final.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether no transaction that was valid at the batch's arrival is valid at `now_ms`.
+    pub(super) fn is_expired(&self, now_ms: u64) -> bool {
+        self.arrival_ms + MAX_VALIDITY_MS < now_ms
+    }
+}
+
+/// An unfinalized block's reference to a batch. The batch is backlog again when its last claim is dropped.
+pub(crate) struct BatchClaim(Arc<PooledBatch>);
+
+impl BatchClaim {
+    pub(crate) fn new(pooled: Arc<PooledBatch>) -> Self {
+        pooled.claim_count.fetch_add(1, Ordering::Relaxed);
+        Self(pooled)
+    }
+
+    pub(crate) fn get_pooled(&self) -> &Arc<PooledBatch> {
+        &self.0
+    }
+}
+
+impl Drop for BatchClaim {
+    fn drop(&mut self) {
+        self.0.claim_count.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -87,8 +116,8 @@ struct OriginQueue {
 }
 
 impl OriginQueue {
-    fn count_unexecuted(&self) -> usize {
-        self.pending.iter().filter(|pooled| !pooled.is_executed()).map(|pooled| pooled.get_transaction_count()).sum()
+    fn count_backlog(&self) -> usize {
+        self.pending.iter().map(|pooled| pooled.get_backlog_count()).sum()
     }
 }
 
@@ -102,7 +131,7 @@ pub(crate) struct BatchPool {
 }
 
 impl BatchPool {
-    /// Creates a pool that holds at most `max_transaction_count` pending transactions.
+    /// Creates a pool that holds at most `max_transaction_count` transactions that no block names.
     pub(crate) fn new(max_transaction_count: usize) -> Self {
         Self { batches: HashMap::new(), queues: BTreeMap::new(), recent_blocks: VecDeque::new(), max_transaction_count }
     }
@@ -124,19 +153,24 @@ impl BatchPool {
         self.batches.insert(pooled.batch.get_digest(), Arc::downgrade(pooled));
     }
 
-    /// Adds `pooled` unless its digest is present. A full pool drops the newest batches of its largest origin.
+    /// Returns the copy of the batch `digest` that makes a further copy redundant.
     ///
     /// A copy that will never be verified, and so never proposed, does not count as present for one that will.
-    pub(crate) fn insert_batch(&mut self, pooled: &Arc<PooledBatch>, needs_verification: bool) {
-        let is_sufficient = |copy: Arc<PooledBatch>| {
+    pub(crate) fn find_sufficient_copy(&self, digest: &Hash, needs_verification: bool) -> Option<Arc<PooledBatch>> {
+        self.get_batch(digest).filter(|copy| {
             !needs_verification
                 || copy.get_validity().is_some()
                 || copy.was_queued_for_verification.load(Ordering::Relaxed)
-        };
-        if self.get_batch(&pooled.batch.get_digest()).is_some_and(is_sufficient) {
-            return;
+        })
+    }
+
+    /// Adds `pooled` unless it is redundant, and returns the copy that [`Self::get_batch`] finds from now on. A full
+    /// pool drops the newest batches of its largest origin.
+    pub(crate) fn insert_batch(&mut self, pooled: Arc<PooledBatch>, needs_verification: bool) -> Arc<PooledBatch> {
+        if let Some(copy) = self.find_sufficient_copy(&pooled.batch.get_digest(), needs_verification) {
+            return copy;
         }
-        self.index_batch(pooled);
+        self.index_batch(&pooled);
         let queue = self.queues.entry(pooled.origin).or_default();
         queue.transaction_count += pooled.get_transaction_count();
         queue.pending.push_back(pooled.clone());
@@ -144,12 +178,16 @@ impl BatchPool {
             pooled.was_queued_for_verification.store(true, Ordering::Relaxed);
             queue.unverified.push_back(pooled.clone());
         }
-        while self.sum_queues(|queue| queue.transaction_count) > self.max_transaction_count {
-            self.evict_from_largest(|queue| queue.transaction_count);
+        // The first sum is an upper bound of the second, and takes no time per batch.
+        while self.sum_queues(|queue| queue.transaction_count) > self.max_transaction_count
+            && self.count_backlog() > self.max_transaction_count
+        {
+            self.evict_from_largest(OriginQueue::count_backlog);
         }
         if self.sum_queues(|queue| queue.pending.len()) > MAX_PENDING_BATCH_COUNT {
             self.evict_from_largest(|queue| queue.pending.len());
         }
+        pooled
     }
 
     fn sum_queues(&self, get_size: impl Fn(&OriginQueue) -> usize) -> usize {
@@ -161,10 +199,12 @@ impl BatchPool {
         let Some(evicted) = queue.pending.pop_back() else { return };
         queue.unverified.pop_back_if(|last| Arc::ptr_eq(last, &evicted));
         queue.transaction_count -= evicted.get_transaction_count();
+        metrics::counter!("tilbury_mempool_evicted_transactions_total")
+            .increment(evicted.get_transaction_count() as u64);
     }
 
     /// Returns whether the unverified batches hold `transaction_count` transactions, or one of them awaits its relay.
-    pub(crate) fn is_verification_due(&self, transaction_count: usize) -> bool {
+    pub(crate) fn has_unverified_group(&self, transaction_count: usize) -> bool {
         let mut unverified_count = 0;
         self.queues.values().flat_map(|queue| &queue.unverified).any(|pooled| {
             unverified_count += pooled.get_unverified_count();
@@ -213,36 +253,39 @@ impl BatchPool {
         selected.collect()
     }
 
-    /// Returns the number of pending transactions that no executed block contains.
+    /// Returns the number of pending transactions that no block names.
     pub(crate) fn count_backlog(&self) -> usize {
-        self.sum_queues(OriginQueue::count_unexecuted)
+        self.sum_queues(OriginQueue::count_backlog)
     }
 
     /// Returns the number of transactions that [`Self::select_batches`] takes up to the last one of `origin`.
     ///
     /// Origins take turns, so no other origin counts for more than `origin` itself, whatever it sends.
     pub(crate) fn count_backlog_of(&self, origin: &NetworkKey) -> usize {
-        let origin_count = self.queues.get(origin).map_or(0, OriginQueue::count_unexecuted);
-        self.sum_queues(|queue| queue.count_unexecuted().min(origin_count))
+        let origin_count = self.queues.get(origin).map_or(0, OriginQueue::count_backlog);
+        self.sum_queues(|queue| queue.count_backlog().min(origin_count))
     }
 
     /// Ends the pending state of `final_batches`, of invalid batches, and of batches that have expired at `now_ms`.
     pub(crate) fn finalize_batches(&mut self, final_batches: Vec<Arc<PooledBatch>>, now_ms: u64) {
         let final_digests: HashSet<Hash> = final_batches.iter().map(|pooled| pooled.batch.get_digest()).collect();
         let is_pending = |pooled: &Arc<PooledBatch>| {
-            let is_expired = pooled.arrival_ms + MAX_VALIDITY_MS < now_ms;
-            !is_expired && pooled.get_validity() != Some(false) && !final_digests.contains(&pooled.batch.get_digest())
+            let is_final = final_digests.contains(&pooled.batch.get_digest());
+            pooled.is_final.fetch_or(is_final, Ordering::Relaxed);
+            !is_final && !pooled.is_expired(now_ms) && pooled.get_validity() != Some(false)
         };
         self.queues.retain(|_, queue| {
             queue.unverified.retain(is_pending);
             for removed in queue.pending.iter().filter(|pooled| !is_pending(pooled)) {
-                removed.mark_executed();
                 queue.transaction_count -= removed.get_transaction_count();
             }
             queue.pending.retain(is_pending);
             !queue.pending.is_empty()
         });
-        final_batches.iter().for_each(|pooled| self.index_batch(pooled));
+        for pooled in &final_batches {
+            pooled.is_final.store(true, Ordering::Relaxed);
+            self.index_batch(pooled);
+        }
         self.recent_blocks.push_back(final_batches);
         while self.recent_blocks.len() > MAX_RECENT_BLOCK_COUNT || self.count_recent() > MAX_RECENT_TRANSACTION_COUNT {
             self.recent_blocks.pop_front();
@@ -262,7 +305,7 @@ mod tests {
     fn insert_valid(pool: &mut BatchPool, origin: u8, salts: std::ops::Range<u64>) -> Arc<PooledBatch> {
         let pooled =
             Arc::new(PooledBatch::new(Batch::new(build_entries(0, salts)).unwrap(), NetworkKey([origin; 32]), 0));
-        pool.insert_batch(&pooled, false);
+        pool.insert_batch(pooled.clone(), false);
         pooled.mark_valid();
         pooled
     }
@@ -293,6 +336,16 @@ mod tests {
     }
 
     #[test]
+    fn batches_of_unfinalized_blocks_cause_no_eviction() {
+        let mut pool = BatchPool::new(4);
+        let claim = BatchClaim::new(insert_valid(&mut pool, 1, 0..4));
+        insert_valid(&mut pool, 1, 4..8);
+        assert_eq!(pool.count_backlog(), 4);
+        drop(claim);
+        assert_eq!(pool.count_backlog(), 8);
+    }
+
+    #[test]
     fn batch_outside_the_queues_is_served_while_a_block_holds_it() {
         let mut pool = BatchPool::new(1);
         let evicted = insert_valid(&mut pool, 1, 0..2);
@@ -307,7 +360,7 @@ mod tests {
         let mut pool = BatchPool::new(100);
         insert_valid(&mut pool, 1, 0..20);
         insert_valid(&mut pool, 2, 20..23);
-        insert_valid(&mut pool, 2, 23..28).mark_executed();
+        let _claim = BatchClaim::new(insert_valid(&mut pool, 2, 23..28));
         assert_eq!([1, 2, 3].map(|origin| pool.count_backlog_of(&NetworkKey([origin; 32]))), [23, 6, 0]);
     }
 
@@ -315,7 +368,7 @@ mod tests {
     fn unverified_batch_is_not_selected() {
         let mut pool = BatchPool::new(9);
         let pooled = Arc::new(PooledBatch::new(Batch::new(build_entries(0, 0..2)).unwrap(), NetworkKey::ZERO, 0));
-        pool.insert_batch(&pooled, true);
+        pool.insert_batch(pooled, true);
         assert_eq!(pool.select_batches(&HashSet::new(), 9).len(), 0);
         assert!(pool.take_unverified(1)[0].verify_signatures());
         assert_eq!(pool.select_batches(&HashSet::new(), 9).len(), 1);
@@ -326,7 +379,7 @@ mod tests {
         let (mut pool, batch) = (BatchPool::new(9), Arc::new(Batch::new(build_entries(0, 0..2)).unwrap()));
         for (origin, needs_verification) in [(1, false), (2, true), (3, true)] {
             pool.insert_batch(
-                &Arc::new(PooledBatch::new(batch.clone(), NetworkKey([origin; 32]), 0)),
+                Arc::new(PooledBatch::new(batch.clone(), NetworkKey([origin; 32]), 0)),
                 needs_verification,
             );
         }
@@ -341,7 +394,7 @@ mod tests {
         let mut pool = BatchPool::new(9);
         let pooled = insert_valid(&mut pool, 1, 0..2);
         pool.finalize_batches(vec![pooled.clone()], 0);
-        pool.insert_batch(&pooled, false);
+        pool.insert_batch(pooled.clone(), false);
         assert!(pool.get_batch(&pooled.batch.get_digest()).is_some());
         assert_eq!(pool.select_batches(&HashSet::new(), 9).len(), 0);
     }

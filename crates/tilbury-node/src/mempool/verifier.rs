@@ -10,32 +10,43 @@ use tilbury_consensus::rank_proposers;
 
 use super::PooledBatch;
 use super::gossip::relay_batch;
+use super::pool::BatchPool;
 use super::signatures::are_signatures_valid;
 use crate::clock::get_time_ms;
 use crate::context::Context;
 use crate::{NodeError, telemetry};
 
 /// Number of signatures from which a larger group is little cheaper per signature.
-pub(super) const VERIFICATION_GROUP_SIZE: usize = 512;
+const VERIFICATION_GROUP_SIZE: usize = 512;
 /// Number of signatures from which a group takes no further batch, so that the other threads share a backlog.
 const MAX_GROUP_SIZE: usize = 2048;
 /// Time after which an idle thread checks whether the node has stopped.
 pub(super) const STOP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns whether this node is the first in line to propose in the next slot.
-pub(super) fn is_next_proposer(context: &Context) -> bool {
+fn is_next_proposer(context: &Context) -> bool {
     let Some(seat) = context.status.borrow().seat else { return false };
     let proven_state = context.proven_state.read();
     let seat_count = proven_state.as_ref().map_or(0, |it| it.state.get_child_validator_set().get_seats().len());
     rank_proposers(context.genesis.parameters.get_slot(get_time_ms()).next(), seat_count).next() == Some(seat)
 }
 
+fn is_verification_due(context: &Context, pool: &BatchPool) -> bool {
+    pool.has_unverified_group(if is_next_proposer(context) { 1 } else { VERIFICATION_GROUP_SIZE })
+}
+
+/// Wakes a verifier thread if there is work for it.
+pub(super) fn wake_verifier(context: &Context) {
+    if is_verification_due(context, &context.mempool.batches.lock().pool) {
+        context.mempool.unverified_signal.notify_one();
+    }
+}
+
 pub(super) fn verify_batches(context: &Context) -> Result<(), NodeError> {
     let mempool = &context.mempool;
     while !context.stop_token.is_cancelled() {
-        let group_size = if is_next_proposer(context) { 1 } else { VERIFICATION_GROUP_SIZE };
         let mut batches = mempool.batches.lock();
-        if batches.pool.is_verification_due(group_size) {
+        if is_verification_due(context, &batches.pool) {
             drop(batches);
             verify_waiting_batches(context, MAX_GROUP_SIZE);
         } else {
