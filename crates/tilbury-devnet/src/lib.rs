@@ -29,6 +29,8 @@ pub use cluster::{PortLease, ProcessGroup};
 pub use devnet::{Devnet, DevnetAccount, NodeState, NodeView};
 pub use faults::FaultAction;
 pub use histogram::{INFINITE_MS, Quantiles};
-pub use plan::{ClusterOptions, HostOptions, NameError, Plan, ProcessName, StakeDistribution, WorkloadOptions};
+pub use plan::{
+    ClusterOptions, HostOptions, NameError, Plan, ProcessName, RateStep, StakeDistribution, WorkloadOptions,
+};
 pub use report::*;
 pub use results::{Promise, Violation};

@@ -112,16 +112,20 @@ impl Generator {
         (burst_start_us..burst_start_us + BURST_LENGTH_US).contains(&(time_us % BURST_PERIOD_US))
     }
 
-    /// Draws arrivals at the rate of a burst, and drops a share of those outside bursts.
+    /// Draws arrivals at the rate of a burst of the busiest phase, and drops a share of those at other times.
     fn draw_arrival_us(&mut self) -> Option<u64> {
         let burst_share = BURST_LENGTH_US as f64 / BURST_PERIOD_US as f64;
-        let mean_rate = f64::from(self.plan.workload.rate) / f64::from(self.plan.load_shard_count);
+        let peak_rate = f64::from(self.plan.workload.get_peak_rate());
+        let mean_rate = peak_rate / f64::from(self.plan.load_shard_count);
         let burst_rate = mean_rate * BURST_FACTOR / (1.0 + (BURST_FACTOR - 1.0) * burst_share);
         loop {
             let unit_gap: f64 = Exp1.sample(&mut self.random_source);
             self.time_us += unit_gap * 1e6 / burst_rate;
             let time_us = Some(self.time_us as u64).filter(|time_us| *time_us < self.plan.duration_ms * 1000)?;
-            if self.is_in_burst(time_us) || self.random_source.random_bool(1.0 / BURST_FACTOR) {
+            let phase_share = f64::from(self.plan.workload.get_rate_at(time_us / 1_000_000)) / peak_rate;
+            // A probability of 1 consumes no random number.
+            if self.random_source.random_bool(phase_share / if self.is_in_burst(time_us) { 1.0 } else { BURST_FACTOR })
+            {
                 return Some(time_us);
             }
         }
@@ -178,6 +182,15 @@ mod tests {
         assert!(shards[0].is_sorted_by_key(|transfer| transfer.label.at_us));
         // The standard deviation of the count is 447.
         assert!((shards[0].len() + shards[1].len()).abs_diff(200_000) < 2000);
+    }
+
+    #[test]
+    fn rate_follows_the_schedule() {
+        let transfers =
+            list_transfers(&["--rate", "2000", "--duration-s", "20", "--rate-schedule", "5:8000,10:0,15:4000"], 0);
+        let count_phase = |index| transfers.iter().filter(|transfer| transfer.label.at_us / 5_000_000 == index).count();
+        // The standard deviation of a count is at most 200.
+        assert_eq!([0, 1, 2, 3].map(|index| (count_phase(index) + 1000) / 2000), [5, 20, 0, 10]);
     }
 
     #[test]

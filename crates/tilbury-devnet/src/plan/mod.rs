@@ -3,6 +3,7 @@
 mod cluster_plan;
 mod options;
 mod process_name;
+mod rate_schedule;
 mod regions;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ pub(crate) use self::cluster_plan::{ClusterPlan, LOCAL_HOST, MAX_DEFAULT_SUPPLY,
 pub(crate) use self::options::MAX_VOTE_DELAY_MS;
 pub use self::options::{ClusterOptions, HostOptions, StakeDistribution, WorkloadOptions};
 pub use self::process_name::{NameError, ProcessName};
+pub use self::rate_schedule::RateStep;
 use self::regions::Regions;
 use crate::faults::{Fault, generate_faults, read_fault_file};
 use crate::files::{read_versioned_json, write_json};
@@ -77,11 +79,12 @@ impl Plan {
         ] {
             ensure!(count == 0 || at_ms < duration_ms, "{flag} {at_ms} is not below the duration of {duration_ms} ms");
         }
+        workload.check_rate_schedule(duration_ms / 1000)?;
         workload.terminal_processes = workload.terminal_processes.min(workload.terminals);
-        let rate_shard_count = workload.rate.div_ceil(MAX_SHARD_RATE).max(1);
+        let rate_shard_count = workload.get_peak_rate().div_ceil(MAX_SHARD_RATE).max(1);
         let connection_count = workload.terminals.saturating_add(workload.reconnect_terminals);
         let default_fleet_shard_count = connection_count.div_ceil(MAX_SHARD_TERMINAL_COUNT).max(rate_shard_count);
-        let (cluster, allocations) = ClusterPlan::create(options, placement, workload.rate)?;
+        let (cluster, allocations) = ClusterPlan::create(options, placement, workload.get_peak_rate())?;
         let mut plan = Self {
             format_version: FORMAT_VERSION,
             seed: workload.seed.unwrap_or_else(|| rand::random::<u32>().into()),

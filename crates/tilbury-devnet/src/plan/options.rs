@@ -6,6 +6,8 @@ use clap::{Args, ValueEnum, value_parser};
 use serde::{Deserialize, Serialize};
 use tilbury_api::FinalityMode;
 
+use super::rate_schedule::{MAX_RATE, RateStep};
+
 /// Maximum of `--vote-delay-ms`, and of the `delay_ms` of a fault.
 pub(crate) const MAX_VOTE_DELAY_MS: u64 = 60_000;
 
@@ -81,8 +83,16 @@ pub struct WorkloadOptions {
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u32).range(0..=256))]
     pub terminal_processes: u32,
     /// Mean number of transfers per second.
-    #[arg(long, default_value_t = 3000, value_parser = value_parser!(u32).range(0..=10_000_000))]
+    #[arg(long, default_value_t = 3000, value_parser = value_parser!(u32).range(0..=i64::from(MAX_RATE)))]
     pub rate: u32,
+    /// Change --rate to RATE at second AT_S. The report gives the figures of each phase, and its recovery time.
+    #[arg(long, value_name = "AT_S:RATE,...", value_delimiter = ',', conflicts_with = "transfers")]
+    #[serde(default)]
+    pub rate_schedule: Vec<RateStep>,
+    /// The p99 up to which a second counts as recovered after --rate-schedule has lowered the rate.
+    #[arg(long, default_value_t = 2500)]
+    #[serde(default)]
+    pub recovered_p99_ms: u32,
     /// Length of the measurement [default: 510, or up to the last row of --transfers].
     #[arg(long, value_parser = value_parser!(u64).range(1..=7 * 86_400))]
     pub duration_s: Option<u64>,

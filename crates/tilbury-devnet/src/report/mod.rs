@@ -3,6 +3,7 @@
 mod availability;
 mod chain;
 mod measurements;
+mod phases;
 mod plot;
 mod promises;
 mod stages;
@@ -17,6 +18,7 @@ use serde::Serialize;
 
 pub use self::chain::{HandoffFigures, QuorumLossFigures, RestartFigures};
 use self::measurements::Measurements;
+pub use self::phases::PhaseFigures;
 pub use self::stages::Stages;
 use self::stages::merge_quantiles;
 use self::transfers::TransferWindows;
@@ -88,6 +90,8 @@ pub struct Report {
     pub burst: Option<TransferFigures>,
     /// From `--reconnect-at-ms` until each terminal of `--reconnect-terminals` was current.
     pub reconnect_ms: Option<Quantiles>,
+    /// The phases of `--rate-schedule`.
+    pub phases: Vec<PhaseFigures>,
     /// The executed faults.
     pub faults: Vec<FaultFigures>,
     /// The restarts of nodes.
@@ -191,6 +195,7 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
         harness: compute_harness_figures(measurements),
         burst: (plan.workload.burst_transfers > 0).then(|| windows.compute_figures(|key| key.is_burst).0),
         reconnect_ms: compute_reconnect_time(plan, measurements),
+        phases: phases::list_phases(plan, &windows),
         faults: list_faults(measurements, &windows),
         restarts: chain::list_restarts(measurements),
         quorum_losses: chain::list_quorum_losses(&plan.cluster, measurements),

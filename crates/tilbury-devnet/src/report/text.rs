@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Report, TransferFigures};
+use super::{PhaseFigures, Report, TransferFigures};
 use crate::histogram::{INFINITE_MS, Quantiles};
 
 /// Further warnings are only in the JSON report.
@@ -27,6 +27,18 @@ impl fmt::Display for TransferFigures {
             formatter,
             "{submitted_count} submitted, {verified_count} verified, {rejected_count} rejected, {unresolved_count} unresolved"
         )
+    }
+}
+
+impl fmt::Display for PhaseFigures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { at_ms, rate, transfers, verified_per_second, .. } = self;
+        let (at_s, p99) = (at_ms / 1000, format_duration(self.verified_latency_ms.p99));
+        write!(
+            formatter,
+            "{rate}/s from {at_s} s: {transfers} ({verified_per_second:.0} verified/s, their p99 {p99})"
+        )?;
+        self.recovery_ms.map_or(Ok(()), |time_ms| write!(formatter, "; recovery: {}", format_duration(time_ms)))
     }
 }
 
@@ -66,6 +78,7 @@ impl Report {
             ("transfers", format!("{transfers} ({:.0} verified/s)", self.verified_per_second)),
         ];
         rows.extend(self.rejection_counts.iter().map(|(cause, count)| ("  rejected", format!("{count} {cause}"))));
+        rows.extend(self.phases.iter().map(|phase| ("  phase", phase.to_string())));
         let (fill_percent, late_percent) = (self.slot_fill_ratio * 100.0, self.late_attestation_ratio * 100.0);
         let swap_count: usize = self.handoffs.iter().filter_map(|handoff| handoff.swap_count).sum();
         rows.extend([
