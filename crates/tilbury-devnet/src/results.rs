@@ -98,6 +98,11 @@ pub(crate) struct SentWindow {
 }
 
 impl SentWindow {
+    /// Returns the number of transfers without an outcome.
+    pub(crate) fn count_open(&self) -> u64 {
+        self.submitted_count - self.succeeded_count - self.failed_count - self.refused_count
+    }
+
     pub(crate) fn merge_from(&mut self, other: &Self) {
         self.submitted_count += other.submitted_count;
         self.succeeded_count += other.succeeded_count;

@@ -2,14 +2,14 @@
 //!
 //! These answers are not proofs. The report compares them with what the recipients verified.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use futures_util::StreamExt;
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use tilbury_api::{LookupRequest, MAX_LOOKUP_ID_COUNT, TransactionState, paths};
+use tilbury_api::{LookupRequest, Status, TransactionState, paths};
 use tilbury_client::{Gateway, GatewayPool, limit_response_time};
 use tilbury_types::{Height, ResultCode, TransactionId, encode};
 
@@ -22,7 +22,8 @@ use crate::results::{LoadResult, Promise, SentWindow};
 
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(200);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_CONCURRENT_LOOKUP_COUNT: usize = 4;
+/// Number of IDs in one request. A saturated gateway must answer it within `LOOKUP_TIMEOUT`, or its work is lost.
+const LOOKUP_ID_COUNT: usize = 2048;
 /// A transfer is looked up once the chain has finalized a block this many slots after its submission or last look-up.
 const LOOKUP_SLOT_COUNT: u64 = 2;
 /// A transfer that is unknown in a finalized block this long after its last submission counts as lost, or as refused.
@@ -45,8 +46,48 @@ struct OpenTransfer {
 struct State {
     /// By tag. It is bounded by the rate times the time for which the chain finalizes nothing.
     open_transfers: BTreeMap<u64, OpenTransfer>,
+    /// The `lookup_us` and tag of each open transfer that is in no request. Refused transfers are in the second queue.
+    lookup_queues: [BinaryHeap<Reverse<(u64, u64)>>; 2],
     finalized_height: Height,
     result: LoadResult,
+}
+
+/// The tag, the ID and the `from_height` of a transfer.
+type Lookup = (u64, TransactionId, Height);
+
+impl State {
+    /// Queues the next look-up of the transfer `tag`, if it is still open.
+    fn queue_lookup(&mut self, tag: u64) {
+        if let Some(open_transfer) = self.open_transfers.get(&tag) {
+            self.lookup_queues[usize::from(open_transfer.is_refused())].push(Reverse((open_transfer.lookup_us, tag)));
+        }
+    }
+
+    /// Removes the look-ups of one request that are due at `finalized_us`.
+    ///
+    /// Refused transfers come last. An absent ID costs a gateway the most, and only a look-up reveals a failure receipt.
+    fn take_due_lookups(&mut self, finalized_us: u64) -> Vec<Lookup> {
+        let mut lookups = Vec::new();
+        for queue_index in 0..self.lookup_queues.len() {
+            while lookups.len() < LOOKUP_ID_COUNT
+                && let Some(&Reverse((lookup_us, tag))) = self.lookup_queues[queue_index].peek()
+                && lookup_us <= finalized_us
+            {
+                self.lookup_queues[queue_index].pop();
+                let open_transfer = &self.open_transfers[&tag];
+                if open_transfer.lookup_us <= finalized_us && usize::from(open_transfer.is_refused()) <= queue_index {
+                    lookups.push((tag, open_transfer.transfer.id, open_transfer.from_height));
+                } else {
+                    self.queue_lookup(tag);
+                }
+            }
+            // A request has one `from_height`, and the two queues differ in age.
+            if !lookups.is_empty() {
+                break;
+            }
+        }
+        lookups
+    }
 }
 
 pub(super) struct Tracker {
@@ -75,6 +116,7 @@ impl Tracker {
         let open_transfer =
             OpenTransfer { transfer, from_height, submitted_us: now_us, lookup_us, attempt_count: 1, refusals };
         state.open_transfers.insert(tag, open_transfer);
+        state.queue_lookup(tag);
     }
 
     pub(super) fn record_retry(&self, tag: u64) {
@@ -116,30 +158,45 @@ impl Tracker {
         result
     }
 
-    /// Looks up the open transfers at the gateways of `pool` in turn, and resubmits the lost ones. It never returns.
+    /// Looks up the open transfers at all gateways of `pool`, and resubmits the lost ones. It never returns.
     pub(super) async fn resolve_transfers(&self, pool: &GatewayPool, payers: &Payers) {
-        for gateway in pool.get_gateways().iter().cycle() {
-            tokio::time::sleep(LOOKUP_INTERVAL).await;
-            let status = limit_response_time(LOOKUP_INTERVAL, gateway.fetch_status()).await;
-            let Some(status) = status.ok().filter(|status| status.is_caught_up) else { continue };
-            let finalized_us = status.finalized_timestamp_ms * 1000;
-            let due_transfers = self.list_due_transfers(status.finalized_height, finalized_us);
-            let lookups: Vec<_> =
-                due_transfers.chunks(MAX_LOOKUP_ID_COUNT).map(|it| look_up_transfers(gateway, it)).collect();
-            let mut answers = futures_util::stream::iter(lookups).buffer_unordered(MAX_CONCURRENT_LOOKUP_COUNT);
-            while let Some(Ok(states)) = answers.next().await {
-                for (transfer, attempt_index) in self.apply_states(states, finalized_us) {
-                    payers.submit_transfer(&transfer, attempt_index);
-                }
+        let gateways = pool.get_gateways().iter();
+        futures_util::future::join_all(gateways.map(|gateway| self.resolve_at_gateway(gateway, payers))).await;
+    }
+
+    /// Keeps one request to `gateway` in flight while look-ups are due, so that a slow gateway delays only its share.
+    async fn resolve_at_gateway(&self, gateway: &Gateway, payers: &Payers) {
+        loop {
+            let status = limit_response_time(LOOKUP_TIMEOUT, gateway.fetch_status()).await;
+            let status = status.ok().filter(|status| status.is_caught_up);
+            if !self.resolve_one_request(gateway, status, payers).await {
+                tokio::time::sleep(LOOKUP_INTERVAL).await;
             }
         }
     }
 
-    fn list_due_transfers(&self, finalized_height: Height, finalized_us: u64) -> Vec<(u64, TransactionId, Height)> {
+    /// Returns whether `gateway`, whose latest status is `status`, answered a request.
+    async fn resolve_one_request(&self, gateway: &Gateway, status: Option<Status>, payers: &Payers) -> bool {
+        let Some(status) = status else { return false };
+        let finalized_us = status.finalized_timestamp_ms * 1000;
+        let lookups = {
+            let mut state = self.state.lock();
+            state.finalized_height = state.finalized_height.max(status.finalized_height);
+            state.take_due_lookups(finalized_us)
+        };
+        if lookups.is_empty() {
+            return false;
+        }
+        let states = look_up_transfers(gateway, &lookups).await;
+        let is_answered = states.is_ok();
+        let lost_transfers = self.apply_states(states.unwrap_or_default(), finalized_us);
         let mut state = self.state.lock();
-        state.finalized_height = state.finalized_height.max(finalized_height);
-        let due_transfers = state.open_transfers.iter().filter(|(_, it)| it.lookup_us <= finalized_us);
-        due_transfers.map(|(tag, it)| (*tag, it.transfer.id, it.from_height)).collect()
+        lookups.iter().for_each(|(tag, ..)| state.queue_lookup(*tag));
+        drop(state);
+        for (transfer, attempt_index) in lost_transfers {
+            payers.submit_transfer(&transfer, attempt_index);
+        }
+        is_answered
     }
 
     /// Applies the answers of a gateway whose finalized block has the timestamp `finalized_us`, and returns the
@@ -183,14 +240,12 @@ impl Tracker {
     }
 }
 
-async fn look_up_transfers(
-    gateway: &Gateway,
-    transfers: &[(u64, TransactionId, Height)],
-) -> Result<Vec<(u64, TransactionState)>> {
+async fn look_up_transfers(gateway: &Gateway, transfers: &[Lookup]) -> Result<Vec<(u64, TransactionState)>> {
     let from_height = transfers.iter().map(|transfer| transfer.2).min().unwrap_or_default();
     let body = encode(&LookupRequest { from_height, ids: transfers.iter().map(|transfer| transfer.1).collect() });
     let states: Vec<TransactionState> =
         limit_response_time(LOOKUP_TIMEOUT, gateway.post_binary(paths::TRANSACTION_LOOKUP, body)).await?;
+    ensure!(states.len() == transfers.len(), "{gateway} answered {} of {} IDs", states.len(), transfers.len());
     Ok(transfers.iter().map(|transfer| transfer.0).zip(states).collect())
 }
 
@@ -218,5 +273,30 @@ impl OpenTransfer {
             let message = format!("transfer {id} has the result {code}, expected {expected_code}");
             result.violations.add_violation(Promise::WrongAnswer, message);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::load::schedule::plan_transfers;
+    use crate::load::signing::KeyCache;
+    use crate::plan::build_test_plan;
+
+    fn list_due_tags(tracker: &Tracker, finalized_us: u64) -> Vec<u64> {
+        tracker.state.lock().take_due_lookups(finalized_us).into_iter().map(|(tag, ..)| tag).collect()
+    }
+
+    #[test]
+    fn accepted_transfers_are_looked_up_before_refused_ones_and_by_one_request_at_a_time() {
+        let (plan, (sender, chunks)) = (build_test_plan(&[]), std::sync::mpsc::sync_channel(1));
+        KeyCache::new(&plan).sign_transfers(&plan, 0, (0..3).zip(plan_transfers(&plan, 0).unwrap()), &sender);
+        let tracker = Tracker::new(&plan, HistoryWriter::default());
+        chunks.recv().unwrap().into_iter().for_each(|transfer| tracker.record_submission(Arc::new(transfer), 0));
+        tracker.record_refusal(0, false, "overloaded".into());
+        assert_eq!(list_due_tags(&tracker, 0), [0; 0]);
+        assert_eq!([(); 3].map(|()| list_due_tags(&tracker, u64::MAX)), [vec![1, 2], vec![0], vec![]]);
+        tracker.state.lock().queue_lookup(2);
+        assert_eq!(list_due_tags(&tracker, u64::MAX), [2]);
     }
 }

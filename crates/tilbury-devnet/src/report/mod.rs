@@ -27,7 +27,7 @@ use crate::faults::FaultAction;
 use crate::files::write_json;
 use crate::histogram::{DurationHistogram, Quantiles};
 use crate::plan::{ClusterOptions, FORMAT_VERSION, Plan, ProcessName, WorkloadOptions};
-use crate::results::Violation;
+use crate::results::{SentWindow, Violation};
 
 /// Length of the window that precedes each fault.
 const BEFORE_FAULT_S: u64 = 3;
@@ -273,6 +273,13 @@ impl Report {
                 self.warnings
                     .push(format!("the {part} is a bottleneck: the p99 of its {delay_name} is {} ms", delay.p99));
             }
+        }
+        let sent_windows = measurements.loads.iter().flat_map(|load| load.windows.values());
+        let open_count: u64 = sent_windows.map(SentWindow::count_open).sum();
+        if open_count > 0 {
+            self.warnings.push(format!(
+                "the payers learned no outcome of {open_count} transfers; any failure receipt among them counts as unresolved"
+            ));
         }
         let late_terminal_count: u64 = measurements.fleets.iter().map(|fleet| fleet.late_terminal_count).sum();
         if late_terminal_count > 0 {

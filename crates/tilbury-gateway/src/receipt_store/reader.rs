@@ -74,12 +74,14 @@ impl ReceiptReader {
 
     /// Returns the receipt of transaction `id` and its block's height. Blocks below `from_height` may be skipped.
     pub fn find_receipt(&mut self, id: &TransactionId, from_height: Height) -> Result<Option<(Height, Receipt)>> {
-        Ok(self.locate_id(id, from_height)?.map(|located| (located.chunk_header.height, located.receipt)))
+        let located =
+            if from_height == Height(0) { self.locate_id(id)? } else { self.locate_id_from(id, from_height)? };
+        Ok(located.map(|located| (located.chunk_header.height, located.receipt)))
     }
 
     /// Returns the receipt of transaction `id` with its path.
     pub fn prove_receipt(&mut self, id: &TransactionId) -> Result<Option<BlockReceiptProofs>> {
-        self.locate_id(id, Height(0))?.map(|located| self.build_proof(located)).transpose()
+        self.locate_id(id)?.map(|located| self.build_proof(located)).transpose()
     }
 
     /// Returns the receipts of `stream` with the numbers `sequences`, up to the first one that is not stored.
@@ -111,9 +113,29 @@ impl ReceiptReader {
         Ok(blocks)
     }
 
-    fn locate_id(&mut self, id: &TransactionId, from_height: Height) -> Result<Option<LocatedReceipt>> {
+    fn locate_id(&mut self, id: &TransactionId) -> Result<Option<LocatedReceipt>> {
         let key = self.index.hasher.compute_id_key(id);
-        self.search_index(key..=key, from_height, |receipt| receipt.id == *id, &mut Vec::new())
+        self.search_index(key..=key, Height(0), |receipt| receipt.id == *id, &mut Vec::new())
+    }
+
+    /// Searches from `from_height` upwards. A payer passes the height at its submission, so the cost of finding its
+    /// receipt does not grow with the delay of the look-up, and a payer that has fallen behind can catch up.
+    fn locate_id_from(&mut self, id: &TransactionId, from_height: Height) -> Result<Option<LocatedReceipt>> {
+        let index = self.index.clone();
+        let (key, is_match) = (index.hasher.compute_id_key(id), |receipt: &Receipt| receipt.id == *id);
+        for run in index.runs.iter().skip_while(|run| run.summary.last_block.height < from_height) {
+            let mut entries = Vec::new();
+            run.find_entries(&(key..=key), &mut entries)?;
+            if let Some(located) = self.locate_match(&entries, is_match)? {
+                return Ok(Some(located));
+            }
+        }
+        for run in index.memory_runs.iter().skip_while(|run| run.height < from_height) {
+            if let Some(located) = self.locate_match(run.find_entries(&(key..=key)), is_match)? {
+                return Ok(Some(located));
+            }
+        }
+        Ok(None)
     }
 
     /// Searches from the newest block back to `from_height` for the receipt with the first of `keys` that satisfies
