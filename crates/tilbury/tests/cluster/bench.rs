@@ -2,7 +2,7 @@
 
 use std::process::Stdio;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tilbury_client::get_unix_time_ms;
 use tilbury_devnet::PortLease;
 
@@ -108,4 +108,19 @@ fn names_the_cause_of_invalid_input() {
         let message = workspace.run_failing_command(&format!("bench {SMALL_CLUSTER} --terminals 20 {arguments}"));
         assert!(message.starts_with(&format!("error: {expected_message}")), "{message}");
     }
+}
+
+#[test]
+fn overload_loses_no_accepted_transfer_and_latency_recovers() {
+    let workspace = Workspace::create();
+    // Blocks carry at most 2,730 transfers per second.
+    workspace.run_command(
+        "bench --validators 4 --standby 0 --gateways 2 --accounts 1000 --max-block-transactions 2048 --terminals 20 \
+         --rate 8000 --rate-schedule 8:50 --duration-s 23 --recovered-p99-ms 4000 --seed 1 --report report.json",
+    );
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(workspace.get_path().join("report.json")).unwrap()).unwrap();
+    assert_ne!(report["rejection_counts"]["overloaded"].as_u64().unwrap(), 0);
+    assert_eq!([&report["unresolved_count"], &report["harness"]["timeout_resubmission_count"]], [0, 0]);
+    assert!(report["phases"][1]["recovery_ms"].as_f64().unwrap() <= 10_000.0);
 }
