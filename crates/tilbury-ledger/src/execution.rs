@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{
-    Action, Address, Amount, AssetId, Attestation, Batch, BatchEntry, BlockId, Header, Operation, Receipt,
-    ReceiptDetail, ResultCode, STAKING_ASSET, Transfer, ValidatorSet,
+    Action, Address, Amount, AssetId, Attestation, Batch, BatchEntry, BlockId, Header, Lane, Operation, Receipt,
+    ReceiptDetail, ResultCode, STAKING_ASSET, StakingAction, Transfer, ValidatorSet,
 };
 
 use crate::account::Account;
 use crate::account_cache::{AccountCache, AccountIndex};
 use crate::parallel::map_chunks;
-use crate::replay::{ReplayKey, ReplaySet};
+use crate::replay::{ReplayKey, ReplaySet, ReplaySetBuilder};
 use crate::staking::{ActionContext, Staking};
 use crate::state::State;
 use crate::tree::Located;
@@ -64,7 +64,7 @@ pub(crate) fn execute_block(
         parent,
         time_ms: parent.chain.parameters.get_slot_start_ms(header.slot),
         accounts: AccountCache::new(&parent.accounts, 2 * entries.len()),
-        executed_ids: ReplaySet::default(),
+        executed_ids: ReplaySetBuilder::with_capacity(entries.len()),
         fee_pools: parent.fee_pools.clone(),
         staking: parent.staking.clone(),
         action_counts: BTreeMap::new(),
@@ -88,7 +88,10 @@ pub(crate) fn execute_block(
         child_elected_set: Arc::clone(&staking.elected_set),
         applied_operations,
     };
-    (executed, BlockChanges { accounts: accounts.into_changes(), executed_ids, fee_pools, staking })
+    (
+        executed,
+        BlockChanges { accounts: accounts.into_changes(), executed_ids: executed_ids.build_set(), fee_pools, staking },
+    )
 }
 
 fn build_receipt_tree(receipts: &[Receipt]) -> MerkleTree {
@@ -97,18 +100,51 @@ fn build_receipt_tree(receipts: &[Receipt]) -> MerkleTree {
 }
 
 /// What execution needs to know about a transaction, as far as that does not depend on the rest of the block.
-struct PreparedEntry {
+struct PreparedEntry<'a> {
     /// `None` if the transaction is outside its validity window or an ancestor executed it.
     replay_key: Option<ReplayKey>,
     /// The sender and the recipient, with their table hashes. The recipient of a staking action is its sender.
     parties: [(Address, u64); 2],
+    fee_asset: AssetId,
+    action: PreparedAction<'a>,
+}
+
+/// A transfer's values are copied, so that the sequential part of execution does not wait for the batches' memory.
+#[derive(Clone, Copy)]
+enum PreparedAction<'a> {
+    Transfer { asset: AssetId, amount: Amount, lane: Lane },
+    Staking(&'a StakingAction),
+}
+
+/// The part of a receipt that depends on earlier transactions.
+struct Outcome<'a> {
+    entry: &'a BatchEntry,
+    outgoing_sequence: u64,
+    fee: Amount,
+    /// The incoming sequence number, which is zero for a staking action.
+    result: Result<u64, ResultCode>,
+}
+
+impl Outcome<'_> {
+    fn to_receipt(&self) -> Receipt {
+        let Self { entry, outgoing_sequence, fee, result } = *self;
+        let body = &entry.get_transaction().body;
+        let detail = match &body.action {
+            Action::Transfer(transfer) => {
+                ReceiptDetail::Transfer { transfer: transfer.clone(), incoming_sequence: result.unwrap_or(0) }
+            }
+            Action::Staking(_) => ReceiptDetail::Staking,
+        };
+        let code = result.err().unwrap_or(ResultCode::SUCCESS);
+        Receipt { id: *entry.get_id(), sender: body.sender, outgoing_sequence, fee, code, detail }
+    }
 }
 
 struct Executor<'a> {
     parent: &'a State,
     time_ms: u64,
     accounts: AccountCache<'a>,
-    executed_ids: ReplaySet,
+    executed_ids: ReplaySetBuilder,
     fee_pools: Vec<Amount>,
     staking: Staking,
     action_counts: BTreeMap<Address, usize>,
@@ -126,23 +162,25 @@ impl Executor<'_> {
     fn execute_transactions(&mut self, entries: &[&BatchEntry], replay_sets: &[&ReplaySet]) -> Vec<Receipt> {
         let prepared = map_chunks(entries, 1, |entries| self.prepare_entry(entries[0], replay_sets));
         let indices = self.accounts.load_accounts(prepared.iter().flat_map(|entry| entry.parties));
-        let mut receipts = Vec::with_capacity(entries.len());
+        let mut outcomes = Vec::with_capacity(entries.len());
         for ((entry, prepared), parties) in entries.iter().zip(&prepared).zip(indices.as_chunks().0) {
             if let Some(key) = prepared.replay_key.filter(|key| !self.executed_ids.contains(key))
-                && let Some(receipt) = self.execute_transaction(entry, *parties)
+                && let Some(outcome) = self.execute_transaction(entry, prepared, *parties)
             {
-                self.executed_ids.insert(&key);
-                receipts.push(receipt);
+                self.executed_ids.insert(key);
+                outcomes.push(outcome);
             }
         }
-        receipts
+        map_chunks(&outcomes, 1, |outcomes| outcomes[0].to_receipt())
     }
 
-    fn prepare_entry(&self, entry: &BatchEntry, replay_sets: &[&ReplaySet]) -> PreparedEntry {
+    fn prepare_entry<'a>(&self, entry: &'a BatchEntry, replay_sets: &[&ReplaySet]) -> PreparedEntry<'a> {
         let body = &entry.get_transaction().body;
-        let recipient = match &body.action {
-            Action::Transfer(transfer) => transfer.recipient,
-            Action::Staking(_) => body.sender,
+        let (recipient, action) = match &body.action {
+            &Action::Transfer(Transfer { recipient, asset, amount, lane, .. }) => {
+                (recipient, PreparedAction::Transfer { asset, amount, lane })
+            }
+            Action::Staking(action) => (body.sender, PreparedAction::Staking(action)),
         };
         let key = ReplayKey::new(entry.get_id(), body.valid_until_ms);
         let is_executable =
@@ -150,28 +188,29 @@ impl Executor<'_> {
         PreparedEntry {
             replay_key: is_executable.then_some(key),
             parties: [body.sender, recipient].map(|address| (address, self.accounts.hash_address(&address))),
+            fee_asset: body.action.get_fee_asset(),
+            action,
         }
     }
 
-    /// Returns the receipt of `entry`, or `None` if its sender cannot pay the fee.
-    fn execute_transaction(&mut self, entry: &BatchEntry, [sender, recipient]: [AccountIndex; 2]) -> Option<Receipt> {
-        let body = &entry.get_transaction().body;
-        let fee = self.charge_fee(sender, body.action.get_fee_asset())?;
+    /// Returns the outcome of `entry`, or `None` if its sender cannot pay the fee.
+    fn execute_transaction<'a>(
+        &mut self,
+        entry: &'a BatchEntry,
+        prepared: &PreparedEntry<'_>,
+        parties @ [sender, _]: [AccountIndex; 2],
+    ) -> Option<Outcome<'a>> {
+        let fee = self.charge_fee(sender, prepared.fee_asset)?;
         let outgoing_sequence = self.accounts.modify_account(sender).increment_outgoing_sequence();
-        let (result, detail) = match &body.action {
-            Action::Transfer(transfer) => {
-                let result = self.execute_transfer(transfer, sender, recipient);
-                let incoming_sequence = result.unwrap_or(0);
-                (result.map(drop), ReceiptDetail::Transfer { transfer: transfer.clone(), incoming_sequence })
-            }
-            Action::Staking(action) => {
+        let result = match prepared.action {
+            PreparedAction::Transfer { asset, amount, lane } => self.execute_transfer(parties, asset, amount, lane),
+            PreparedAction::Staking(action) => {
                 let (sender, action_counts) = (self.accounts.modify_account(sender), &mut self.action_counts);
                 let context = ActionContext { sender, time_ms: self.time_ms, action_counts };
-                (self.staking.execute_action(action, context), ReceiptDetail::Staking)
+                self.staking.execute_action(action, context).map(|()| 0)
             }
         };
-        let code = result.err().unwrap_or(ResultCode::SUCCESS);
-        Some(Receipt { id: *entry.get_id(), sender: body.sender, outgoing_sequence, fee, code, detail })
+        Some(Outcome { entry, outgoing_sequence, fee, result })
     }
 
     /// Moves the fee of `asset` from `sender` to the fee pool, or returns `None` and changes nothing.
@@ -185,14 +224,14 @@ impl Executor<'_> {
         Some(fee)
     }
 
-    /// Returns the incoming sequence number of `transfer`.
+    /// Returns the incoming sequence number of the transfer.
     fn execute_transfer(
         &mut self,
-        transfer: &Transfer,
-        sender: AccountIndex,
-        recipient: AccountIndex,
+        [sender, recipient]: [AccountIndex; 2],
+        asset: AssetId,
+        amount: Amount,
+        lane: Lane,
     ) -> Result<u64, ResultCode> {
-        let Transfer { asset, amount, lane, .. } = *transfer;
         if amount.0 == 0 {
             return Err(ResultCode::ZERO_AMOUNT);
         }

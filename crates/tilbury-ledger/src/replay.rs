@@ -27,7 +27,7 @@ fn get_second(time_ms: u64) -> u64 {
 }
 
 /// The identity of a transaction in the replay window.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ReplayKey {
     expiry_second: u64,
     prefix: IdPrefix,
@@ -66,6 +66,44 @@ impl Bucket {
     }
 }
 
+/// The transactions that one block has executed so far. Its one table never grows, unlike those of a [`ReplaySet`].
+pub(crate) struct ReplaySetBuilder {
+    /// In execution order.
+    keys: Vec<ReplayKey>,
+    /// Indices into `keys`.
+    indices: HashTable<u32>,
+}
+
+impl ReplaySetBuilder {
+    pub(crate) fn with_capacity(key_count: usize) -> Self {
+        Self { keys: Vec::with_capacity(key_count), indices: HashTable::with_capacity(key_count) }
+    }
+
+    pub(crate) fn contains(&self, key: &ReplayKey) -> bool {
+        self.indices.find(key.table_hash, |index| self.keys[*index as usize] == *key).is_some()
+    }
+
+    /// Adds `key`, which the builder does not contain.
+    pub(crate) fn insert(&mut self, key: ReplayKey) {
+        self.indices
+            .insert_unique(key.table_hash, self.keys.len() as u32, |index| self.keys[*index as usize].table_hash);
+        self.keys.push(key);
+    }
+
+    pub(crate) fn build_set(&self) -> ReplaySet {
+        let mut groups: BTreeMap<u64, Vec<&ReplayKey>> = BTreeMap::new();
+        self.keys.iter().for_each(|key| groups.entry(key.expiry_second).or_default().push(key));
+        let build_bucket = |keys: Vec<&ReplayKey>| {
+            let mut indices = HashTable::with_capacity(keys.len());
+            for (index, key) in (0..).zip(&keys) {
+                indices.insert_unique(key.table_hash, index, |index: &u32| keys[*index as usize].table_hash);
+            }
+            Bucket { prefixes: Arc::new(keys.iter().map(|key| key.prefix).collect()), indices }
+        };
+        ReplaySet { buckets: groups.into_iter().map(|(second, keys)| (second, build_bucket(keys))).collect() }
+    }
+}
+
 /// A set of executed transactions.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ReplaySet {
@@ -81,11 +119,6 @@ impl ReplaySet {
         self.buckets.get(&key.expiry_second).is_some_and(|bucket| {
             bucket.indices.find(key.table_hash, |index| bucket.prefixes[*index as usize] == key.prefix).is_some()
         })
-    }
-
-    /// Adds `key`, which the set does not contain.
-    pub(crate) fn insert(&mut self, key: &ReplayKey) {
-        self.extend_bucket(key.expiry_second, &[key.prefix]);
     }
 
     /// Appends `prefixes`, which the set does not contain, to the bucket of `expiry_second`.
