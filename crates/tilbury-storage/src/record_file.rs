@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -24,6 +25,8 @@ pub const FIRST_RECORD_OFFSET: u64 = FORMAT_PREFIX_SIZE as u64 + 12;
 pub const RECORD_HEADER_SIZE: u64 = 9;
 /// Maximum size of a record's payload.
 pub const MAX_RECORD_SIZE: usize = 64 << 20;
+/// Size of one sync from which [`RecordFile::sync_and_release`] releases its pages.
+const MIN_RELEASED_SIZE: u64 = 4 << 20;
 
 /// A record whose checksum is verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -298,6 +301,19 @@ impl RecordFile {
         self.write_synced_length(length)
     }
 
+    /// As [`RecordFile::sync`], and then drops the synced records from the page cache if they are many.
+    ///
+    /// The next write reuses those pages. Otherwise a file that is rarely read takes ever new ones, which displace useful
+    /// data and which a hypervisor must map first.
+    pub(crate) fn sync_and_release(&mut self) -> Result<()> {
+        let start_offset = self.synced_length;
+        self.sync()?;
+        if self.synced_length - start_offset >= MIN_RELEASED_SIZE {
+            release_cached_pages(&self.reader.0.file, start_offset..self.synced_length);
+        }
+        Ok(())
+    }
+
     /// Makes the `synced_length` that the last [`RecordFile::sync`] wrote durable.
     pub fn sync_header(&mut self) -> Result<()> {
         self.modify_file("fsync", File::sync_data)
@@ -319,6 +335,16 @@ impl RecordFile {
         self.write_synced_length(offset)
     }
 }
+
+#[cfg(target_os = "linux")]
+fn release_cached_pages(file: &File, range: Range<u64>) {
+    let length = std::num::NonZeroU64::new(range.end - range.start);
+    // It is only advice, and the data is durable either way.
+    let _ = rustix::fs::fadvise(file, range.start, length, rustix::fs::Advice::DontNeed);
+}
+
+#[cfg(not(target_os = "linux"))]
+fn release_cached_pages(_: &File, _: Range<u64>) {}
 
 fn write_all_vectored(mut file: &File, offset: u64, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
     file.seek(SeekFrom::Start(offset))?;

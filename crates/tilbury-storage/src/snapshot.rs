@@ -76,7 +76,7 @@ impl SnapshotWriter {
         self.file.append(0, &self.chunk)?;
         self.chunk.clear();
         self.chunk_count += 1;
-        if self.chunk_count.is_multiple_of(CHUNKS_PER_SYNC) { self.file.sync() } else { Ok(()) }
+        if self.chunk_count.is_multiple_of(CHUNKS_PER_SYNC) { self.file.sync_and_release() } else { Ok(()) }
     }
 
     /// Makes the snapshot durable and visible atomically.

@@ -200,7 +200,7 @@ impl BlockLog {
     /// Returns the write failure.
     pub fn sync(&mut self) -> Result<()> {
         self.check_writable()?;
-        self.active.file.sync()?;
+        self.active.file.sync_and_release()?;
         self.reader.catalog.write().active_rows.append(&mut self.active.new_rows);
         if self.active.file.get_reader().get_length() < self.segment_size {
             return Ok(());
