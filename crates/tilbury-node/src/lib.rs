@@ -25,6 +25,7 @@ mod handle;
 mod key_check;
 mod mempool;
 mod peers;
+mod prefault;
 mod priority;
 mod restore;
 mod signer;

@@ -181,6 +181,7 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     context.trace.record_event(TraceEvent::Started { finalized: tip.header.compute_id() });
     tracing::info!(height = %tip.header.height, %snapshot_height, "loaded the ledger");
     crate::key_check::start_key_check(context)?;
+    crate::prefault::start_prefault(context)?;
 
     // Consensus bounds the number of blocks for which executor jobs and results exist.
     let (executor_sender, executor_jobs) = crossbeam_channel::unbounded();

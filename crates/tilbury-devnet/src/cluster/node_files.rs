@@ -90,6 +90,7 @@ impl Cluster {
             data_directory: self.get_data_directory(node.name),
             network_key_file: "network.key".into(),
             vote_key_file: is_validator.then(|| "vote.key".into()),
+            prefault_bytes: self.plan.prefault_bytes,
             network: NetworkSection {
                 listen_address: (listen_ip, node.peer_port).into(),
                 advertised_address: Some(node.get_endpoint().address),

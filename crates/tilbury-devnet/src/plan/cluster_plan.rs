@@ -14,6 +14,9 @@ pub(crate) const LOCAL_HOST: &str = "127.0.0.1";
 const PORTS_PER_NODE: usize = 3;
 /// Bound of the payment asset's supply when `initial_balance` is not set.
 pub(crate) const MAX_DEFAULT_SUPPLY: u64 = u64::MAX / 4;
+/// Number of transfers per block from which the nodes prefault their heap, as `docs/operations.md` recommends.
+const MIN_PREFAULT_TRANSFER_COUNT: u64 = 50_000;
+const PREFAULT_BYTES_PER_TRANSFER: u64 = 10 << 10;
 const MAX_DEFAULT_BALANCE: u64 = 1_000_000_000_000;
 
 impl ClusterOptions {
@@ -123,6 +126,8 @@ pub(crate) struct ClusterPlan {
     /// The validators in the order of their index, then the gateways. A node's keys derive from its position here.
     pub(crate) nodes: Vec<NodePlan>,
     pub(crate) max_block_log_bytes: u64,
+    #[serde(default)]
+    pub(crate) prefault_bytes: u64,
     pub(crate) genesis: Genesis,
 }
 
@@ -148,10 +153,20 @@ impl ClusterPlan {
             .collect();
         let (mut genesis, allocations) = options.to_genesis_builder(&nodes)?.build();
         genesis.parameters.genesis_time_ms = get_time_ms();
-        let block_bytes = u64::from(expected_rate) * options.slot_ms / 1000 * TRANSACTION_SIZE;
+        let block_transfer_count = u64::from(expected_rate) * options.slot_ms / 1000;
+        let block_bytes = block_transfer_count * TRANSACTION_SIZE;
+        let prefault_bytes =
+            match (options.prefault_mib, block_transfer_count.min(options.max_block_transactions.into())) {
+                (Some(prefault_mib), _) => prefault_mib << 20,
+                (None, count @ MIN_PREFAULT_TRANSFER_COUNT..) => count * PREFAULT_BYTES_PER_TRANSFER,
+                (None, _) => 0,
+            };
         let retention_mib =
             options.retention_mib.unwrap_or(((RETAINED_BLOCK_COUNT * block_bytes) >> 20).clamp(64, 2048));
-        Ok((Self { options, regions, nodes, max_block_log_bytes: retention_mib << 20, genesis }, allocations))
+        Ok((
+            Self { options, regions, nodes, max_block_log_bytes: retention_mib << 20, prefault_bytes, genesis },
+            allocations,
+        ))
     }
 
     /// Derives the allocations again. It costs one scalar multiplication per account.

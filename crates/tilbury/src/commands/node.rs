@@ -41,6 +41,9 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         let text = format!("Created the signer file in {}", config.data_directory.display());
         return output.print_result(&serde_json::json!({ "data_directory": config.data_directory }), text);
     }
+    if config.prefault_bytes > 0 {
+        crate::allocator::disable_purging();
+    }
     start_logging(output);
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
     let runtime =
