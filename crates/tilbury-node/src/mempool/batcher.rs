@@ -99,8 +99,7 @@ impl Batcher<'_> {
         let finalized_time_ms = parameters.get_slot_start_ms(self.context.status.borrow().finalized_slot);
         let last_due_time_ms = finalized_time_ms.saturating_sub(REPEAT_SLOT_COUNT * parameters.slot_duration_ms);
         for (route, pooled) in self.unsettled.take_repetitions(last_due_time_ms, now_ms) {
-            metrics::counter!("tilbury_mempool_repeated_transactions_total")
-                .increment(pooled.get_transaction_count() as u64);
+            metrics::counter!(super::REPEATED_COUNTER).increment(pooled.get_transaction_count() as u64);
             self.transmit_batch(route, &pooled.batch);
         }
     }

@@ -42,6 +42,8 @@ use crate::context::Context;
 const POOL_BLOCK_COUNT: usize = 5;
 /// Maximum number of threads that verify batches, and of concurrent verifications of large submissions.
 const MAX_VERIFIER_COUNT: usize = 4;
+const EVICTED_COUNTER: &str = "tilbury_mempool_evicted_transactions_total";
+const REPEATED_COUNTER: &str = "tilbury_mempool_repeated_transactions_total";
 
 struct Batches {
     pool: BatchPool,
@@ -161,6 +163,8 @@ pub(crate) fn start_mempool(
     network_runtime: &tokio::runtime::Handle,
     messages: mpsc::UnboundedReceiver<Message>,
 ) -> Result<(), NodeError> {
+    // A counter is absent from the metrics until its first use.
+    [EVICTED_COUNTER, REPEATED_COUNTER].into_iter().for_each(|name| metrics::counter!(name).increment(0));
     network_runtime.spawn(gossip::receive_messages(context.clone(), messages));
     if context.events.is_some() {
         network_runtime.spawn(batcher::broadcast_batches(context.clone()));

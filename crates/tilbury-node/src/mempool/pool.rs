@@ -199,8 +199,7 @@ impl BatchPool {
         let Some(evicted) = queue.pending.pop_back() else { return };
         queue.unverified.pop_back_if(|last| Arc::ptr_eq(last, &evicted));
         queue.transaction_count -= evicted.get_transaction_count();
-        metrics::counter!("tilbury_mempool_evicted_transactions_total")
-            .increment(evicted.get_transaction_count() as u64);
+        metrics::counter!(super::EVICTED_COUNTER).increment(evicted.get_transaction_count() as u64);
     }
 
     /// Returns whether the unverified batches hold `transaction_count` transactions, or one of them awaits its relay.
