@@ -6,7 +6,7 @@
 
 use std::path::Path;
 
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::{Connection, params};
 use tilbury_api::ReceiptStream;
 use tilbury_light::LightClient;
 use tilbury_types::{Address, BlockId, Hash, Height, Lane, Receipt, TransactionId, Transfer, decode, encode};
@@ -256,11 +256,11 @@ impl<H: PaymentHandler> Consumer<H> {
         for receipt in receipts {
             let payment = Payment::from_receipt(receipt, block).expect("an incoming stream yields only payments");
             // After a failed commit the subscription is ahead of the database, and this update matches no row.
-            (transaction
-                .prepare_cached("UPDATE consumer SET next_sequence = ?1 + 1 WHERE next_sequence = ?1 RETURNING 1")?)
-            .query_row([payment.sequence], |_| Ok(()))
-            .optional()?
-            .ok_or(StorageError::Corrupt("next_sequence differs from the subscription's"))?;
+            // A `RETURNING` clause would create a temporary table for each payment, which dominates the CPU time.
+            let update = "UPDATE consumer SET next_sequence = ?1 + 1 WHERE next_sequence = ?1";
+            if transaction.prepare_cached(update)?.execute([payment.sequence])? != 1 {
+                return Err(StorageError::Corrupt("next_sequence differs from the subscription's"));
+            }
             let outcome = self.handler.handle_payment(&transaction, &payment)?;
             let parked_reason = match &outcome {
                 Outcome::Fulfilled => None,
