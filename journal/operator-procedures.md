@@ -77,7 +77,7 @@ was healthy. After two validators were killed, `TilburyFinalityStalled` fired in
 `TilburyQuorumAtRisk` had fired 45 s later. All three had ended 20 s after the restart.
 
 `systemd-analyze verify` exits with 0 for a misspelled key, so `scripts/check-deployment` fails on its messages too. The unit has
-not run under systemd.
+not run under systemd. Under `strace`, a validator and a gateway made no system call outside its `@system-service` filter.
 
 ## Wrong guesses
 
@@ -87,9 +87,27 @@ not run under systemd.
 - A UTC-only `genesis_time` looked like the safe choice. An offset is not ambiguous, so it is now applied; a time without one is
   still refused.
 
-## Open: a wiped node with 10 million accounts
+## A wiped node with 10 million accounts
 
-Two runs at nice 10, on a machine with a load average near 200, did not show a catch-up within 60 s. In the first, the node had not
-caught up after 68 s. In the second, it got a fifth of a core, and took 101 s to load the genesis allocations, which it then
-replaced with a peer's snapshot; it was caught up after 153 s, with 35 s of CPU time. The runbook therefore advises removing `allocations_file`; the node could skip it by itself
-when a peer offers a snapshot.
+Two early runs at nice 10, on a machine with a load average near 200, did not show a catch-up within 60 s. In the first, the node
+had not caught up after 68 s. In the second, it got a fifth of a core, and was caught up after 153 s, with 35 s of CPU time. A later
+figure of 10.8 s did not say whether the node had loaded a snapshot.
+
+Five wipes at normal priority, with a load average of 30 to 80, each logged `downloading a snapshot`. With a snapshot every 100
+blocks, a validator took 29 s and a gateway 33 s. With the default of 1,000, validators took 32 and 44 s and a gateway 36 s.
+
+A validator spends 13 to 15 s of that on the genesis allocations, which it then replaces with the snapshot. The runbook therefore
+advises removing `allocations_file`; the node could skip it by itself when a peer offers a snapshot. The worst case, a snapshot
+that is 1,000 blocks old, was not measured: the oldest was 572 blocks old at the wipe.
+
+## Command times
+
+Every command that reads a file was timed with 100, 50,000 and 500,000 rows, and all grew linearly. The slowest was a terminal with
+a backlog of 500,000 payments: 51 s, of which 30 s were system time. The first guess was its fsync per 64 payments. `strace` showed
+813 fsyncs and 150,012 `brk` calls for 50,000 payments: `UPDATE ... RETURNING` makes SQLite build and free a temporary table, and
+glibc returned that memory to the kernel each time. The statement now checks the number of changed rows.
+
+| three alternating runs, load average about 75 | wall time | CPU time |
+|---|--:|--:|
+| with `RETURNING` | 72, 49, 60 s | 48, 45, 50 s |
+| without | 28, 25, 18 s | 16, 14, 11 s |
