@@ -226,7 +226,10 @@ impl BatchPool {
         taken
     }
 
-    /// Chooses verified batches outside `excluded` for a block, taking from the origins in turn.
+    /// Chooses verified batches outside `excluded` for a block: the oldest for half of it, then from the origins in turn.
+    ///
+    /// Turns alone would starve a batch that is larger than its origin's share, or whose relay has a long queue, for as
+    /// long as blocks are full. Age alone would let one peer's flood delay everyone.
     pub(crate) fn select_batches(
         &self,
         excluded: &HashSet<Hash>,
@@ -243,7 +246,15 @@ impl BatchPool {
                 Some((*cumulative_count, pooled))
             }));
         }
-        candidates.sort_by_key(|(cumulative_count, _)| *cumulative_count);
+        candidates.sort_by_key(|(cumulative_count, pooled)| (pooled.arrival_ms, *cumulative_count));
+        let mut preceding_count = 0;
+        let is_among_oldest = |(_, pooled): &&(usize, &Arc<PooledBatch>)| {
+            let is_first = preceding_count == 0;
+            preceding_count += pooled.get_transaction_count();
+            is_first || preceding_count <= max_transaction_count / 2
+        };
+        let oldest_count = candidates.iter().take(MAX_BLOCK_BATCH_COUNT / 2).take_while(is_among_oldest).count();
+        candidates[oldest_count..].sort_by_key(|(cumulative_count, _)| *cumulative_count);
         let mut remaining_count = max_transaction_count;
         let selected = candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT).map_while(|(_, pooled)| {
             remaining_count = remaining_count.checked_sub(pooled.get_transaction_count())?;
@@ -257,7 +268,7 @@ impl BatchPool {
         self.sum_queues(OriginQueue::count_backlog)
     }
 
-    /// Returns the number of transactions that [`Self::select_batches`] takes up to the last one of `origin`.
+    /// Returns the number of transactions that turns between the origins take up to the last one of `origin`.
     ///
     /// Origins take turns, so no other origin counts for more than `origin` itself, whatever it sends.
     pub(crate) fn count_backlog_of(&self, origin: &NetworkKey) -> usize {
@@ -321,6 +332,30 @@ mod tests {
         assert_eq!(collect_digests(&pool.select_batches(&HashSet::new(), 7)), collect_digests([&light, &heavy[0]]));
         let excluded = HashSet::from([heavy[0].batch.get_digest()]);
         assert_eq!(collect_digests(&pool.select_batches(&excluded, 7)), collect_digests([&light, &heavy[1]]));
+    }
+
+    fn insert_valid_at(pool: &mut BatchPool, origin: u8, salts: std::ops::Range<u64>, arrival_ms: u64) -> Hash {
+        let pooled =
+            PooledBatch::new(Batch::new(build_entries(0, salts)).unwrap(), NetworkKey([origin; 32]), arrival_ms);
+        pooled.mark_valid();
+        pool.insert_batch(Arc::new(pooled), false).batch.get_digest()
+    }
+
+    #[test]
+    fn batch_above_its_origins_share_is_not_starved_by_newer_ones() {
+        let mut pool = BatchPool::new(100);
+        let large = insert_valid_at(&mut pool, 1, 0..6, 0);
+        let newer: Vec<_> =
+            (10..18).map(|salt| insert_valid_at(&mut pool, 2 + salt as u8 % 2, salt..salt + 1, salt)).collect();
+        assert_eq!(collect_digests(&pool.select_batches(&HashSet::new(), 8)), [large, newer[0], newer[1]]);
+    }
+
+    #[test]
+    fn older_flood_leaves_half_of_the_block_to_turns() {
+        let mut pool = BatchPool::new(100);
+        let flood: Vec<_> = (0..20).map(|salt| insert_valid_at(&mut pool, 1, salt..salt + 1, 0)).collect();
+        let newer = insert_valid_at(&mut pool, 2, 20..24, 1);
+        assert_eq!(collect_digests(&pool.select_batches(&HashSet::new(), 8)), [&flood[..4], &[newer]].concat());
     }
 
     #[test]

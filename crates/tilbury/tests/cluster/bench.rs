@@ -122,5 +122,6 @@ fn overload_loses_no_accepted_transfer_and_latency_recovers() {
         serde_json::from_slice(&std::fs::read(workspace.get_path().join("report.json")).unwrap()).unwrap();
     assert_ne!(report["rejection_counts"]["overloaded"].as_u64().unwrap(), 0);
     assert_eq!([&report["unresolved_count"], &report["harness"]["timeout_resubmission_count"]], [0, 0]);
+    assert!(report["verified_latency_ms"]["p99"].as_f64().unwrap() <= 7000.0);
     assert!(report["phases"][1]["recovery_ms"].as_f64().unwrap() <= 10_000.0);
 }
