@@ -6,13 +6,17 @@
 
 use std::path::Path;
 
+use futures_util::FutureExt;
 use rusqlite::{Connection, params};
 use tilbury_api::ReceiptStream;
-use tilbury_light::LightClient;
+use tilbury_light::{LightClient, VerifiedReceipts};
 use tilbury_types::{Address, BlockId, Hash, Height, Lane, Receipt, TransactionId, Transfer, decode, encode};
 
 use crate::storage::{self, DatabaseKind, FileLock};
 use crate::{ClientError, Event, EventKind, GatewayPool, StateStore, StorageError, Subscription, SubscriptionConfig};
+
+/// Maximum number of events in one commit. An event has at most 64 payments.
+const MAX_GROUP_EVENT_COUNT: usize = 64;
 
 const SCHEMA: &str = "
     CREATE TABLE consumer (
@@ -205,6 +209,8 @@ pub struct Consumer<H> {
     database: ConsumerDatabase,
     subscription: Subscription,
     handler: H,
+    /// An error that followed the payments of the last returned event.
+    deferred_error: Option<ClientError>,
 }
 
 impl<H: PaymentHandler> Consumer<H> {
@@ -222,7 +228,7 @@ impl<H: PaymentHandler> Consumer<H> {
         let (address, lane, next_sequence) = database.read_position()?;
         let stream = ReceiptStream::Incoming { address, lane };
         let subscription = Subscription::new(pool, database.load_light_client()?, stream, next_sequence, config);
-        Ok(Self { database, subscription, handler })
+        Ok(Self { database, subscription, handler, deferred_error: None })
     }
 
     /// Returns the subscription, whose state equals the stored one.
@@ -230,48 +236,68 @@ impl<H: PaymentHandler> Consumer<H> {
         &self.subscription
     }
 
-    /// Waits for the next event, and returns it with the records that it produced, after they are durable. The thread
-    /// blocks during the commit. Cancelling the call loses no event.
+    /// Waits for the next event, and returns it with the new records, after they are durable. The thread blocks during
+    /// the commit. Cancelling the call loses no event.
+    ///
+    /// Events that have already arrived after an [`EventKind::Receipts`] join its commit, so that a busy lane needs few
+    /// fsyncs. The result is then the last event, with the records of all.
     ///
     /// # Errors
     /// Returns [`ClientError`] if the trusted state is expired or frozen, or the commit fails. Drop the consumer then.
     pub async fn process_event(&mut self) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
-        let result = self.subscription.receive_event().await;
-        let records = match result.as_ref().map(|event| &event.kind) {
-            Ok(EventKind::Receipts(verified)) => {
-                self.commit_payments(verified.get_block().get_id(), verified.get_receipts())?
-            }
-            Ok(EventKind::Subscribed | EventKind::Disconnected(_)) => Vec::new(),
-            Ok(EventKind::Advanced | EventKind::Audited(_)) | Err(_) => {
-                self.database.save_light_client(self.subscription.get_light_client())?;
-                Vec::new()
-            }
+        if let Some(error) = self.deferred_error.take() {
+            return Err(error);
+        }
+        let (mut events, mut next_result) = (Vec::new(), Some(self.subscription.receive_event().await));
+        while let Some(Ok(event)) = next_result.take_if(|result| result.is_ok()) {
+            let can_extend = matches!(event.kind, EventKind::Receipts(_)) && events.len() + 1 < MAX_GROUP_EVENT_COUNT;
+            events.push(event);
+            next_result = can_extend.then(|| self.subscription.receive_event().now_or_never()).flatten();
+        }
+        let records = match events.first().map(|event| &event.kind) {
+            Some(EventKind::Subscribed | EventKind::Disconnected(_)) => Vec::new(),
+            _ => self.commit_events(&events)?,
         };
-        Ok((result?, records))
+        let error = next_result.and_then(Result::err);
+        let Some(event) = events.pop() else { return Err(error.expect("the first result is an event or an error")) };
+        self.deferred_error = error;
+        Ok((event, records))
     }
 
-    fn commit_payments(&self, block: BlockId, receipts: &[Receipt]) -> Result<Vec<PaymentRecord>, StorageError> {
+    /// Stores the payments of `events` and the light client's state in one transaction.
+    fn commit_events(&self, events: &[Event]) -> Result<Vec<PaymentRecord>, StorageError> {
         let transaction = storage::begin_write(&self.database.connection)?;
-        let mut records = Vec::with_capacity(receipts.len());
-        for receipt in receipts {
-            let payment = Payment::from_receipt(receipt, block).expect("an incoming stream yields only payments");
-            // After a failed commit the subscription is ahead of the database, and this update matches no row.
-            // A `RETURNING` clause would create a temporary table for each payment, which dominates the CPU time.
-            let update = "UPDATE consumer SET next_sequence = ?1 + 1 WHERE next_sequence = ?1";
-            if transaction.prepare_cached(update)?.execute([payment.sequence])? != 1 {
-                return Err(StorageError::Corrupt("next_sequence differs from the subscription's"));
+        let mut records = Vec::new();
+        for event in events {
+            if let EventKind::Receipts(verified) = &event.kind {
+                records.append(&mut self.apply_payments(verified)?);
             }
-            let outcome = self.handler.handle_payment(&transaction, &payment)?;
+        }
+        // After a failed commit the subscription is ahead of the database, and this update matches no row.
+        let update = "UPDATE consumer SET next_sequence = ?1 WHERE next_sequence = ?1 - ?2";
+        let values = [self.subscription.get_next_sequence(), records.len() as u64];
+        if transaction.prepare_cached(update)?.execute(values)? != 1 {
+            return Err(StorageError::Corrupt("next_sequence differs from the subscription's"));
+        }
+        self.database.save_light_client(self.subscription.get_light_client())?;
+        transaction.commit()?;
+        Ok(records)
+    }
+
+    /// Applies the payments of `verified` inside the open transaction.
+    fn apply_payments(&self, verified: &VerifiedReceipts) -> Result<Vec<PaymentRecord>, StorageError> {
+        let (database, block) = (&self.database.connection, verified.get_block().get_id());
+        let apply_receipt = |receipt: &Receipt| {
+            let payment = Payment::from_receipt(receipt, block).expect("an incoming stream yields only payments");
+            let outcome = self.handler.handle_payment(database, &payment)?;
             let parked_reason = match &outcome {
                 Outcome::Fulfilled => None,
                 Outcome::Parked(reason) => Some(reason),
             };
             let values = params![payment.sequence, block.height.0, block.hash.0, encode(receipt), parked_reason];
-            transaction.prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?)")?.execute(values)?;
-            records.push(PaymentRecord { payment, outcome });
-        }
-        self.database.save_light_client(self.subscription.get_light_client())?;
-        transaction.commit()?;
-        Ok(records)
+            database.prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?)")?.execute(values)?;
+            Ok(PaymentRecord { payment, outcome })
+        };
+        verified.get_receipts().iter().map(apply_receipt).collect()
     }
 }
