@@ -3,10 +3,10 @@
 //! A validator has one vote per height, and votes that split force a recovery with a lag above 3. So validators first
 //! agree, and vote only on a *decided* block:
 //!
-//! - **Hold.** An ack may promise a hold: its sender then acks only descendants of the block in the next slot.
+//! - **Hold.** An ack may promise a hold: its sender then acks only descendants of the block until it is released.
 //! - **Lock.** A validator acks only descendants of the block of its latest certificate, and relays that certificate.
 //! - **Fast decision.** A certificate and a quorum of holds, both obtained within their own slot `s`, decide the block.
-//!   Honest seats with more than a third of the stake are held during `s + 1`, and the relay locks them before `s + 2`.
+//!   Honest seats with more than a third of the stake are held, so no conflicting certificate can form.
 //! - **Slow decision.** A quorum of [`Message::Lock`]s for one certificate decides its block, whatever the delays.
 
 use std::collections::BTreeMap;
@@ -64,8 +64,8 @@ impl AckContext<'_> {
 #[derive(Debug, Default)]
 pub(crate) struct AckState {
     own_acks: BTreeMap<Slot, BlockId>,
-    /// The last ack that promised a hold.
-    hold: Option<Ack>,
+    /// The last ack that promised a hold, until the hold is released.
+    pub(crate) hold: Option<Ack>,
     certificates: BTreeMap<Slot, HeldCertificate>,
     decisions: BTreeMap<Slot, BlockId>,
 }
@@ -92,6 +92,11 @@ impl AckState {
     /// Returns the block of the certificate with the highest slot, whether or not it binds.
     pub(crate) fn get_last_certified_block(&self) -> Option<BlockId> {
         self.certificates.values().next_back().map(|held| held.certificate.ack.block)
+    }
+
+    /// Returns the block of the certificate of `slot`.
+    pub(crate) fn get_certified_block(&self, slot: Slot) -> Option<BlockId> {
+        self.certificates.get(&slot).map(|held| held.certificate.ack.block)
     }
 
     /// Returns whether this node holds a certificate of `slot` or of a later slot.
@@ -133,22 +138,24 @@ impl AckState {
         let satisfies_lock = [lock, self.find_latest_certificate(context)]
             .into_iter()
             .any(|binding| context.satisfies(block, binding.map(|(_, required)| required)));
-        satisfies_lock && !self.own_acks.contains_key(&slot) && context.satisfies(block, self.find_hold(context, slot))
+        let held_block = self.hold.and_then(|hold| context.tree.resolve_commitment(hold.block, context.justified));
+        satisfies_lock && !self.own_acks.contains_key(&slot) && context.satisfies(block, held_block)
     }
 
-    /// Returns the block that an ack in `slot` must extend because it may have been decided in the previous slot.
-    fn find_hold(&self, context: AckContext<'_>, slot: Slot) -> Option<BlockId> {
-        let hold = self.hold.filter(|hold| hold.slot.next() == slot)?;
-        // A slot has one certificate, and its honest signers promise no hold for a rival in the next slot.
-        let mut recent_certificates = self.certificates.range(hold.slot.previous()?..=hold.slot);
-        let is_released =
-            recent_certificates.any(|(_, held)| !context.satisfies(hold.block, context.resolve_certificate(held)));
-        context.tree.resolve_commitment(hold.block, context.justified).filter(|_| !is_released)
+    /// Returns whether the held block is justified or unusable, or a certificate shows that nobody decided it.
+    pub(crate) fn is_hold_obsolete(&self, context: AckContext<'_>) -> bool {
+        self.hold.is_some_and(|Ack { slot, block, .. }| {
+            let is_conflicting = |other: BlockId| {
+                other.height < block.height
+                    || context.tree.find_ancestor(other, block.height).is_some_and(|ancestor| ancestor != block)
+            };
+            context.tree.resolve_commitment(block, context.justified).is_none()
+                || self.certificates.range(slot..).any(|(_, held)| is_conflicting(held.certificate.ack.block))
+        })
     }
 
-    pub(crate) fn record_own_ack(&mut self, ack: &Ack, is_held: bool) {
+    pub(crate) fn record_own_ack(&mut self, ack: &Ack) {
         insert_bounded(&mut self.own_acks, ack.slot, ack.block);
-        self.hold = is_held.then_some(*ack);
     }
 
     pub(crate) fn is_decided(&self, slot: Slot) -> bool {

@@ -175,7 +175,8 @@ impl BlockTree {
         self.entries.remove(&id)
     }
 
-    /// Makes `header` the finalized block. Removes the blocks that cannot descend from it, and returns their hashes.
+    /// Makes `header` the finalized block, and returns the hashes of the blocks that cannot descend from it. Those above
+    /// it stay as invalid blocks: the next term's set may hold certificates for them, which must be seen not to bind.
     pub(crate) fn set_finalized(&mut self, header: Header) -> Vec<Hash> {
         (self.finalized, self.finalized_header) = (header.compute_id(), header);
         let is_obsolete = |id: &BlockId| {
@@ -183,6 +184,8 @@ impl BlockTree {
                 || self.find_ancestor(*id, self.finalized.height).is_some_and(|ancestor| ancestor != self.finalized)
         };
         let obsolete_ids: Vec<BlockId> = self.entries.keys().copied().filter(is_obsolete).collect();
-        obsolete_ids.into_iter().filter_map(|id| self.entries.remove(&id)).map(|entry| entry.id.hash).collect()
+        obsolete_ids.iter().for_each(|id| self.set_stage(*id, Stage::Invalid));
+        self.entries.retain(|id, _| id.height > self.finalized.height);
+        obsolete_ids.into_iter().map(|id| id.hash).collect()
     }
 }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{
-    Ack, Attestation, Block, BlockId, BlsSignature, CommitVote, Hash, Height, QuorumSignature, Slot, Statement, Vote,
+    Ack, Attestation, Block, BlockId, BlsSignature, CommitVote, Hash, Height, QuorumSignature, Slot, Statement, Term,
+    Vote,
 };
 
 use crate::VoteWatermark;
@@ -34,6 +35,19 @@ pub struct AckCertificate {
     pub ack: Ack,
     /// Signers from the set of `ack.term`.
     pub signature: QuorumSignature,
+}
+
+/// A seat's report that a slot has ended on its clock. It releases the holds that no fast decision used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SlotTimeout {
+    /// The term of the sender's seat.
+    pub term: Term,
+    /// The last slot that has ended.
+    pub slot: Slot,
+    /// The last slot in which the sender may have taken a fast decision.
+    pub decided_slot: Option<Slot>,
+    /// The block on which the sender's own hold continues.
+    pub held_block: Option<BlockId>,
 }
 
 /// A node's periodic summary. Nothing in it is trusted.
@@ -69,7 +83,7 @@ pub enum Message {
         ack: Ack,
         /// The signature of [`Statement::Ack`] by the sender's vote key.
         signature: BlsSignature,
-        /// Whether the sender promises to ack only descendants of the block in the next slot.
+        /// Whether the sender promises to ack only descendants of the block until the hold is released.
         is_held: bool,
     },
     /// The second round: the sender acks no block that conflicts with this certificate, until it holds a later one.
@@ -89,7 +103,7 @@ pub enum Message {
     Status(Box<PeerStatus>),
     /// Asks for the block with this hash.
     BlockRequest(Hash),
-    /// Answers [`Message::BlockRequest`].
+    /// Answers [`Message::BlockRequest`], or relays a held block to the next proposer.
     Block(Arc<Block>),
     /// An attestation that the recipient's status shows to be missing.
     Attestation(Attestation),
@@ -105,13 +119,23 @@ pub enum Message {
         /// The latest vote, commit vote and proposal of the requester's vote key that the sender holds.
         statements: Vec<StatementSignature>,
     },
+    /// The previous slot ended without a fast decision of the sender.
+    SlotTimeout(SlotTimeout),
 }
 
 impl Message {
-    /// Returns whether this is an ack, an ack certificate, a vote or a commit vote. A test that delays votes delays
+    /// Returns whether this is an ack, an ack certificate, a slot timeout, a vote or a commit vote. A test that delays votes delays
     /// these messages.
     pub fn is_vote_traffic(&self) -> bool {
-        matches!(self, Self::Ack { .. } | Self::Lock(_) | Self::Certificate(_) | Self::Vote(_) | Self::Commit { .. })
+        matches!(
+            self,
+            Self::Ack { .. }
+                | Self::Lock(_)
+                | Self::Certificate(_)
+                | Self::SlotTimeout(_)
+                | Self::Vote(_)
+                | Self::Commit { .. }
+        )
     }
 
     /// Returns the slashable statement that the sender signed for this message. Every such statement first leaves a

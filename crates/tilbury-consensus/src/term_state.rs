@@ -7,6 +7,7 @@ use tilbury_types::{BlsPublicKey, SeatIndex, Stake, Statement, ValidatorSet};
 
 use crate::StatementSignature;
 use crate::ack_state::AckState;
+use crate::engine::HoldState;
 use crate::signature_pool::SignaturePool;
 
 #[derive(Debug)]
@@ -15,6 +16,7 @@ pub(crate) struct TermState {
     seats_by_key: BTreeMap<BlsPublicKey, SeatIndex>,
     pub(crate) own_seat: Option<SeatIndex>,
     pub(crate) ack_state: AckState,
+    pub(crate) hold_state: HoldState,
     pub(crate) acks: SignaturePool,
     /// The acks that promise a hold, without their signatures.
     pub(crate) holds: SignaturePool,
@@ -38,6 +40,7 @@ impl TermState {
             own_seat: own_key.and_then(|own_key| set.find_seat(&own_key)),
             set,
             ack_state: AckState::default(),
+            hold_state: HoldState::default(),
             acks: SignaturePool::default(),
             holds: SignaturePool::default(),
             locks: SignaturePool::default(),

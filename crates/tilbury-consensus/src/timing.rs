@@ -11,6 +11,10 @@ pub(crate) struct Timeouts {
     pub(crate) ack_window_ms: u64,
     /// 375 ms from a slot's start: a later ack promises no hold.
     pub(crate) hold_window_ms: u64,
+    /// 562 ms: the assumed one-way delay between two validators, plus their clock difference.
+    pub(crate) delay_bound_ms: u64,
+    /// 24 s from its slot's end: every hold ends.
+    pub(crate) max_hold_ms: u64,
     /// 187 ms: a certificate of an earlier slot that arrives this close to a slot's start does not bind in that slot.
     pub(crate) lock_margin_ms: u64,
     /// 200 ms from a slot's start: a proposer waits this long for a better parent or for the lag limit to rise.
@@ -29,7 +33,7 @@ pub(crate) struct Timeouts {
     pub(crate) fetch_retry_ms: u64,
     /// 1.5 s without progress before a sync, or before the first recovery of a split that is not provable.
     pub(crate) stall_ms: u64,
-    /// 3 s: the longest wait for a new final block at start.
+    /// 3 s from the process's start: the wait for a new final block ends.
     pub(crate) startup_wait_ms: u64,
     /// 3 s between submissions of an operation that is not yet final.
     pub(crate) operation_retry_ms: u64,
@@ -46,6 +50,8 @@ impl Timeouts {
         Self {
             ack_window_ms: 4 * reachability_ms,
             hold_window_ms: slot_duration_ms / 2,
+            delay_bound_ms: slot_duration_ms * 3 / 4,
+            max_hold_ms: 32 * reachability_ms,
             lock_margin_ms: slot_duration_ms / 4,
             proposer_wait_ms: slot_duration_ms * 4 / 15,
             proposal_window_ms: (2 * status_interval_ms).min(slot_duration_ms),

@@ -109,6 +109,10 @@ pub(crate) fn format_message(message: &Message) -> impl Display {
         }
         Message::Lock(certificate) => write!(formatter, "lock {}", format_ack(certificate.ack)),
         Message::Certificate(certificate) => write!(formatter, "certificate {}", format_ack(certificate.ack)),
+        Message::SlotTimeout(timeout) => {
+            write!(formatter, "timeout t{} in slot {}", timeout.term, timeout.slot)?;
+            timeout.held_block.map_or(Ok(()), |block| write!(formatter, " holding {}", format_block(block)))
+        }
         Message::Vote(signed) => write!(formatter, "vote {}", format_vote(signed.vote)),
         Message::Commit { commit, .. } => format_statement(&Statement::Commit(*commit)).fmt(formatter),
         Message::Status(status) => {

@@ -4,7 +4,6 @@ use tilbury_types::{Ack, BlockId, BlsPublicKey, BlsSignature, SeatIndex, Slot, S
 
 use super::{Consensus, Sender};
 use crate::ack_state::{AckContext, AckState};
-use crate::block_tree::Entry;
 use crate::{AckCertificate, AckPolicy, Message, StatementSignature};
 
 /// Holds and locks are authenticated by their connection only.
@@ -69,6 +68,7 @@ impl Consensus {
             AckPolicy::NoRound | AckPolicy::TwoRounds => false,
         };
         if is_allowed && state.ack_state.decide_early(&self.tree, &ack) {
+            state.hold_state.decided_slot = state.hold_state.decided_slot.max(Some(ack.slot));
             self.voter.fast_decision = Some(ack.block);
             self.is_dirty = true;
         }
@@ -111,6 +111,14 @@ impl Consensus {
         }
     }
 
+    /// Adds the certificate that was stored with the last vote, which a fast decision may have caused.
+    pub(super) fn restore_certificate(&mut self, certificate: AckCertificate) {
+        if let Some(state) = self.terms.get_mut(&certificate.ack.term) {
+            state.hold_state.decided_slot = Some(certificate.ack.slot);
+        }
+        self.store_certificate(certificate);
+    }
+
     pub(super) fn receive_lock(&mut self, sender: Sender, certificate: AckCertificate) {
         let ack = certificate.ack;
         self.receive_certificate(sender, certificate);
@@ -134,14 +142,19 @@ impl Consensus {
         }
     }
 
-    /// Sends the ack and the lock that are due in each term in which this node has a seat.
+    /// Sends the timeout, the ack and the lock that are due in each term in which this node has a seat.
     pub(super) fn send_acks(&mut self) {
-        if !self.is_active() {
-            return;
-        }
         let seated_terms = self.iterate_live_terms().filter(|(_, state)| state.own_seat.is_some());
         for term in seated_terms.map(|(term, _)| term).collect::<Vec<_>>() {
-            if let Some((slot, block)) = self.select_ack(term) {
+            self.release_hold(term);
+            self.send_slot_timeout(term);
+            self.relay_held_block(term);
+            if !self.is_active() {
+                continue;
+            }
+            if let Some((slot, block)) = self.select_ack(term)
+                && self.poll_ack_time(slot)
+            {
                 self.send_ack(Ack { term, slot, block });
             }
             if let Some(message) = self.update_ack_state(term, AckState::take_certificate_message) {
@@ -154,40 +167,26 @@ impl Consensus {
     }
 
     fn send_ack(&mut self, ack: Ack) {
-        let policy = self.config.ack_policy;
-        let is_held = policy == AckPolicy::Adaptive && self.is_uncontested(&ack);
+        let (policy, is_held) = (self.config.ack_policy, self.is_hold_allowed(&ack));
+        if is_held {
+            self.start_hold(ack);
+        }
         let ack_state = &mut self.get_term_mut(ack.term).ack_state;
-        ack_state.record_own_ack(&ack, is_held);
+        ack_state.record_own_ack(&ack);
         if policy == AckPolicy::NoRound {
             return ack_state.record_decision(&ack);
         }
         let signature = self.sign_statement(&Statement::Ack(ack));
         self.broadcast_message(Message::Ack { ack, signature, is_held });
+        self.get_term_mut(ack.term).hold_state.last_ack = Some(Message::Ack { ack, signature, is_held: false });
         self.receive_ack(self.own_key, ack, signature, is_held);
     }
 
-    /// Returns whether the block arrived early enough for the next proposer to extend it, and has no recent rival. Otherwise
-    /// a hold could waste the next slot, and the locking round is worth its delay.
-    fn is_uncontested(&self, ack: &Ack) -> bool {
-        let justified = self.get_justified();
-        let certificate = self.terms[&ack.term].ack_state.find_latest_certificate(self.get_ack_context());
-        let certified_slot = certificate
-            .filter(|(_, block)| self.tree.extends(ack.block, *block))
-            .map(|(held, _)| held.certificate.ack.slot);
-        let is_rival = |entry: &Entry| {
-            entry.proposed_slot > certified_slot
-                && entry.proposed_slot >= ack.slot.previous()
-                && self.tree.extends(entry.id, justified)
-                && self
-                    .tree
-                    .resolve_commitment(entry.id, justified)
-                    .is_some_and(|block| !self.tree.extends(ack.block, block))
-        };
-        // After a slot without an ack, backups and returning proposers may be proposing at the same time.
-        let last_ack_slot = self.terms[&ack.term].ack_state.get_last_ack_slot(&self.clock);
-        last_ack_slot.is_none_or(|slot| slot.next() == ack.slot)
-            && self.clock.is_within(ack.slot, self.timeouts.hold_window_ms)
-            && !self.tree.iter().any(is_rival)
+    /// Returns whether an ack for `slot` is due. Once that slot has ended, the next slot's proposal gets the delay bound to
+    /// arrive: a late certificate for its rival would waste both slots.
+    fn poll_ack_time(&mut self, slot: Slot) -> bool {
+        slot >= self.clock.get_slot()
+            || self.clock.poll_deadline(self.clock.get_slot_start(slot.next()) + self.timeouts.delay_bound_ms)
     }
 
     /// Returns the acceptable proposal of the latest slot that is open for acks in `term`.

@@ -1,7 +1,8 @@
 //! Detects a signer file that is lost or old, and a second process with the same vote key.
 //!
 //! At start a node asks a quorum for its own latest signatures, waits for one new final block or a timeout, and asks
-//! again. At any time, a signature of its key that its watermarks do not cover fences it. If that signature is on a
+//! again. The timeout ends 3 s after the start, and no sooner than one reachability interval after the first answer of a
+//! quorum. At any time, a signature of its key that its watermarks do not cover fences it. If that signature is on a
 //! block from after the node's start, another process made it.
 
 use tilbury_types::{Attestation, BlsPublicKey, Domain, Hash, Height, Operation, Slot, Statement, Term, hash_value};
@@ -29,6 +30,7 @@ enum StartupPhase {
 pub(super) struct FencingState {
     random_seed: [u8; 32],
     random_count: u64,
+    started_at: InstantMs,
     phase: StartupPhase,
     request_id: Option<Hash>,
     request_timer: RetryTimer,
@@ -40,10 +42,11 @@ pub(super) struct FencingState {
 }
 
 impl FencingState {
-    pub(super) fn new(random_seed: [u8; 32]) -> Self {
+    pub(super) fn new(random_seed: [u8; 32], started_at: InstantMs) -> Self {
         Self {
             random_seed,
             random_count: 0,
+            started_at,
             phase: StartupPhase::FirstQuery,
             request_id: None,
             request_timer: RetryTimer::default(),
@@ -196,7 +199,8 @@ impl Consensus {
         match self.fencing.phase {
             StartupPhase::FirstQuery => self.poll_signature_query().then(|| StartupPhase::Waiting {
                 finalized_height: current_height,
-                end: self.clock.get_now() + self.timeouts.startup_wait_ms,
+                end: (self.fencing.started_at + self.timeouts.startup_wait_ms)
+                    .max(self.clock.get_now() + self.timeouts.reachability_ms),
             }),
             StartupPhase::Waiting { finalized_height, end } => (current_height > finalized_height
                 || self.clock.poll_deadline(end))

@@ -13,6 +13,8 @@ use crate::{Effect, Message};
 const MAX_FETCH_DEPTH: u64 = 8;
 /// Number of peers that one attempt asks for a block.
 const BLOCK_REQUEST_FANOUT: usize = 3;
+/// Number of ancestors that follow a requested block.
+const MAX_SERVED_ANCESTOR_COUNT: usize = 3;
 /// Number of peers in one [`Effect::FetchBatches`].
 const BATCH_PEER_COUNT: usize = 4;
 
@@ -94,6 +96,9 @@ impl Consensus {
                 self.add_needed_branch(&mut needed, id, holders);
             }
         }
+        for (id, peer) in self.iterate_reported_holds().filter(|(id, _)| id.height <= height_limit) {
+            self.add_needed_branch(&mut needed, id, Holders::Peer(Some(peer)));
+        }
         for entry in self.tree.iter().rev() {
             let is_recently_proposed = entry.id.height <= height_limit
                 && entry.proposed_slot.is_some_and(|slot| self.clock.is_within(slot, self.timeouts.retention_ms));
@@ -174,16 +179,33 @@ impl Consensus {
         }
     }
 
-    pub(super) fn receive_requested_block(&mut self, sender: Sender, block: Arc<Block>) {
+    /// Accepts a requested block, or one recent block per slot that a seat relays.
+    pub(super) fn receive_block(&mut self, sender: Sender, block: Arc<Block>) {
         let id = block.header.compute_id();
-        if self.fetch.requests.contains_key(&id) {
+        let slot = block.header.slot;
+        let is_relayed = self.is_seated(sender.vote_key)
+            && slot.next().next() >= self.clock.get_slot()
+            && self.tree.iter().all(|entry| entry.origin != Some(sender.peer) || entry.block.header.slot != slot);
+        if is_relayed || self.fetch.requests.contains_key(&id) {
             self.insert_block(sender, id, block);
         }
     }
 
-    pub(super) fn serve_block(&mut self, sender: Sender, hash: &Hash) {
+    fn find_servable_block(&self, hash: &Hash) -> Option<&Arc<Block>> {
         let unfinalized = self.tree.find_id(hash).and_then(|id| self.tree.get_entry(id)).map(|entry| &entry.block);
-        if let Some(block) = unfinalized.or_else(|| self.finality.find_recent_block(hash)).cloned() {
+        unfinalized.or_else(|| self.finality.find_recent_block(hash))
+    }
+
+    /// Sends the block with `hash`, and then its ancestors that are not final for the sender. The sender requests each
+    /// one that it lacks before the next message arrives, so a short branch takes one round trip.
+    pub(super) fn serve_block(&mut self, sender: Sender, hash: &Hash) {
+        let finalized_height = self.peers.get_peer_mut(&sender.peer).and_then(|peer| peer.get_claimed_height());
+        let find_parent = |block: &&Arc<Block>| {
+            let parent = self.find_servable_block(&block.header.parent_hash)?;
+            (Some(parent.header.height) > finalized_height).then_some(parent)
+        };
+        let branch = std::iter::successors(self.find_servable_block(hash), find_parent);
+        for block in branch.take(1 + MAX_SERVED_ANCESTOR_COUNT).cloned().collect::<Vec<_>>() {
             self.send_response(sender, Message::Block(block));
         }
     }

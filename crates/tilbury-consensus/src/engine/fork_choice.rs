@@ -42,12 +42,13 @@ impl Consensus {
         tally.map_or(Stake(0), |tally| tally.stake)
     }
 
-    /// Returns the tip of the selected branch: the latest admissible proposal that extends the certified block, with
-    /// ties broken by acks. It may be unknown or not executed.
+    /// Returns the tip of the selected branch: the latest admissible proposal that extends the certified block and any
+    /// held block, with ties broken by acks. It may be unknown or not executed.
     ///
-    /// Preferring the latest proposal keeps consecutive honest proposers on one branch until all holds have ended.
+    /// Preferring the latest proposal keeps consecutive honest proposers on one branch.
     pub(super) fn select_branch(&self) -> BlockId {
         let base = self.get_certified_block().unwrap_or_else(|| self.get_justified());
+        let base = self.select_held_block(base).unwrap_or(base);
         let proposals = self.tree.iter().filter_map(|entry| Some((entry.proposed_slot?, entry.id)));
         proposals
             .filter(|(_, block)| self.tree.extends(*block, base) && self.is_admissible(*block))

@@ -12,6 +12,8 @@ mod fetch;
 mod finality;
 mod fork_choice;
 mod gossip;
+mod holds;
+mod parent_wait;
 mod persistence;
 mod proposer;
 mod recovery;
@@ -25,6 +27,7 @@ use tilbury_types::{
     BlockId, BlsPublicKey, BlsSecretKey, ChainParameters, NetworkKey, SeatIndex, Stake, Statement, Term,
 };
 
+pub(crate) use self::holds::HoldState;
 use crate::block_tree::{BlockTree, Stage};
 use crate::peers::Peers;
 use crate::term_state::TermState;
@@ -100,7 +103,7 @@ impl Consensus {
             attestations: attestations::AttestationStore::default(),
             checkpoint: checkpoint::CheckpointState::default(),
             commits: commits::CommitState::default(),
-            fencing: fencing::FencingState::new(config.random_seed),
+            fencing: fencing::FencingState::new(config.random_seed, now_ms),
             fetch: fetch::FetchState::default(),
             finality: finality::FinalityState::default(),
             gossip: gossip::GossipState::default(),
@@ -116,7 +119,7 @@ impl Consensus {
         consensus.adopt_tip(tip);
         blocks.into_iter().for_each(|block| consensus.restore_block(block));
         state.attestations.into_iter().for_each(|attestation| consensus.store_attestation(attestation));
-        state.certificate.into_iter().for_each(|certificate| consensus.store_certificate(certificate));
+        state.certificate.into_iter().for_each(|certificate| consensus.restore_certificate(certificate));
         consensus
     }
 
@@ -127,7 +130,7 @@ impl Consensus {
         match input {
             Input::Timer => {}
             Input::PeerConnected { peer, vote_key } => self.add_peer(peer, vote_key),
-            Input::PeerDisconnected(peer) => self.peers.remove(&peer),
+            Input::PeerDisconnected(peer) => self.remove_peer(peer),
             Input::Message { from, message } => self.receive_message(from, message),
             Input::BatchesAvailable(hash) => self.record_batches(&hash),
             Input::BlockExecuted { hash, child_elected_set } => self.record_execution(&hash, child_elected_set),
@@ -184,11 +187,12 @@ impl Consensus {
             Message::Ack { ack, signature, is_held } => self.receive_ack(sender.vote_key, ack, signature, is_held),
             Message::Lock(certificate) => self.receive_lock(sender, certificate),
             Message::Certificate(certificate) => self.receive_certificate(sender, certificate),
+            Message::SlotTimeout(timeout) => self.receive_slot_timeout(sender, timeout),
             Message::Vote(signed) => self.receive_vote(sender.vote_key, signed),
             Message::Commit { commit, signature } => self.receive_commit(sender.vote_key, commit, signature),
             Message::Status(status) => self.receive_status(sender, *status),
             Message::BlockRequest(hash) => self.serve_block(sender, &hash),
-            Message::Block(block) => self.receive_requested_block(sender, block),
+            Message::Block(block) => self.receive_block(sender, block),
             Message::Attestation(attestation) => self.receive_attestation(sender, attestation),
             Message::SignatureRequest { request_id } => self.serve_signatures(sender, request_id),
             Message::SignatureResponse { request_id, statements } => {

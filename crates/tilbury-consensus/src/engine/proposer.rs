@@ -26,7 +26,7 @@ pub(super) struct ProposerState {
     pub(super) announcements: BTreeMap<BlsPublicKey, Announcement>,
     /// The slot that the signer reserved and no block has used, with the write that stores the reservation.
     reservation: Option<(Slot, PersistId)>,
-    /// The last slot in which this node requested a block or sent an announcement.
+    /// The last slot in which this node requested a block, sent an announcement, or declined to be the backup.
     used_slot: Option<Slot>,
     /// The block that the driver is building, with the write that stores the reservation of its slot.
     pending_build: Option<(BlockTemplate, PersistId)>,
@@ -36,7 +36,7 @@ pub(super) struct ProposerState {
 
 impl Consensus {
     /// Returns whether no active node with `vote_key` was heard for `silence_ms`. An equivocator counts as silent.
-    fn is_silent(&self, vote_key: &BlsPublicKey, silence_ms: u64) -> bool {
+    pub(super) fn is_silent(&self, vote_key: &BlsPublicKey, silence_ms: u64) -> bool {
         let is_speaking = |peer: &Peer| peer.is_active() && self.clock.get_elapsed_ms(peer.heard_at) < silence_ms;
         let own_key = self.own_key.filter(|_| self.is_active());
         self.equivocating_keys.contains(vote_key)
@@ -61,6 +61,14 @@ impl Consensus {
     ) -> Option<SeatIndex> {
         let set = self.find_set(&self.get_child_set_hash(self.tree.get_header(block)?))?;
         set.find_seat(vote_key).filter(|seat| self.is_rightful_proposer(set, slot, *seat, silence_ms))
+    }
+
+    /// Iterates by rank over the vote keys of the seats that may extend `block` in `slot`.
+    pub(super) fn iterate_proposer_keys(&self, block: BlockId, slot: Slot) -> impl Iterator<Item = BlsPublicKey> {
+        let set = self.tree.get_header(block).and_then(|header| self.find_set(&self.get_child_set_hash(header)));
+        set.into_iter().flat_map(move |set| {
+            rank_proposers(slot, set.get_seats().len()).filter_map(|seat| Some(set.get_seat(seat)?.vote_key))
+        })
     }
 
     pub(super) fn receive_announcement(&mut self, sender: Sender, slot: Slot, block: BlockId) {
@@ -107,12 +115,12 @@ impl Consensus {
         }
     }
 
-    fn iterate_unaccepted_proposals(&self) -> impl Iterator<Item = (Slot, BlockId)> {
+    pub(super) fn iterate_unaccepted_proposals(&self) -> impl Iterator<Item = (Slot, BlockId)> {
         self.tree.iter().filter(|entry| entry.proposed_slot.is_none()).map(|entry| (entry.block.header.slot, entry.id))
     }
 
     /// Iterates over the slots and blocks whose acks include an honest one.
-    fn iterate_supported_acks(&self) -> impl Iterator<Item = (Slot, BlockId)> {
+    pub(super) fn iterate_supported_acks(&self) -> impl Iterator<Item = (Slot, BlockId)> {
         self.iterate_live_terms().flat_map(|(_, state)| {
             state.acks.iter().filter_map(|(statement, tally)| match statement {
                 Statement::Ack(ack) if state.is_blocking_stake(tally.stake) => Some((ack.slot, ack.block)),
@@ -144,6 +152,19 @@ impl Consensus {
         }
     }
 
+    /// Forgets `peer`. If that makes this node the current slot's backup, it declines: the peer has probably proposed.
+    pub(super) fn remove_peer(&mut self, peer: NetworkKey) {
+        let (slot, silence_ms) = (self.clock.get_slot(), self.timeouts.reachability_ms);
+        let is_proposer = |node: &Self| {
+            node.own_key.is_some_and(|own_key| node.find_proposer_seat(node.head, slot, &own_key, silence_ms).is_some())
+        };
+        let was_proposer = is_proposer(self);
+        self.peers.remove(&peer);
+        if !was_proposer && is_proposer(self) {
+            self.proposer.used_slot = Some(slot);
+        }
+    }
+
     fn reserve_slot(&mut self, slot: Slot) {
         if self.signer.reserve_proposal_slot(slot).is_ok() {
             self.proposer.reservation = Some((slot, self.persistence.get_next_id()));
@@ -151,42 +172,12 @@ impl Consensus {
         }
     }
 
-    /// Returns whether the previous slot has a proposal above `branch` that this node may still accept.
-    fn is_better_parent_pending(&self, slot: Slot, branch: BlockId) -> bool {
-        let branch_slot = self.tree.get_entry(branch).and_then(|entry| entry.proposed_slot);
-        let proposed = self.tree.iter().filter_map(|entry| Some((entry.proposed_slot?, entry.id)));
-        let is_incomplete = |block| matches!(self.tree.get_stage(block), None | Some(Stage::Received | Stage::Linked));
-        let incomplete = proposed.chain(self.iterate_supported_acks()).filter(|(_, block)| is_incomplete(*block));
-        incomplete.chain(self.iterate_unaccepted_proposals()).any(|(proposed_slot, block)| {
-            proposed_slot.next() == slot
-                && Some(proposed_slot) > branch_slot
-                && block.height > self.get_justified().height
-        })
-    }
-
-    /// Returns whether a rival of `branch` may have a certificate from the last two slots that is still in transit.
-    fn is_rival_certificate_possible(&self, slot: Slot, branch: BlockId) -> bool {
-        let ack_state = &self.terms[&self.get_voting_term()].ack_state;
-        self.iterate_supported_acks().any(|(acked_slot, block)| {
-            acked_slot.next().next() >= slot
-                && !ack_state.is_certified_since(acked_slot)
-                && self
-                    .tree
-                    .resolve_commitment(block, self.get_justified())
-                    .is_some_and(|block| !self.tree.extends(branch, block))
-        })
-    }
-
     fn use_slot(&mut self, slot: Slot, seat: SeatIndex, parent: BlockId) {
         let is_recovery = self.is_recovery_needed(parent);
         let may_extend = is_recovery || self.is_within_lag_limit(parent);
         let parent_slot = self.tree.get_header(parent).expect("the parent is an executed block").slot;
-        // Without a recent certificate the lag limit rises only through new acks, so waiting for it is of no use.
-        let ack_state = &self.terms[&self.get_voting_term()].ack_state;
-        let may_limit_rise = parent_slot.next() == slot && ack_state.is_certified_since(Slot(slot.0.saturating_sub(2)));
-        let should_wait = self.is_better_parent_pending(slot, parent)
-            || self.is_rival_certificate_possible(slot, parent)
-            || (!may_extend && may_limit_rise);
+        let should_wait =
+            self.is_better_parent_possible(slot, parent) || (!may_extend && self.may_lag_limit_rise(slot, parent_slot));
         let wait_end = self.clock.get_slot_start(slot) + self.timeouts.proposer_wait_ms;
         if parent_slot >= slot || (should_wait && !self.clock.poll_deadline(wait_end)) {
             return;
@@ -195,9 +186,8 @@ impl Consensus {
         self.reserve_slot(slot);
         let reservation = self.proposer.reservation.take_if(|(reserved_slot, _)| *reserved_slot == slot);
         if let Some((_, write_id)) = reservation.filter(|_| may_extend) {
-            let set = self.tree.get_header(parent).and_then(|header| self.find_set(&self.get_child_set_hash(header)));
-            let first_rank = set.and_then(|set| rank_proposers(slot, set.get_seats().len()).next());
-            self.counters.backup_proposal_count += u64::from(first_rank != Some(seat));
+            let first_proposer = self.iterate_proposer_keys(parent, slot).next();
+            self.counters.backup_proposal_count += u64::from(first_proposer != self.own_key);
             let source = if is_recovery { self.get_justified() } else { parent };
             let attestations = self.select_block_attestations(parent);
             let template = BlockTemplate { parent, slot, source, proposer: seat, attestations };

@@ -63,7 +63,7 @@ fn equivocating_proposer_is_accused_and_the_lag_holds() {
         cluster.inject_message(5, to, 40, sign_proposal(&cluster, block));
     }
     cluster.run_for_slots(8);
-    assert_eq!((collect_offenders(&cluster), cluster.max_lag, cluster.get_finalized_height()), (vec![5], 3, 10));
+    assert_eq!((collect_offenders(&cluster), cluster.max_lag, cluster.get_finalized_height()), (vec![5], 3, 11));
 }
 
 #[test]

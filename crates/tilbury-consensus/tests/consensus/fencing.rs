@@ -129,3 +129,20 @@ fn second_process_stops_and_the_first_keeps_voting() {
         assert!(cluster.statements[second].is_empty());
     }
 }
+
+#[test]
+fn finality_resumes_within_3_s_of_a_heal_if_everyone_restarted_during_the_partition() {
+    for heal_offset_ms in (0..SLOT_MS).step_by(50) {
+        let mut cluster = Cluster::start(Setup::without_swaps(4));
+        cluster.run_for_slots(5);
+        cluster.link = Box::new(|from, to, _| (from % 2 == to % 2).then_some(40));
+        (0..4).for_each(|index| cluster.stop_node(index));
+        (0..4).for_each(|index| cluster.start_node(index));
+        cluster.run_for_ms(5000 + heal_offset_ms);
+        let finalized_height = cluster.get_finalized_height();
+        cluster.link = Box::new(|_, _, _| Some(40));
+        cluster.run_for_ms(SLOT_MS);
+        assert_eq!(cluster.get_status(1).signing, SigningStatus::Starting);
+        cluster.wait_until(3000 - SLOT_MS, |cluster| cluster.get_finalized_height() > finalized_height);
+    }
+}

@@ -6,5 +6,6 @@ mod colluders;
 mod driver;
 mod faulty_peers;
 mod fencing;
+mod holds;
 mod progress;
 mod rules;

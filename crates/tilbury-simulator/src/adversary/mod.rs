@@ -13,7 +13,7 @@ use std::rc::Rc;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tilbury_consensus::{AckCertificate, Message, SignerState, SigningStatus};
-use tilbury_types::Height;
+use tilbury_types::{BlockId, Height};
 
 use crate::checks::CheckResult;
 use crate::cluster::event::Packet;
@@ -32,6 +32,7 @@ pub(crate) struct Adversary {
     hidden_twins: BTreeMap<usize, bool>,
     /// The latest ack certificate that the colluders have kept from some or all honest validators.
     withheld_certificate: Option<AckCertificate>,
+    last_forged_block: Option<BlockId>,
 }
 
 /// Who receives a message of the adversary, and when.
@@ -52,6 +53,7 @@ impl Adversary {
             signers: BTreeMap::new(),
             hidden_twins: BTreeMap::new(),
             withheld_certificate: None,
+            last_forged_block: None,
         }
     }
 
@@ -213,6 +215,7 @@ impl Simulation<'_, '_> {
                 self.nodes[validator].process.as_ref().is_some_and(|process| process.deferred_events.is_none());
             if is_running && self.adversary.is_scripted(validator) {
                 self.sign_scripted_checkpoint(validator)?;
+                self.send_scripted_timeout(validator)?;
                 self.propose_scripted_blocks(validator)?;
             }
         }

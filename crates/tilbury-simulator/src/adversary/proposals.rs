@@ -36,6 +36,7 @@ impl Simulation<'_, '_> {
         for delivery in deliveries.iter().take(1 + usize::from(is_equivocating)) {
             let block = self.forge_block(validator, strategy, parent, slot, seat)?;
             let id = block.header.compute_id();
+            self.adversary.last_forged_block = Some(id);
             self.deliver_message(validator, Message::Proposal(Arc::new(block)), delivery)?;
             self.support_block(slot, id)?;
         }

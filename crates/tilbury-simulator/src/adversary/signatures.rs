@@ -1,7 +1,7 @@
 //! The acks, locks, votes and checkpoint signatures of scripted validators.
 
 use rand::RngExt;
-use tilbury_consensus::{Message, SignedVote};
+use tilbury_consensus::{Message, SignedVote, SlotTimeout};
 use tilbury_types::{
     Ack, BlockId, Checkpoint, CheckpointSignature, CommitVote, Operation, Slot, Statement, Term, Vote,
 };
@@ -71,6 +71,19 @@ impl Simulation<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    /// Releases the holds of a random group in half of the slots, and claims a hold on a block that may have lost.
+    pub(super) fn send_scripted_timeout(&mut self, validator: usize) -> CheckResult {
+        let slot = self.store.parameters.get_slot(self.get_now_ms()).previous();
+        let Some(slot) = slot.filter(|_| self.random.random()) else { return Ok(()) };
+        let status = self.nodes[validator].get_process().status;
+        let withheld_block = self.adversary.withheld_certificate.as_ref().map(|certificate| certificate.ack.block);
+        let blocks = [None, Some(status.head), withheld_block, self.adversary.last_forged_block];
+        let held_block = blocks[self.random.random_range(0..blocks.len())];
+        let timeout = SlotTimeout { term: status.term, slot, decided_slot: None, held_block };
+        let delivery = self.draw_delivery();
+        self.deliver_message(validator, Message::SlotTimeout(timeout), &delivery)
     }
 
     /// Keeps `validator` ready for the next election. A forging validator also signs a root that is not final.

@@ -21,7 +21,7 @@ impl Simulation<'_, '_> {
         let kind = match packet {
             Packet::Consensus(Message::Proposal(_) | Message::Announcement { .. } | Message::Block(_)) => 0,
             Packet::Consensus(Message::Ack { .. }) => 1,
-            Packet::Consensus(Message::Lock(_) | Message::Certificate(_)) => 2,
+            Packet::Consensus(Message::Lock(_) | Message::Certificate(_) | Message::SlotTimeout(_)) => 2,
             Packet::Consensus(Message::Vote(_) | Message::Commit { .. } | Message::Attestation(_)) => 3,
             _ => return 100,
         };

@@ -1,0 +1,39 @@
+# When the 3 s wait at start begins
+
+This changes a fixed rule of the design, so it gives the counterexample and the argument.
+
+## The rule and its counterexample
+
+The design: a starting validator asks a quorum for its own latest signatures, *then* waits for one new final block or 3 s.
+P4: finality resumes within 3 s of a quorum being connected.
+
+Let everyone restart during a partition in which no side has a quorum. After the heal the first query completes, no final
+block can come because everyone waits, and so nothing is signed for 3 s. Two more blocks are needed after that. The two rules
+cannot both hold. On real processes (`bench --seed 5928`), finality resumed 4.1 and 4.4 s after the heal.
+
+## What the wait is for
+
+Safety does not depend on it: a rollback that no reachable peer shows counts as one Byzantine fault. The wait lowers the chance
+of that in three ways.
+
+1. *The previous process's last messages arrive.* They were sent before this process started, so this needs time since the
+   **start**, whenever the quorum answers.
+2. *Peers beyond the first quorum connect and answer.* This needs time since the first answer. The design defines a
+   reachable peer as one that is heard within 750 ms, so after 750 ms every reachable peer has had the request.
+3. *A second process with the key signs something new.* That check never ends, and an active process is also seen in
+   its first status message.
+
+## Options
+
+| wait ends, without a final block | first final block after the heal | loses |
+|---|---|---|
+| 3 s after the quorum's answer (the design) | more than 3 s, always | nothing |
+| 3 s after the start | as after any partition | point 2 |
+| the later of 3 s after the start and 750 ms after the answer (chosen) | under 3 s at 15 offsets within a slot, in virtual time | see below |
+| as soon as every seat has answered | not built | point 1; and one dead seat disables it |
+
+The choice is weaker than the design in one case: the signer file was rolled back, the only witnesses are outside the first
+quorum, and they become reachable between 750 ms and 3 s after it. A witness that came after 3 s was missed before too.
+
+A restart of everyone *without* a partition still takes the 3 s plus two blocks, counted from the start of the processes. A
+validator is not "up" for P4 during that wait.
