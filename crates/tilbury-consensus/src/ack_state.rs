@@ -192,13 +192,19 @@ impl AckState {
         insert_bounded(&mut self.certificates, ack.slot, held);
     }
 
+    /// Lets each certificate bind once a timely proposal of its exempt slot would have arrived.
+    pub(crate) fn expire_exemptions(&mut self, clock: &mut Clock, timeouts: &Timeouts) {
+        for held in self.certificates.values_mut() {
+            held.exempt_slot.take_if(|slot| clock.poll_deadline(clock.get_slot_start(*slot) + timeouts.delay_bound_ms));
+        }
+    }
+
     /// Returns the message to broadcast for the latest certificate: a lock as soon as it is allowed, and a plain relay
     /// if the certificate is new and the lock is not allowed yet.
     pub(crate) fn take_certificate_message(&mut self, context: AckContext<'_>) -> Option<Message> {
         let (held, _) = self.find_latest_certificate(context).filter(|(held, _)| !held.is_lock_sent)?;
         let certificate_slot = held.certificate.ack.slot;
-        let is_binding = (held.exempt_slot)
-            .is_none_or(|slot| slot < context.clock.get_slot() || self.own_acks.range(slot..).next().is_some());
+        let is_binding = held.exempt_slot.is_none_or(|slot| self.own_acks.range(slot..).next().is_some());
         let may_lock = is_binding && self.are_later_acks_compatible(context.tree, &held.certificate.ack);
         let held = self.certificates.get_mut(&certificate_slot).filter(|held| may_lock || !held.is_relayed)?;
         held.is_relayed = true;

@@ -152,11 +152,13 @@ impl Consensus {
             if !self.is_active() {
                 continue;
             }
-            if let Some((slot, block)) = self.select_ack(term)
-                && self.poll_ack_time(slot)
+            if let Some(ack) = self.select_ack(term).map(|(slot, block)| Ack { term, slot, block })
+                && self.poll_ack_time(&ack)
             {
-                self.send_ack(Ack { term, slot, block });
+                self.send_ack(ack);
             }
+            let ack_state = &mut self.terms.get_mut(&term).expect("a seated term is tracked").ack_state;
+            ack_state.expire_exemptions(&mut self.clock, &self.timeouts);
             if let Some(message) = self.update_ack_state(term, AckState::take_certificate_message) {
                 if let Message::Lock(certificate) = &message {
                     self.count_lock(self.own_key, certificate.ack);
@@ -182,11 +184,16 @@ impl Consensus {
         self.receive_ack(self.own_key, ack, signature, is_held);
     }
 
-    /// Returns whether an ack for `slot` is due. Once that slot has ended, the next slot's proposal gets the delay bound to
-    /// arrive: a late certificate for its rival would waste both slots.
-    fn poll_ack_time(&mut self, slot: Slot) -> bool {
-        slot >= self.clock.get_slot()
-            || self.clock.poll_deadline(self.clock.get_slot_start(slot.next()) + self.timeouts.delay_bound_ms)
+    /// Returns whether `ack` is due. Once its slot has ended, or the delay bound if it changes the branch, the next slot's
+    /// proposal gets the delay bound to arrive: a late certificate for a rival of that proposal would waste both slots.
+    fn poll_ack_time(&mut self, ack: &Ack) -> bool {
+        let last_block = self.terms[&ack.term].ack_state.iterate_own_acks().last();
+        let window_ms = match last_block.is_none_or(|last_block| self.tree.extends(ack.block, last_block)) {
+            true => self.parameters.slot_duration_ms,
+            false => self.timeouts.delay_bound_ms,
+        };
+        self.clock.is_within(ack.slot, window_ms)
+            || self.clock.poll_deadline(self.clock.get_slot_start(ack.slot.next()) + self.timeouts.delay_bound_ms)
     }
 
     /// Returns the acceptable proposal of the latest slot that is open for acks in `term`.
