@@ -25,8 +25,8 @@ The first two have one root: a hold had a fixed length, which was too short for 
 
 A Byzantine seat can withhold its timeout for ever. The observation that makes this harmless: a hold never *has* to end, if
 honest proposers extend the held block. That works while holds do not conflict, so a hold now needs the previous slot's
-certificate for its parent. Only two proposals in one slot can then be held against each other, and only that case still
-ends by time. What is left of cause 1 needs such a slot, a cut of 24 s, or a restart of the holders.
+certificate for its parent. Only two proposals in one slot can then be held against each other, and only a hold on a block with an
+earlier sibling still ends by time. What is left of cause 1 needs such a sibling, a cut of 24 s, or a restart of the holders.
 
 The price: the first block after a missed slot takes two rounds, and a slot without a fast decision costs one more broadcast.
 An undisturbed slot costs nothing. In the named scenarios, p99 moved by at most 20 ms with 0, 200 and 400 ms of vote delay and

@@ -35,5 +35,7 @@ of that in three ways.
 The choice is weaker than the design in one case: the signer file was rolled back, the only witnesses are outside the first
 quorum, and they become reachable between 750 ms and 3 s after it. A witness that came after 3 s was missed before too.
 
+The start is the moment at which consensus begins, after the ledger has loaded.
+
 A restart of everyone *without* a partition still takes the 3 s plus two blocks, counted from the start of the processes. A
 validator is not "up" for P4 during that wait.

@@ -33,7 +33,7 @@ pub(crate) struct Timeouts {
     pub(crate) fetch_retry_ms: u64,
     /// 1.5 s without progress before a sync, or before the first recovery of a split that is not provable.
     pub(crate) stall_ms: u64,
-    /// 3 s from the process's start: the wait for a new final block ends.
+    /// 3 s from the start: the wait for a new final block ends.
     pub(crate) startup_wait_ms: u64,
     /// 3 s between submissions of an operation that is not yet final.
     pub(crate) operation_retry_ms: u64,
