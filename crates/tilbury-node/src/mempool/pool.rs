@@ -302,11 +302,6 @@ impl BatchPool {
         }
     }
 
-    /// Returns the number of transactions in the latest final block.
-    pub(crate) fn count_last_final(&self) -> usize {
-        self.recent_blocks.back().into_iter().flatten().map(|pooled| pooled.get_transaction_count()).sum()
-    }
-
     fn count_recent(&self) -> usize {
         self.recent_blocks.iter().flatten().map(|pooled| pooled.get_transaction_count()).sum()
     }

@@ -20,10 +20,6 @@ use crate::{NodeError, telemetry};
 const VERIFICATION_GROUP_SIZE: usize = 512;
 /// Number of signatures from which a group takes no further batch, so that the other threads share a backlog.
 const MAX_GROUP_SIZE: usize = 2048;
-/// Size of a final block from which the threads yield to execution, for as long as they live. Execution of such blocks
-/// uses all cores and delays a vote or a proposal, whereas most verification is ahead of its deadline. At smaller sizes
-/// a low priority gains nothing, and other processes could starve the next proposer.
-const MIN_YIELDING_BLOCK_SIZE: usize = 65_536;
 /// Time after which an idle thread checks whether the node has stopped.
 pub(super) const STOP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -48,13 +44,8 @@ pub(super) fn wake_verifier(context: &Context) {
 
 pub(super) fn verify_batches(context: &Context) -> Result<(), NodeError> {
     let mempool = &context.mempool;
-    let mut has_low_priority = false;
     while !context.stop_token.is_cancelled() {
         let mut batches = mempool.batches.lock();
-        if !has_low_priority && batches.pool.count_last_final() >= MIN_YIELDING_BLOCK_SIZE {
-            has_low_priority = true;
-            crate::lower_thread_priority();
-        }
         if is_verification_due(context, &batches.pool) {
             drop(batches);
             verify_waiting_batches(context, MAX_GROUP_SIZE);
