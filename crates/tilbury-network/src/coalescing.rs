@@ -82,4 +82,29 @@ mod tests {
         assert_eq!(get_wakeup_time(after_ms(400), after_ms(0)), Some(now + COALESCING_INTERVAL));
         assert_eq!(get_wakeup_time(after_ms(400), after_ms(1)), None);
     }
+
+    /// Returns the shortest of several calls of `sleep_if_idle` in an idle period, which excludes scheduling delays.
+    fn measure_sleep(find_next_write_time: impl Fn(&WakeupCoalescer) -> Option<Instant>) -> Duration {
+        let coalescer = WakeupCoalescer::default();
+        let measure_once = |_| {
+            let start_time = Instant::now();
+            coalescer.set_idle_end_time(Some(start_time + Duration::from_secs(3600)));
+            coalescer.sleep_if_idle(|| find_next_write_time(&coalescer));
+            start_time.elapsed()
+        };
+        (0..10).map(measure_once).min().unwrap()
+    }
+
+    #[test]
+    fn sleep_ends_at_a_due_write_an_interrupt_or_the_end_of_the_idle_period() {
+        assert!(measure_sleep(|_| None) >= COALESCING_INTERVAL);
+        assert!(measure_sleep(|_| Some(Instant::now() + Duration::from_millis(1))) < COALESCING_INTERVAL);
+        for end_sleep in [WakeupCoalescer::interrupt_sleep, |it: &WakeupCoalescer| it.set_idle_end_time(None)] {
+            let duration = measure_sleep(|coalescer| {
+                end_sleep(coalescer);
+                None
+            });
+            assert!(duration < COALESCING_INTERVAL);
+        }
+    }
 }

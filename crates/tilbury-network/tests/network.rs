@@ -306,6 +306,22 @@ async fn link_delay_preserves_order_and_extra_delay_does_not() {
 }
 
 #[tokio::test]
+async fn broadcast_together_drops_and_delays_each_message_by_itself() {
+    let (first, mut second) = start_pair().await;
+    let messages = [
+        ("delayed".into(), Duration::from_millis(50)),
+        ("first".into(), Duration::ZERO),
+        (build_payload(MAX_CONSENSUS_MESSAGE_SIZE + 1), Duration::ZERO),
+        ("second".into(), Duration::ZERO),
+    ];
+    first.network.broadcast_together(Channel::Consensus, &messages);
+    for expected in ["first", "second", "delayed"] {
+        assert_eq!(second.receive_consensus().await, expected);
+    }
+    assert_eq!(first.network.get_metrics().consensus.dropped_frame_count, 1);
+}
+
+#[tokio::test]
 async fn blocked_link_times_out_and_heals() {
     let (mut first, mut second) = start_pair().await;
     first

@@ -226,7 +226,6 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     };
     let outbox = DriverOutbox { executor: executor_sender, storage: storage_sender.clone(), sync };
     let mut driver = Driver::new(context.clone(), consensus, inbox, outbox, blocks);
-    // Without an I/O driver, the runtime waits on a futex, which is cheaper to signal than an epoll instance.
     let runtime = Builder::new_current_thread().enable_time().build().map_err(NodeError::Thread)?;
     let result = runtime.block_on(driver.run_loop());
     // The storage thread has ended already if it failed, and has recorded its error.
