@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::BufMut;
 use tilbury_types::decode;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::error::ConnectionError;
@@ -25,13 +26,16 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 /// Transfers frames until the connection fails, which closes `session`, or `session` is closed.
 pub(crate) async fn run_connection(shared: Arc<Shared>, session: Arc<Session>, route: Route, stream: Stream) {
     let (input, output) = tokio::io::split(stream);
-    let Err(cause) = tokio::select! {
-        biased;
-        () = session.closed.cancelled() => return,
-        result = write_frames(&shared, &session, route, output) => result,
-        result = read_frames(&shared, &session, route, input) => result,
-    };
-    shared.close_session(&session, &cause);
+    // Each direction has its own task, so that a frame polls neither the other direction nor the cancellation.
+    let mut tasks = JoinSet::new();
+    let (task_shared, task_session) = (shared.clone(), session.clone());
+    tasks.spawn(async move { write_frames(&task_shared, &task_session, route, output).await });
+    let (task_shared, task_session) = (shared.clone(), session.clone());
+    tasks.spawn(async move { read_frames(&task_shared, &task_session, route, input).await });
+    if let Some(Some(result)) = session.closed.run_until_cancelled(tasks.join_next()).await {
+        let Err(cause) = result.unwrap_or_else(|error| Err(io::Error::from(error).into()));
+        shared.close_session(&session, &cause);
+    }
 }
 
 async fn write_frames(
