@@ -56,6 +56,8 @@ After a partition of 12 s, finality took up to 9.2 s to resume. Three loops caus
 A third of the CPU time in that recovery went to the kernel zeroing pages that mimalloc had just returned, so its purge
 delay went from 1 s to 20 s. Changes 2 and 3 and this one were measured only together; see `promise-check.md`.
 
+`overload.md` has the later changes to repetition, eviction and the choice of batches.
+
 ## Unfunded senders
 
 A transfer whose sender cannot pay the fee is skipped, so it takes block space for free. Checking every submission against
