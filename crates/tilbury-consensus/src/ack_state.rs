@@ -183,8 +183,9 @@ impl AckState {
         let (ack, clock) = (certificate.ack, context.clock);
         let upcoming_slot = clock.get_slot_after(context.timeouts.lock_margin_ms);
         let is_on_branch = |block| context.tree.extends(block, ack.block) || context.tree.extends(ack.block, block);
+        // A node without acks has just started, and may have sent a lock for this certificate in its previous run.
         let is_contested =
-            self.own_acks.values().next_back().is_none_or(|acked| !context.tree.extends(*acked, ack.block))
+            self.own_acks.values().next_back().is_some_and(|acked| !context.tree.extends(*acked, ack.block))
                 || !self.iterate_binding(context).all(|(_, block)| is_on_branch(block));
         let exempt_slot = (ack.slot < upcoming_slot && is_contested).then_some(upcoming_slot);
         let received_at = clock.get_now();

@@ -146,6 +146,8 @@ impl Consensus {
     pub(super) fn send_acks(&mut self) {
         let seated_terms = self.iterate_live_terms().filter(|(_, state)| state.own_seat.is_some());
         for term in seated_terms.map(|(term, _)| term).collect::<Vec<_>>() {
+            let ack_state = &mut self.terms.get_mut(&term).expect("a seated term is tracked").ack_state;
+            ack_state.expire_exemptions(&mut self.clock, &self.timeouts);
             self.release_hold(term);
             self.send_slot_timeout(term);
             self.relay_held_block(term);
@@ -157,8 +159,6 @@ impl Consensus {
             {
                 self.send_ack(ack);
             }
-            let ack_state = &mut self.terms.get_mut(&term).expect("a seated term is tracked").ack_state;
-            ack_state.expire_exemptions(&mut self.clock, &self.timeouts);
             if let Some(message) = self.update_ack_state(term, AckState::take_certificate_message) {
                 if let Message::Lock(certificate) = &message {
                     self.count_lock(self.own_key, certificate.ack);

@@ -1,11 +1,13 @@
 //! Detects a signer file that is lost or old, and a second process with the same vote key.
 //!
 //! At start a node asks a quorum for its own latest signatures, waits for one new final block or a timeout, and asks
-//! again. The timeout ends 3 s after the start, and no sooner than one reachability interval after the first answer of a
-//! quorum. At any time, a signature of its key that its watermarks do not cover fences it. If that signature is on a
+//! again. The timeout ends 3 s after the start. If a quorum first answers later than that, the node also gives the other
+//! seats one reachability interval to answer. At any time, a signature of its key that its watermarks do not cover fences it. If that signature is on a
 //! block from after the node's start, another process made it.
 
-use tilbury_types::{Attestation, BlsPublicKey, Domain, Hash, Height, Operation, Slot, Statement, Term, hash_value};
+use tilbury_types::{
+    Attestation, BlsPublicKey, Domain, Hash, Height, Operation, Slot, Stake, Statement, Term, hash_value,
+};
 
 use super::{Consensus, Sender};
 use crate::timing::{InstantMs, RetryTimer};
@@ -20,9 +22,10 @@ enum StartupPhase {
     /// Messages that were in transit arrive, and a second process signs something new.
     Waiting {
         finalized_height: Height,
-        end: InstantMs,
     },
-    SecondQuery,
+    SecondQuery {
+        has_timed_out: bool,
+    },
     Complete,
 }
 
@@ -31,6 +34,8 @@ pub(super) struct FencingState {
     random_seed: [u8; 32],
     random_count: u64,
     started_at: InstantMs,
+    /// When a quorum first answered a query.
+    answered_at: Option<InstantMs>,
     phase: StartupPhase,
     request_id: Option<Hash>,
     request_timer: RetryTimer,
@@ -47,6 +52,7 @@ impl FencingState {
             random_seed,
             random_count: 0,
             started_at,
+            answered_at: None,
             phase: StartupPhase::FirstQuery,
             request_id: None,
             request_timer: RetryTimer::default(),
@@ -196,18 +202,31 @@ impl Consensus {
     /// Returns the next phase if the current one is complete.
     fn poll_startup_phase(&mut self) -> Option<StartupPhase> {
         let current_height = self.tree.get_finalized().height;
+        let wait_end = self.fencing.started_at + self.timeouts.startup_wait_ms;
         match self.fencing.phase {
-            StartupPhase::FirstQuery => self.poll_signature_query().then(|| StartupPhase::Waiting {
-                finalized_height: current_height,
-                end: (self.fencing.started_at + self.timeouts.startup_wait_ms)
-                    .max(self.clock.get_now() + self.timeouts.reachability_ms),
-            }),
-            StartupPhase::Waiting { finalized_height, end } => (current_height > finalized_height
-                || self.clock.poll_deadline(end))
-            .then_some(StartupPhase::SecondQuery),
-            StartupPhase::SecondQuery => self.poll_signature_query().then_some(StartupPhase::Complete),
+            StartupPhase::FirstQuery | StartupPhase::Waiting { .. } if self.clock.poll_deadline(wait_end) => {
+                Some(StartupPhase::SecondQuery { has_timed_out: true })
+            }
+            StartupPhase::FirstQuery => {
+                self.poll_signature_query().then_some(StartupPhase::Waiting { finalized_height: current_height })
+            }
+            StartupPhase::Waiting { finalized_height } => {
+                (current_height > finalized_height).then_some(StartupPhase::SecondQuery { has_timed_out: false })
+            }
+            StartupPhase::SecondQuery { has_timed_out } => {
+                let answered_at = self.poll_signature_query().then_some(self.fencing.answered_at).flatten()?;
+                let is_complete = !has_timed_out
+                    || self.sum_answered_stake() == self.get_open_term_state().set.get_total_stake()
+                    || self.clock.poll_deadline(answered_at + self.timeouts.reachability_ms);
+                is_complete.then_some(StartupPhase::Complete)
+            }
             StartupPhase::Complete => None,
         }
+    }
+
+    fn sum_answered_stake(&self) -> Stake {
+        let peer_keys = self.peers.select_vote_keys(|peer| peer.has_sent_signatures);
+        self.get_open_term_state().sum_stake(peer_keys.chain(self.own_key))
     }
 
     /// Asks the peers that have not answered. Returns whether a quorum of the latest set has answered.
@@ -223,9 +242,9 @@ impl Consensus {
             let to_request = |(to, _)| Effect::Send { to, message: Message::SignatureRequest { request_id } };
             self.effects.extend(pending_peers.map(to_request));
         }
-        let (state, peer_keys) =
-            (self.get_open_term_state(), self.peers.select_vote_keys(|peer| peer.has_sent_signatures));
-        self.sync.is_caught_up && state.set.is_quorum(state.sum_stake(peer_keys.chain(self.own_key)))
+        let is_answered = self.sync.is_caught_up && self.get_open_term_state().set.is_quorum(self.sum_answered_stake());
+        self.fencing.answered_at = self.fencing.answered_at.or(is_answered.then_some(self.clock.get_now()));
+        is_answered
     }
 
     fn submit_nonce(&mut self, vote_key: BlsPublicKey) {

@@ -130,19 +130,35 @@ fn second_process_stops_and_the_first_keeps_voting() {
     }
 }
 
+/// Restarts seats `0..running_count` of 4 in a partition without a quorum, which heals after the wait at start.
+fn restart_during_partition(running_count: usize, heal_offset_ms: u64) -> Cluster {
+    let mut cluster = Cluster::start(Setup::without_swaps(4));
+    cluster.run_for_slots(5);
+    cluster.link = Box::new(|from, to, _| (from % 2 == to % 2).then_some(160));
+    (0..4).for_each(|index| cluster.stop_node(index));
+    (0..running_count).for_each(|index| cluster.start_node(index));
+    cluster.run_for_ms(5000 + heal_offset_ms);
+    assert_eq!(cluster.get_status(1).signing, SigningStatus::Starting);
+    cluster.link = Box::new(|_, _, _| Some(160));
+    cluster
+}
+
 #[test]
 fn finality_resumes_within_3_s_of_a_heal_if_everyone_restarted_during_the_partition() {
-    for heal_offset_ms in (0..SLOT_MS).step_by(50) {
-        let mut cluster = Cluster::start(Setup::without_swaps(4));
-        cluster.run_for_slots(5);
-        cluster.link = Box::new(|from, to, _| (from % 2 == to % 2).then_some(40));
-        (0..4).for_each(|index| cluster.stop_node(index));
-        (0..4).for_each(|index| cluster.start_node(index));
-        cluster.run_for_ms(5000 + heal_offset_ms);
+    for (running_count, heal_offset_ms) in
+        [3, 4].into_iter().flat_map(|count| (0..15).map(move |step| (count, step * 50)))
+    {
+        let mut cluster = restart_during_partition(running_count, heal_offset_ms);
         let finalized_height = cluster.get_finalized_height();
-        cluster.link = Box::new(|_, _, _| Some(40));
-        cluster.run_for_ms(SLOT_MS);
-        assert_eq!(cluster.get_status(1).signing, SigningStatus::Starting);
-        cluster.wait_until(3000 - SLOT_MS, |cluster| cluster.get_finalized_height() > finalized_height);
+        cluster.wait_until(3000, |cluster| cluster.get_finalized_height() > finalized_height);
     }
+}
+
+#[test]
+fn late_start_waits_one_reachability_interval_only_if_a_seat_has_not_answered() {
+    let [all_ms, quorum_ms] = [4, 3].map(|running_count| {
+        let mut cluster = restart_during_partition(running_count, 0);
+        cluster.wait_until(3000, |cluster| cluster.get_status(1).signing == SigningStatus::Active)
+    });
+    assert_eq!(quorum_ms - all_ms, 750);
 }

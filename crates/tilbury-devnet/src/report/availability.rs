@@ -81,6 +81,8 @@ impl ChainRises {
     pub(super) fn new(measurements: &Measurements) -> Self {
         let statuses = measurements.nodes.values().flat_map(|summary| &summary.statuses);
         let mut rises: Vec<_> = statuses.map(|status| (status.time_us, status.finalized_height)).collect();
+        // These records precede the statuses, and end a set's period in `find_governing_sets`.
+        rises.extend(measurements.chain.iter().map(|(height, record)| (record.time_us, *height)));
         rises.sort_unstable();
         rises.insert(0, (0, Height(0)));
         rises.dedup_by(|later, earlier| later.1 <= earlier.1);
