@@ -29,8 +29,9 @@ certificate for its parent. Only two proposals in one slot can then be held agai
 earlier sibling still ends by time. What is left of cause 1 needs such a sibling, a cut of 24 s, or a restart of the holders.
 
 The price: the first block after a missed slot takes two rounds, and a slot without a fast decision costs one more broadcast.
-An undisturbed slot costs nothing. In the named scenarios, p99 moved by at most 20 ms with 0, 200 and 400 ms of vote delay and
-with 14 dead seats, and fell from 2,595 to 1,962 with an equivocating proposer (four seeds after, eight before).
+An undisturbed slot costs nothing. In the named scenarios, p99 moved by at most 5 ms with 0, 200 and 400 ms of vote delay. It rose
+from 2,109 to about 2,170 with 14 seats dying and from 8,808 to 10,135 with 14 neighboring colluders, and fell from 2,595 to
+1,982 with an equivocating proposer.
 
 ## Each further change
 
@@ -53,6 +54,21 @@ least one fault), and *tightened* the stall limit. Counts below about 10 differ 
 The larger run is seeds 400000..550000 with a limit of 2.6 s. Two last changes came from single seeds: an exemption ends at the
 delay bound, and an ack that changes the branch is deferred from then on. They left the larger run at 34. Of its seeds and those two, 7
 exceeded the real limit before and 3 after.
+
+Not waiting for a rival of an earlier slot, or for one that a third of the stake outvoted, gave 37 in the larger run, and was dropped.
+
+## Full runs
+
+| rules | seeds 0..100000 | a range not used before |
+|---|--:|--:|
+| before | 13 | 25 |
+| 2f1d639: all of the above | 0 | 3 (1000000..1100000) |
+| with the fixes for two of those three | 1 | 5 (2000000..2100000) |
+
+The two were lags after a restart of everyone. A certificate that arrived during the wait at start kept its exemption, and one that
+arrived before the node's first ack got one, so the others certified a rival of a block that one validator had voted for. The
+last row also has the second version of [the wait at start](start-up-wait.md). Any change gives every seed another course, so the
+difference between the last two rows is chance, and the 0 was partly luck.
 
 ## Wrong guesses
 

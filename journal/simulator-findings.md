@@ -3,6 +3,8 @@
 No run has violated P1, P2, P3 or the supply, on any commit. Every finding concerns liveness. A change to consensus
 changes the course of every run, so a seed that passes after a fix shows little. Each fix was judged by a new full run.
 
+The figures below predate [the release of holds by timeouts](hold-release.md), which has the later runs.
+
 ## Full runs
 
 | commit | seeds | failed | of which deadlocks |
@@ -14,7 +16,7 @@ changes the course of every run, so a seed that passes after a fix shows little.
 | `6927ea6`, with colluders that aim at the hold window | 100,000 | 13 | 0 |
 | `4819274`, the same rules on the fresh seeds 100,000 to 199,999 | 100,000 | 25 | 0 |
 
-The fresh failures are not traced: 100627, 104355, 106113, 114494, 115960, 120418, 123627, 130638, 131552, 134690, 135139,
+The fresh failures, which `hold-release.md` traces: 100627, 104355, 106113, 114494, 115960, 120418, 123627, 130638, 131552, 134690, 135139,
 141027, 142685, 144357, 145154, 150507, 153125, 156749, 159094, 161821, 167734, 174196, 175100, 183224 and 193453. Twice
 the rate of the first range shows how much of that range's result came from fixing its own seeds.
 
@@ -45,4 +47,4 @@ the rate of the first range shows how much of that range's result came from fixi
 Of the 13 remaining failures, 11 are stalls of 25 to 300 ms over the limit, and 2 are late recoveries from a split.
 Starting the 3 s at the first justified block, exempting the slot
 after a Byzantine one, or dropping the 200 ms vote delay from the generator would each hide some of them. None was done.
-The seeds are listed as open in `crates/tilbury-simulator/tests/simulation/regressions.rs`.
+The seeds are listed in `crates/tilbury-simulator/tests/simulation/regressions.rs`.

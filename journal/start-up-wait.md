@@ -29,8 +29,12 @@ of that in three ways.
 |---|---|---|
 | 3 s after the quorum's answer (the design) | more than 3 s, always | nothing |
 | 3 s after the start | as after any partition | point 2 |
-| the later of 3 s after the start and 750 ms after the answer (chosen) | under 3 s at 15 offsets within a slot, in virtual time | see below |
-| as soon as every seat has answered | not built | point 1; and one dead seat disables it |
+| the later of 3 s after the start and 750 ms after the answer, then the second query | 2.5 to 3.8 s on real processes, above 3 s in 5 of 7 | see below |
+| the same, but the 750 ms overlap the second query, and end once every seat has answered (chosen) | see [the promise check](promise-check.md) | the same |
+| as soon as every seat has answered, even within the 3 s | not built | point 1 |
+
+The third option passed a unit test with 40 ms links, and failed on real processes: two wide-area round trips and the 750 ms
+came after a reconnection of about 1 s. A query that is answered after the 3 s makes the first one redundant.
 
 The choice is weaker than the design in one case: the signer file was rolled back, the only witnesses are outside the first
 quorum, and they become reachable between 750 ms and 3 s after it. A witness that came after 3 s was missed before too.
