@@ -48,6 +48,9 @@ async fn write_frames(
         if route == Route::Consensus {
             number_and_duplicate_messages(shared, session, &mut frames, &mut next_message_id);
         }
+        if frames.iter().any(|frame| frame.kind.is_busy_traffic(frame.payload.len())) {
+            shared.coalescer.record_busy_traffic();
+        }
         let headers: Vec<_> = frames.iter().map(Frame::encode_header).collect();
         let parts = headers.iter().zip(&frames).flat_map(|(header, frame)| [&header[..], &frame.payload]);
         let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
@@ -131,6 +134,9 @@ async fn read_frame(
     let mut header = [0; FRAME_HEADER_SIZE];
     input.read_exact(&mut header).await?;
     let (kind, id, size) = Frame::decode_header(&header, route)?;
+    if kind.is_busy_traffic(size) {
+        shared.coalescer.record_busy_traffic();
+    }
     let mut payload = Vec::with_capacity(size).limit(size);
     loop {
         shared.wait_until_unblocked(&session.peer).await;

@@ -8,7 +8,7 @@ use crate::error::ConnectionError;
 use crate::limits::{
     BULK_LIMITS, CONSENSUS_LIMITS, ConnectionLimits, MAX_ADDRESS_LENGTH, MAX_BULK_MESSAGE_SIZE,
     MAX_CONSENSUS_MESSAGE_SIZE, MAX_DUPLICATED_MESSAGE_SIZE, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_REQUEST_SIZE,
-    MAX_RESPONSE_SIZE, REQUEST_LIMITS,
+    MAX_RESPONSE_SIZE, MIN_BUSY_FRAME_SIZE, REQUEST_LIMITS,
 };
 
 pub(crate) const FRAME_HEADER_SIZE: usize = 9;
@@ -77,6 +77,11 @@ impl FrameKind {
             (Self::Endpoints, Route::Requests) => size <= 4 + MAX_EXCHANGED_ENDPOINT_COUNT * (36 + MAX_ADDRESS_LENGTH),
             _ => false,
         }
+    }
+
+    /// Returns whether a frame of this kind with a payload of `size` bytes suspends wakeup coalescing.
+    pub(crate) fn is_busy_traffic(self, size: usize) -> bool {
+        matches!(self, Self::Request | Self::Response) || size >= MIN_BUSY_FRAME_SIZE
     }
 }
 

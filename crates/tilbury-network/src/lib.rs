@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod address_book;
+mod coalescing;
 mod conditions;
 mod connection;
 mod dialer;

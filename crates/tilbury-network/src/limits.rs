@@ -36,6 +36,10 @@ pub const MAX_CONCURRENT_REQUEST_COUNT: usize = 32;
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Silence on the consensus connection after which a replacement session is dialed.
 pub const REDIAL_SILENCE: Duration = Duration::from_millis(800);
+/// Longest time by which [`crate::Network::sleep_if_idle`] delays a received frame.
+pub const COALESCING_INTERVAL: Duration = Duration::from_millis(16);
+/// Payload size from which a frame suspends [`crate::Network::sleep_if_idle`].
+pub const MIN_BUSY_FRAME_SIZE: usize = 32 << 10;
 
 /// Bytes that each queued message counts in addition to its payload, which bounds the number of empty messages.
 pub(crate) const MESSAGE_OVERHEAD: usize = 128;

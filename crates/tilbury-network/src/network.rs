@@ -17,6 +17,7 @@ use crate::handshake::Introduction;
 use crate::limits::{MAX_ADDRESS_LENGTH, MAX_HELLO_SIZE, MAX_REQUEST_SIZE};
 use crate::listener::{bind_socket, run_listener};
 use crate::request::send_request;
+use crate::send_queue::SendQueue;
 use crate::session::Session;
 use crate::shared::Shared;
 use crate::tls::Tls;
@@ -41,7 +42,7 @@ pub struct NetworkConfig {
 
 /// A handle to a running network, which stops when the last clone is dropped.
 ///
-/// Only [`Network::start`] and [`Network::request`] need a Tokio runtime. No method blocks.
+/// Only [`Network::start`] and [`Network::request`] need a Tokio runtime. Only [`Network::sleep_if_idle`] blocks.
 #[derive(Clone)]
 pub struct Network {
     shared: Arc<Shared>,
@@ -91,6 +92,7 @@ impl Network {
             conditions: Default::default(),
             duplicates_consensus: false.into(),
             counters: Arc::default(),
+            coalescer: Arc::default(),
             events: event_sender,
             bulk: bulk_sender,
             requests: request_sender,
@@ -170,7 +172,7 @@ impl Network {
         peers
     }
 
-    /// Returns the latest measured round trip to `peer`, injected delays included.
+    /// Returns the measured round trip to `peer`, injected delays included.
     pub fn get_round_trip(&self, peer: NetworkKey) -> Option<Duration> {
         self.get_session(&peer)?.get_round_trip()
     }
@@ -181,6 +183,24 @@ impl Network {
     /// CPU time of consensus traffic. Turn it on where links lose packets. See `journal/transport-under-loss.md`.
     pub fn set_consensus_duplication(&self, is_enabled: bool) {
         self.shared.duplicates_consensus.store(is_enabled, Ordering::Relaxed);
+    }
+
+    /// Declares that no message is urgent until `end_time`. `None` ends that idle period.
+    pub fn set_idle_end_time(&self, end_time: Option<std::time::Instant>) {
+        self.shared.coalescer.set_idle_end_time(end_time.map(Instant::from_std));
+    }
+
+    /// Blocks for up to [`crate::limits::COALESCING_INTERVAL`] during an idle period, so that the frames that arrive
+    /// meanwhile share one wakeup. It is the `on_thread_park` callback of a single-threaded runtime.
+    ///
+    /// It delays no outbound frame, and returns at once for 1 s after a request, a response or a frame of
+    /// [`crate::limits::MIN_BUSY_FRAME_SIZE`].
+    pub fn sleep_if_idle(&self) {
+        self.shared.coalescer.sleep_if_idle(|| {
+            let peers = self.shared.peers.read();
+            let queues = peers.sessions.values().flat_map(|session| &session.send_queues);
+            queues.filter_map(SendQueue::get_next_write_time).min()
+        });
     }
 
     /// Replaces the injected link conditions. It is for test networks only.

@@ -90,6 +90,10 @@ impl SendQueue {
         state.frames.front().map(|(release_time, _)| *release_time)
     }
 
+    pub(crate) fn get_next_write_time(&self) -> Option<Instant> {
+        self.state.lock().frames.front().map(|(release_time, _)| *release_time)
+    }
+
     pub(crate) fn get_size(&self) -> usize {
         self.state.lock().size
     }

@@ -1,5 +1,6 @@
 //! The state of a session with one peer.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,9 +11,10 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::LinkConditions;
+use crate::coalescing::WakeupCoalescer;
 use crate::frame::{Frame, FrameKind, Route};
 use crate::handshake::Introduction;
-use crate::limits::{MAX_ADDRESS_LENGTH, REDIAL_SILENCE};
+use crate::limits::{COALESCING_INTERVAL, MAX_ADDRESS_LENGTH, REDIAL_SILENCE};
 use crate::message::ReceiveBudget;
 use crate::metrics::Counters;
 use crate::request::PendingRequests;
@@ -20,12 +22,23 @@ use crate::send_queue::SendQueue;
 use crate::shared::Shared;
 
 const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// Number of round trips from which the estimate is computed.
+const ROUND_TRIP_SAMPLE_COUNT: usize = 6;
 
 #[derive(Debug, Default)]
 struct PingState {
     id: u32,
     send_time: Option<Instant>,
-    round_trip: Option<Duration>,
+    /// The latest first.
+    round_trips: VecDeque<Duration>,
+}
+
+impl PingState {
+    /// Returns the shortest recent round trip whose difference from the latest one wakeup coalescing can explain.
+    fn estimate_round_trip(&self) -> Option<Duration> {
+        let lower_bound = self.round_trips.front()?.saturating_sub(2 * COALESCING_INTERVAL);
+        self.round_trips.iter().copied().filter(|round_trip| *round_trip >= lower_bound).min()
+    }
 }
 
 #[derive(Debug)]
@@ -45,6 +58,7 @@ pub(crate) struct Session {
     ping: Mutex<PingState>,
     conditions: watch::Receiver<LinkConditions>,
     counters: Arc<Counters>,
+    coalescer: Arc<WakeupCoalescer>,
 }
 
 impl Session {
@@ -69,6 +83,7 @@ impl Session {
             ping: Mutex::default(),
             conditions: shared.conditions.subscribe(),
             counters: shared.counters.clone(),
+            coalescer: shared.coalescer.clone(),
         }
     }
 
@@ -84,7 +99,9 @@ impl Session {
             tracing::error!(?route, ?kind, size, "outbound frame exceeds the size limit and is dropped");
         }
         let is_queued = is_allowed && self.send_queues[route as usize].push(frame, self.get_link_delay(), extra_delay);
-        if !is_queued {
+        if is_queued {
+            self.coalescer.interrupt_sleep();
+        } else {
             self.counters.traffic[route as usize].dropped_frames.add(1);
         }
         is_queued
@@ -136,12 +153,30 @@ impl Session {
 
     pub(crate) fn record_pong(&self, id: u32) {
         let mut ping = self.ping.lock();
-        if ping.id == id {
-            ping.round_trip = ping.send_time.map(|time| time.elapsed());
+        if let Some(send_time) = ping.send_time.filter(|_| ping.id == id) {
+            ping.round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
+            ping.round_trips.push_front(send_time.elapsed());
         }
     }
 
     pub(crate) fn get_round_trip(&self) -> Option<Duration> {
-        self.ping.lock().round_trip
+        self.ping.lock().estimate_round_trip()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_trip_excludes_coalescing_delays_and_follows_larger_changes() {
+        let estimate_ms = |samples_ms: &[u64]| {
+            let round_trips = samples_ms.iter().copied().map(Duration::from_millis).collect();
+            PingState { round_trips, ..PingState::default() }.estimate_round_trip().map(|estimate| estimate.as_millis())
+        };
+        assert_eq!(estimate_ms(&[]), None);
+        assert_eq!(estimate_ms(&[91, 76, 80]), Some(76));
+        assert_eq!(estimate_ms(&[200, 76, 80]), Some(200));
+        assert_eq!(estimate_ms(&[20, 76, 80]), Some(20));
     }
 }

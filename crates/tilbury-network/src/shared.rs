@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::address_book::AddressBook;
+use crate::coalescing::WakeupCoalescer;
 use crate::connection::run_connection;
 use crate::dialer::run_dial;
 use crate::error::{ConnectionError, Refusal};
@@ -86,6 +87,7 @@ pub(crate) struct Shared {
     pub(crate) conditions: watch::Sender<LinkConditions>,
     pub(crate) duplicates_consensus: AtomicBool,
     pub(crate) counters: Arc<Counters>,
+    pub(crate) coalescer: Arc<WakeupCoalescer>,
     pub(crate) events: UnboundedSender<Event>,
     pub(crate) bulk: UnboundedSender<Message>,
     pub(crate) requests: UnboundedSender<Request>,

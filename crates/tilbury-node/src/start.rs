@@ -1,14 +1,14 @@
 //! Opens a node's files and starts its threads.
 
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use parking_lot::Mutex;
 use tilbury_consensus::{Consensus, RestoredState, SignerState};
 use tilbury_network::{Network, NetworkConfig, Receivers, StartError};
 use tilbury_storage::{RecoveredLog, SignerFile};
 use tilbury_types::{BlsSecretKey, ChainId, Ed25519SecretKey, Genesis, Header, Height, Term, decode};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -62,8 +62,10 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
     LazyLock::force(&telemetry::RECORDER);
 
     let stop_token = CancellationToken::new();
-    let network_runtime = start_network_thread(stop_token.clone())?;
+    let started_network = Arc::new(OnceLock::new());
+    let network_runtime = start_network_thread(stop_token.clone(), started_network.clone())?;
     let (network, receivers) = start_network(&network_runtime, &config, chain_id, &network_key, vote_key.as_ref())?;
+    started_network.get_or_init(|| network.clone());
     network.set_known_peers(genesis.validators.iter().map(|entry| entry.registration.endpoint.clone()).collect());
     network.set_consensus_duplication(config.network.duplicate_consensus_messages);
     let finalized =
@@ -99,13 +101,11 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
     Ok(NodeHandle { context, driver_thread: Arc::new(Mutex::new(Some(driver_thread))) })
 }
 
-fn build_single_thread_runtime() -> Result<Runtime, NodeError> {
-    Builder::new_current_thread().enable_all().build().map_err(NodeError::Thread)
-}
-
 /// Starts the runtime of the peer connections. It is separate so that clients cannot delay consensus messages.
-fn start_network_thread(stop_token: CancellationToken) -> Result<Handle, NodeError> {
-    let runtime = build_single_thread_runtime()?;
+fn start_network_thread(stop_token: CancellationToken, network: Arc<OnceLock<Network>>) -> Result<Handle, NodeError> {
+    let sleep_if_idle = move || network.get().into_iter().for_each(Network::sleep_if_idle);
+    let runtime =
+        Builder::new_current_thread().enable_all().on_thread_park(sleep_if_idle).build().map_err(NodeError::Thread)?;
     let handle = runtime.handle().clone();
     let thread = std::thread::Builder::new().name("network".into());
     thread.spawn(move || runtime.block_on(stop_token.cancelled())).map_err(NodeError::Thread)?;
@@ -225,7 +225,9 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     };
     let outbox = DriverOutbox { executor: executor_sender, storage: storage_sender.clone(), sync };
     let mut driver = Driver::new(context.clone(), consensus, inbox, outbox, blocks);
-    let result = build_single_thread_runtime()?.block_on(driver.run_loop());
+    // Without an I/O driver, the runtime waits on a futex, which is cheaper to signal than an epoll instance.
+    let runtime = Builder::new_current_thread().enable_time().build().map_err(NodeError::Thread)?;
+    let result = runtime.block_on(driver.run_loop());
     // The storage thread has ended already if it failed, and has recorded its error.
     let _ = storage_sender.send(StorageJob::Stop);
     let _ = storage_thread.join();

@@ -3,6 +3,7 @@
 mod clock_offset;
 mod effects;
 mod held_blocks;
+mod idle_period;
 mod import;
 mod status;
 
@@ -57,6 +58,8 @@ pub(crate) struct Driver {
     inputs: VecDeque<Input>,
     published_status: Option<Status>,
     clock_offset: ClockOffsetEstimator,
+    /// The Unix time at which the last declared idle period of the network ends.
+    idle_end_ms: Option<u64>,
 }
 
 impl Driver {
@@ -82,6 +85,7 @@ impl Driver {
             inputs: VecDeque::new(),
             published_status: None,
             clock_offset: Default::default(),
+            idle_end_ms: None,
         }
     }
 

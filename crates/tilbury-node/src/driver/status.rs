@@ -12,6 +12,7 @@ impl Driver {
         if previous == Some(status) {
             return;
         }
+        self.update_idle_period(&status);
         telemetry::record_consensus_status(&status);
         if previous.is_none_or(|it| (it.is_caught_up, it.signing) != (status.is_caught_up, status.signing)) {
             log_state(&status);
