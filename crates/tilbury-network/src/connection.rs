@@ -76,7 +76,8 @@ fn number_and_duplicate_messages(shared: &Shared, session: &Session, frames: &mu
         if shared.duplicates_consensus.load(Ordering::Relaxed)
             && frame.payload.len().max(queue.get_size()) <= MAX_DUPLICATED_MESSAGE_SIZE
         {
-            queue.push(Frame { kind: FrameKind::Duplicate, ..frame.clone() }, Duration::ZERO, Duration::ZERO);
+            queue
+                .push_frames([(Frame { kind: FrameKind::Duplicate, ..frame.clone() }, Duration::ZERO)], Duration::ZERO);
         }
     }
 }

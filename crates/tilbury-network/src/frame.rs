@@ -97,6 +97,11 @@ impl Frame {
         Self { kind, id, payload: Bytes::new() }
     }
 
+    /// The writer assigns the ID.
+    pub(crate) fn new_message(payload: Bytes) -> Self {
+        Self { kind: FrameKind::Message, id: 0, payload }
+    }
+
     pub(crate) fn encode_header(&self) -> [u8; FRAME_HEADER_SIZE] {
         let mut header = [0; FRAME_HEADER_SIZE];
         let mut output = &mut header[..];

@@ -12,7 +12,7 @@ use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::frame::{Frame, FrameKind, Route};
+use crate::frame::{Frame, Route};
 use crate::handshake::Introduction;
 use crate::limits::{MAX_ADDRESS_LENGTH, MAX_HELLO_SIZE, MAX_REQUEST_SIZE};
 use crate::listener::{bind_socket, run_listener};
@@ -133,15 +133,23 @@ impl Network {
     /// As [`Network::send`], but holds `payload` for `extra_delay`, during which later messages overtake it.
     pub fn send_delayed(&self, peer: NetworkKey, channel: Channel, payload: Bytes, extra_delay: Duration) {
         if let Some(session) = self.get_session(&peer) {
-            session.send_delayed(channel.into(), Frame { kind: FrameKind::Message, id: 0, payload }, extra_delay);
+            session.send_together(channel.into(), [(Frame::new_message(payload), extra_delay)]);
         }
     }
 
     /// As [`Network::broadcast`], but holds `payload` for `extra_delay`, during which later messages overtake it.
     pub fn broadcast_delayed(&self, channel: Channel, payload: Bytes, extra_delay: Duration) {
-        let frame = Frame { kind: FrameKind::Message, id: 0, payload };
+        self.broadcast_together(channel, &[(payload, extra_delay)]);
+    }
+
+    /// As [`Network::broadcast_delayed`] for each of `messages`. Small ones with the same delay share one write.
+    pub fn broadcast_together(&self, channel: Channel, messages: &[(Bytes, Duration)]) {
+        if messages.is_empty() {
+            return;
+        }
         for session in self.shared.peers.read().sessions.values() {
-            session.send_delayed(channel.into(), frame.clone(), extra_delay);
+            let frames = messages.iter().map(|(payload, delay)| (Frame::new_message(payload.clone()), *delay));
+            session.send_together(channel.into(), frames);
         }
     }
 

@@ -41,26 +41,36 @@ impl SendQueue {
         Self { state: Mutex::new(state), capacity, front_changed: Notify::new() }
     }
 
-    /// Queues `frame` and returns `true` if it fits. Later frames may overtake it only during `extra_delay`.
-    pub(crate) fn push(&self, frame: Frame, link_delay: Duration, extra_delay: Duration) -> bool {
+    /// Queues those of `frames` that fit, and returns their number. Later frames may overtake a frame only during its
+    /// extra delay.
+    pub(crate) fn push_frames(
+        &self,
+        frames: impl IntoIterator<Item = (Frame, Duration)>,
+        link_delay: Duration,
+    ) -> usize {
         let now = Instant::now();
+        let (mut queued_count, mut has_front_changed) = (0, false);
         let mut state = self.state.lock();
-        if state.size + get_charged_size(&frame) > self.capacity {
-            return false;
+        for (frame, extra_delay) in frames {
+            if state.size + get_charged_size(&frame) > self.capacity {
+                continue;
+            }
+            state.size += get_charged_size(&frame);
+            state.last_release_time = state.last_release_time.max(now + link_delay);
+            if extra_delay.is_zero() {
+                state.last_push_time = now;
+            }
+            let release_time = state.last_release_time + extra_delay;
+            let index = state.frames.partition_point(|(other_time, _)| *other_time <= release_time);
+            state.frames.insert(index, (release_time, frame));
+            queued_count += 1;
+            has_front_changed |= index == 0;
         }
-        state.size += get_charged_size(&frame);
-        state.last_release_time = state.last_release_time.max(now + link_delay);
-        if extra_delay.is_zero() {
-            state.last_push_time = now;
-        }
-        let release_time = state.last_release_time + extra_delay;
-        let index = state.frames.partition_point(|(other_time, _)| *other_time <= release_time);
-        state.frames.insert(index, (release_time, frame));
         drop(state);
-        if index == 0 {
+        if has_front_changed {
             self.front_changed.notify_one();
         }
-        true
+        queued_count
     }
 
     /// Waits until a frame is released, and moves released frames to the empty `output`.

@@ -89,22 +89,27 @@ impl Session {
 
     /// Queues `frame`, and returns whether it was within the limits.
     pub(crate) fn send(&self, route: Route, frame: Frame) -> bool {
-        self.send_delayed(route, frame, Duration::ZERO)
+        self.send_together(route, [(frame, Duration::ZERO)])
     }
 
-    pub(crate) fn send_delayed(&self, route: Route, frame: Frame, extra_delay: Duration) -> bool {
-        let (kind, size) = (frame.kind, frame.payload.len());
-        let is_allowed = kind.is_allowed(route, size);
-        if !is_allowed {
-            tracing::error!(?route, ?kind, size, "outbound frame exceeds the size limit and is dropped");
+    /// Queues `frames` atomically, each with its extra delay. Returns whether all were within the limits.
+    pub(crate) fn send_together(&self, route: Route, frames: impl IntoIterator<Item = (Frame, Duration)>) -> bool {
+        let mut frame_count = 0;
+        let allowed_frames = frames.into_iter().filter(|(frame, _)| {
+            frame_count += 1;
+            let (kind, size) = (frame.kind, frame.payload.len());
+            let is_allowed = kind.is_allowed(route, size);
+            if !is_allowed {
+                tracing::error!(?route, ?kind, size, "outbound frame exceeds the size limit and is dropped");
+            }
+            is_allowed
+        });
+        let queued_count = self.send_queues[route as usize].push_frames(allowed_frames, self.get_link_delay());
+        self.coalescer.interrupt_sleep();
+        if queued_count < frame_count {
+            self.counters.traffic[route as usize].dropped_frames.add(frame_count - queued_count);
         }
-        let is_queued = is_allowed && self.send_queues[route as usize].push(frame, self.get_link_delay(), extra_delay);
-        if is_queued {
-            self.coalescer.interrupt_sleep();
-        } else {
-            self.counters.traffic[route as usize].dropped_frames.add(1);
-        }
-        is_queued
+        queued_count == frame_count
     }
 
     fn get_link_delay(&self) -> Duration {

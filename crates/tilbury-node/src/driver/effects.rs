@@ -23,6 +23,7 @@ impl Driver {
         match effect {
             Effect::Send { to, message } => {
                 let (payload, delay) = self.prepare_message(&message);
+                self.context.network.broadcast_together(Channel::Consensus, &self.broadcasts.take_all());
                 self.context.network.send_delayed(to, Channel::Consensus, payload, delay);
             }
             Effect::Broadcast(message) => {
@@ -30,7 +31,7 @@ impl Driver {
                     self.trace_signature(&signed.statement, signed.signature);
                 }
                 let (payload, delay) = self.prepare_message(&message);
-                self.context.network.broadcast_delayed(Channel::Consensus, payload, delay);
+                self.broadcasts.push_message(&message, payload, delay);
             }
             Effect::FetchBatches { hash, block, peers } => self.fetch_batches(hash, block, peers),
             Effect::ExecuteBlock { hash, block } => {
@@ -55,6 +56,7 @@ impl Driver {
                 };
                 let blocks = blocks.into_iter().map(to_stored).collect();
                 let state = state.as_ref().map(encode);
+                self.broadcasts.record_write_request();
                 self.send_to_storage(StorageJob::Persist { id, blocks, state, signer_state })?;
             }
             Effect::Finalize { blocks, proof } => self.finalize_blocks(&blocks, proof)?,

@@ -1,5 +1,6 @@
 //! The driver thread: it feeds events to the consensus state machine and executes the effects.
 
+mod broadcasts;
 mod clock_offset;
 mod effects;
 mod held_blocks;
@@ -13,11 +14,12 @@ use std::time::Duration;
 
 use crossbeam_channel::Sender;
 use tilbury_consensus::{Consensus, Input, Message, PersistId, Status};
-use tilbury_network::Event;
+use tilbury_network::{Channel, Event};
 use tilbury_storage::StoredBlock;
 use tilbury_types::{Block, NetworkKey, Slot, decode, encode};
 use tokio::sync::mpsc;
 
+use self::broadcasts::PendingBroadcasts;
 use self::clock_offset::ClockOffsetEstimator;
 use self::held_blocks::HeldBlocks;
 use crate::clock::{get_time_ms, get_time_us};
@@ -54,6 +56,7 @@ pub(crate) struct Driver {
     inbox: DriverInbox,
     outbox: DriverOutbox,
     held: HeldBlocks,
+    broadcasts: PendingBroadcasts,
     /// Inputs that effects produced at once.
     inputs: VecDeque<Input>,
     published_status: Option<Status>,
@@ -82,6 +85,7 @@ impl Driver {
             inbox,
             outbox,
             held,
+            broadcasts: PendingBroadcasts::default(),
             inputs: VecDeque::new(),
             published_status: None,
             clock_offset: Default::default(),
@@ -94,14 +98,18 @@ impl Driver {
         let stop_token = self.context.stop_token.clone();
         let mut stopped = std::pin::pin!(stop_token.cancelled());
         loop {
+            let other_deadlines_ms = [self.held.get_next_request_ms(), self.broadcasts.get_deadline_ms()];
             let deadline_ms =
-                self.consensus.get_next_deadline_ms().min(self.held.get_next_request_ms().unwrap_or(u64::MAX));
+                other_deadlines_ms.into_iter().flatten().fold(self.consensus.get_next_deadline_ms(), u64::min);
             let timeout = Duration::from_micros(deadline_ms.saturating_mul(1000).saturating_sub(get_time_us()));
             let inbox = &mut self.inbox;
             tokio::select! {
                 biased;
                 () = &mut stopped => return Ok(()),
-                Some(id) = inbox.persisted_ids.recv() => self.inputs.push_back(Input::Persisted(id)),
+                Some(id) = inbox.persisted_ids.recv() => {
+                    self.broadcasts.record_write_completion();
+                    self.inputs.push_back(Input::Persisted(id));
+                }
                 Some(result) = inbox.executor_results.recv() => self.handle_executor_result(result)?,
                 Some(pooled) = inbox.awaited_batches.recv() => {
                     self.held.add_batch(&pooled, get_time_ms());
@@ -117,6 +125,8 @@ impl Driver {
                 for effect in self.consensus.handle(get_time_ms(), input) {
                     self.execute_effect(effect)?;
                 }
+                let due_broadcasts = self.broadcasts.take_due(get_time_ms());
+                self.context.network.broadcast_together(Channel::Consensus, &due_broadcasts);
                 self.publish_status();
             }
         }
