@@ -6,7 +6,7 @@ use super::attestations::HeldAttestation;
 use super::{Consensus, Sender};
 use crate::peers::Peer;
 use crate::timing::{InstantMs, RetryTimer};
-use crate::{Message, PeerStatus};
+use crate::{Effect, Message, PeerStatus};
 
 /// Maximum number of responses to one peer per status interval.
 const MAX_RESPONSE_COUNT: usize = 32;
@@ -14,6 +14,8 @@ const MAX_RESPONSE_COUNT: usize = 32;
 #[derive(Debug, Default)]
 pub(super) struct GossipState {
     status_timer: RetryTimer,
+    /// Resets the budgets and sends the repetitions, once per status interval.
+    repetition_timer: RetryTimer,
     /// The `is_active` of the last status.
     was_active: bool,
     /// Number of failed verifications that peers without a seat caused in the current status interval.
@@ -56,13 +58,25 @@ impl Consensus {
         }))
     }
 
+    /// Returns whether the pending effects broadcast an ack, a vote or a commit vote that no status follows yet.
+    fn has_status_carrier(&self) -> bool {
+        let latest_effects = self.effects.iter().rev();
+        latest_effects.take_while(|effect| !matches!(effect, Effect::Broadcast(Message::Status(_)))).any(|effect| {
+            matches!(effect, Effect::Broadcast(Message::Ack { .. } | Message::Vote(_) | Message::Commit { .. }))
+        })
+    }
+
     pub(super) fn send_periodic_messages(&mut self) {
-        let is_due = self.gossip.status_timer.poll_attempt(&mut self.clock, self.timeouts.status_interval_ms);
-        if is_due || self.gossip.was_active != self.is_active() {
+        let interval_ms = self.timeouts.status_interval_ms;
+        // A status that shares a write with another message is almost free, and postpones the next separate one.
+        if self.has_status_carrier() || self.gossip.was_active != self.is_active() {
+            self.gossip.status_timer = RetryTimer::default();
+        }
+        if self.gossip.status_timer.poll_attempt(&mut self.clock, interval_ms) {
             self.gossip.was_active = self.is_active();
             self.broadcast_message(self.build_status_message());
         }
-        if is_due {
+        if self.gossip.repetition_timer.poll_attempt(&mut self.clock, interval_ms) {
             self.gossip.unseated_failure_count = 0;
             self.peers.iter_mut().for_each(|peer| peer.response_count = 0);
             let messages = self.collect_repetitions(self.timeouts.reachability_ms);
