@@ -15,6 +15,8 @@ use crate::{AllocationsError, LedgerError};
 /// Number of allocations from which the account tree is built in 256 parts. Freeing each part's input as the tree
 /// grows keeps the peak memory near the size of the tree.
 const MIN_PARTITIONED_ALLOCATION_COUNT: u32 = 1 << 16;
+/// Maximum number of allocations for which memory is reserved before their hash is verified.
+const MAX_RESERVED_ALLOCATION_COUNT: u32 = 1 << 25;
 
 /// Builds the genesis state from the `allocation_count` items of `allocations`.
 pub(crate) fn build_genesis_state(
@@ -54,7 +56,10 @@ fn partition_allocations(
     allocations: impl Iterator<Item = Result<Allocation, AllocationsError>>,
 ) -> Result<Vec<Vec<AllocatedAccount>>, LedgerError> {
     let partition_count = if allocation_count < MIN_PARTITIONED_ALLOCATION_COUNT { 1 } else { 256 };
-    let mut partitions = vec![Vec::new(); partition_count];
+    // The allocator would retain the buffers that growing partitions leave behind. Paths are uniformly distributed.
+    let mean_length = allocation_count.min(MAX_RESERVED_ALLOCATION_COUNT) as usize / partition_count;
+    let create_partition = |_| Vec::with_capacity(mean_length + 5 * mean_length.isqrt());
+    let mut partitions: Vec<_> = (0..partition_count).map(create_partition).collect();
     let mut totals = vec![0u128; genesis.assets.len()];
     totals[usize::from(STAKING_ASSET.0)] = genesis.validators.iter().map(|seat| u128::from(seat.stake.0)).sum();
     let mut hasher = Hasher::new(Domain::Allocations);
