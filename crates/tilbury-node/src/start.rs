@@ -226,7 +226,16 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     let outbox = DriverOutbox { executor: executor_sender, storage: storage_sender.clone(), sync };
     let mut driver = Driver::new(context.clone(), consensus, inbox, outbox, blocks);
     // Without an I/O driver, the runtime waits on a futex, which is cheaper to signal than an epoll instance.
-    let runtime = Builder::new_current_thread().enable_time().build().map_err(NodeError::Thread)?;
+    let mut builder = Builder::new_current_thread();
+    let is_off = {
+        static OFF: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("TILBURY_ABLATE").is_ok_and(|value| value == "futex"));
+        *OFF
+    };
+    if is_off {
+        builder.enable_io();
+    }
+    let runtime = builder.enable_time().build().map_err(NodeError::Thread)?;
     let result = runtime.block_on(driver.run_loop());
     // The storage thread has ended already if it failed, and has recorded its error.
     let _ = storage_sender.send(StorageJob::Stop);

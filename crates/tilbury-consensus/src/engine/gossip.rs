@@ -69,7 +69,12 @@ impl Consensus {
     pub(super) fn send_periodic_messages(&mut self) {
         let interval_ms = self.timeouts.status_interval_ms;
         // A status that shares a write with another message is almost free, and postpones the next separate one.
-        if self.has_status_carrier() || self.gossip.was_active != self.is_active() {
+        let is_off = {
+            static OFF: std::sync::LazyLock<bool> =
+                std::sync::LazyLock::new(|| std::env::var("TILBURY_ABLATE").is_ok_and(|value| value == "status"));
+            *OFF
+        };
+        if (!is_off && self.has_status_carrier()) || self.gossip.was_active != self.is_active() {
             self.gossip.status_timer = RetryTimer::default();
         }
         if self.gossip.status_timer.poll_attempt(&mut self.clock, interval_ms) {

@@ -21,7 +21,11 @@ pub(super) struct PendingBroadcasts {
 
 impl PendingBroadcasts {
     pub(super) fn push_message(&mut self, message: &Message, payload: Bytes, injected_delay: Duration) {
-        self.has_urgent_message |= !matches!(message, Message::Lock(_));
+        self.has_urgent_message |= {
+            static OFF: std::sync::LazyLock<bool> =
+                std::sync::LazyLock::new(|| std::env::var("TILBURY_ABLATE").is_ok_and(|value| value == "lock"));
+            *OFF
+        } || !matches!(message, Message::Lock(_));
         self.messages.push((payload, injected_delay));
     }
 
