@@ -18,7 +18,7 @@ of that in three ways.
 
 1. *The previous process's last messages arrive.* They were sent before this process started, so this needs time since the
    **start**, whenever the quorum answers.
-2. *Peers beyond the first quorum connect and answer.* This needs time since the first answer. The design defines a
+2. *Peers beyond the first quorum connect and answer.* This needs time since the quorum connected. The design defines a
    reachable peer as one that is heard within 750 ms, so after 750 ms every reachable peer has had the request.
 3. *A second process with the key signs something new.* That check never ends, and an active process is also seen in
    its first status message.
@@ -30,14 +30,17 @@ of that in three ways.
 | 3 s after the quorum's answer (the design) | more than 3 s, always | nothing |
 | 3 s after the start | as after any partition | point 2 |
 | the later of 3 s after the start and 750 ms after the answer, then the second query | 2.5 to 3.8 s on real processes, above 3 s in 5 of 7 | see below |
-| the same, but the 750 ms overlap the second query, and end once every seat has answered (chosen) | see [the promise check](promise-check.md) | the same |
+| the same, but the 750 ms overlap the second query, and end once every seat has answered | 2.2 to 2.9 s in those 7, and 3.04 s with seed 5928 | the same |
+| the same, but the 750 ms count from the quorum's connection, and a new peer is queried at once (chosen) | see [the promise check](promise-check.md) | the same |
 | as soon as every seat has answered, even within the 3 s | not built | point 1 |
 
 The third option passed a unit test with 40 ms links, and failed on real processes: two wide-area round trips and the 750 ms
-came after a reconnection of about 1 s. A query that is answered after the 3 s makes the first one redundant.
+came after a reconnection of about 1 s. A query that is answered after the 3 s makes the first one redundant. In the run of
+3.04 s, a few of the 45 seats reconnected late, so nobody had all the answers and everyone waited the 750 ms. Shortening
+that time would have passed too, but it is the design's definition of a reachable peer, so it stayed.
 
 The choice is weaker than the design in one case: the signer file was rolled back, the only witnesses are outside the first
-quorum, and they become reachable between 750 ms and 3 s after it. A witness that came after 3 s was missed before too.
+quorum, and they become reachable between 750 ms and about 3 s after it. A witness that came after 3 s was missed before too.
 
 The start is the moment at which consensus begins, after the ledger has loaded.
 

@@ -1,12 +1,12 @@
 //! Detects a signer file that is lost or old, and a second process with the same vote key.
 //!
 //! At start a node asks a quorum for its own latest signatures, waits for one new final block or a timeout, and asks
-//! again. The timeout ends 3 s after the start. If a quorum first answers later than that, the node also gives the other
+//! again. The timeout ends 3 s after the start. If a quorum first connects later than that, the node also gives the other
 //! seats one reachability interval to answer. At any time, a signature of its key that its watermarks do not cover fences it. If that signature is on a
 //! block from after the node's start, another process made it.
 
 use tilbury_types::{
-    Attestation, BlsPublicKey, Domain, Hash, Height, Operation, Slot, Stake, Statement, Term, hash_value,
+    Attestation, BlsPublicKey, Domain, Hash, Height, NetworkKey, Operation, Slot, Stake, Statement, Term, hash_value,
 };
 
 use super::{Consensus, Sender};
@@ -34,8 +34,8 @@ pub(super) struct FencingState {
     random_seed: [u8; 32],
     random_count: u64,
     started_at: InstantMs,
-    /// When a quorum first answered a query.
-    answered_at: Option<InstantMs>,
+    /// Since when a quorum has been heard, as of the last poll of a query.
+    connected_since: Option<InstantMs>,
     phase: StartupPhase,
     request_id: Option<Hash>,
     request_timer: RetryTimer,
@@ -52,7 +52,7 @@ impl FencingState {
             random_seed,
             random_count: 0,
             started_at,
-            answered_at: None,
+            connected_since: None,
             phase: StartupPhase::FirstQuery,
             request_id: None,
             request_timer: RetryTimer::default(),
@@ -150,6 +150,13 @@ impl Consensus {
         }
     }
 
+    /// Sends the current query to a new peer, without waiting for the next repetition.
+    pub(super) fn query_new_peer(&mut self, peer: NetworkKey) {
+        if let Some(request_id) = self.fencing.request_id {
+            self.send_message(peer, Message::SignatureRequest { request_id });
+        }
+    }
+
     pub(super) fn serve_signatures(&mut self, sender: Sender, request_id: Hash) {
         if let Some(vote_key) = sender.vote_key {
             let statements = self.get_latest_signatures(&vote_key);
@@ -214,10 +221,10 @@ impl Consensus {
                 (current_height > finalized_height).then_some(StartupPhase::SecondQuery { has_timed_out: false })
             }
             StartupPhase::SecondQuery { has_timed_out } => {
-                let answered_at = self.poll_signature_query().then_some(self.fencing.answered_at).flatten()?;
+                let connected_since = self.poll_signature_query().then_some(self.fencing.connected_since).flatten()?;
                 let is_complete = !has_timed_out
                     || self.sum_answered_stake() == self.get_open_term_state().set.get_total_stake()
-                    || self.clock.poll_deadline(answered_at + self.timeouts.reachability_ms);
+                    || self.clock.poll_deadline(connected_since + self.timeouts.reachability_ms);
                 is_complete.then_some(StartupPhase::Complete)
             }
             StartupPhase::Complete => None,
@@ -242,8 +249,13 @@ impl Consensus {
             let to_request = |(to, _)| Effect::Send { to, message: Message::SignatureRequest { request_id } };
             self.effects.extend(pending_peers.map(to_request));
         }
-        let is_answered = self.sync.is_caught_up && self.get_open_term_state().set.is_quorum(self.sum_answered_stake());
-        self.fencing.answered_at = self.fencing.answered_at.or(is_answered.then_some(self.clock.get_now()));
+        let state = self.get_open_term_state();
+        let is_connected = state
+            .set
+            .is_quorum(state.sum_stake(self.peers.select_vote_keys(|peer| self.is_heard(peer)).chain(self.own_key)));
+        let is_answered = self.sync.is_caught_up && state.set.is_quorum(self.sum_answered_stake());
+        self.fencing.connected_since =
+            self.fencing.connected_since.or(Some(self.clock.get_now())).filter(|_| is_connected);
         is_answered
     }
 

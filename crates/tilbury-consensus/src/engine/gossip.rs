@@ -34,6 +34,7 @@ impl Consensus {
     pub(super) fn add_peer(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
         self.peers.insert(peer, vote_key, self.clock.get_now());
         self.send_message(peer, self.build_status_message());
+        self.query_new_peer(peer);
         self.collect_repetitions(0).into_iter().for_each(|message| self.send_message(peer, message));
     }
 
