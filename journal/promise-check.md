@@ -2,6 +2,70 @@
 
 An independent check of [the promises](../docs/promises.md), by a model that wrote none of the product or the checker.
 
+## Result on e02be81
+
+**No run violated P1, P2, P3 or P5, signed conflicting votes, exceeded a lag of 3 or left a transfer unresolved. Two of nine runs
+missed P4's time limit**, by 40 and 135 ms. Both were on one machine, while its hypervisor withheld CPU time. The runs cover 30
+minutes and 5.5 million transfers on one machine, and 11 minutes and 2.0 million on separate machines.
+
+bee3099 changed the wait at start after the first miss. The runs on this page do not cover it unless they name it.
+
+### One machine
+
+| seed | epoch, seconds, gap | mean load | CPU steal | faults | handoffs | longest resume | `bench` | checker |
+|--:|---|--:|--:|--:|--:|--:|---|---|
+| 3665 | 60, 270, 6 | 56 | 9% | 22 | 4 | 1.4 s | pass | pass |
+| 5928 | 40, 270, 4 | 57 | 8% | 27 | 5 | 3.04 s | **P4** | **P4/stall** (1) |
+| 7794 | 40, 220, restarts during partitions | 53 | 3% | 14 | 3 | 2.9 s | pass | pass |
+| 6489 | 60, 270, 6 | 29 | 0% | 23 | 3 | 1.7 s | pass | pass |
+| 22062 | 40, 270, 6 | 57 | 1% | 27 | 6 | 1.1 s | pass | pass |
+| 30500 | 60, 250, rolling restart | 37 | 2% | 45 | 5 | | pass | pass |
+| 4994 | 60, 270, 6; votes 200 ms late | 109 | 40% | 24 | 3 | 2.4 s | **P4** (2 nodes) | pass |
+
+The faults were 25 partitions, 20 restarts of everyone, 14 pauses, 14 wipes, and 64 kills: 33 of validators, 9 of a gateway, 16 of a
+terminal and 6 of the bridge. The rolling restart had a p99 of 1,981 ms.
+
+- **Seed 5928.** Everyone restarted at a handoff, and a partition then left neither side a quorum. Finality resumed 3.04 s after the
+  heal: 2.3 s until a quorum was connected and past its wait, and 0.7 s for the block. CPU steal was 15 to 26% in those seconds.
+  The seven such cases of seed 7794 took 2.2 to 2.9 s, so this case has almost no margin.
+- **Seed 4994.** Six seconds after a 24 s outage, two validators finalized nothing for 3.5 s; the limit with that vote delay is
+  3.4 s. Three rival blocks were built at one height, and the median node had executed the winner 1.3 s after it was built. CPU
+  steal was 18 to 51% in those seconds. This is the documented exception for a backlog. The checker passes it, because it
+  limits the chain's gap, here 2.8 s, and not each node's. So `bench` is now the stricter of the two.
+
+### Separate machines
+
+Each of the 65 nodes had its own 2-core virtual machine, and the payers and the fleet shared a 4-core one. Each run had 330 s,
+40-block epochs and 8 handoffs. A power loss drops all unsynced writes. That of everything includes the gateways, the terminal
+processes and the bridge.
+
+| seed | power losses of everything | other power losses | partitions | resume | `bench` | checker |
+|--:|---|---|--:|---|---|---|
+| 499 | 5: two at a handoff, two during a partition | three of one validator, one of ten | 5 | 0.5 to 1.7 s | pass | pass |
+| 31762 | 4: three at a handoff, one of those during a partition, and one during a recovery | one validator; 50 validators at a handoff; all gateways | 3 | 0.3 to 1.3 s | pass | pass |
+
+- Seven partitions left no quorum, for 5 to 29 s, and one of those was one-way. Their times come from UDP probes between the
+  machines: from the first lost link to the last one that returned, which was up to 0.4 s after the first.
+- The second run capped each disk at 500 operations per second, so that a power loss finds more unsynced writes.
+- Without a partition, the next final block came 3.8 to 4.6 s after the median node had loaded its state. The documents say about 4 s.
+- No node was fenced. The fleet's machine was saturated after outages, so these runs say nothing about latency.
+- Open, in the report only: if a second power loss ends a node before it has caught up, `catch_up_ms` is "never" and not `null`.
+
+### Other promises
+
+`tilbury simulate --seeds 7310000..7315000` had no failure. One seed in six runs without acks and does not check P4's bounds.
+On a `devnet` cluster, each of these behaved as documented:
+
+- A file of 30,000 rows, with three kills of the payer, 40 of the terminal and a restart of a gateway, paid and released each row once.
+- One changed bit in each of a proof's 645 bytes was refused, and left the trusted state unchanged.
+- An old signer file fenced its validator until a later term, also when it started 5 s before the others after a restart of everyone.
+- Random bytes at the end of the block log needed no repair.
+- Wiping two of four validators halted the chain, and `signer recover` on one resumed it. Nobody was slashed. A transfer that
+  failed meanwhile paid once on its reruns.
+
+Not checked: F2, F3 at 300 blocks, a wiped node with 10 million accounts, a second process with one key, the frozen bridge, pruning,
+slow clients, and Byzantine validators outside the simulator.
+
 ## Method
 
 Every run has 45 seats, 15 standby validators, 5 gateways, 2,000 terminals, the bridge, 3,000 transfers/s, 1 million
@@ -12,11 +76,46 @@ tilbury bench --network NETWORK.json --terminals 2000 --history history \
     --seed SEED --epoch-length EPOCH --duration-s SECONDS --random-faults GAP
 ```
 
-All 65 nodes shared one 32-core virtual machine with builds and simulations, at a higher priority than those. The cluster
-alone takes about 11 cores in steady state. Seeds were drawn at random before their first run. A seed was repeated only on
-a newer commit, with the same flags. No limit of either checker was changed.
+On one machine, all 65 nodes shared 32 virtual cores with other jobs, at a higher priority than those. The cluster alone takes about
+11 cores in steady state. Seeds were drawn at random before their first run, and no limit of either checker was changed. A seed was
+repeated only on a newer commit, with the same flags, except for the first rehearsal below.
 
-## Runs
+The resume time runs from the moment at which a quorum is connected and 3 s past its start, to the next final block. The rolling
+restart sends SIGKILL to one of the 45 first validators every 5 s and starts it again. "Restarts during partitions" separates 22
+seats from 23 for 9 to 14 s, seven times, and restarts everyone within the first 3 s of each.
+
+## Rehearsals before e02be81
+
+| commit | seed | epoch, seconds, gap | mean load | longest resume | `bench` | checker |
+|---|--:|---|--:|--:|---|---|
+| 2f1d639 | 5928 | 40, 270, 4 | 173 | 7.1 s | **P4** | **P4/stall** (8) |
+| 2f1d639 | 5928 | 40, 270, 4 | 66 | 2.2 s | pass | pass |
+| 2f1d639 | 7794 | 40, 220, restarts during partitions | 109 | 3.8 s | **P4** | **P4/stall** (5) |
+| 2f1d639 | 6489 | 60, 270, 6 | 69 | 1.9 s | **P4**, falsely | pass |
+| 2ae3123 | 3156 | 40, 270, 6 | 53 | 2.0 s | pass | pass |
+
+- **`nice` alone gave no priority.** With the kernel's autogroups it counts only within one process session (`setsid`), so simulations took about half
+  of the cores in the first run, and nodes needed up to 23 s to start. The seed was repeated with the group's priority raised too, to
+  separate that from the product.
+- **One passing seed hid a bug.** Seed 5928 has one restart of everyone during a partition. A schedule with seven missed 3 s five times.
+  [start-up-wait.md](start-up-wait.md) has the cause and the change.
+- **`bench` reported a stall that P4 permits.** Only the outgoing set had lost its quorum. That set's period ended at a `finalized` record,
+  and the chain's rise counted from a `status` record 0.8 ms later, so the whole outage counted. 4e13e1e uses both records.
+
+## Review of changed tests, 1e4dd98 to e02be81
+
+- **The liveness rules of `bench`** are stricter with the default slot: 3 s instead of 4.5 s, counted from the chain's last new block, with a
+  new rule for trailing nodes. With slots below 500 ms and a vote delay they can be looser, by at most twice that delay, and then equal the checker's.
+- **The simulator's** checks are unchanged, and its colluders gained false and withheld timeouts. No regression seed was removed. The 13 open
+  seeds must now pass, and each of 11 new ones has its own limit; one is 3,050 ms, where the common limit was 1,250 ms.
+- **Two assertions changed.** The test of an equivocating proposer expects one more final block, and that of the evidence export also expects offenders.
+- **The release of holds** changes acks and proposals, and no rule of the signer or of finality. The shorter wait at start is a real
+  weakening of rollback detection, which [start-up-wait.md](start-up-wait.md) states.
+
+## The previous check, up to a91ed80
+
+`bench` then allowed a stall of 4.5 s, and the priority was raised with `nice` alone. Twelve runs covered 53 minutes and 9.5 million
+transfers. None violated P1, P2, P3 or P5, signed conflicting votes, exceeded a lag of 3 or left a transfer unresolved.
 
 | run | commit | seed | epoch, seconds, gap | mean load | faults | handoffs | longest resume | `bench` | checker |
 |--:|---|--:|---|--:|--:|--:|--:|---|---|
@@ -33,19 +132,6 @@ a newer commit, with the same flags. No limit of either checker was changed.
 | 11 | 4819274 | 22223 | 60, 270, 6; votes 200 ms late | 55 | 22 | 5 | 2.2 s | pass | pass |
 | 12 | a91ed80 | 26050 | 60, 270, 6 | 115 | 22 | 4 | 1.1 s | pass | pass |
 | 13 | a91ed80 | 28256 | 60, 250, rolling restart; 100,000 accounts | 116 | 45 | 5 |  | pass | pass |
-
-The completed runs cover 53 minutes and 9.5 million transfers. The resume time runs from the moment at which a
-quorum is up again, after any wait at start, to the next final block. The rolling restart sends SIGKILL to one of the 45
-first validators every 5 s and starts it again.
-
-## Findings
-
-**Result on the final commit, a91ed80:** a random fault run and a rolling restart, side by side, passed both checkers
-(runs 12 and 13). Two misses of P4's 3 s bound are open, and are described below. Of the three seeds that had failed, 7221
-passed on 326262c, 13714 passed in run 9, and 5928 still fails; none of them was repeated on a91ed80.
-
-No cluster run violated P1, P2, P3 or P5, signed conflicting votes, exceeded a lag of 3 or left a transfer unresolved. Every
-failure is a pause of finality above 3 s, or a node that trailed by more than 3 s.
 
 ### The first blocks after a stall held the whole backlog (runs 2 and 4)
 
@@ -64,19 +150,11 @@ profile of a recovery also had a third of the nodes' CPU time in the kernel's ze
 resubmission, limits repeats of batches and raises the allocator's purge delay. Their gains were not measured separately,
 and the machine was quieter from run 9 on. The binary of run 9 was d139d5c plus the change of beb2782.
 
-### Open: a restart of everyone during a partition (seed 5928)
+### Left open then
 
-Everyone restarted at a handoff, and a partition left neither side a quorum. Finality resumed 4.1 s (run 8) and 4.4 s
-(run 10) after the partition ended. A validator's 3 s wait at start begins only when a quorum has answered it, which is a fixed rule of the design.
-`bench` starts P4's clock after that wait, and the checker 3 s after the process starts, so only the checker fails. The
-checker was left as it is, because this does miss "finality resumes within 3 s of reconnection".
-
-### Open: a lock on a dropped block (simulator seed 5000805)
-
-`tilbury simulate --seeds 5000000..5001000`, a range that development had not used, had one failure, which
-replays on a91ed80. Finality stops for 7.7 s, which is 3.2 s beyond the bound. A colluder completes a
-certificate for a block whose parent then loses to a rival. The nodes drop the block, request it from each other in vain,
-and stay locked until the 6 s expiry. Remembering the IDs of dropped blocks should release the lock; that was not tried.
+- **A restart of everyone during a partition** resumed 4.1 and 4.4 s after the heal (runs 8 and 10), because the 3 s wait at start began
+  only when a quorum had answered. `bench` passed it, and the checker was left as it was.
+- **A lock on a dropped block** stopped finality for 7.7 s with simulator seed 5000805. [hold-release.md](hold-release.md) has the fix.
 
 ### Two earlier doubts
 
@@ -87,7 +165,7 @@ and stay locked until the 6 s expiry. Remembering the IDs of dropped blocks shou
   than 3 blocks behind, so it is stale between SIGCONT and the first messages. Such a node shows an old final block, never
   a wrong one. The checker tests the time to catch up as `P4/trailing_node`.
 
-## Review of a changed test
+### Review of a changed test
 
 `each_row_is_paid_and_fulfilled_once_while_clients_and_gateways_are_killed` now truncates an unterminated last line of the
 output file before it starts the next process (51e5d0f). Before, the next process appended to that fragment, and the test
@@ -99,7 +177,7 @@ no longer noticed: a repeated line that the kill also cut, at most one per kill,
 several system calls. The first would have to hit only cut lines to escape; the second is not promised. Both versions pass
 if nothing is printed at all; `single_payments_reach_every_kind_of_verifier` covers the printing.
 
-## Documents
+### Documents
 
 Tried on a `devnet` cluster, as a user (abc412d); each behaved as documented:
 
