@@ -79,7 +79,7 @@ this node. It would cover the long cut of 11313, and not the cut of 94574, which
 that were traced have acks 200 ms late and lose an honest slot to a rival block. The fixes were chosen from failures
 in this same seed range, so fresh seeds may fail somewhat more often.
 
-Holds now [end by timeouts](hold-release.md), which covers both cuts.
+Holds now [end by timeouts](hold-release.md), which makes such splits rarer.
 
 So the fast path is not free under faults. Two rounds is the stricter policy for P4, and misses the latency targets
 and the slot target at +400 ms. `AckPolicy::TwoRounds` selects it.

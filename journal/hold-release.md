@@ -64,11 +64,13 @@ Not waiting for a rival of an earlier slot, or for one that a third of the stake
 | before | 13 | 25 |
 | 2f1d639: all of the above | 0 | 3 (1000000..1100000) |
 | with the fixes for two of those three | 1 | 5 (2000000..2100000) |
+| bee3099, which changes only the wait at start | 4 | 5 (3000000..3100000) |
 
 The two were lags after a restart of everyone. A certificate that arrived during the wait at start kept its exemption, and one that
 arrived before the node's first ack got one, so the others certified a rival of a block that one validator had voted for. The
-last row also has the second version of [the wait at start](start-up-wait.md). Any change gives every seed another course, so the
-difference between the last two rows is chance, and the 0 was partly luck.
+last two rows also change [the wait at start](start-up-wait.md). Any further message gives every seed another course, so the
+differences between the last three rows are chance, and the 0 was luck: the rate is about 4 in 100,000. For the same reason nine open
+seeds pass on bee3099 without a fix, and 55298, which had passed, exceeds the limit by 75 ms and is listed as open.
 
 ## Wrong guesses
 

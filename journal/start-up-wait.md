@@ -40,7 +40,8 @@ came after a reconnection of about 1 s. A query that is answered after the 3 s m
 that time would have passed too, but it is the design's definition of a reachable peer, so it stayed.
 
 The choice is weaker than the design in one case: the signer file was rolled back, the only witnesses are outside the first
-quorum, and they become reachable between 750 ms and about 3 s after it. A witness that came after 3 s was missed before too.
+quorum, and they become reachable between 750 ms, less one round trip, and about 3 s after it. An answer that
+arrives after the wait is discarded. A witness that came after 3 s was missed before too.
 
 The start is the moment at which consensus begins, after the ledger has loaded.
 

@@ -160,6 +160,6 @@ fn late_start_waits_one_reachability_interval_only_if_a_seat_has_not_answered() 
         let mut cluster = restart_during_partition(running_count, 0);
         cluster.wait_until(3000, |cluster| cluster.get_status(1).signing == SigningStatus::Active)
     });
-    // The first message after the heal takes 160 ms.
-    assert!(all_ms < 750 && quorum_ms >= 160 + 750, "all_ms {all_ms}, quorum_ms {quorum_ms}");
+    // The first message after the heal takes 160 ms, and the reachability interval is 750 ms.
+    assert!(all_ms < 750 && (910..=911).contains(&quorum_ms), "all_ms {all_ms}, quorum_ms {quorum_ms}");
 }
