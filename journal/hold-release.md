@@ -72,6 +72,13 @@ last two rows also change [the wait at start](start-up-wait.md). Any further mes
 differences between the last three rows are chance, and the 0 was luck: the rate is about 4 in 100,000. For the same reason nine open
 seeds pass on bee3099 without a fix, and 55298, which had passed, exceeds the limit by 75 ms and is listed as open.
 
+## Open
+
+The three lags that were read (2049840, 3066388, 3077114) begin alike: a needed validator is cut off, a colluder's
+vote makes it look blocked, and the others start a recovery although no honest votes have split. Not tried: starting a recovery
+only if the blocked seats could not all be Byzantine, or if the silent seats could not complete the quorum. That would stop the
+chain where a recovery now keeps it going, so it needs its own comparison.
+
 ## Wrong guesses
 
 - That releasing early is a pure gain. A released holder acked the rival late, while the next proposer, which had its earlier

@@ -39,6 +39,11 @@ came after a reconnection of about 1 s. A query that is answered after the 3 s m
 3.04 s, a few of the 45 seats reconnected late, so nobody had all the answers and everyone waited the 750 ms. Shortening
 that time would have passed too, but it is the design's definition of a reachable peer, so it stayed.
 
+**The chosen option does not close the case.** Seed 5928 fell to 2.64 s, but the seven targeted cases took 2.4 to 3.3 s on a busier
+machine, and two exceeded 3 s. In the run of 3.04 s, reconnecting took 1.0 s, the wait 0.8 s, learning of an active quorum 0.5 s, and a
+proposal with two ack rounds 0.7 s. Not tried: letting a starting validator announce, ack and lock, none of which involves the
+signer. It could then vote as soon as the wait ends.
+
 The choice is weaker than the design in one case: the signer file was rolled back, the only witnesses are outside the first
 quorum, and they become reachable between 750 ms, less one round trip, and about 3 s after it. An answer that
 arrives after the wait is discarded. A witness that came after 3 s was missed before too.
