@@ -2,13 +2,47 @@
 
 An independent check of [the promises](../docs/promises.md), by a model that wrote none of the product or the checker.
 
+## Result on bee3099
+
+A second model, which also wrote none of the product, repeated three runs on one machine. **No run violated P1, P2, P3 or P5, signed
+conflicting votes, exceeded a lag of 3 or left a transfer unresolved. Two of the three missed P4's time limit**, by up to 142 and
+337 ms. The runs cover 13 minutes and 2.3 million transfers. None was repeated.
+
+| seed | epoch, seconds, gap | mean load | CPU steal | resume after a restart of everyone in a partition | longest other resume | `bench` | checker |
+|--:|---|--:|--:|---|--:|---|---|
+| 5928 | 40, 270, 4 | 76 | 10% | 2.64 s | 1.64 s | **P4** (2 nodes) | pass |
+| 7794 | 40, 220, restarts during partitions | 93 | 5% | **3.34**, 2.49, 2.36, **3.23**, 2.39, 2.75, 2.83 s | | **P4** | **P4/stall** (2) |
+| 5282, new | 60, 270, 6 | 71 | 6% | none drawn | 1.79 s | pass | pass |
+
+- **Seed 7794: a restart of everyone during a partition can still exceed 3 s.** The median validator was caught up and past its wait
+  1.4 to 1.7 s after the heal (e02be81: 1.2 to 1.9 s). Once it reported a reachable quorum, the next final block took 1.3 and 1.5 s in
+  the two misses, and 0.7 to 1.2 s otherwise. In the second miss, five blocks were built in that time. Around the misses, 7 and 13% of the
+  CPU time was idle, and steal was 4 and 3%. The same seed passed on e02be81 at a mean load of 53, so these runs show neither a gain
+  nor a regression.
+- **Seed 5928.** The case that took 3.04 s on e02be81 passed, and another failed. From 3.7 s after a 21 s outage, two validators
+  finalized nothing for 3.14 s, while blocks held 16,416 and 32,480 receipts. Over the 6 s in which that began, 5% of the CPU time
+  was idle and 40% was in the kernel. This is the documented exception for a backlog. The checker limits the chain's gap, here 2.67 s.
+- Each run began while the Python checker judged the previous one with four workers, at a lower priority. That overlapped the miss of
+  seed 5928 and the first of seed 7794. A single-threaded trace analysis may have overlapped the second.
+
+### Review of bee3099
+
+- The code matches [Fencing](../docs/consensus.md#fencing). A validator still signs only after it has caught up and a quorum has answered.
+- **Rollback detection is slightly weaker.** The 750 ms now include the query's round trip, and a later answer is discarded. In the
+  unit tests' cluster with 160 ms links, the last seat's answer counts if it connects up to about 430 ms after the quorum; on e02be81,
+  about 600 ms. [start-up-wait.md](start-up-wait.md) states this.
+- **The changed test lost its upper bound**, and passed on the previous code too: a wait of 1,270 ms, against 911 ms. 4c72765 restores the bound.
+- The commit adds no test for the query of a new peer.
+- 4c72765 moves simulator seed 55298 from the seeds that must pass to the open ones, with a limit of 75 ms. That loosens a regression
+  test. Nine open seeds must now pass. This check did not run the simulator.
+
 ## Result on e02be81
 
 **No run violated P1, P2, P3 or P5, signed conflicting votes, exceeded a lag of 3 or left a transfer unresolved. Two of nine runs
 missed P4's time limit**, by 40 and 135 ms. Both were on one machine, while its hypervisor withheld CPU time. The runs cover 30
 minutes and 5.5 million transfers on one machine, and 11 minutes and 2.0 million on separate machines.
 
-bee3099 changed the wait at start after the first miss. The runs on this page do not cover it unless they name it.
+bee3099 changed the wait at start after the first miss. The runs from here on do not cover it.
 
 ### One machine
 
@@ -30,7 +64,8 @@ terminal and 6 of the bridge. The rolling restart had a p99 of 1,981 ms.
   The seven such cases of seed 7794 took 2.2 to 2.9 s, so this case has almost no margin.
 - **Seed 4994.** Six seconds after a 24 s outage, two validators finalized nothing for 3.5 s; the limit with that vote delay is
   3.4 s. Three rival blocks were built at one height, and the median node had executed the winner 1.3 s after it was built. CPU
-  steal was 18 to 51% in those seconds. This is the documented exception for a backlog. The checker passes it, because it
+  steal was 18 to 51% in those seconds, and a three-job build ran at a lower priority.
+  This is the documented exception for a backlog. The checker passes it, because it
   limits the chain's gap, here 2.8 s, and not each node's. So `bench` is now the stricter of the two.
 
 ### Separate machines
