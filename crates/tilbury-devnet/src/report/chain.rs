@@ -38,8 +38,8 @@ pub struct RestartFigures {
     pub at_ms: i64,
     /// Number of finalized blocks that it lacked.
     pub behind_block_count: u64,
-    /// Time until it was caught up. It is `None` if another fault killed it first, and [`INFINITE_MS`] if the run ended
-    /// first.
+    /// Time until it was caught up. It is `None` if another kill or a power loss ended the process first, and
+    /// [`INFINITE_MS`] if the run ended first.
     pub catch_up_ms: Option<f64>,
     /// Time until it signed a vote, if it did.
     pub first_vote_ms: Option<f64>,
@@ -113,8 +113,9 @@ pub(super) fn list_restarts(measurements: &Measurements) -> Vec<RestartFigures> 
             let lifetime = start.time_us..summary.starts.get(index + 1).map_or(u64::MAX, |next| next.time_us);
             let caught_up =
                 summary.statuses.iter().find(|status| status.is_caught_up && lifetime.contains(&status.time_us));
-            let is_killed =
-                measurements.faults.iter().any(|event| is_kill_of(event, name) && lifetime.contains(&event.time_us));
+            // A power loss is not logged, so only the next start shows that it ended the process.
+            let has_ended = index + 1 < summary.starts.len()
+                || measurements.faults.iter().any(|event| is_kill_of(event, name) && lifetime.contains(&event.time_us));
             let chain_tip = measurements.chain.values().rfind(|record| record.time_us <= restart_us);
             restarts.push(RestartFigures {
                 name,
@@ -123,7 +124,7 @@ pub(super) fn list_restarts(measurements: &Measurements) -> Vec<RestartFigures> 
                     .map_or(0, |tip| tip.block.height.0.saturating_sub(start.finalized.height.0)),
                 catch_up_ms: caught_up
                     .map(|status| get_duration_ms(restart_us, status.time_us))
-                    .or((!is_killed).then_some(INFINITE_MS)),
+                    .or((!has_ended).then_some(INFINITE_MS)),
                 first_vote_ms: start.first_vote_us.map(|vote_us| get_duration_ms(restart_us, vote_us)),
             });
         }
@@ -150,4 +151,60 @@ pub(super) fn list_quorum_losses(plan: &ClusterPlan, measurements: &Measurements
         }
     };
     losses.iter().map(describe_loss).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::{BlockId, Hash};
+
+    use super::*;
+    use crate::faults::FaultEvent;
+    use crate::plan::build_test_plan;
+    use crate::results::{NodeSummary, StartRecord, StatusRecord};
+
+    const SECOND_US: u64 = 1_000_000;
+
+    /// Returns `catch_up_ms` of each restart of a node that starts at 0 s, 10 s and 20 s. No fault is logged before the
+    /// restarts, as after a power loss. The node reports once per second, and is caught up only in `caught_up_seconds`.
+    fn list_catch_up_times_ms(caught_up_seconds: &[u64], kill_second: Option<u64>) -> Vec<Option<f64>> {
+        let (name, height) = (ProcessName::Validator(0), Height(0));
+        let starts = [0, 10, 20].map(|second: u64| StartRecord {
+            time_us: second * SECOND_US,
+            previous_record_us: second.saturating_sub(1) * SECOND_US,
+            finalized: BlockId { height, hash: Hash::ZERO },
+            first_vote_us: None,
+        });
+        let statuses = (0..30).map(|second| StatusRecord {
+            time_us: second * SECOND_US,
+            head_height: height,
+            justified_height: height,
+            finalized_height: height,
+            is_caught_up: caught_up_seconds.contains(&second),
+            is_fenced: false,
+        });
+        let mut measurements = Measurements::new(&build_test_plan(&["--duration-s", "40"]), 0);
+        let summary = NodeSummary { starts: starts.into(), statuses: statuses.collect(), ..NodeSummary::default() };
+        measurements.add_node(name, summary);
+        measurements.faults.extend(kill_second.map(|second| FaultEvent {
+            time_us: second * SECOND_US,
+            action: FaultAction::Kill,
+            nodes: vec![name],
+            delay_ms: None,
+            index: None,
+        }));
+        list_restarts(&measurements).iter().map(|restart| restart.catch_up_ms).collect()
+    }
+
+    #[test]
+    fn catch_up_time_is_none_only_if_a_power_loss_precedes_the_catch_up() {
+        assert_eq!(list_catch_up_times_ms(&[23], None), [None, Some(3000.0)]);
+        assert_eq!(list_catch_up_times_ms(&[12, 23], None), [Some(2000.0), Some(3000.0)]);
+    }
+
+    #[test]
+    fn catch_up_time_is_infinite_if_the_last_process_never_catches_up_and_is_not_killed() {
+        assert_eq!(list_catch_up_times_ms(&[12], None), [Some(2000.0), Some(INFINITE_MS)]);
+        assert_eq!(list_catch_up_times_ms(&[12], Some(30)), [Some(2000.0), None]);
+        assert_eq!(list_catch_up_times_ms(&[], None).last(), Some(&Some(INFINITE_MS)));
+    }
 }

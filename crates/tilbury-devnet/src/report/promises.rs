@@ -343,6 +343,20 @@ mod tests {
     }
 
     #[test]
+    fn power_loss_does_not_excuse_an_exceeded_catch_up_timeout() {
+        for (power_loss_second, expected_count) in [(100, 0), (102, 1)] {
+            let (plan, mut measurements) = build_run(0..0, 0, &[]);
+            let last_start = StartRecord { previous_record_us: power_loss_second * SECOND_US, ..build_start(110, 39) };
+            let starts = &mut measurements.nodes.get_mut(&ProcessName::Validator(0)).unwrap().starts;
+            starts.extend([build_start(41, 39), last_start]);
+            measurements.period.end = 120 * SECOND_US;
+            let mut violations = Violations::default();
+            check_catch_up(&plan, &measurements, &mut violations);
+            assert_eq!(violations.0.len(), expected_count);
+        }
+    }
+
+    #[test]
     fn finds_conflicting_and_lost_blocks() {
         let (_, mut measurements) = build_run(0..0, 0, &[]);
         measurements.deliveries.record_block("a terminal", build_block(40, 0));
