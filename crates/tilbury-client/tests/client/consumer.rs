@@ -20,14 +20,21 @@ fn build_setup(chain: &MockChain) -> ConsumerSetup {
     ConsumerSetup { light_client, address: get_address(1), lane: Lane(0), first_sequence: 1 }
 }
 
-fn open_consumer<H: PaymentHandler>(path: &Path, chain: &MockChain, pool: GatewayPool, handler: H) -> Consumer<H> {
+pub(crate) fn open_consumer<H: PaymentHandler>(
+    path: &Path,
+    chain: &MockChain,
+    pool: GatewayPool,
+    handler: H,
+) -> Consumer<H> {
     let database = ConsumerDatabase::open_or_create::<H>(path, &build_setup(chain)).unwrap();
     let config =
         SubscriptionConfig { is_cross_checked: true, max_staleness: crate::TEST_TIMEOUT, ..Default::default() };
     Consumer::new(database, handler, pool, config).unwrap()
 }
 
-async fn process_until_audit<H: PaymentHandler>(consumer: &mut Consumer<H>) -> Result<Vec<PaymentRecord>, ClientError> {
+pub(crate) async fn process_until_audit<H: PaymentHandler>(
+    consumer: &mut Consumer<H>,
+) -> Result<Vec<PaymentRecord>, ClientError> {
     let mut all_records = Vec::new();
     loop {
         let (event, records) = limit_time(consumer.process_event()).await?;
@@ -38,7 +45,7 @@ async fn process_until_audit<H: PaymentHandler>(consumer: &mut Consumer<H>) -> R
     }
 }
 
-fn list_outcomes(records: &[PaymentRecord]) -> Vec<(u64, &str)> {
+pub(crate) fn list_outcomes(records: &[PaymentRecord]) -> Vec<(u64, &str)> {
     let outcomes = records.iter().map(|record| match &record.outcome {
         Outcome::Fulfilled => (record.payment.sequence, "fulfilled"),
         Outcome::Parked(reason) => (record.payment.sequence, reason.as_str()),
@@ -46,11 +53,11 @@ fn list_outcomes(records: &[PaymentRecord]) -> Vec<(u64, &str)> {
     outcomes.collect()
 }
 
-fn build_invoice(reference: &str, amount: u64) -> Invoice {
+pub(crate) fn build_invoice(reference: &str, amount: u64) -> Invoice {
     Invoice { reference: ShortBytes::new(reference.as_bytes()).unwrap(), asset: AssetId(0), amount: Amount(amount) }
 }
 
-fn build_payout(amount: u64, partner_address: &[u8]) -> Transfer {
+pub(crate) fn build_payout(amount: u64, partner_address: &[u8]) -> Transfer {
     Transfer {
         reference: Reference::PartnerAddress(ShortBytes::new(partner_address).unwrap()),
         ..build_transfer(amount, "")

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod consumer;
+mod group_commit;
 mod mock_chain;
 mod mock_gateway;
 mod payer;

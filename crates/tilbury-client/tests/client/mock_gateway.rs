@@ -12,6 +12,8 @@ use axum::extract::{Path, Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use futures_util::SinkExt;
+use parking_lot::Mutex;
 use tilbury_api::{
     ApiError, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery, ReceiptStream, Refusal, ServerMessage, Status,
     SubscriptionQuery, paths,
@@ -61,10 +63,13 @@ pub(crate) enum Fault {
     RefusedTransactions(ErrorCode),
 }
 
+type BacklogEdit = Box<dyn FnOnce(&mut Vec<ServerMessage>) + Send>;
+
 struct Server {
     chain: MockChain,
     fault: Fault,
     received_count: AtomicUsize,
+    backlog_edit: Mutex<Option<BacklogEdit>>,
 }
 
 /// A running gateway. Dropping it closes all of its connections at once, as the death of a process does.
@@ -76,7 +81,12 @@ pub(crate) struct MockGateway {
 
 impl MockGateway {
     pub(crate) fn start(chain: &MockChain, fault: Fault) -> Self {
-        let server = Arc::new(Server { chain: chain.clone(), fault, received_count: AtomicUsize::new(0) });
+        let server = Arc::new(Server {
+            chain: chain.clone(),
+            fault,
+            received_count: AtomicUsize::new(0),
+            backlog_edit: Mutex::new(None),
+        });
         let router = Router::new()
             .route(paths::STATUS, get(serve_status))
             .route(paths::TRANSACTIONS, post(accept_transactions))
@@ -95,6 +105,12 @@ impl MockGateway {
 
     pub(crate) fn get_url(&self) -> String {
         format!("http://{}", self.address)
+    }
+
+    /// Applies `edit` to the backlog of the next subscription, and sends the result in one write, so that all of its
+    /// messages arrive together.
+    pub(crate) fn coalesce_next_backlog(&self, edit: impl FnOnce(&mut Vec<ServerMessage>) + Send + 'static) {
+        *self.server.backlog_edit.lock() = Some(Box::new(edit));
     }
 
     /// Returns the number of submitted transactions, with repetitions.
@@ -210,6 +226,15 @@ async fn serve_subscription(
         Fault::RepeatedReceipt => query.from_sequence -= 1,
         Fault::ForeignAccount => query.address = get_address(2),
         _ => {}
+    }
+    let backlog_edit = server.backlog_edit.lock().take();
+    if let Some(edit) = backlog_edit {
+        let mut messages = build_messages(&server.chain.lock(), server.fault, &mut query, false);
+        edit(&mut messages);
+        for message in messages {
+            socket.feed(Message::binary(encode(&message))).await?;
+        }
+        socket.flush().await?;
     }
     let mut is_audit_requested = false;
     loop {
