@@ -39,8 +39,10 @@ pub(crate) struct Tls {
 impl Tls {
     pub(crate) fn new(secret_key: &Ed25519SecretKey) -> Result<Self, Error> {
         let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        // The provider's first choice is P-384, whose key exchange was most of the CPU time of reconnecting a mesh.
+        let kx_groups = vec![ring::kx_group::X25519];
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but peers exchange only public data")]
-        let provider = Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() });
+        let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() });
         let private_key = PrivateKeyDer::Pkcs8([PRIVATE_KEY_PREFIX, &secret_key.to_seed()].concat().into());
         let public_key = CertificateDer::from([PUBLIC_KEY_PREFIX, &secret_key.get_network_key().0].concat());
         let key = Arc::new(CertifiedKey::new(vec![public_key], provider.key_provider.load_private_key(private_key)?));
@@ -156,5 +158,24 @@ impl ClientCertVerifier for RawKeyVerifier {
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         parse_public_key(public_key).map(|_| ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::NamedGroup;
+    use tilbury_types::fixtures::derive_account_key;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn key_exchange_is_x25519() {
+        let tls = Tls::new(&derive_account_key(0)).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (accepted_socket, _) = listener.accept().await.unwrap();
+        let ((stream, _), _) = tokio::try_join!(tls.connect(socket), tls.accept(accepted_socket)).unwrap();
+        assert_eq!(stream.get_ref().1.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
     }
 }
