@@ -10,6 +10,8 @@ use tilbury_types::{ChainId, FinalityProof, Genesis, Header};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
+use crate::block_size::{self, BlockSizeLimiter};
+use crate::clock::get_time_ms;
 use crate::mempool::Mempool;
 use crate::peers::PeerTable;
 use crate::trace::TraceFile;
@@ -30,6 +32,7 @@ pub(crate) struct Context {
     pub(crate) network: Network,
     pub(crate) peers: PeerTable,
     pub(crate) mempool: Mempool,
+    pub(crate) block_size: Mutex<BlockSizeLimiter>,
     pub(crate) stores: ChainStores,
     pub(crate) status: watch::Sender<NodeStatus>,
     /// `None` until the ledger is loaded.
@@ -54,6 +57,16 @@ impl Context {
     pub(crate) fn publish_finalized_header(&self, header: &Header) {
         self.status
             .send_modify(|status| (status.finalized, status.finalized_slot) = (header.compute_id(), header.slot));
+    }
+
+    pub(crate) fn is_stalled(&self) -> bool {
+        block_size::is_stalled(self.status.borrow().finalized_slot, self.genesis.parameters.get_slot(get_time_ms()))
+    }
+
+    /// See [`BlockSizeLimiter::get_limit`].
+    pub(crate) fn get_recovery_limit(&self) -> Option<usize> {
+        let is_stalled = self.is_stalled();
+        self.block_size.lock().get_limit(is_stalled)
     }
 
     pub(crate) fn get_finalized_state(&self) -> Option<FinalizedState> {

@@ -2,26 +2,20 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
-use rayon::prelude::*;
 use tilbury_consensus::FinalizedTip;
 use tilbury_ledger::{ExecutedBlock, Ledger, StakingView};
 use tilbury_storage::StoredBlock;
 use tilbury_types::{Batch, Block, BlockTemplate, FinalityProof, Hash, Slot};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::block_size::BlockSizeLimiter;
-use crate::clock::get_time_ms;
 use crate::context::{Context, ProvenState};
-use crate::mempool::{PooledBatch, verify_group, verify_partial_group};
+use crate::mempool::{PooledBatch, count_transactions, verify_block_batches, verify_partial_group};
 use crate::snapshots::SnapshotScheduler;
 use crate::storage_worker::FinalBlock;
 use crate::{NodeError, TraceEvent, peers, restore};
-
-/// Number of unverified transactions in a block from which verification uses all cores.
-const PARALLEL_VERIFICATION_THRESHOLD: usize = 4096;
 
 pub(crate) enum ExecutorJob {
     /// Validates and executes a peer's block.
@@ -51,14 +45,16 @@ pub(crate) struct Executor {
     pub(crate) context: Arc<Context>,
     pub(crate) ledger: Ledger,
     pub(crate) snapshots: SnapshotScheduler,
-    pub(crate) block_size: BlockSizeLimiter,
     pub(crate) results: mpsc::UnboundedSender<ExecutorResult>,
 }
 
 impl Executor {
     pub(crate) fn run_jobs(mut self, jobs: Receiver<ExecutorJob>) -> Result<(), NodeError> {
         let mut unhashed_block = None;
+        // Time spent on jobs since the last executed block.
+        let mut busy_duration = Duration::ZERO;
         while let Ok(job) = jobs.recv() {
+            let (start_time, mut executed_count) = (Instant::now(), None);
             match job {
                 ExecutorJob::Execute { hash, block, batches } => {
                     let result = self.execute_block(&block, &batches);
@@ -66,11 +62,13 @@ impl Executor {
                         tracing::warn!(height = %block.header.height, %hash, reason, "block is invalid");
                     }
                     unhashed_block = result.is_ok().then_some(hash);
+                    executed_count = result.is_ok().then(|| count_transactions(&batches));
                     self.send_result(result.map_or(ExecutorResult::Invalid(hash), ExecutorResult::Executed));
                 }
                 ExecutorJob::Build { template, excluded_digests } => {
                     let result = self.build_block(template, excluded_digests);
                     self.send_result(result);
+                    busy_duration += start_time.elapsed();
                     continue;
                 }
                 ExecutorJob::Discard(hashes) => self.ledger.discard_blocks(&hashes),
@@ -90,6 +88,11 @@ impl Executor {
             // The next block needs this root. Computing it while idle keeps it off that block's critical path.
             if let Some(hash) = unhashed_block.take_if(|_| jobs.is_empty()) {
                 self.ledger.prepare_state_root(&hash);
+            }
+            busy_duration += start_time.elapsed();
+            if let Some(count) = executed_count {
+                let is_stalled = self.context.is_stalled();
+                self.context.block_size.lock().record_execution(count, std::mem::take(&mut busy_duration), is_stalled);
             }
         }
         Ok(())
@@ -118,14 +121,7 @@ impl Executor {
     }
 
     fn verify_signatures(&self, block: &Block, batches: &[Arc<PooledBatch>]) -> Result<(), String> {
-        let unverified_count: usize = batches.iter().map(|pooled| pooled.get_unverified_count()).sum();
-        // The verifier threads work from the oldest batch, so this starts from the newest.
-        let is_valid = if unverified_count < PARALLEL_VERIFICATION_THRESHOLD {
-            verify_group(batches)
-        } else {
-            batches.par_iter().rev().all(|pooled| pooled.verify_signatures())
-        };
-        if !is_valid {
+        if !verify_block_batches(&self.context.mempool, batches) {
             return Err("a transaction has an invalid signature".into());
         }
         let operations = &self.context.mempool.operations;
@@ -137,10 +133,8 @@ impl Executor {
     fn build_block(&mut self, template: BlockTemplate, excluded_digests: HashSet<Hash>) -> ExecutorResult {
         let slot = template.slot;
         let mempool = &self.context.mempool;
-        let parent_count =
-            self.ledger.get_executed_block(&template.parent.hash).map_or(0, |parent| parent.receipts.len());
-        let (parameters, finalized) = (&self.context.genesis.parameters, self.ledger.get_finalized_header());
-        let max_count = self.block_size.compute_limit(parameters, finalized, slot, parent_count);
+        let block_limit = self.context.genesis.parameters.max_block_transaction_count as usize;
+        let max_count = self.context.get_recovery_limit().map_or(block_limit, |limit| limit.min(block_limit));
         verify_partial_group(&self.context);
         let batches = mempool.select_batches(&excluded_digests, max_count);
         let candidates = mempool.operations.lock().list_operations();
@@ -159,8 +153,8 @@ impl Executor {
 
     fn finalize_block(&mut self, proof: Arc<FinalityProof>) -> Result<(), NodeError> {
         restore::finalize_in_ledger(&mut self.ledger, proof.get_proven_header().compute_id())?;
-        let current_slot = self.context.genesis.parameters.get_slot(get_time_ms());
-        self.block_size.record_finalization(proof.get_proven_header(), current_slot);
+        let (is_stalled, backlog_count) = (self.context.is_stalled(), self.context.mempool.count_backlog());
+        self.context.block_size.lock().record_finalization(is_stalled, backlog_count);
         publish_state(&self.context, &self.ledger, Some(proof));
         self.snapshots.take_snapshot_if_due(&self.context, &self.ledger)
     }

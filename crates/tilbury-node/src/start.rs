@@ -12,6 +12,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
+use crate::block_size::BlockSizeLimiter;
 use crate::clock::get_time_ms;
 use crate::context::Context;
 use crate::driver::{Driver, DriverInbox, DriverOutbox};
@@ -79,6 +80,7 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
         network,
         peers: Default::default(),
         mempool: Mempool::new(&genesis.parameters, awaited_batch_sender),
+        block_size: Mutex::new(BlockSizeLimiter::new(genesis.parameters.slot_duration_ms)),
         stores: writer.stores.clone(),
         status: watch::Sender::new(status),
         proven_state: Default::default(),
@@ -191,13 +193,7 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     let (sync_sender, sync_events) = mpsc::channel(1);
     let sync = SyncTask { context: context.clone(), archives: writer.archives.clone(), events: sync_sender };
     let snapshots = SnapshotScheduler::new(writer.archives.clone(), storage_sender.clone(), snapshot_height);
-    let executor = Executor {
-        context: context.clone(),
-        ledger,
-        snapshots,
-        block_size: Default::default(),
-        results: result_sender,
-    };
+    let executor = Executor { context: context.clone(), ledger, snapshots, results: result_sender };
     context.spawn_thread("executor", |_| executor.run_jobs(executor_jobs))?;
     let (signer_file, signer_state) = signer.unzip();
     let executor = executor_sender.clone();

@@ -39,7 +39,7 @@ impl Driver {
                 // A block that this node built is held without its proposer's signature until now.
                 held.block = block.clone();
                 let batches = held.list_batches();
-                let transaction_count: usize = batches.iter().map(|pooled| pooled.get_transaction_count()).sum();
+                let transaction_count = mempool::count_transactions(&batches);
                 let large_block = (transaction_count >= MIN_EARLY_WRITE_COUNT).then(|| Box::new(held.to_stored()));
                 self.send_to_executor(ExecutorJob::Execute { hash, block, batches })?;
                 large_block.into_iter().try_for_each(|stored| self.send_to_storage(StorageJob::Prepare(stored)))?;

@@ -1,6 +1,7 @@
 //! The queue of accepted transactions that this node has not yet put in a batch.
 //!
 //! Each sender has a rate limit. Its excess waits in a queue of its own, so a burst delays no other sender.
+//! While finality is stalled, all senders together have one too.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -14,6 +15,9 @@ const SENDER_BURST_COUNT: u64 = 2000;
 const MAX_SENDER_DELAYED_COUNT: usize = 100_000;
 /// Maximum number of delayed transactions of all senders.
 const MAX_DELAYED_COUNT: usize = 400_000;
+/// Rate at which transactions enter batches while finality is stalled. Clients submit their whole backlog as soon as a
+/// node has caught up, and broadcasting it at once would load every validator just when consensus must resume.
+const STALLED_TRANSACTIONS_PER_MS: u64 = 1;
 
 /// The queue is full for the transaction's sender.
 #[derive(Debug, PartialEq, Eq)]
@@ -29,7 +33,7 @@ struct SenderBucket {
 /// Accepted transactions, in the order in which they enter batches.
 #[derive(Default)]
 pub(super) struct AdmissionQueue {
-    ready: Vec<BatchEntry>,
+    ready: VecDeque<BatchEntry>,
     buckets: HashMap<Address, SenderBucket>,
     delayed_count: usize,
     refill_time_ms: u64,
@@ -41,7 +45,7 @@ impl AdmissionQueue {
         let bucket = self.buckets.entry(entry.get_transaction().body.sender).or_default();
         if bucket.used_count < SENDER_BURST_COUNT && bucket.delayed.is_empty() {
             bucket.used_count += 1;
-            self.ready.push(entry);
+            self.ready.push_back(entry);
         } else if bucket.delayed.len() < MAX_SENDER_DELAYED_COUNT && self.delayed_count < MAX_DELAYED_COUNT {
             bucket.delayed.push_back(entry);
             self.delayed_count += 1;
@@ -52,8 +56,9 @@ impl AdmissionQueue {
     }
 
     /// Removes the transactions that the rate limits allow at `now_ms`.
-    pub(super) fn take_ready(&mut self, now_ms: u64) -> Vec<BatchEntry> {
-        let refill_count = now_ms.saturating_sub(self.refill_time_ms).saturating_mul(SENDER_TRANSACTIONS_PER_MS);
+    pub(super) fn take_ready(&mut self, now_ms: u64, is_stalled: bool) -> Vec<BatchEntry> {
+        let elapsed_ms = now_ms.saturating_sub(self.refill_time_ms);
+        let refill_count = elapsed_ms.saturating_mul(SENDER_TRANSACTIONS_PER_MS);
         self.refill_time_ms = now_ms;
         self.buckets.retain(|_, bucket| {
             bucket.used_count = bucket.used_count.saturating_sub(refill_count);
@@ -63,7 +68,13 @@ impl AdmissionQueue {
             bucket.used_count += released_count as u64;
             bucket.used_count > 0
         });
-        std::mem::take(&mut self.ready)
+        let max_count = if is_stalled { elapsed_ms.saturating_mul(STALLED_TRANSACTIONS_PER_MS) } else { u64::MAX };
+        self.ready.drain(..max_count.min(self.ready.len() as u64) as usize).collect()
+    }
+
+    /// Returns the number of transactions that their senders' rate limits no longer delay.
+    pub(super) fn count_ready(&self) -> usize {
+        self.ready.len()
     }
 }
 
@@ -78,10 +89,21 @@ mod tests {
         let burst = build_entries(0, 0..2300);
         let other = build_entries(1, 0..1);
         burst.iter().chain(&other).for_each(|entry| queue.push_entry(entry.clone()).unwrap());
-        assert_eq!(queue.take_ready(0), [&burst[..2000], &other].concat());
-        assert_eq!(queue.take_ready(10), burst[2000..2200]);
-        assert_eq!(queue.take_ready(20), burst[2200..]);
-        assert_eq!(queue.take_ready(30), []);
+        assert_eq!(queue.take_ready(0, false), [&burst[..2000], &other].concat());
+        assert_eq!(queue.take_ready(10, false), burst[2000..2200]);
+        assert_eq!(queue.take_ready(20, false), burst[2200..]);
+        assert_eq!(queue.take_ready(30, false), []);
+    }
+
+    #[test]
+    fn stall_limits_the_total_rate_and_its_end_releases_the_rest() {
+        let mut queue = AdmissionQueue::default();
+        let entries = [build_entries(0, 0..50), build_entries(1, 0..50)].concat();
+        entries.iter().for_each(|entry| queue.push_entry(entry.clone()).unwrap());
+        assert_eq!(queue.take_ready(60, true), entries[..60]);
+        assert_eq!(queue.take_ready(70, true), entries[60..70]);
+        assert_eq!(queue.count_ready(), 30);
+        assert_eq!(queue.take_ready(71, false), entries[70..]);
     }
 
     #[test]

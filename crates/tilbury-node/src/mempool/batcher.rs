@@ -27,13 +27,16 @@ pub(super) async fn broadcast_batches(context: Arc<Context>) {
     let mut schedule = FlushSchedule::default();
     loop {
         let now_ms = get_time_ms();
-        let mut entries = mempool.admission.lock().take_ready(now_ms).into_iter();
+        let is_stalled = context.is_stalled();
+        let mut entries = mempool.admission.lock().take_ready(now_ms, is_stalled).into_iter();
         while entries.len() > 0 {
             batcher.send_batch(entries.by_ref().take(MAX_BATCH_TRANSACTION_COUNT).collect(), now_ms);
         }
         batcher.repeat_batches(now_ms);
         let pooled_count = mempool.batches.lock().pool.count_backlog_of(&own_key);
-        mempool.backlog_count.store(pooled_count.max(batcher.unsettled.count_backlog()), Ordering::Relaxed);
+        let batched_count = pooled_count.max(batcher.unsettled.count_backlog());
+        let ready_count = mempool.admission.lock().count_ready();
+        mempool.backlog_count.store(batched_count + ready_count, Ordering::Relaxed);
         let deadline_ms = find_next_deadline_ms(&context, now_ms);
         let next_time_ms = now_ms + schedule.compute_interval_ms(now_ms, deadline_ms);
         // Tokio rounds a sleep up to its next millisecond tick.

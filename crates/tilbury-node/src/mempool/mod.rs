@@ -15,6 +15,7 @@ mod request_quota;
 mod signatures;
 mod submission;
 mod unsettled;
+mod verification_pacer;
 mod verifier;
 
 use std::collections::HashSet;
@@ -31,9 +32,10 @@ pub(crate) use self::gossip::request_batches;
 use self::operations::OperationPool;
 pub(crate) use self::operations::{submit_client_operation, submit_own_operation};
 use self::pool::BatchPool;
-pub(crate) use self::pool::{BatchClaim, PooledBatch};
+pub(crate) use self::pool::{BatchClaim, PooledBatch, count_transactions};
 pub(crate) use self::submission::submit_transactions;
-pub(crate) use self::verifier::{verify_group, verify_partial_group};
+use self::verification_pacer::VerificationPacer;
+pub(crate) use self::verifier::{verify_block_batches, verify_partial_group};
 use crate::NodeError;
 use crate::clock::get_time_ms;
 use crate::context::Context;
@@ -49,6 +51,9 @@ struct Batches {
     pool: BatchPool,
     /// Digests that held blocks lack. Their batches go to the driver even if the pool evicts them.
     awaited_digests: HashSet<Hash>,
+    /// The batches of the executing block that no thread has taken for verification.
+    block_batches: Vec<Arc<PooledBatch>>,
+    pacer: VerificationPacer,
 }
 
 pub(crate) struct Mempool {
@@ -68,7 +73,12 @@ impl Mempool {
     pub(crate) fn new(parameters: &ChainParameters, awaited_batches: mpsc::UnboundedSender<Arc<PooledBatch>>) -> Self {
         let pool = BatchPool::new(POOL_BLOCK_COUNT * parameters.max_block_transaction_count as usize);
         Self {
-            batches: Mutex::new(Batches { pool, awaited_digests: HashSet::new() }),
+            batches: Mutex::new(Batches {
+                pool,
+                awaited_digests: HashSet::new(),
+                block_batches: Vec::new(),
+                pacer: Default::default(),
+            }),
             unverified_signal: Condvar::new(),
             awaited_batches,
             admission: Mutex::default(),
@@ -116,7 +126,7 @@ impl Mempool {
 
     /// Returns the held batches among `digests`. The driver receives the others when they arrive.
     pub(crate) fn get_or_await_batches(&self, digests: &[Hash]) -> Vec<Arc<PooledBatch>> {
-        let Batches { pool, awaited_digests } = &mut *self.batches.lock();
+        let Batches { pool, awaited_digests, .. } = &mut *self.batches.lock();
         let get_or_await = |digest: &Hash| {
             let pooled = pool.get_batch(digest);
             awaited_digests.extend(pooled.is_none().then_some(digest));

@@ -87,6 +87,29 @@ impl PooledBatch {
     }
 }
 
+pub(crate) fn count_transactions(batches: &[Arc<PooledBatch>]) -> usize {
+    batches.iter().map(|pooled| pooled.get_transaction_count()).sum()
+}
+
+pub(super) fn count_unverified(batches: &[Arc<PooledBatch>]) -> usize {
+    batches.iter().map(|pooled| pooled.get_unverified_count()).sum()
+}
+
+/// Collects the results of `take_batch` until they hold `transaction_count` unverified transactions, or it has no more.
+pub(super) fn take_group(
+    transaction_count: usize,
+    mut take_batch: impl FnMut() -> Option<Arc<PooledBatch>>,
+) -> Vec<Arc<PooledBatch>> {
+    let (mut taken, mut taken_count) = (Vec::new(), 0);
+    while taken_count < transaction_count
+        && let Some(pooled) = take_batch()
+    {
+        taken_count += pooled.get_unverified_count();
+        taken.push(pooled);
+    }
+    taken
+}
+
 /// An unfinalized block's reference to a batch. The batch is backlog again when its last claim is dropped.
 pub(crate) struct BatchClaim(Arc<PooledBatch>);
 
@@ -215,15 +238,10 @@ impl BatchPool {
     ///
     /// The origin with the fewest waiting batches goes first, so a flood delays only its sender.
     pub(crate) fn take_unverified(&mut self, transaction_count: usize) -> Vec<Arc<PooledBatch>> {
-        let (mut taken, mut taken_count) = (Vec::new(), 0);
-        while taken_count < transaction_count {
+        take_group(transaction_count, || {
             let queues = self.queues.values_mut().filter(|queue| !queue.unverified.is_empty());
-            let shortest = queues.min_by_key(|queue| (queue.unverified.len(), queue.unverified[0].arrival_ms));
-            let Some(pooled) = shortest.and_then(|queue| queue.unverified.pop_front()) else { break };
-            taken_count += pooled.get_unverified_count();
-            taken.push(pooled);
-        }
-        taken
+            queues.min_by_key(|queue| (queue.unverified.len(), queue.unverified[0].arrival_ms))?.unverified.pop_front()
+        })
     }
 
     /// Chooses verified batches outside `excluded` for a block: the oldest for half of it, then from the origins in turn.
@@ -303,7 +321,7 @@ impl BatchPool {
     }
 
     fn count_recent(&self) -> usize {
-        self.recent_blocks.iter().flatten().map(|pooled| pooled.get_transaction_count()).sum()
+        self.recent_blocks.iter().map(|batches| count_transactions(batches)).sum()
     }
 }
 
