@@ -1,7 +1,7 @@
 //! The queue of accepted transactions that this node has not yet put in a batch.
 //!
 //! Each sender has a rate limit. Its excess waits in a queue of its own, so a burst delays no other sender.
-//! While finality is stalled, all senders together have one too.
+//! During a stall and the recovery from it, all senders together have one too.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -15,9 +15,6 @@ const SENDER_BURST_COUNT: u64 = 2000;
 const MAX_SENDER_DELAYED_COUNT: usize = 100_000;
 /// Maximum number of delayed transactions of all senders.
 const MAX_DELAYED_COUNT: usize = 400_000;
-/// Rate at which transactions enter batches while finality is stalled. Clients submit their whole backlog as soon as a
-/// node has caught up, and broadcasting it at once would load every validator just when consensus must resume.
-const STALLED_TRANSACTIONS_PER_MS: u64 = 1;
 
 /// The queue is full for the transaction's sender.
 #[derive(Debug, PartialEq, Eq)]
@@ -55,8 +52,8 @@ impl AdmissionQueue {
         Ok(())
     }
 
-    /// Removes the transactions that the rate limits allow at `now_ms`.
-    pub(super) fn take_ready(&mut self, now_ms: u64, is_stalled: bool) -> Vec<BatchEntry> {
+    /// Removes the transactions that the rate limits allow at `now_ms`. `total_per_ms` limits all senders together.
+    pub(super) fn take_ready(&mut self, now_ms: u64, total_per_ms: Option<u64>) -> Vec<BatchEntry> {
         let elapsed_ms = now_ms.saturating_sub(self.refill_time_ms);
         let refill_count = elapsed_ms.saturating_mul(SENDER_TRANSACTIONS_PER_MS);
         self.refill_time_ms = now_ms;
@@ -68,7 +65,7 @@ impl AdmissionQueue {
             bucket.used_count += released_count as u64;
             bucket.used_count > 0
         });
-        let max_count = if is_stalled { elapsed_ms.saturating_mul(STALLED_TRANSACTIONS_PER_MS) } else { u64::MAX };
+        let max_count = total_per_ms.map_or(u64::MAX, |rate| elapsed_ms.saturating_mul(rate));
         self.ready.drain(..max_count.min(self.ready.len() as u64) as usize).collect()
     }
 
@@ -89,21 +86,21 @@ mod tests {
         let burst = build_entries(0, 0..2300);
         let other = build_entries(1, 0..1);
         burst.iter().chain(&other).for_each(|entry| queue.push_entry(entry.clone()).unwrap());
-        assert_eq!(queue.take_ready(0, false), [&burst[..2000], &other].concat());
-        assert_eq!(queue.take_ready(10, false), burst[2000..2200]);
-        assert_eq!(queue.take_ready(20, false), burst[2200..]);
-        assert_eq!(queue.take_ready(30, false), []);
+        assert_eq!(queue.take_ready(0, None), [&burst[..2000], &other].concat());
+        assert_eq!(queue.take_ready(10, None), burst[2000..2200]);
+        assert_eq!(queue.take_ready(20, None), burst[2200..]);
+        assert_eq!(queue.take_ready(30, None), []);
     }
 
     #[test]
-    fn stall_limits_the_total_rate_and_its_end_releases_the_rest() {
+    fn total_rate_limits_all_senders_and_its_end_releases_the_rest() {
         let mut queue = AdmissionQueue::default();
         let entries = [build_entries(0, 0..50), build_entries(1, 0..50)].concat();
         entries.iter().for_each(|entry| queue.push_entry(entry.clone()).unwrap());
-        assert_eq!(queue.take_ready(60, true), entries[..60]);
-        assert_eq!(queue.take_ready(70, true), entries[60..70]);
+        assert_eq!(queue.take_ready(60, Some(1)), entries[..60]);
+        assert_eq!(queue.take_ready(62, Some(5)), entries[60..70]);
         assert_eq!(queue.count_ready(), 30);
-        assert_eq!(queue.take_ready(71, false), entries[70..]);
+        assert_eq!(queue.take_ready(63, None), entries[70..]);
     }
 
     #[test]

@@ -20,6 +20,8 @@ use crate::context::Context;
 const RELAY_ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(20);
 /// Number of slots from a batch's broadcast to the final block whose lack of it causes another broadcast.
 const REPEAT_SLOT_COUNT: u64 = 2;
+/// Rate at which transactions enter batches while finality is stalled.
+const STALLED_TRANSACTIONS_PER_MS: u64 = 1;
 
 pub(super) async fn broadcast_batches(context: Arc<Context>) {
     let mut batcher = Batcher { context: &context, unsettled: UnsettledBatches::default() };
@@ -27,8 +29,11 @@ pub(super) async fn broadcast_batches(context: Arc<Context>) {
     let mut schedule = FlushSchedule::default();
     loop {
         let now_ms = get_time_ms();
-        let is_stalled = context.is_stalled();
-        let mut entries = mempool.admission.lock().take_ready(now_ms, is_stalled).into_iter();
+        let slot_duration_ms = context.genesis.parameters.slot_duration_ms;
+        let total_per_ms = context
+            .get_recovery_limit()
+            .map(|block_limit| compute_recovery_rate(block_limit, slot_duration_ms, context.is_stalled()));
+        let mut entries = mempool.admission.lock().take_ready(now_ms, total_per_ms).into_iter();
         while entries.len() > 0 {
             batcher.send_batch(entries.by_ref().take(MAX_BATCH_TRANSACTION_COUNT).collect(), now_ms);
         }
@@ -42,6 +47,14 @@ pub(super) async fn broadcast_batches(context: Arc<Context>) {
         // Tokio rounds a sleep up to its next millisecond tick.
         tokio::time::sleep(Duration::from_millis((next_time_ms - 1).saturating_sub(get_time_ms().max(now_ms)))).await;
     }
+}
+
+/// Returns the number of transactions per millisecond that enter batches while `block_limit` applies.
+///
+/// Clients submit their whole backlog as soon as a node has caught up. Broadcasting it at once would load every
+/// validator just when consensus must resume, and blocks could not take it any sooner.
+fn compute_recovery_rate(block_limit: usize, slot_duration_ms: u64, is_stalled: bool) -> u64 {
+    if is_stalled { STALLED_TRANSACTIONS_PER_MS } else { (block_limit as u64).div_ceil(slot_duration_ms) }
 }
 
 /// Returns the next time after `now_ms` at which a batch must leave to reach a slot's first connected proposer.
@@ -105,5 +118,16 @@ impl Batcher<'_> {
             metrics::counter!(super::REPEATED_COUNTER).increment(pooled.get_transaction_count() as u64);
             self.transmit_batch(route, &pooled.batch);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recovery_rate_fills_one_limited_block_per_slot_once_the_stall_has_ended() {
+        assert_eq!([4096, 120_000].map(|block_limit| compute_recovery_rate(block_limit, 750, true)), [1, 1]);
+        assert_eq!([4096, 120_000].map(|block_limit| compute_recovery_rate(block_limit, 750, false)), [6, 160]);
     }
 }
