@@ -33,6 +33,24 @@ version has one run and the others two, each with two sets of links. Only the se
   that the dialer hears its peer again while its own direction is still backed off, and so keeps the session. In a full
   mesh the other end would dial; that was not measured.
 
+## CPU time of a reconnection
+
+With 65 nodes on one machine, a quorum was connected only about 1 s after a partition healed, although loopback handshakes have no
+delay. The guesses were the dial timers and the pairings of the vote key proofs. A profile of the 1.5 s after the heal showed
+neither: the network threads used 22 core-seconds, and more than 13 of those were P-384 arithmetic. It is the first key exchange
+group of rustls's `ring` provider, and about 950 pairs of nodes each open three connections, often from both ends.
+
+Peers now offer only X25519, which took about 1 core-second in the same window. Older nodes support that group too; a mixed network
+was not run. The drivers used 3 to 5 core-seconds, mostly for BLS, so the proofs are still checked one by one.
+
+| time from the heal, at the median node, in three restarts of everyone during a partition | P-384 | X25519 |
+|---|--:|--:|
+| caught up | 1.29 to 1.36 s | 0.75 to 0.83 s |
+| a quorum is reachable | 1.58 to 1.63 s | 0.86 to 0.95 s |
+
+The second column also has the changes of [backlog-recovery.md](backlog-recovery.md), which keep the batches of the backlog out of
+this period. What remains is at most 100 ms until the next dial, and the wide-area round trips of [the wait at start](start-up-wait.md).
+
 ## Duplicate sessions
 
 - "The newest connection wins" makes two processes with one key replace each other forever. A random process ID tells
