@@ -63,13 +63,13 @@ A busier machine: the whole run confined to 22 cores, old and new alternately, w
 | ea446a0 | 3.57 | 2.71, 2.71 | 1.01, 1.25 | **P4** |
 | chosen | 1.59 | 2.15, 2.09 | 1.34, 1.67 | pass |
 
-In the pause of 2.61 s, the gateways had released the whole backlog when the stall ended, and 23 validators stopped hearing a
+In the pause of 2.61 s, the gateways had released the whole backlog when the stall ended, and 23 nodes stopped hearing a
 quorum. The last change is for that case; four samples do not prove its gain. In the resume of 2.20 s, three rival blocks were built
 within 60 ms, and the votes followed 1.1 s later.
 
 ## What it costs
 
-- **The backlog takes 1 to 4 s longer.** In the three pairs above, the p99 of submit → verified was 25.5, 31.0 and 27.5 s before, and
+- **The backlog takes up to 4 s longer.** In the three pairs above, the p99 of submit → verified was 25.5, 31.0 and 27.5 s before, and
   25.2, 23.1 and 24.0 s after. The outage itself dominates it.
 - **A burst is not limited**, because it causes no stall. 50,000 transfers of one sender took 4,269 and 4,022 ms before, and 3,830
   and 3,846 ms after, alternately.
@@ -85,6 +85,8 @@ within 60 ms, and the votes followed 1.1 s later.
 - **The signal is the executor's time, not the lateness of votes.** Votes are also late on a slow network (F1), where smaller blocks
   would not help and the limit would never grow. The time to fetch batches is left out for the same reason.
 - **The limit is state, not a function of the parent.** Otherwise every empty block, which any proposer can build, would reset it.
+- **A new stall resets it.** At first, a stall during a recovery kept that recovery's limit. With seed 5928, the first block after
+  a 21 s outage then held 24,777 transfers. The tables above predate this fix.
 - **It ends after 64 blocks.** A validator whose normal load keeps its executor busy for more than half a slot would otherwise
   never work off the backlog, and so never lose the limit.
 - **It counts transactions, not receipts.** A repeated transfer takes space and a signature check, and has no receipt.

@@ -32,6 +32,8 @@ pub(crate) struct BlockSizeLimiter {
     target_duration: Duration,
     /// The limit that applies during a stall and the recovery from it.
     limit: usize,
+    /// The limit that follows from the last executed block alone.
+    last_block_limit: usize,
     /// Number of final blocks since the last stall, or `None` if the recovery from it has ended.
     recovery_block_count: Option<u64>,
 }
@@ -41,31 +43,42 @@ impl BlockSizeLimiter {
         Self {
             target_duration: Duration::from_millis(slot_duration_ms).mul_f64(TARGET_UTILIZATION),
             limit: MIN_TRANSACTION_LIMIT,
+            last_block_limit: MIN_TRANSACTION_LIMIT,
             recovery_block_count: None,
+        }
+    }
+
+    /// Starts a recovery if `is_stalled` shows a new stall. What the validators could process earlier no longer counts.
+    fn detect_stall(&mut self, is_stalled: bool) {
+        if is_stalled && self.recovery_block_count != Some(0) {
+            (self.recovery_block_count, self.limit) = (Some(0), self.last_block_limit);
         }
     }
 
     /// Records that a block of `transaction_count` transactions kept the executor busy for `duration`.
     pub(crate) fn record_execution(&mut self, transaction_count: usize, duration: Duration, is_stalled: bool) {
+        self.detect_stall(is_stalled);
         // The cost of a transaction rises with the load, so the limit moves only halfway on a logarithmic scale.
         let factor = self.target_duration.div_duration_f64(duration).sqrt();
         let max_factor = if is_stalled { MAX_STALLED_GROWTH_FACTOR } else { MAX_GROWTH_FACTOR };
-        let limit = (transaction_count as f64 * factor.min(max_factor)) as usize;
+        let limit = ((transaction_count as f64 * factor.min(max_factor)) as usize).max(MIN_TRANSACTION_LIMIT);
+        self.last_block_limit = limit;
         // A small block that was quick shows no congestion, and any proposer can build one.
-        let keeps_limit = self.recovery_block_count.is_some() && duration <= self.target_duration;
-        self.limit = limit.max(if keeps_limit { self.limit } else { MIN_TRANSACTION_LIMIT });
+        self.limit = if duration <= self.target_duration { self.limit.max(limit) } else { limit };
     }
 
     /// Records that a block became final, while `backlog_count` transactions were in no block.
     pub(crate) fn record_finalization(&mut self, is_stalled: bool, backlog_count: usize) {
+        self.detect_stall(is_stalled);
         let end_count = if backlog_count > self.limit { MAX_RECOVERY_BLOCK_COUNT } else { MIN_RECOVERY_BLOCK_COUNT };
-        let block_count = if is_stalled { Some(0) } else { self.recovery_block_count.map(|count| count + 1) };
+        let block_count = self.recovery_block_count.map(|count| count + u64::from(!is_stalled));
         self.recovery_block_count = block_count.filter(|count| *count < end_count);
     }
 
     /// Returns the maximum transaction count of a proposal, or `None` if only the chain's limit applies.
-    pub(crate) fn get_limit(&self, is_stalled: bool) -> Option<usize> {
-        (is_stalled || self.recovery_block_count.is_some()).then_some(self.limit)
+    pub(crate) fn compute_limit(&mut self, is_stalled: bool) -> Option<usize> {
+        self.detect_stall(is_stalled);
+        self.recovery_block_count.map(|_| self.limit)
     }
 }
 
@@ -87,14 +100,14 @@ mod tests {
         is_stalled: bool,
     ) -> Option<usize> {
         limiter.record_execution(count, Duration::from_millis(duration_ms), is_stalled);
-        limiter.get_limit(is_stalled)
+        limiter.compute_limit(is_stalled)
     }
 
     fn count_limited_blocks(backlog_counts: impl IntoIterator<Item = usize>) -> usize {
         let mut limiter = start_recovery();
         let is_limited = |backlog_count: &usize| {
             limiter.record_finalization(false, *backlog_count);
-            limiter.get_limit(false).is_some()
+            limiter.compute_limit(false).is_some()
         };
         1 + backlog_counts.into_iter().take_while(is_limited).count()
     }
@@ -112,12 +125,13 @@ mod tests {
     }
 
     #[test]
-    fn stall_starts_from_the_last_block_and_not_from_an_earlier_burst() {
-        let mut limiter = BlockSizeLimiter::new(800);
-        execute_block(&mut limiter, 50_000, 100, false);
-        assert_eq!(limiter.get_limit(true), Some(100_000));
-        execute_block(&mut limiter, 100, 1, false);
-        assert_eq!(limiter.get_limit(true), Some(4096));
+    fn stall_starts_from_the_last_block_and_not_from_an_earlier_burst_or_recovery() {
+        for mut limiter in [BlockSizeLimiter::new(800), start_recovery()] {
+            execute_block(&mut limiter, 50_000, 100, false);
+            execute_block(&mut limiter, 3000, 1, false);
+            limiter.record_finalization(false, 0);
+            assert_eq!(limiter.compute_limit(true), Some(6000));
+        }
     }
 
     #[test]

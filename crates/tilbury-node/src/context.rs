@@ -63,10 +63,10 @@ impl Context {
         block_size::is_stalled(self.status.borrow().finalized_slot, self.genesis.parameters.get_slot(get_time_ms()))
     }
 
-    /// See [`BlockSizeLimiter::get_limit`].
+    /// See [`BlockSizeLimiter::compute_limit`].
     pub(crate) fn get_recovery_limit(&self) -> Option<usize> {
         let is_stalled = self.is_stalled();
-        self.block_size.lock().get_limit(is_stalled)
+        self.block_size.lock().compute_limit(is_stalled)
     }
 
     pub(crate) fn get_finalized_state(&self) -> Option<FinalizedState> {
