@@ -64,8 +64,6 @@ impl AckContext<'_> {
 #[derive(Debug, Default)]
 pub(crate) struct AckState {
     own_acks: BTreeMap<Slot, BlockId>,
-    /// The last ack that promised a hold, until the hold is released.
-    pub(crate) hold: Option<Ack>,
     certificates: BTreeMap<Slot, HeldCertificate>,
     decisions: BTreeMap<Slot, BlockId>,
 }
@@ -132,25 +130,23 @@ impl AckState {
         self.own_acks.range(..=clock.get_slot().next()).next_back().map(|(slot, _)| *slot)
     }
 
-    /// Returns whether the lock and the hold allow an ack of `block` in `slot`.
+    /// Returns whether the lock allows an ack of `block` in `slot`.
     pub(crate) fn allows_ack(&self, context: AckContext<'_>, slot: Slot, block: BlockId) -> bool {
         let lock = self.iterate_binding(context).find(|(held, _)| held.exempt_slot != Some(slot));
         let satisfies_lock = [lock, self.find_latest_certificate(context)]
             .into_iter()
             .any(|binding| context.satisfies(block, binding.map(|(_, required)| required)));
-        let held_block = self.hold.and_then(|hold| context.tree.resolve_commitment(hold.block, context.justified));
-        satisfies_lock && !self.own_acks.contains_key(&slot) && context.satisfies(block, held_block)
+        satisfies_lock && !self.own_acks.contains_key(&slot)
     }
 
-    /// Returns whether the held block is justified or unusable, or a certificate shows that nobody decided it.
-    pub(crate) fn is_hold_obsolete(&self, context: AckContext<'_>) -> bool {
-        self.hold.is_some_and(|Ack { slot, block, .. }| {
-            let is_conflicting = |other: BlockId| {
-                other.height < block.height
-                    || context.tree.find_ancestor(other, block.height).is_some_and(|ancestor| ancestor != block)
-            };
-            context.tree.resolve_commitment(block, context.justified).is_none()
-                || self.certificates.range(slot..).any(|(_, held)| is_conflicting(held.certificate.ack.block))
+    /// Returns a certificate of the slot of `block`, or of a later slot, that is known not to extend it. It proves that
+    /// too few honest seats held `block` for a fast decision.
+    pub(crate) fn find_conflicting_certificate(&self, tree: &BlockTree, block: BlockId) -> Option<&AckCertificate> {
+        let certificates = self.certificates.range(tree.get_header(block)?.slot..);
+        certificates.map(|(_, held)| &held.certificate).find(|certificate| {
+            let other = certificate.ack.block;
+            other.height < block.height
+                || tree.find_ancestor(other, block.height).is_some_and(|ancestor| ancestor != block)
         })
     }
 

@@ -130,6 +130,11 @@ impl BlockTree {
         self.entries.values_mut()
     }
 
+    /// Iterates over the blocks that `peer` sent.
+    pub(crate) fn iterate_from_origin(&self, peer: NetworkKey) -> impl Iterator<Item = &Entry> {
+        self.iter().filter(move |entry| entry.origin == Some(peer))
+    }
+
     /// Iterates from `id` towards the finalized block, which is not included, and stops at an unknown block.
     pub(crate) fn iterate_branch(&self, id: BlockId) -> impl Iterator<Item = &Entry> {
         std::iter::successors(self.get_entry(id), |entry| self.get_entry(entry.get_parent()))

@@ -53,7 +53,7 @@ pub struct SlotTimeout {
 /// A node's periodic summary. Nothing in it is trusted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PeerStatus {
-    /// Whether the sender is caught up and allowed to sign, so that it acks and votes if it is seated.
+    /// Whether the sender is caught up and acks if it is seated. It also votes, at the latest after its last query at start.
     pub is_active: bool,
     /// The current slot on the sender's clock.
     pub slot: Slot,
@@ -103,7 +103,7 @@ pub enum Message {
     Status(Box<PeerStatus>),
     /// Asks for the block with this hash.
     BlockRequest(Hash),
-    /// Answers [`Message::BlockRequest`], or relays a held block to the next proposer.
+    /// Answers [`Message::BlockRequest`], or relays a block to the next proposer or to a seat that has become reachable.
     Block(Arc<Block>),
     /// An attestation that the recipient's status shows to be missing.
     Attestation(Attestation),

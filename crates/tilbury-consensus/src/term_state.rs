@@ -7,7 +7,7 @@ use tilbury_types::{BlsPublicKey, SeatIndex, Stake, Statement, ValidatorSet};
 
 use crate::StatementSignature;
 use crate::ack_state::AckState;
-use crate::engine::HoldState;
+use crate::engine::{Hold, HoldReports};
 use crate::signature_pool::SignaturePool;
 
 #[derive(Debug)]
@@ -16,7 +16,8 @@ pub(crate) struct TermState {
     seats_by_key: BTreeMap<BlsPublicKey, SeatIndex>,
     pub(crate) own_seat: Option<SeatIndex>,
     pub(crate) ack_state: AckState,
-    pub(crate) hold_state: HoldState,
+    pub(crate) hold: Option<Hold>,
+    pub(crate) hold_reports: HoldReports,
     pub(crate) acks: SignaturePool,
     /// The acks that promise a hold, without their signatures.
     pub(crate) holds: SignaturePool,
@@ -40,7 +41,8 @@ impl TermState {
             own_seat: own_key.and_then(|own_key| set.find_seat(&own_key)),
             set,
             ack_state: AckState::default(),
-            hold_state: HoldState::default(),
+            hold: None,
+            hold_reports: HoldReports::default(),
             acks: SignaturePool::default(),
             holds: SignaturePool::default(),
             locks: SignaturePool::default(),
@@ -52,6 +54,10 @@ impl TermState {
 
     pub(crate) fn find_seat(&self, vote_key: &BlsPublicKey) -> Option<SeatIndex> {
         self.seats_by_key.get(vote_key).copied()
+    }
+
+    pub(crate) fn iterate_seats(&self) -> impl Iterator<Item = SeatIndex> {
+        self.seats_by_key.values().copied()
     }
 
     pub(crate) fn get_vote_key(&self, seat: SeatIndex) -> BlsPublicKey {

@@ -32,9 +32,13 @@ impl Consensus {
     fn is_certificate_needed(&self, ack: &Ack) -> bool {
         self.is_counting_acks()
             && !self.is_future_slot(ack.slot)
-            && self
-                .get_live_term(ack.term)
-                .is_some_and(|state| state.ack_state.is_certificate_needed(self.get_ack_context(), ack))
+            && self.get_live_term(ack.term).is_some_and(|state| {
+                let releases_hold = state
+                    .hold
+                    .as_ref()
+                    .is_some_and(|hold| hold.ack.slot <= ack.slot && ack.block.height < hold.ack.block.height);
+                releases_hold || state.ack_state.is_certificate_needed(self.get_ack_context(), ack)
+            })
     }
 
     pub(super) fn receive_ack(
@@ -68,7 +72,7 @@ impl Consensus {
             AckPolicy::NoRound | AckPolicy::TwoRounds => false,
         };
         if is_allowed && state.ack_state.decide_early(&self.tree, &ack) {
-            state.hold_state.decided_slot = state.hold_state.decided_slot.max(Some(ack.slot));
+            state.hold_reports.decided_slot = state.hold_reports.decided_slot.max(Some(ack.slot));
             self.voter.fast_decision = Some(ack.block);
             self.is_dirty = true;
         }
@@ -114,7 +118,7 @@ impl Consensus {
     /// Adds the certificate that was stored with the last vote, which a fast decision may have caused.
     pub(super) fn restore_certificate(&mut self, certificate: AckCertificate) {
         if let Some(state) = self.terms.get_mut(&certificate.ack.term) {
-            state.hold_state.decided_slot = Some(certificate.ack.slot);
+            state.hold_reports.decided_slot = Some(certificate.ack.slot);
         }
         self.store_certificate(certificate);
     }
@@ -142,15 +146,11 @@ impl Consensus {
         }
     }
 
-    /// Sends the timeout, the ack and the lock that are due in each term in which this node has a seat.
+    /// Sends the ack and the lock that are due in each term in which this node has a seat.
     pub(super) fn send_acks(&mut self) {
-        let seated_terms = self.iterate_live_terms().filter(|(_, state)| state.own_seat.is_some());
-        for term in seated_terms.map(|(term, _)| term).collect::<Vec<_>>() {
+        for term in self.list_seated_terms() {
             let ack_state = &mut self.terms.get_mut(&term).expect("a seated term is tracked").ack_state;
             ack_state.expire_exemptions(&mut self.clock, &self.timeouts);
-            self.release_hold(term);
-            self.send_slot_timeout(term);
-            self.relay_held_block(term);
             if !self.is_active() {
                 continue;
             }
@@ -180,19 +180,23 @@ impl Consensus {
         }
         let signature = self.sign_statement(&Statement::Ack(ack));
         self.broadcast_message(Message::Ack { ack, signature, is_held });
-        self.get_term_mut(ack.term).hold_state.last_ack = Some(Message::Ack { ack, signature, is_held: false });
+        self.get_term_mut(ack.term).hold_reports.last_ack = Some(Message::Ack { ack, signature, is_held: false });
         self.receive_ack(self.own_key, ack, signature, is_held);
     }
 
     /// Returns whether `ack` is due. Once its slot has ended, or the delay bound if it changes the branch, the next slot's
     /// proposal gets the delay bound to arrive: a late certificate for a rival of that proposal would waste both slots.
+    /// A block that arrived in time and is on the selected branch does not wait, because the next proposer extends it.
     fn poll_ack_time(&mut self, ack: &Ack) -> bool {
         let last_block = self.terms[&ack.term].ack_state.iterate_own_acks().last();
         let window_ms = match last_block.is_none_or(|last_block| self.tree.extends(ack.block, last_block)) {
             true => self.parameters.slot_duration_ms,
             false => self.timeouts.delay_bound_ms,
         };
+        let arrival_deadline = self.clock.get_slot_start(ack.slot) + self.timeouts.delay_bound_ms;
+        let is_timely = self.tree.get_entry(ack.block).is_some_and(|entry| entry.received_at < arrival_deadline);
         self.clock.is_within(ack.slot, window_ms)
+            || (is_timely && self.tree.extends(self.select_branch(), ack.block))
             || self.clock.poll_deadline(self.clock.get_slot_start(ack.slot.next()) + self.timeouts.delay_bound_ms)
     }
 
@@ -207,6 +211,7 @@ impl Consensus {
                 *block != context.justified
                     && self.is_admissible(*block)
                     && ack_state.allows_ack(context, *slot, *block)
+                    && self.satisfies_hold(term, *block)
             })
             .filter(|(_, block)| term <= self.get_voting_term() || self.is_votable_after_handoff(term, *block))
             .max()

@@ -50,11 +50,10 @@ impl Consensus {
         let Some(vote_key) = proposer.map(|seat| seat.vote_key).filter(|key| Some(*key) == sender.vote_key) else {
             return;
         };
-        let is_from_sender =
-            |entry: &&Entry| entry.origin == Some(sender.peer) && entry.block.header.slot == header.slot;
         if self.clock.get_elapsed_ms(self.clock.get_slot_start(header.slot)) < self.timeouts.retention_ms
             && !self.equivocating_keys.contains(&vote_key)
-            && self.tree.iter().filter(is_from_sender).count() < 2
+            && self.tree.iterate_from_origin(sender.peer).filter(|entry| entry.block.header.slot == header.slot).count()
+                < 2
         {
             self.insert_block(sender, header.compute_id(), block);
         }

@@ -23,7 +23,7 @@ impl Consensus {
         };
         let commit = CommitVote { term: vote.term, block: vote.target };
         if self.commits.recorded_commit != Some(commit)
-            && self.is_active()
+            && self.is_signing()
             && self.terms[&vote.term].own_seat.is_some()
             && rules::is_committable(&self.parameters, &vote)
             && self.tree.has_reached(vote.target, Stage::Executed)

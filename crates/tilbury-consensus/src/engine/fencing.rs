@@ -1,9 +1,9 @@
 //! Detects a signer file that is lost or old, and a second process with the same vote key.
 //!
 //! At start a node asks a quorum for its own latest signatures, waits for one new final block or a timeout, and asks
-//! again. The timeout ends 3 s after the start. If a quorum first connects later than that, the node also gives the other
-//! seats one reachability interval to answer. At any time, a signature of its key that its watermarks do not cover fences it. If that signature is on a
-//! block from after the node's start, another process made it.
+//! again. The timeout ends 3 s after the start. If a quorum first connects later than that, the node also gives the
+//! other seats one reachability interval to answer. At any time, a signature of its key that its watermarks do not cover
+//! fences it. If that signature is on a block from after the node's start, another process made it.
 
 use tilbury_types::{
     Attestation, BlsPublicKey, Domain, Hash, Height, NetworkKey, Operation, Slot, Stake, Statement, Term, hash_value,
@@ -34,7 +34,7 @@ pub(super) struct FencingState {
     random_seed: [u8; 32],
     random_count: u64,
     started_at: InstantMs,
-    /// Since when a quorum has been heard, as of the last poll of a query.
+    /// Since when a quorum has been heard. It is updated until the start is complete.
     connected_since: Option<InstantMs>,
     phase: StartupPhase,
     request_id: Option<Hash>,
@@ -89,6 +89,12 @@ impl Consensus {
             Some(_) if self.fencing.phase != StartupPhase::Complete => SigningStatus::Starting,
             Some(_) => SigningStatus::Active,
         }
+    }
+
+    /// Returns whether the wait at start ended without a final block, and only the last query remains.
+    pub(super) fn has_startup_wait_timed_out(&self) -> bool {
+        self.get_signing_status() == SigningStatus::Starting
+            && self.fencing.phase == StartupPhase::SecondQuery { has_timed_out: true }
     }
 
     pub(super) fn get_fence_end_term(&self) -> Option<Term> {
@@ -194,6 +200,9 @@ impl Consensus {
             self.fencing.last_earlier_slot =
                 Some(Slot(self.clock.get_slot().0 + 2 * self.timeouts.clock_tolerance_slots));
         }
+        if self.fencing.phase != StartupPhase::Complete {
+            self.update_connected_since();
+        }
         while let Some(phase) = self.poll_startup_phase() {
             (self.fencing.phase, self.fencing.request_id) = (phase, None);
         }
@@ -249,14 +258,14 @@ impl Consensus {
             let to_request = |(to, _)| Effect::Send { to, message: Message::SignatureRequest { request_id } };
             self.effects.extend(pending_peers.map(to_request));
         }
+        self.sync.is_caught_up && self.get_open_term_state().set.is_quorum(self.sum_answered_stake())
+    }
+
+    fn update_connected_since(&mut self) {
         let state = self.get_open_term_state();
-        let is_connected = state
-            .set
-            .is_quorum(state.sum_stake(self.peers.select_vote_keys(|peer| self.is_heard(peer)).chain(self.own_key)));
-        let is_answered = self.sync.is_caught_up && state.set.is_quorum(self.sum_answered_stake());
+        let is_connected = state.set.is_quorum(state.sum_stake(self.iterate_heard_keys()));
         self.fencing.connected_since =
             self.fencing.connected_since.or(Some(self.clock.get_now())).filter(|_| is_connected);
-        is_answered
     }
 
     fn submit_nonce(&mut self, vote_key: BlsPublicKey) {

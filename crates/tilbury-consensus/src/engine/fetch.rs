@@ -15,6 +15,8 @@ const MAX_FETCH_DEPTH: u64 = 8;
 const BLOCK_REQUEST_FANOUT: usize = 3;
 /// Number of ancestors that follow a requested block.
 const MAX_SERVED_ANCESTOR_COUNT: usize = 3;
+/// Number of unfinalized blocks from one seat below which a block that it sends without a request is accepted.
+pub(super) const MAX_RELAYED_BLOCK_COUNT: usize = 3;
 /// Number of peers in one [`Effect::FetchBatches`].
 const BATCH_PEER_COUNT: usize = 4;
 
@@ -179,13 +181,11 @@ impl Consensus {
         }
     }
 
-    /// Accepts a requested block, or one recent block per slot that a seat relays.
+    /// Accepts a requested block, or one that a seat relays.
     pub(super) fn receive_block(&mut self, sender: Sender, block: Arc<Block>) {
         let id = block.header.compute_id();
-        let slot = block.header.slot;
         let is_relayed = self.is_seated(sender.vote_key)
-            && slot.next().next() >= self.clock.get_slot()
-            && self.tree.iter().all(|entry| entry.origin != Some(sender.peer) || entry.block.header.slot != slot);
+            && self.tree.iterate_from_origin(sender.peer).count() < MAX_RELAYED_BLOCK_COUNT;
         if is_relayed || self.fetch.requests.contains_key(&id) {
             self.insert_block(sender, id, block);
         }

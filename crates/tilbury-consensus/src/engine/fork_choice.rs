@@ -3,6 +3,7 @@
 use tilbury_types::{Ack, BlockId, Height, Slot, Stake, Statement};
 
 use super::Consensus;
+use super::fetch::NeededBlocks;
 use crate::block_tree::{Entry, Stage};
 
 /// The largest distance from the finalized block to a normal block, unless its parent is the justified block.
@@ -56,11 +57,12 @@ impl Consensus {
             .map_or(base, |(_, block)| block)
     }
 
-    /// Returns the highest executed block of `branch` that respects the lag limit or belongs to a recovery.
-    pub(super) fn find_head(&self, branch: BlockId) -> BlockId {
+    /// Returns the highest executed block of `branch` that respects the lag limit or is an agreed recovery block.
+    pub(super) fn find_head(&self, branch: BlockId, needed_blocks: &NeededBlocks) -> BlockId {
         let finalized = self.tree.get_finalized();
         let is_head = |entry: &&Entry| {
-            entry.stage >= Stage::Executed && (entry.is_recovery() || self.is_within_lag_limit(entry.get_parent()))
+            let is_agreed_recovery = entry.is_recovery() && needed_blocks.agreed.contains(&entry.id);
+            entry.stage >= Stage::Executed && (is_agreed_recovery || self.is_within_lag_limit(entry.get_parent()))
         };
         let previous_head = Some(self.head).filter(|head| self.tree.has_reached(*head, Stage::Executed));
         match self.tree.iterate_branch(branch).find(is_head) {

@@ -3,6 +3,7 @@
 use tilbury_types::{BlsPublicKey, NetworkKey};
 
 use super::attestations::HeldAttestation;
+use super::fetch::MAX_RELAYED_BLOCK_COUNT;
 use super::{Consensus, Sender};
 use crate::peers::Peer;
 use crate::timing::{InstantMs, RetryTimer};
@@ -16,6 +17,8 @@ pub(super) struct GossipState {
     status_timer: RetryTimer,
     /// The `is_active` of the last status.
     was_active: bool,
+    /// When the reachable stake last fell.
+    pub(super) stake_lost_at: InstantMs,
     /// Number of failed verifications that peers without a seat caused in the current status interval.
     pub(super) unseated_failure_count: usize,
 }
@@ -25,17 +28,37 @@ impl Consensus {
         self.clock.get_elapsed_ms(peer.heard_at) < self.timeouts.reachability_ms
     }
 
+    /// Iterates over the vote keys of this node and of the peers that were heard recently.
+    pub(super) fn iterate_heard_keys(&self) -> impl Iterator<Item = BlsPublicKey> {
+        self.peers.select_vote_keys(|peer| self.is_heard(peer)).chain(self.own_key)
+    }
+
     pub(super) fn update_reachable_stake(&mut self) {
         let peer_keys = self.peers.select_vote_keys(|peer| peer.is_active() && self.is_heard(peer));
         let own_key = self.own_key.filter(|_| self.is_active());
-        self.reachable_stake = self.get_open_term_state().sum_stake(peer_keys.chain(own_key));
+        let stake = self.get_open_term_state().sum_stake(peer_keys.chain(own_key));
+        if std::mem::replace(&mut self.reachable_stake, stake) > stake {
+            self.gossip.stake_lost_at = self.clock.get_now();
+        }
     }
 
     pub(super) fn add_peer(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
         self.peers.insert(peer, vote_key, self.clock.get_now());
-        self.send_message(peer, self.build_status_message());
+        self.send_current_state(Sender { peer, vote_key });
         self.query_new_peer(peer);
         self.collect_repetitions(0).into_iter().for_each(|message| self.send_message(peer, message));
+    }
+
+    /// Sends the status to a peer that has become reachable. A seat also gets the blocks above the justified block, so
+    /// that the first proposer after a partition knows the branches of both sides.
+    pub(super) fn send_current_state(&mut self, recipient: Sender) {
+        self.send_message(recipient.peer, self.build_status_message());
+        if self.is_seated(self.own_key) && self.is_seated(recipient.vote_key) {
+            let justified_height = self.get_justified().height;
+            let entries = self.tree.iterate_branch(self.head).take_while(|entry| entry.id.height > justified_height);
+            let blocks: Vec<_> = entries.take(MAX_RELAYED_BLOCK_COUNT).map(|entry| entry.block.clone()).collect();
+            blocks.into_iter().for_each(|block| self.send_message(recipient.peer, Message::Block(block)));
+        }
     }
 
     pub(super) fn send_response(&mut self, sender: Sender, message: Message) {

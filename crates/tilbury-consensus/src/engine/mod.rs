@@ -12,6 +12,7 @@ mod fetch;
 mod finality;
 mod fork_choice;
 mod gossip;
+mod hold_reports;
 mod holds;
 mod parent_wait;
 mod persistence;
@@ -27,7 +28,8 @@ use tilbury_types::{
     BlockId, BlsPublicKey, BlsSecretKey, ChainParameters, NetworkKey, SeatIndex, Stake, Statement, Term,
 };
 
-pub(crate) use self::holds::HoldState;
+pub(crate) use self::hold_reports::HoldReports;
+pub(crate) use self::holds::Hold;
 use crate::block_tree::{BlockTree, Stage};
 use crate::peers::Peers;
 use crate::term_state::TermState;
@@ -178,13 +180,22 @@ impl Consensus {
         if peer.vote_key.is_some_and(|vote_key| self.excluded_keys.contains(&vote_key)) {
             return;
         }
-        self.is_dirty |= self.clock.get_elapsed_ms(peer.heard_at) >= self.timeouts.reachability_ms;
+        let was_unreachable = self.clock.get_elapsed_ms(peer.heard_at) >= self.timeouts.reachability_ms;
         peer.heard_at = self.clock.get_now();
         let sender = Sender { peer: from, vote_key: peer.vote_key };
+        if was_unreachable {
+            self.is_dirty = true;
+            self.send_current_state(sender);
+        }
         match message {
             Message::Proposal(block) => self.receive_proposal(sender, block),
             Message::Announcement { slot, block } => self.receive_announcement(sender, slot, block),
-            Message::Ack { ack, signature, is_held } => self.receive_ack(sender.vote_key, ack, signature, is_held),
+            Message::Ack { ack, signature, is_held } => {
+                if is_held {
+                    self.record_held_ack(sender, ack);
+                }
+                self.receive_ack(sender.vote_key, ack, signature, is_held);
+            }
             Message::Lock(certificate) => self.receive_lock(sender, certificate),
             Message::Certificate(certificate) => self.receive_certificate(sender, certificate),
             Message::SlotTimeout(timeout) => self.receive_slot_timeout(sender, timeout),
@@ -213,9 +224,10 @@ impl Consensus {
         self.update_fencing();
         self.update_reachable_stake();
         self.execute_blocks(&needed_blocks, self.select_branch());
+        self.update_holds();
         self.send_acks();
         let branch = self.select_branch();
-        self.head = self.find_head(branch);
+        self.head = self.find_head(branch, &needed_blocks);
         self.store_branch(self.head);
         self.cast_vote();
         self.cast_commit();
@@ -241,6 +253,11 @@ impl Consensus {
         self.terms.range(self.get_open_term()..).map(|(term, state)| (*term, state))
     }
 
+    /// Returns the live terms in which this node has a seat.
+    fn list_seated_terms(&self) -> Vec<Term> {
+        self.iterate_live_terms().filter(|(_, state)| state.own_seat.is_some()).map(|(term, _)| term).collect()
+    }
+
     /// Returns the state of `term` if it is the open term or the next one.
     fn get_live_term(&self, term: Term) -> Option<&TermState> {
         self.terms.get(&term).filter(|_| term >= self.get_open_term())
@@ -259,9 +276,15 @@ impl Consensus {
         vote_key.is_some_and(|key| self.iterate_live_terms().any(|(_, state)| state.find_seat(&key).is_some()))
     }
 
-    /// Returns whether this node acks, votes and proposes where it has a seat.
-    fn is_active(&self) -> bool {
+    /// Returns whether this node votes and proposes where it has a seat.
+    fn is_signing(&self) -> bool {
         self.sync.is_caught_up && self.get_signing_status() == SigningStatus::Active
+    }
+
+    /// Returns whether this node acks, locks and announces where it has a seat. None of those uses the signer, so they
+    /// overlap the last query of a start during which the chain has not moved.
+    fn is_active(&self) -> bool {
+        self.is_signing() || (self.sync.is_caught_up && self.has_startup_wait_timed_out())
     }
 
     fn is_quorum_reachable(&self) -> bool {

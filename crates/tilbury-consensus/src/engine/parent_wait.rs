@@ -1,6 +1,6 @@
 //! Decides whether a proposer delays its block, because a block on its current branch could waste the slot.
 
-use tilbury_types::{BlockId, Slot};
+use tilbury_types::{Ack, BlockId, SeatIndex, Slot, Statement};
 
 use super::Consensus;
 use crate::block_tree::Stage;
@@ -10,7 +10,9 @@ impl Consensus {
     pub(super) fn is_better_parent_possible(&self, slot: Slot, branch: BlockId) -> bool {
         self.is_better_parent_pending(slot, branch)
             || self.is_rival_certificate_possible(slot, branch)
-            || self.is_previous_proposal_missing(slot, branch)
+            || self
+                .iterate_reported_holds()
+                .any(|(block, _)| block.height > self.get_justified().height && self.is_incomplete(block))
     }
 
     /// Returns whether votes are in transit that may raise the lag limit. Otherwise it rises only through new acks.
@@ -21,12 +23,16 @@ impl Consensus {
             && self.voter.decided_vote.is_some_and(|(vote, _)| vote.target.height > self.get_justified().height)
     }
 
+    /// Returns whether `block`, one of its ancestors or their batches are missing.
+    fn is_incomplete(&self, block: BlockId) -> bool {
+        matches!(self.tree.get_stage(block), None | Some(Stage::Received | Stage::Linked))
+    }
+
     /// Returns whether the previous slot has a proposal above `branch` that this node may still accept.
     fn is_better_parent_pending(&self, slot: Slot, branch: BlockId) -> bool {
         let branch_slot = self.tree.get_entry(branch).and_then(|entry| entry.proposed_slot);
         let proposed = self.tree.iter().filter_map(|entry| Some((entry.proposed_slot?, entry.id)));
-        let is_incomplete = |block| matches!(self.tree.get_stage(block), None | Some(Stage::Received | Stage::Linked));
-        let incomplete = proposed.chain(self.iterate_supported_acks()).filter(|(_, block)| is_incomplete(*block));
+        let incomplete = proposed.chain(self.iterate_supported_acks()).filter(|(_, block)| self.is_incomplete(*block));
         incomplete.chain(self.iterate_unaccepted_proposals()).any(|(proposed_slot, block)| {
             proposed_slot.next() == slot
                 && Some(proposed_slot) > branch_slot
@@ -44,16 +50,24 @@ impl Consensus {
                     .tree
                     .resolve_commitment(block, self.get_justified())
                     .is_some_and(|block| !self.tree.extends(branch, block))
+                && self.can_reach_quorum(Ack { term: self.get_voting_term(), slot: acked_slot, block })
         })
     }
 
-    /// Returns whether only the previous slot's proposal is missing although its first proposer is audible. A validator
-    /// that holds that block relays it.
-    fn is_previous_proposal_missing(&self, slot: Slot, branch: BlockId) -> bool {
-        let Some((previous_slot, header)) = slot.previous().zip(self.tree.get_header(branch)) else { return false };
-        let first_proposer = self.iterate_proposer_keys(branch, previous_slot).next();
-        header.slot.next() == previous_slot
-            && self.tree.iter().all(|entry| entry.proposed_slot < Some(previous_slot))
-            && first_proposer.is_some_and(|vote_key| !self.is_silent(&vote_key, self.timeouts.backup_acceptance_ms))
+    /// Returns whether a quorum can still send `ack`. A seat cannot after another ack of that slot or a later one, or
+    /// after a lock on a conflicting block.
+    fn can_reach_quorum(&self, ack: Ack) -> bool {
+        let state = &self.terms[&ack.term];
+        let is_later = |statement: &Statement| matches!(statement, Statement::Ack(other) if other.slot >= ack.slot);
+        let is_conflicting = |statement: &Statement| {
+            matches!(statement, Statement::Ack(lock) if self.tree.resolve_commitment(lock.block, self.get_justified())
+                .is_some_and(|locked| !self.tree.extends(ack.block, locked) && !self.tree.extends(locked, ack.block)))
+        };
+        let may_ack = |seat: &SeatIndex| {
+            let acks = state.acks.get_statements(*seat);
+            acks.contains(&Statement::Ack(ack))
+                || !(acks.iter().any(is_later) || state.locks.get_statements(*seat).iter().any(is_conflicting))
+        };
+        state.set.is_quorum(state.set.sum_stake(state.iterate_seats().filter(may_ack)))
     }
 }

@@ -166,7 +166,7 @@ impl Consensus {
     }
 
     fn reserve_slot(&mut self, slot: Slot) {
-        if self.signer.reserve_proposal_slot(slot).is_ok() {
+        if self.is_signing() && self.signer.reserve_proposal_slot(slot).is_ok() {
             self.proposer.reservation = Some((slot, self.persistence.get_next_id()));
             self.add_late_signers();
         }
@@ -180,6 +180,10 @@ impl Consensus {
             self.is_better_parent_possible(slot, parent) || (!may_extend && self.may_lag_limit_rise(slot, parent_slot));
         let wait_end = self.clock.get_slot_start(slot) + self.timeouts.proposer_wait_ms;
         if parent_slot >= slot || (should_wait && !self.clock.poll_deadline(wait_end)) {
+            return;
+        }
+        // A starting validator can only announce, which is of no use for the justified block.
+        if !self.is_signing() && parent == self.get_justified() {
             return;
         }
         self.proposer.used_slot = Some(slot);
@@ -226,7 +230,7 @@ impl Consensus {
         let built = self.proposer.unsigned_block.take_if(|(_, write_id)| self.persistence.is_complete(*write_id));
         let Some((mut block, write_id)) = built else { return };
         let (id, slot) = (block.header.compute_id(), block.header.slot);
-        if !self.is_active()
+        if !self.is_signing()
             || id.height <= self.tree.get_finalized().height
             || !self.clock.is_within(slot, self.timeouts.ack_window_ms)
         {

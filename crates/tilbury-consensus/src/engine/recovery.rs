@@ -50,7 +50,10 @@ impl Consensus {
         }
         let unjustified_entries = self.tree.iterate_branch(parent).take_while(|entry| entry.id != justified);
         let attempt_count = unjustified_entries.filter(|entry| entry.is_recovery()).count();
-        let timeout_ms = self.timeouts.stall_ms << attempt_count.min(MAX_BACKOFF_EXPONENT);
+        // The blocked seats may be Byzantine, and a recovery would then split the votes of a seat that is only cut off.
+        let is_return_possible = self.clock.get_elapsed_ms(self.gossip.stake_lost_at) < self.timeouts.retention_ms;
+        let exponent = if is_return_possible { MAX_BACKOFF_EXPONENT } else { attempt_count.min(MAX_BACKOFF_EXPONENT) };
+        let timeout_ms = self.timeouts.stall_ms << exponent;
         let has_timed_out = (self.voter.decided_vote).is_some_and(|(decided, decided_at)| {
             decided == vote && self.clock.get_elapsed_ms(decided_at) >= timeout_ms
         });

@@ -64,7 +64,7 @@ impl Consensus {
 
     /// Records the next vote in the signer. [`Self::release_vote`] follows once it is on disk.
     pub(super) fn cast_vote(&mut self) {
-        if !self.is_active() || self.terms[&self.get_voting_term()].own_seat.is_none() {
+        if !self.is_signing() || self.terms[&self.get_voting_term()].own_seat.is_none() {
             return;
         }
         let decided_vote = self.find_decided_vote();

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tilbury_consensus::{Input, Message, PeerStatus, SignatureScheme, SignedVote, VerificationKey};
+use tilbury_consensus::{Input, Message, PeerStatus, SignatureScheme, SignedVote, VerificationKey, VoteWatermark};
 use tilbury_types::{
     Attestation, Block, BlockId, BlsSecretKey, BlsSignature, CommitVote, Hash, Height, Operation, QuorumSignature,
     SeatIndex, SignerBitmap, Slot, Statement, Term, Vote,
@@ -229,6 +229,40 @@ fn split_of_one_needed_seat_is_recovered_after_the_timeout() {
     cluster.wait_until(12_000, |cluster| cluster.get_finalized_height() >= 9);
     cluster.run_for_slots(1);
     assert_eq!(count_recovery_blocks(&cluster), 1);
+}
+
+#[test]
+fn false_watermark_causes_no_recovery_while_a_needed_seat_is_briefly_cut_off() {
+    let mut cluster = Cluster::start(Setup::without_swaps(4));
+    cluster.run_for_slots(4);
+    // Seat 3 acks and locks, but withholds its votes and claims a vote for another block.
+    cluster.link = Box::new(|from, to, message| {
+        let is_withheld = match message {
+            Message::Vote(_) => from == 3 || to == 3,
+            Message::Status(_) => from == 3,
+            _ => false,
+        };
+        (from != 0 && !is_withheld).then_some(40)
+    });
+    for _ in 0..25 {
+        let status = PeerStatus {
+            is_active: true,
+            slot: cluster.chain.parameters.get_slot(cluster.now_ms),
+            finalized_height: Height(3),
+            justified_height: Height(4),
+            vote_watermark: Some(VoteWatermark {
+                term: Term(0),
+                source_height: Height(4),
+                target_height: Height(5),
+                message_hash: Hash::ZERO,
+            }),
+        };
+        (0..3).for_each(|to| cluster.inject_message(3, to, 0, Message::Status(Box::new(status.clone()))));
+        cluster.run_for_ms(SLOT_MS / 3);
+    }
+    cluster.link = Box::new(|from, _, _| (from != 3).then_some(40));
+    cluster.wait_until(3000, |cluster| cluster.get_status(1).finalized.height >= Height(6));
+    assert_eq!((1..3).map(|index| cluster.get_status(index).counters.recovery_proposal_count).sum::<u64>(), 0);
 }
 
 #[test]

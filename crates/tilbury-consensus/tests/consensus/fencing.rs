@@ -1,9 +1,12 @@
 //! Lost and old disks, and a second process with the same key.
 
-use tilbury_consensus::{Fence, SigningStatus};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tilbury_consensus::{Effect, Fence, Input, Message, SigningStatus};
 use tilbury_types::{Operation, Statement, Term};
 
-use crate::cluster::{Cluster, SLOT_MS, Setup};
+use crate::cluster::{Cluster, SLOT_MS, Setup, to_network_key};
 use crate::driver::Disk;
 
 fn collect_vote_terms(cluster: &Cluster, index: usize) -> Vec<u64> {
@@ -162,4 +165,40 @@ fn late_start_waits_one_reachability_interval_only_if_a_seat_has_not_answered() 
     });
     // The first message after the heal takes 160 ms, and the reachability interval is 750 ms.
     assert!(all_ms < 750 && (910..=911).contains(&quorum_ms), "all_ms {all_ms}, quorum_ms {quorum_ms}");
+}
+
+#[test]
+fn starting_validators_ack_during_their_last_query_and_sign_nothing_slashable() {
+    let mut cluster = Cluster::start(Setup::without_swaps(4));
+    cluster.run_for_slots(5);
+    cluster.link = Box::new(|_, _, message| (!message.is_vote_traffic()).then_some(40));
+    cluster.run_for_slots(1);
+    (0..4).for_each(|index| cluster.stop_node(index));
+    (0..4).for_each(|index| cluster.start_node(index));
+    let statements = cluster.statements.clone();
+    let ack_count = Rc::new(Cell::new(0));
+    let counter = ack_count.clone();
+    // Without answers, the last query never ends.
+    cluster.link = Box::new(move |_, _, message| {
+        counter.set(counter.get() + usize::from(matches!(message, Message::Ack { .. })));
+        (!matches!(message, Message::SignatureResponse { .. })).then_some(160)
+    });
+    cluster.run_for_slots(8);
+    assert!(ack_count.get() > 0);
+    assert_eq!((cluster.get_status(1).signing, &cluster.statements), (SigningStatus::Starting, &statements));
+
+    // The block is already decided, so one query and one round of votes remain.
+    let finalized_height = cluster.get_finalized_height();
+    cluster.link = Box::new(|_, _, _| Some(160));
+    cluster.wait_until(200 + 3 * 160 + 20, |cluster| cluster.get_finalized_height() > finalized_height);
+}
+
+#[test]
+fn starting_validator_queries_a_new_peer_at_once() {
+    let mut cluster = restart_during_partition(3, 0);
+    let now_ms = cluster.now_ms;
+    let (peer, consensus) = (to_network_key(3), &mut cluster.nodes[1].process.as_mut().unwrap().consensus);
+    let effects = consensus.handle(now_ms, Input::PeerConnected { peer, vote_key: None });
+    let is_query = |effect: &Effect| matches!(effect, Effect::Send { to, message: Message::SignatureRequest { .. } } if *to == peer);
+    assert!(effects.iter().any(is_query));
 }

@@ -45,6 +45,8 @@ pub(crate) struct Liveness {
     nodes: Vec<NodeRecord>,
     honest_ms: u64,
     is_condition_met: bool,
+    /// The last time at which a governing set had no quorum of validators that are up.
+    last_outage: Instant,
     /// The last time at which a fault was in progress, and the final height at that time.
     last_fault: (u64, Height),
 }
@@ -52,7 +54,8 @@ pub(crate) struct Liveness {
 impl Liveness {
     pub(crate) fn new(node_count: usize) -> Self {
         let last_fault = (crate::GENESIS_TIME_MS, Height(0));
-        Self { nodes: vec![NodeRecord::default(); node_count], honest_ms: 0, is_condition_met: false, last_fault }
+        let nodes = vec![NodeRecord::default(); node_count];
+        Self { nodes, honest_ms: 0, is_condition_met: false, last_outage: Instant::default(), last_fault }
     }
 
     /// Records that a fault affects `node`. The next tick evaluates the condition again.
@@ -137,6 +140,9 @@ impl Simulation<'_, '_> {
             self.liveness.honest_ms += TICK_INTERVAL_MS;
         }
         (0..self.nodes.len()).for_each(|node| self.update_node_record(node));
+        if !self.has_quorum(|record| record.up_since.is_some()) {
+            self.liveness.last_outage = self.get_instant();
+        }
         let now_ms = self.get_now_ms();
         let is_condition_met = self.has_quorum(|record| record.is_stable(now_ms));
         if std::mem::replace(&mut self.liveness.is_condition_met, is_condition_met) != is_condition_met {
@@ -195,7 +201,7 @@ impl Simulation<'_, '_> {
         let is_expired = |instant: Instant| instant.honest_ms + RECOVERY_MS < honest_ms;
         let is_due = |record: &NodeRecord| record.up_since.is_some_and(is_expired);
         match self.liveness.nodes.iter().position(|record| is_due(record) && is_expired(record.progress)) {
-            Some(node) if self.has_quorum(is_due) => {
+            Some(node) if self.has_quorum(is_due) && is_expired(self.liveness.last_outage) => {
                 let finalized_height = self.nodes[node].get_process().status.finalized.height;
                 Err(Violation::FinalityStalled { node, finalized_height })
             }

@@ -1,6 +1,5 @@
 //! Block sync. Each step downloads the final blocks up to the next root, or up to the peer's finalized block.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 
 use tilbury_consensus::Input;
@@ -12,13 +11,17 @@ use super::node::{build_tip, to_node_index};
 use crate::checks::CheckResult;
 use crate::simulation::Simulation;
 
-const REQUEST_TIMEOUT_MS: u64 = 1000;
+/// Time without a response after which the next peer is asked too, as in the node.
+const HEDGE_DELAY_MS: u64 = 500;
+/// Number of peers that one step asks.
+const MAX_SOURCE_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct SyncTask {
-    /// The peers that remain. The first is the one that was asked. Empty if no sync is running.
-    peers: VecDeque<NetworkKey>,
-    failed_peers: Vec<NetworkKey>,
+    /// Empty if no sync is running.
+    peers: Vec<NetworkKey>,
+    /// Number of `peers` that the current step has asked.
+    asked_count: usize,
     request_number: u32,
     /// Number of times that sync has replaced the ledger.
     pub(crate) step_count: u32,
@@ -27,31 +30,30 @@ pub(crate) struct SyncTask {
 impl Simulation<'_, '_> {
     pub(super) fn start_sync(&mut self, node: usize, peers: Vec<NetworkKey>) -> CheckResult {
         self.report.sync_count += 1;
-        self.nodes[node].get_process().sync.peers = peers.into();
+        self.nodes[node].get_process().sync.peers = peers.into_iter().take(MAX_SOURCE_COUNT).collect();
         self.send_sync_request(node)
     }
 
     fn send_sync_request(&mut self, node: usize) -> CheckResult {
         let process = self.nodes[node].get_process();
         process.sync.request_number += 1;
-        let Some(peer) = process.sync.peers.front().map(to_node_index) else {
-            let failed_peers = std::mem::take(&mut process.sync.failed_peers);
+        let Some(peer) = process.sync.peers.get(process.sync.asked_count).map(to_node_index) else {
+            process.sync.asked_count = 0;
+            let failed_peers = std::mem::take(&mut process.sync.peers);
             return self.submit_input(node, Input::SyncFinished { failed_peers });
         };
+        process.sync.asked_count += 1;
         let timeout = ProcessEvent::SyncTimeout(process.sync.request_number);
-        self.queue.schedule_event(REQUEST_TIMEOUT_MS, Event::Process(process.id, timeout));
+        self.queue.schedule_event(HEDGE_DELAY_MS, Event::Process(process.id, timeout));
         let request = Packet::SyncRequest(process.ledger.get_finalized_header().height);
         self.send_packet(node, peer, &Rc::new(request), 0);
         Ok(())
     }
 
     pub(super) fn handle_sync_timeout(&mut self, node: usize, request_number: u32) -> CheckResult {
-        let sync = &mut self.nodes[node].get_process().sync;
-        if sync.request_number != request_number {
+        if self.nodes[node].get_process().sync.request_number != request_number {
             return Ok(());
         }
-        sync.failed_peers.extend(sync.peers.pop_front());
-        sync.peers.clear();
         self.send_sync_request(node)
     }
 
@@ -77,9 +79,11 @@ impl Simulation<'_, '_> {
         has_more: bool,
     ) -> CheckResult {
         let process = self.nodes[node].get_process();
-        if process.sync.peers.front().map(to_node_index) != Some(sender) {
+        let asked_peers = &process.sync.peers[..process.sync.asked_count];
+        if !asked_peers.iter().any(|peer| to_node_index(peer) == sender) {
             return Ok(());
         }
+        process.sync.asked_count = 0;
         if !has_more {
             process.sync.peers.clear();
         }
