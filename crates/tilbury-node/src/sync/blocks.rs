@@ -1,11 +1,13 @@
 //! Downloads final blocks. Their headers and proof are verified first, and their batches then come from several peers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tilbury_storage::StoredBlock;
 use tilbury_types::{Batch, Block, FinalityProof, Header, Height, NetworkKey};
 
+use super::hedge::run_hedged;
 use super::protocol::{BlockRange, MAX_RANGE_BLOCK_COUNT, SyncError, SyncRequest, send_request};
 use super::{check_header_chain, create_verifier};
 use crate::clock::get_time_ms;
@@ -13,6 +15,10 @@ use crate::context::Context;
 
 /// Number of blocks whose batches are downloaded at once.
 const CONCURRENT_BLOCK_COUNT: usize = 16;
+/// Time without a range after which the next peer is asked too. It exceeds any round trip.
+const RANGE_HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// The same for the batches of one block, whose download can take several round trips.
+const BATCH_HEDGE_DELAY: Duration = Duration::from_millis(1500);
 
 /// Consecutive blocks whose finality `proof` shows.
 pub(crate) struct VerifiedBlocks {
@@ -20,37 +26,49 @@ pub(crate) struct VerifiedBlocks {
     pub(crate) proof: Arc<FinalityProof>,
 }
 
-/// Downloads about `block_count` blocks above `parent`: the range from `peers[0]`, and the batches from all `peers`.
+/// Downloads about `block_count` blocks above `parent`: the range from the first of `peers` that answers, and the batches
+/// from all of them. An error is that of `peers[0]`, unless only batches are missing.
 pub(super) async fn download_blocks(
     context: &Arc<Context>,
     peers: &[NetworkKey],
     parent: &Header,
     block_count: u64,
 ) -> Result<VerifiedBlocks, SyncError> {
-    let parameters = &context.genesis.parameters;
-    let term = parameters.get_open_term(parent.height);
-    let last_height = Height(parent.height.0 + block_count).min(parameters.get_last_height(term));
-    let request = SyncRequest::Blocks { first_height: parent.height.next(), last_height };
-    let BlockRange { blocks, proof } = send_request(&context.network, peers[0], request).await?;
-    if blocks.len() as u64 > MAX_RANGE_BLOCK_COUNT {
-        return Err(SyncError::from_peer("the block range is too long"));
-    }
-    let proven =
-        create_verifier(context, term)?.verify_finality(&proof, get_time_ms()).map_err(SyncError::from_peer)?;
-    check_header_chain(parent, blocks.iter().map(|block| &block.header), proven.get_header())?;
+    let attempts: Vec<_> = peers.iter().map(|peer| download_range(context, *peer, parent, block_count)).collect();
+    let (range_peer, BlockRange { blocks, proof }) = run_hedged(attempts, RANGE_HEDGE_DELAY).await?;
     let downloads = stream::iter(blocks.into_iter().enumerate()).map(|(index, block)| {
-        let (context, peers) = (context.clone(), [peers[index % peers.len()], peers[0]]);
+        let (context, mut peers) = (context.clone(), vec![peers[index % peers.len()], range_peer]);
+        peers.dedup();
         // A task of its own lets the batches of several blocks decode in parallel.
         let task = tokio::spawn(async move {
-            match download_batches(&context, peers[0], block.clone()).await {
-                Err(_) if peers[0] != peers[1] => download_batches(&context, peers[1], block).await,
-                result => result,
-            }
+            let attempts: Vec<_> = peers.iter().map(|peer| download_batches(&context, *peer, block.clone())).collect();
+            run_hedged(attempts, BATCH_HEDGE_DELAY).await
         });
         async { task.await.map_err(|_| crate::NodeError::Stopped)? }
     });
     let blocks = downloads.buffered(CONCURRENT_BLOCK_COUNT).try_collect().await?;
     Ok(VerifiedBlocks { blocks, proof: Arc::new(proof) })
+}
+
+/// Returns `peer` and its verified range of about `block_count` blocks above `parent`.
+async fn download_range(
+    context: &Context,
+    peer: NetworkKey,
+    parent: &Header,
+    block_count: u64,
+) -> Result<(NetworkKey, BlockRange), SyncError> {
+    let parameters = &context.genesis.parameters;
+    let term = parameters.get_open_term(parent.height);
+    let last_height = Height(parent.height.0 + block_count).min(parameters.get_last_height(term));
+    let request = SyncRequest::Blocks { first_height: parent.height.next(), last_height };
+    let range: BlockRange = send_request(&context.network, peer, request).await?;
+    if range.blocks.len() as u64 > MAX_RANGE_BLOCK_COUNT {
+        return Err(SyncError::from_peer("the block range is too long"));
+    }
+    let proven =
+        create_verifier(context, term)?.verify_finality(&range.proof, get_time_ms()).map_err(SyncError::from_peer)?;
+    check_header_chain(parent, range.blocks.iter().map(|block| &block.header), proven.get_header())?;
+    Ok((peer, range))
 }
 
 /// Downloads the batches of `block`, whose header is known to be final.

@@ -5,6 +5,7 @@
 
 mod backfill;
 mod blocks;
+mod hedge;
 mod protocol;
 mod server;
 mod snapshot;
@@ -31,7 +32,7 @@ use crate::{ChainStores, NodeError};
 
 /// Number of transactions that one import should contain. It bounds memory and the pause of consensus.
 const IMPORT_TRANSACTION_TARGET: u64 = 100_000;
-/// Number of peers from which batches are downloaded.
+/// Number of peers that one range is downloaded from.
 const MAX_SOURCE_COUNT: usize = 4;
 /// Number of blocks from which loading a snapshot is quicker than executing them.
 const SNAPSHOT_GAP_THRESHOLD: u64 = 500;
@@ -113,7 +114,7 @@ impl SyncTask {
         Ok(failed_peers)
     }
 
-    /// Syncs from `peers[0]` for as long as it has more. Fails if it advances this node by no block.
+    /// Syncs from `peers` for as long as they have more. Fails if they advance this node by no block.
     async fn sync_from(&self, peers: &[NetworkKey], target_height: Height) -> Result<(), SyncError> {
         let start_height = self.get_finalized_height();
         if !self.needs_every_block() && target_height.0.saturating_sub(start_height.0) > SNAPSHOT_GAP_THRESHOLD {
