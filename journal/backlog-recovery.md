@@ -67,6 +67,20 @@ In the pause of 2.61 s, the gateways had released the whole backlog when the sta
 quorum. The last change is for that case; four samples do not prove its gain. In the resume of 2.20 s, three rival blocks were built
 within 60 ms, and the votes followed 1.1 s later.
 
+## The two seeds that had failed
+
+On all 32 cores, one run each, and none repeated. `bench` passed all four, and the history checker passed the two on ff80e1a; it
+did not judge the others. ff80e1a also changes consensus.
+
+| seed | code | resume after a restart of everyone in a partition | longest other resume | longest pause |
+|--:|---|---|--:|--:|
+| 7794 | 4c6fcad | 1.67, 1.83, 1.90, 1.14, 1.62, 1.51, 1.25 s | | 1.74 s |
+| 7794 | ff80e1a | 1.27, 1.41, 1.26, 1.45, 1.31, 1.37, 1.36 s | | 1.27 s |
+| 5928 | 93335de | 1.71 s | 1.40 s | 1.62 s |
+| 5928 | ff80e1a | 0.72 s | 0.99 s | 1.74 s |
+
+Seed 5928 loses its quorum again within 9 s of one resume, and that interval is left out of its longest pause.
+
 ## What it costs
 
 - **The backlog takes up to 4 s longer.** In the three pairs above, the p99 of submit → verified was 25.5, 31.0 and 27.5 s before, and
