@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tilbury_types::{Block, BlockId, Hash, Height, NetworkKey, SeatIndex, Statement, Term};
 
 use super::{Consensus, Sender};
+use crate::peers::Peer;
 use crate::timing::RetryTimer;
 use crate::{Effect, Message};
 
@@ -123,24 +124,38 @@ impl Consensus {
         }
     }
 
-    /// Returns up to `count` holders. Each attempt continues where the previous one ended, and nodes start at
-    /// different holders.
+    /// Returns up to `count` peers to ask. A retry asks one of `holders`, which may all be faulty, and other seats.
     fn select_holders(&self, holders: &Holders, attempt_count: usize, count: usize) -> Vec<NetworkKey> {
         let is_signer = |term: &Term, statement: &Statement, seat: SeatIndex| {
             let state = &self.terms[term];
             [&state.votes, &state.acks].iter().any(|pool| pool.get_statements(seat).contains(statement))
         };
-        let candidates = self.peers.iter().filter(|(key, peer)| match holders {
-            Holders::Peer(holder) if attempt_count == 0 => Some(*key) == *holder,
+        let is_holder = |key, peer: &Peer| match holders {
+            Holders::Peer(holder) => Some(key) == *holder,
             Holders::Signers(term, statement) => {
                 self.find_live_seat(*term, peer.vote_key).is_some_and(|seat| is_signer(term, statement, seat))
             }
-            _ => self.is_heard(peer) && self.is_seated(peer.vote_key),
-        });
-        let mut keys: Vec<NetworkKey> = candidates.map(|(key, _)| key).collect();
-        if keys.is_empty() {
-            keys = self.peers.iter().map(|(key, _)| key).collect();
+            Holders::Quorum => false,
+        };
+        let mut keys = self.select_peers(is_holder, attempt_count, if attempt_count == 0 { count } else { 1 });
+        if attempt_count > 0 || keys.is_empty() {
+            let is_other_seat =
+                |key, peer: &Peer| !keys.contains(&key) && self.is_heard(peer) && self.is_seated(peer.vote_key);
+            keys.extend(self.select_peers(is_other_seat, attempt_count, count - keys.len()));
         }
+        if keys.is_empty() { self.select_peers(|_, _| true, attempt_count, count) } else { keys }
+    }
+
+    /// Returns up to `count` peers that satisfy `predicate`. Each attempt continues where the previous one ended, and
+    /// nodes start at different peers.
+    fn select_peers(
+        &self,
+        predicate: impl Fn(NetworkKey, &Peer) -> bool,
+        attempt_count: usize,
+        count: usize,
+    ) -> Vec<NetworkKey> {
+        let mut keys: Vec<_> =
+            self.peers.iter().filter(|(key, peer)| predicate(*key, peer)).map(|(key, _)| key).collect();
         let offset = (usize::from(self.config.random_seed[0]) + attempt_count * count) % keys.len().max(1);
         keys.rotate_left(offset);
         keys.truncate(count);

@@ -29,12 +29,21 @@ pub(crate) struct HoldReports {
     report_timer: RetryTimer,
 }
 
+impl HoldReports {
+    /// Stores `report` unless `seat` has reported a later slot. Returns whether the seat's held block changed.
+    fn record_report(&mut self, seat: SeatIndex, report: HoldReport) -> bool {
+        let block = report.block;
+        self.received.get(&seat).is_none_or(|previous| previous.slot <= report.slot)
+            && self.received.insert(seat, report).and_then(|previous| previous.block) != block
+    }
+}
+
 impl Consensus {
     /// Records an `ack` that promises a hold. It reaches the next proposer in time, which its slot's timeout does not.
     pub(super) fn record_held_ack(&mut self, sender: Sender, Ack { term, slot, block }: Ack) {
         if let Some(seat) = self.find_live_seat(term, sender.vote_key).filter(|_| !self.is_future_slot(slot)) {
             let report = HoldReport { slot, block: Some(block), peer: sender.peer };
-            self.get_term_mut(term).hold_reports.received.insert(seat, report);
+            self.get_term_mut(term).hold_reports.record_report(seat, report);
         }
     }
 
@@ -46,8 +55,7 @@ impl Consensus {
         let state = self.get_term_mut(timeout.term);
         let is_released = state.hold.as_mut().is_some_and(|hold| hold.remove_decider(seat, &timeout));
         let report = HoldReport { slot: timeout.slot, block: timeout.held_block, peer: sender.peer };
-        let previous = state.hold_reports.received.insert(seat, report);
-        self.is_dirty |= is_released || previous.and_then(|previous| previous.block) != timeout.held_block;
+        self.is_dirty |= state.hold_reports.record_report(seat, report) || is_released;
         let ack_state = &self.terms[&timeout.term].ack_state;
         let releasing_certificate =
             timeout.held_block.and_then(|block| ack_state.find_conflicting_certificate(&self.tree, block));

@@ -54,19 +54,13 @@ impl Consensus {
         })
     }
 
-    /// Returns whether a quorum can still send `ack`. A seat cannot after another ack of that slot or a later one, or
-    /// after a lock on a conflicting block.
+    /// Returns whether a quorum can still send `ack`. A seat cannot after another ack of that slot or a later one.
     fn can_reach_quorum(&self, ack: Ack) -> bool {
         let state = &self.terms[&ack.term];
         let is_later = |statement: &Statement| matches!(statement, Statement::Ack(other) if other.slot >= ack.slot);
-        let is_conflicting = |statement: &Statement| {
-            matches!(statement, Statement::Ack(lock) if self.tree.resolve_commitment(lock.block, self.get_justified())
-                .is_some_and(|locked| !self.tree.extends(ack.block, locked) && !self.tree.extends(locked, ack.block)))
-        };
         let may_ack = |seat: &SeatIndex| {
             let acks = state.acks.get_statements(*seat);
-            acks.contains(&Statement::Ack(ack))
-                || !(acks.iter().any(is_later) || state.locks.get_statements(*seat).iter().any(is_conflicting))
+            acks.contains(&Statement::Ack(ack)) || !acks.iter().any(is_later)
         };
         state.set.is_quorum(state.set.sum_stake(state.iterate_seats().filter(may_ack)))
     }

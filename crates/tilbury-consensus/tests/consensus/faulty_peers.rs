@@ -194,6 +194,27 @@ fn bare_claim_of_a_higher_finalized_block_stops_nothing() {
     assert_eq!(cluster.get_finalized_height(), 19);
 }
 
+#[test]
+fn block_that_its_only_known_signer_withholds_is_fetched_from_another_seat() {
+    let mut cluster = Cluster::start(Setup::without_swaps(4));
+    cluster.run_for_slots(4);
+    // Seat 2 learns of the block of slot 5 only through the ack of seat 0, which serves nothing.
+    let has_block = Rc::new(RefCell::new(false));
+    let flag = has_block.clone();
+    cluster.link = Box::new(move |from, to, message| {
+        *flag.borrow_mut() |= from != 0 && to == 2 && matches!(message, Message::Block(_));
+        let is_delivered = match message {
+            Message::Ack { .. } => from == 0,
+            Message::Proposal(_) => to != 2,
+            Message::Block(_) => from != 0,
+            _ => true,
+        };
+        is_delivered.then_some(40)
+    });
+    // Holders relay a block only from 562 ms into its slot.
+    cluster.wait_until(500, |_| *has_block.borrow());
+}
+
 /// Restarts `nodes` with signers that have voted for an unknown block at `height`.
 fn force_split(cluster: &mut Cluster, nodes: &[usize], term: u64, height: u64) {
     cluster.run_for_slots(height - 1);
