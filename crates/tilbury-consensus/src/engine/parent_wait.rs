@@ -10,9 +10,15 @@ impl Consensus {
     pub(super) fn is_better_parent_possible(&self, slot: Slot, branch: BlockId) -> bool {
         self.is_better_parent_pending(slot, branch)
             || self.is_rival_certificate_possible(slot, branch)
-            || self
-                .iterate_reported_holds()
-                .any(|(block, _)| block.height > self.get_justified().height && self.is_incomplete(block))
+            || self.is_held_block_missing(slot)
+    }
+
+    /// Returns whether a seat reports a hold on a block that this node lacks. A certificate of the previous slot releases
+    /// every hold on another branch, so a false report delays no proposer of an undisturbed chain.
+    fn is_held_block_missing(&self, slot: Slot) -> bool {
+        let is_missing = |block: BlockId| block.height > self.get_justified().height && self.is_incomplete(block);
+        !self.terms[&self.get_voting_term()].ack_state.is_certified_since(Slot(slot.0.saturating_sub(1)))
+            && self.iterate_reported_holds().any(|(block, _)| is_missing(block))
     }
 
     /// Returns whether votes are in transit that may raise the lag limit. Otherwise it rises only through new acks.

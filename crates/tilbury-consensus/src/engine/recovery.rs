@@ -11,6 +11,8 @@ use crate::{AckPolicy, VoteWatermark};
 
 /// The timeout doubles with every recovery block that is not justified, at most this many times.
 const MAX_BACKOFF_EXPONENT: usize = 4;
+/// It doubles at least this many times, to 6 s, while a seat has become unreachable within the last 6 s.
+const CUT_BACKOFF_EXPONENT: usize = 2;
 
 impl Consensus {
     /// Returns the vote for the highest block on the branch of `tip` whose source is justified. The target is the
@@ -52,8 +54,8 @@ impl Consensus {
         let attempt_count = unjustified_entries.filter(|entry| entry.is_recovery()).count();
         // The blocked seats may be Byzantine, and a recovery would then split the votes of a seat that is only cut off.
         let is_return_possible = self.clock.get_elapsed_ms(self.gossip.stake_lost_at) < self.timeouts.retention_ms;
-        let exponent = if is_return_possible { MAX_BACKOFF_EXPONENT } else { attempt_count.min(MAX_BACKOFF_EXPONENT) };
-        let timeout_ms = self.timeouts.stall_ms << exponent;
+        let min_exponent = if is_return_possible { CUT_BACKOFF_EXPONENT } else { 0 };
+        let timeout_ms = self.timeouts.stall_ms << attempt_count.clamp(min_exponent, MAX_BACKOFF_EXPONENT);
         let has_timed_out = (self.voter.decided_vote).is_some_and(|(decided, decided_at)| {
             decided == vote && self.clock.get_elapsed_ms(decided_at) >= timeout_ms
         });

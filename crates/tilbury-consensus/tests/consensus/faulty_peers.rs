@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tilbury_consensus::{Input, Message, PeerStatus, SignatureScheme, SignedVote, VerificationKey, VoteWatermark};
+use tilbury_consensus::{
+    Input, Message, PeerStatus, SignatureScheme, SignedVote, SlotTimeout, VerificationKey, VoteWatermark,
+};
 use tilbury_types::{
     Attestation, Block, BlockId, BlsSecretKey, BlsSignature, CommitVote, Hash, Height, Operation, QuorumSignature,
     SeatIndex, SignerBitmap, Slot, Statement, Term, Vote,
@@ -213,6 +215,21 @@ fn block_that_its_only_known_signer_withholds_is_fetched_from_another_seat() {
     });
     // Holders relay a block only from 562 ms into its slot.
     cluster.wait_until(500, |_| *has_block.borrow());
+}
+
+#[test]
+fn false_hold_report_delays_no_proposal() {
+    let mut cluster = Cluster::start(Setup::without_swaps(4));
+    cluster.run_for_slots(4);
+    cluster.link = Box::new(|from, _, message| (from != 3 || !matches!(message, Message::Ack { .. })).then_some(40));
+    for slot in 4..8 {
+        let held_block = Some(build_vote(0, slot, slot + 2).target);
+        let timeout = SlotTimeout { term: Term(0), slot: Slot(slot), decided_slot: None, held_block };
+        (0..3).for_each(|to| cluster.inject_message(3, to, 0, Message::SlotTimeout(timeout)));
+        cluster.run_for_ms(100);
+        assert_eq!(cluster.get_status(0).head_slot, Slot(slot + 1));
+        cluster.run_for_ms(SLOT_MS - 100);
+    }
 }
 
 /// Restarts `nodes` with signers that have voted for an unknown block at `height`.

@@ -1,7 +1,7 @@
 //! The queue of accepted transactions that this node has not yet put in a batch.
 //!
 //! Each sender has a rate limit. Its excess waits in a queue of its own, so a burst delays no other sender.
-//! During a stall and the recovery from it, all senders together have one too.
+//! During a stall and the recovery from it, all senders together have one too, of which one sender gets half.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -55,7 +55,8 @@ impl AdmissionQueue {
     /// Removes the transactions that the rate limits allow at `now_ms`. `total_per_ms` limits all senders together.
     pub(super) fn take_ready(&mut self, now_ms: u64, total_per_ms: Option<u64>) -> Vec<BatchEntry> {
         let elapsed_ms = now_ms.saturating_sub(self.refill_time_ms);
-        let refill_count = elapsed_ms.saturating_mul(SENDER_TRANSACTIONS_PER_MS);
+        let max_count = total_per_ms.map_or(u64::MAX, |rate| elapsed_ms.saturating_mul(rate));
+        let refill_count = elapsed_ms.saturating_mul(SENDER_TRANSACTIONS_PER_MS).min(max_count.div_ceil(2));
         self.refill_time_ms = now_ms;
         self.buckets.retain(|_, bucket| {
             bucket.used_count = bucket.used_count.saturating_sub(refill_count);
@@ -65,7 +66,6 @@ impl AdmissionQueue {
             bucket.used_count += released_count as u64;
             bucket.used_count > 0
         });
-        let max_count = total_per_ms.map_or(u64::MAX, |rate| elapsed_ms.saturating_mul(rate));
         self.ready.drain(..max_count.min(self.ready.len() as u64) as usize).collect()
     }
 
@@ -101,6 +101,17 @@ mod tests {
         assert_eq!(queue.take_ready(62, Some(5)), entries[60..70]);
         assert_eq!(queue.count_ready(), 30);
         assert_eq!(queue.take_ready(63, None), entries[70..]);
+    }
+
+    #[test]
+    fn burst_delays_no_other_sender_under_the_total_rate() {
+        let mut queue = AdmissionQueue::default();
+        let entry = build_entries(0, 0..1).remove(0);
+        (0..50_000).for_each(|_| queue.push_entry(entry.clone()).unwrap());
+        (1..=100).for_each(|step| _ = queue.take_ready(step * 10, Some(6)));
+        let other = build_entries(1, 0..1).remove(0);
+        queue.push_entry(other.clone()).unwrap();
+        assert_eq!(queue.take_ready(1010, Some(6))[0], other);
     }
 
     #[test]

@@ -27,7 +27,7 @@ pub(crate) struct VerifiedBlocks {
 }
 
 /// Downloads about `block_count` blocks above `parent`: the range from the first of `peers` that answers, and the batches
-/// from all of them. An error is that of `peers[0]`, unless only batches are missing.
+/// from that one and the later ones. An error is that of `peers[0]`, unless only batches are missing.
 pub(super) async fn download_blocks(
     context: &Arc<Context>,
     peers: &[NetworkKey],
@@ -36,6 +36,8 @@ pub(super) async fn download_blocks(
 ) -> Result<VerifiedBlocks, SyncError> {
     let attempts: Vec<_> = peers.iter().map(|peer| download_range(context, *peer, parent, block_count)).collect();
     let (range_peer, BlockRange { blocks, proof }) = run_hedged(attempts, RANGE_HEDGE_DELAY).await?;
+    // The peers before `range_peer` were slow or failed.
+    let peers = &peers[peers.iter().take_while(|peer| **peer != range_peer).count()..];
     let downloads = stream::iter(blocks.into_iter().enumerate()).map(|(index, block)| {
         let (context, mut peers) = (context.clone(), vec![peers[index % peers.len()], range_peer]);
         peers.dedup();
