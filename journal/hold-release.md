@@ -77,7 +77,7 @@ seeds pass on bee3099 without a fix, and 55298, which had passed, exceeds the li
 The three lags that were read (2049840, 3066388, 3077114) begin alike: a needed validator is cut off, a colluder's
 vote makes it look blocked, and the others start a recovery although no honest votes have split. Not tried: starting a recovery
 only if the blocked seats could not all be Byzantine, or if the silent seats could not complete the quorum. That would stop the
-chain where a recovery now keeps it going, so it needs its own comparison.
+chain where a recovery now keeps it going, so it needs its own comparison. [rare-stalls.md](rare-stalls.md) has it.
 
 ## Wrong guesses
 

@@ -39,10 +39,21 @@ came after a reconnection of about 1 s. A query that is answered after the 3 s m
 3.04 s, a few of the 45 seats reconnected late, so nobody had all the answers and everyone waited the 750 ms. Shortening
 that time would have passed too, but it is the design's definition of a reachable peer, so it stayed.
 
-**The chosen option does not close the case.** Seed 5928 fell to 2.64 s, but the seven targeted cases took 2.4 to 3.3 s on a busier
+**That option alone did not close the case.** Seed 5928 fell to 2.64 s, but the seven targeted cases took 2.4 to 3.3 s on a busier
 machine, and two exceeded 3 s. In the run of 3.04 s, reconnecting took 1.0 s, the wait 0.8 s, learning of an active quorum 0.5 s, and a
-proposal with two ack rounds 0.7 s. Not tried: letting a starting validator announce, ack and lock, none of which involves the
-signer. It could then vote as soon as the wait ends.
+proposal with two ack rounds 0.7 s. Two further changes closed it, and neither shortens the wait:
+
+| change | the seven cases of seed 7794 |
+|---|---|
+| none (bee3099) | 2.36 to 3.34 s |
+| [X25519 instead of P-384](reconnection.md), and [pacing the backlog](backlog-recovery.md) (4c6fcad) | 1.14 to 1.90 s |
+| a validator also announces, acks and locks during its last query (ff80e1a) | 1.26 to 1.45 s |
+
+Each row is one run. My guess was that the protocol's rounds were the cost. Most of it was CPU time for key exchanges.
+
+The early acks have one price. The status that allows them is also how a process recognizes a second one with its key. If both
+connect in the round trip before the new one's query is answered, the old one stops too. That costs a seat until a restart, never a
+conflicting signature.
 
 The choice is weaker than the design in one case: the signer file was rolled back, the only witnesses are outside the first
 quorum, and they become reachable between 750 ms, less one round trip, and about 3 s after it. An answer that

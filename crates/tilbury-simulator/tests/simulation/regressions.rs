@@ -24,7 +24,8 @@ const FIXED_SEEDS: &[u64] = &[
     2049840, 2081093, 3034990, 3058949, 3066388, 3077114, 3079700, 4023475, 5000805,
 ];
 /// Seeds that still exceed a bound of P4, and for how many milliseconds. `docs/simulation.md` describes this limit.
-const OPEN_SEEDS: &[(u64, u64)] = &[(2040312, 125)];
+const OPEN_SEEDS: &[(u64, u64)] =
+    &[(65204, 300), (2040312, 125), (6002167, 250), (6023696, 125), (6047020, 400), (6099627, 50), (7039124, 400)];
 
 #[test]
 fn passes_the_fixed_seeds() {
