@@ -60,7 +60,7 @@ Single seeds showed four defects:
 | unless the validator is locked on it | 13 / 2 |
 
 The last rule removes a way to split the votes: a colluder builds a sibling for an old slot, which ended the holds by time. The count
-did not fall, but only 2 of the 13 remaining lags begin with a split. The others begin with a needless recovery during a cut of more than 6 s.
+did not fall, but only 3 of the 13 remaining lags begin with a split. The others begin with a needless recovery during a cut of more than 6 s.
 
 **That case cannot be closed for free.** An honest seat with a raised watermark and 14 dead seats look exactly like a Byzantine claim and a
 validator that is cut off. The first needs a recovery, and the second is harmed by one. Waiting 24 s, or 6 s, whenever unreachable seats could
