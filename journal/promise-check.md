@@ -2,6 +2,79 @@
 
 An independent check of [the promises](../docs/promises.md), by a model that wrote none of the product or the checker.
 
+## Result on a17aa2e
+
+A third model, which also wrote none of the product, made seven runs on one machine. **Both checkers passed all seven**, including the
+three seeds that had missed P4's time limit. No run exceeded a lag of 3 or left a transfer unresolved. The runs cover 31 minutes 50 seconds
+and 5.7 million transfers. None was repeated. **The review found a regression of P4 that no run reached, and ecb12d8 only reduces it**: after a
+split of the votes, finality can stop for 8.25 s while an honest quorum is connected.
+
+| seed | epoch, seconds, gap | mean load | CPU steal | faults | handoffs | longest resume | `bench` | checker |
+|--:|---|--:|--:|--:|--:|--:|---|---|
+| 5928 | 40, 270, 4 | 55 | 3% | 27 | 5 | 1.08 s | pass | pass |
+| 7794 | 40, 220, restarts during partitions | 67 | 1% | 14 | 3 | 1.42 s | pass | pass |
+| 4994 | 60, 270, 6; votes 200 ms late | 56 | 0% | 25 | 4 | 1.39 s | pass | pass |
+| 30500 | 60, 250, rolling restart | 35 | 0% | 45 | 5 | | pass | pass |
+| 20863, new | 40, 300, 4 | 53 | 1% | 34 | 5 | 1.72 s | pass | pass |
+| 85158, new | 60, 300, 6 | 57 | 1% | 25 | 5 | 1.24 s | pass | pass |
+| 78003, new | 40, 300, 6 | 52 | 2% | 28 | 6 | 1.23 s | pass | pass |
+
+The 198 faults were 27 partitions, 23 restarts of everyone, 26 pauses, 12 wipes, the 45 restarts of the rolling restart, and 65 kills: 30 of
+validators, 12 of a gateway, 19 of a terminal and 4 of the bridge.
+
+- The seven restarts of everyone during a partition (seed 7794) resumed after 0.74 to 1.42 s; on bee3099, after 2.36 to 3.34 s.
+- **The machine was quieter than in the runs that failed**, which had 5 to 40% steal. These runs alone do not separate that from the fixes.
+  [backlog-recovery.md](backlog-recovery.md) has alternating runs. The Python checker judged the previous run during the first two minutes of each,
+  at the lowest priority.
+- Four quorum losses have no resume time, because the next loss or the end of the run came first.
+- P4 applied for 42 to 69% of each run's time, and for 98% of the rolling restart. That had a p99 of 2,024 ms.
+
+### Review of ea446a0 to a17aa2e
+
+No change was found to weaken P1, P2, P3, P5 or a bound on memory. Four defects concern time. The first two were reproduced in the
+unit tests' cluster, with seven seats and 40 ms links.
+
+| case | ea446a0 | a17aa2e | ecb12d8 |
+|---|--:|--:|--:|
+| Five honest seats are connected, one of them has voted for a rival, and a sixth falls silent: longest gap between final blocks | 3.0 s | **8.25 s** | **8.25 s** |
+| The same, and the sixth toggles `is_active` in its status every 3 s | 3.0 s | **26.25 s** | **8.25 s** |
+| One seat reports a hold on an invented block in every slot: time from the slot's start to its proposal | 5 ms | **205 ms** | 5 ms |
+
+1. **Any fall of the reachable stake delays a recovery**, so that a seat that is only cut off can return. One seat could renew that delay up
+   to 24 s, which the simulator's colluders never do. ecb12d8 limits it to 6 s. **Open:** that still exceeds P4's 3 s, and once the votes have split,
+   one crash causes it. The test set the rival vote in the signer's state; no fault run produced this stall.
+2. **A false hold report delayed the proposers.** ecb12d8 fixes it.
+3. **A silent peer cost a sync 2 s per range, not 500 ms**, because it was still asked for the first block's batches.
+4. **One sender's burst delayed all others during a stall and its recovery**, because they share one queue and one rate.
+
+The last two were found by reading. ecb12d8 addresses both; that was read and not run. Also by reading: a gateway whose clock is about 2 s
+ahead counts finality as stalled, and batches only 1,000 transfers/s.
+
+- **Fencing.** A starting validator now acks, locks and announces during its last query. Votes, commit votes and proposals still need the
+  completed query, and a fenced validator does none of these. The 750 ms now also restart if the quorum is lost during the wait, which is stricter.
+- **Memory.** A seat can relay 3 unfinalized blocks, and the limit of 128 unused blocks still applies. Transfers that a gateway's rate delays count as its
+  backlog, so it still refuses at two full blocks. A hedged sync holds at most four ranges.
+- **Parallel verification.** The executor still ends by verifying every batch that has no verdict, so no race can accept a block unverified.
+
+| changed check | as strict as before? |
+|---|---|
+| `last_outage` in the simulator | Looser only in the 3 s after the governing sets change, if the earlier ones had no quorum. P4 allows that. On ea446a0, seed 2081093 failed 112 ms after a 6.3 s partition healed, in the tick in which P4's condition became true, so the claim about it holds. |
+| The reported head | Slightly looser: a recovery block above the lag limit counts only with a certificate or votes from a third of the stake. The simulator still checks the height of every honest proposal. `bench` and the checker see only the reported head. No stall can hide in it. |
+| Regression seeds | Stricter. None was removed, 13 more must pass, and the limit of the last open one fell from 600 to 125 ms. All 212 also pass on a17aa2e with the previous liveness rule and the previous head, so they need neither change, and test neither. |
+| The simulator's sync | A model, and more optimistic than the node. It has no batch download, so it missed defect 3. Four silent peers end its sync after 2 s, and the node's attempt after 5.5 s. |
+| `.ci/run` | Yes. Every step remains, and the failure of a concurrent one fails the run. |
+| `catch_up_ms` | Yes. Only the report changed, and a new test shows that a power loss does not excuse the 60 s limit. |
+
+### Other promises on a17aa2e
+
+On a `devnet` cluster with four seats and 150 ms slots, without load:
+
+- **F3.** A validator that restarted 305 blocks behind was ready after 362 ms. A payment then became final with a quorum that needed its votes.
+- **A second process with one vote key** signed nothing, and the first was not fenced. One with the same directory was refused. No node logged conflicting statements.
+
+Not checked: fault runs on ecb12d8 or later, separate machines and power losses, a machine with high steal, F2, F3 at 300 blocks under load, a wiped
+node with 10 million accounts, the frozen bridge, pruning, slow clients, new simulator seeds, and Byzantine validators in real processes.
+
 ## Result on bee3099
 
 A second model, which also wrote none of the product, repeated three runs on one machine. **No run violated P1, P2, P3 or P5, signed
@@ -84,7 +157,7 @@ processes and the bridge.
 - The second run capped each disk at 500 operations per second, so that a power loss finds more unsynced writes.
 - Without a partition, the next final block came 3.8 to 4.6 s after the median node had loaded its state. The documents say about 4 s.
 - No node was fenced. The fleet's machine was saturated after outages, so these runs say nothing about latency.
-- Open, in the report only: if a second power loss ends a node before it has caught up, `catch_up_ms` is "never" and not `null`.
+- Fixed by ad247c2, in the report only: if a second power loss ended a node before it had caught up, `catch_up_ms` was "never" and not `null`.
 
 ### Other promises
 
