@@ -65,7 +65,9 @@ did not fall, but only 3 of the 13 remaining lags begin with a split. The others
 **That case cannot be closed for free.** An honest seat with a raised watermark and 14 dead seats look exactly like a Byzantine claim and a
 validator that is cut off. The first needs a recovery, and the second is harmed by one. Waiting 24 s, or 6 s, whenever unreachable seats could
 complete the quorum failed the test of the first case, `split_of_one_needed_seat_is_recovered_after_the_timeout`. So only a
-recent loss is waited for.
+recent loss is waited for. That still has a price, which the independent review measured: with a real split and a seat that has
+just fallen silent, the longest gap is 8.25 s instead of 3.0 s. I kept the rule, because that case already breaks P4's lag bound and
+needs a split, whereas one colluder can fake a split whenever a needed validator is cut off.
 
 In seed 82508 a node without a seat took a colluder's recovery block on a lost branch for its head. A recovery block now counts
 as the head only once honest seats have agreed on it. The simulator still checks the height of every honest proposal.
