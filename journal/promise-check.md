@@ -2,6 +2,78 @@
 
 An independent check of [the promises](../docs/promises.md), by a model that wrote none of the product or the checker.
 
+## Result on ecb12d8
+
+A further model, which also wrote none of the product, made seven runs of the final product code on one machine. **Both checkers passed all
+seven.** No run exceeded a lag of 3 or left a transfer unresolved. The runs cover 30 minutes 20 seconds and 5.5 million transfers. None was
+repeated or shortened. P4 keeps two known exceptions, which no run reached; see the review below.
+
+| seed | epoch, seconds, gap | mean load | CPU steal | faults | handoffs | longest resume | `bench` | checker |
+|--:|---|--:|--:|--:|--:|--:|---|---|
+| 5928 | 40, 270, 4 | 33 | 0% | 27 | 5 | 0.99 s | pass | pass |
+| 7794 | 40, 220, restarts during partitions | 46 | 1% | 14 | 4 | 1.28 s | pass | pass |
+| 4994 | 60, 270, 6; votes 200 ms late | 31 | 3% | 25 | 4 | 1.50 s | pass | pass |
+| 30500 | 60, 250, rolling restart | 17 | 2% | 45 | 5 | | pass | pass |
+| 12572, new | 40, 270, 4 | 29 | 0% | 28 | 6 | 1.05 s | pass | pass |
+| 11222, new | 60, 270, 6 | 34 | 1% | 23 | 4 | 0.88 s | pass | pass |
+| 13563, new | 40, 270, 6 | 39 | 1% | 25 | 6 | 1.07 s | pass | pass |
+
+The 187 faults were 25 partitions, 22 restarts of everyone, 12 pauses, 16 wipes, the 45 restarts of the rolling restart, and 67 kills: 27 of
+validators, 9 of a gateway, 21 of a terminal and 10 of the bridge.
+
+- The seven restarts of everyone during a partition (seed 7794) resumed after 0.80 to 1.28 s.
+- **The machine was quieter than in the runs on a17aa2e**, whose mean load was 35 to 67, so the times show no gain of the code. The Python checker
+  judged the previous run during the first 90 s of each, at the lowest priority.
+- Four of 47 quorum losses have no resume time: the next loss followed three within 0.5 s, and one lasted until the end of its run.
+- P4 applied for 48 to 70% of each run's time, and for 98% of the rolling restart. That had a p99 of 1,954 ms. In the other runs, which include
+  outages, the p99 was 15.9 to 27.2 s, and `bench` warned in five that the fleet was a bottleneck.
+
+Not checked on ecb12d8: a machine with high steal, latency on separate machines, F2, F3 at 300 blocks, a wiped node with 10 million accounts, a second
+process with one key, the frozen bridge, pruning, slow clients, new simulator seeds, the unit tests, and Byzantine validators in real processes.
+No run was designed to reach a split of the votes, a silent sync peer or one sender's burst. The check used a supplied release build and did not rebuild it.
+
+### Review of a17aa2e to ecb12d8
+
+No change was found to weaken P1, P2, P3, P5 or a bound on memory. The four changes affect only timing. No assertion or limit was loosened,
+and the Python checker is unchanged. **P4 is still not met in two documented cases**: the 8.25 s gap after a split of the votes, which the
+review of a17aa2e measured, and the open seeds of the simulator. The rest of this review is from reading, except where it says otherwise.
+
+| change | what remains | new test |
+|---|---|---|
+| A fall of the reachable stake delays a recovery to 6 s, not 24 s | 6 s exceeds P4's 3 s. [promises.md](../docs/promises.md) now lists it. | none |
+| A proposer waits for a missing held block only without the previous slot's certificate | One seat's false report still costs 200 ms in each such slot. | yes |
+| A sync asks no peer for batches that lost the range | A silent peer later in the list still costs 1.5 s. | none |
+| One sender gets half of a gateway's rate during a stall and its recovery | A sender's first 2,000 transfers bypass that share, and delay others by up to 2 s during a stall. Two busy senders take the whole rate, and with three the shared queue grows again. A lone sender's rate is halved, to 500/s during a stall. | yes, one sender |
+
+- **Six more simulator seeds are open**, seven in all, with limits of 50 to 400 ms. None came from the seeds that must pass, and the old limit is
+  unchanged. Replayed on ecb12d8, all seven fail P4's 3 s. All have votes 200 ms late, and four stall at genesis.
+- **promises.md dropped two exceptions to P4**: a restart of everyone during a partition, and a backlog on a busy machine. The runs on a17aa2e and
+  ecb12d8 support that at up to 3% steal. The earlier misses came at a higher load or steal, and these runs do not cover that.
+- [architecture.md](../docs/architecture.md#recovery-from-a-stall) says that one sender gets at most half, and that waiting transfers count as the
+  gateway's backlog. The first omits the 2,000. The second excludes those that a sender's own rate delays, which have separate limits: 100,000 per
+  sender and 400,000 in all.
+
+### Separate machines
+
+Another independent model made one run of 330 s on ecb12d8, with seed 32486, drawn beforehand: 45 seats, 3,000 transfers/s and 40-block epochs.
+Each of the 65 nodes had its own 2-core virtual machine, with its disk capped at 500 operations per second. The payers and the fleet shared a
+4-core one.
+
+**Both checkers passed.** No transfer that was reported final was lost, none of 35,329 signed statements conflicted, and the lag was at most 3.
+None of 990,418 transfers was unresolved, and no node was fenced. The run had 7 handoffs. Finality resumed after 0.1 to 0.9 s, or up to 1.0 s
+from the first link that returned.
+
+| fault | count | cases |
+|---|--:|---|
+| power loss of everything | 6 | two at a handoff; three during a partition without a quorum, one of those at a handoff; one mid-epoch |
+| power loss of one validator | 4 | one at a handoff; one validator had no seat |
+| partition | 5 | one cut off only validators without a seat |
+
+- Without a partition, the next final block came 3.7 to 4.5 s after the median node had loaded its state.
+- Four of the seven handoffs swapped no seat. The cause was not investigated.
+- Submit to verified had a p99 of 34.4 s and a maximum of 52.7 s, with a longest outage of 28.6 s. The fleet's machine was saturated, so the run
+  says nothing about latency.
+
 ## Result on a17aa2e
 
 A third model, which also wrote none of the product, made seven runs on one machine. **Both checkers passed all seven**, including the
@@ -47,7 +119,7 @@ unit tests' cluster, with seven seats and 40 ms links.
 3. **A silent peer cost a sync 2 s per range, not 500 ms**, because it was still asked for the first block's batches.
 4. **One sender's burst delayed all others during a stall and its recovery**, because they share one queue and one rate.
 
-The last two were found by reading. ecb12d8 addresses both; that was read and not run. Also by reading: a gateway whose clock is about 2 s
+The last two were found by reading. ecb12d8 addresses both; [its fault runs](#result-on-ecb12d8) target neither. Also by reading: a gateway whose clock is about 2 s
 ahead counts finality as stalled, and batches only 1,000 transfers/s.
 
 - **Fencing.** A starting validator now acks, locks and announces during its last query. Votes, commit votes and proposals still need the
@@ -72,7 +144,7 @@ On a `devnet` cluster with four seats and 150 ms slots, without load:
 - **F3.** A validator that restarted 305 blocks behind was ready after 362 ms. A payment then became final with a quorum that needed its votes.
 - **A second process with one vote key** signed nothing, and the first was not fenced. One with the same directory was refused. No node logged conflicting statements.
 
-Not checked: fault runs on ecb12d8 or later, separate machines and power losses, a machine with high steal, F2, F3 at 300 blocks under load, a wiped
+Not checked on a17aa2e: separate machines and power losses, a machine with high steal, F2, F3 at 300 blocks under load, a wiped
 node with 10 million accounts, the frozen bridge, pruning, slow clients, new simulator seeds, and Byzantine validators in real processes.
 
 ## Result on bee3099
