@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use tilbury_fuzz::{CHAIN, LEDGERS, select_item};
-use tilbury_types::{Batch, BlockTemplate, MAX_TRANSACTION_SIZE, SeatIndex, encode};
+use tilbury_types::{Batch, BlockTemplate, MAX_TRANSACTION_SIZE, PROTOCOL_VERSION_1, SeatIndex, encode};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((ledger, bytes)) = select_item(&LEDGERS, input) else { return };
@@ -14,7 +14,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     assert!(batch.get_entries().iter().all(|entry| encode(entry.get_transaction()).len() <= MAX_TRANSACTION_SIZE));
 
     let (parent, slot) = (ledger.get_finalized_header().compute_id(), ledger.get_finalized_header().slot.next());
-    let template = BlockTemplate { parent, slot, source: parent, proposer: SeatIndex(0), attestations: Vec::new() };
+    let template = BlockTemplate {
+        protocol_version: PROTOCOL_VERSION_1,
+        parent,
+        slot,
+        source: parent,
+        proposer: SeatIndex(0),
+        attestations: Vec::new(),
+    };
     let batches = [Arc::new(batch)];
     let (block, executed) = ledger.clone().build_block(template, Vec::new(), &batches).unwrap();
     let mut follower = ledger.clone();

@@ -3,7 +3,7 @@
 #![no_main]
 
 use tilbury_fuzz::{CHAIN, LEDGERS, decode_canonically, select_item};
-use tilbury_types::{Block, BlockTemplate, Header};
+use tilbury_types::{Block, BlockTemplate, Header, PROTOCOL_VERSION_1};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((ledger, bytes)) = select_item(&LEDGERS[..CHAIN.blocks.len()], input) else { return };
@@ -22,7 +22,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut operations = block.body.operations;
     operations.retain(|operation| operation.to_signed_statements().iter().all(is_ordered));
     let Header { slot, source, proposer, .. } = block.header;
-    let template = BlockTemplate { parent, slot, source, proposer, attestations: block.attestations };
+    let template = BlockTemplate {
+        protocol_version: PROTOCOL_VERSION_1,
+        parent,
+        slot,
+        source,
+        proposer,
+        attestations: block.attestations,
+    };
     if let Ok((_, executed)) = ledger.build_block(template, operations, batches) {
         ledger.finalize(&executed.id.hash).unwrap();
     }

@@ -100,7 +100,9 @@ impl From<TransactionError> for ApiError {
     fn from(error: TransactionError) -> Self {
         let code = match error {
             TransactionError::ForeignChain(_) => ErrorCode::ForeignChain,
-            TransactionError::InvalidLane(_) | TransactionError::AddressTooLong(_) => ErrorCode::InvalidTransaction,
+            TransactionError::InvalidLane(_)
+            | TransactionError::AddressTooLong(_)
+            | TransactionError::SmallOrderKey(_) => ErrorCode::InvalidTransaction,
             TransactionError::InvalidSignature => ErrorCode::InvalidSignature,
             TransactionError::Expired { .. } => ErrorCode::Expired,
             TransactionError::ValidityTooLong { .. } => ErrorCode::ValidityTooLong,

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{
     Attestation, Block, BlockId, BlockTemplate, BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, FinalityProof,
-    Genesis, Hash, Header, Height, NetworkKey, Operation, Slot, ValidatorSet, ValidatorSetError,
+    FinalizedTip, Genesis, Hash, Height, NetworkKey, Operation, Slot, ValidatorSet,
 };
 
 use crate::{AckCertificate, BlsScheme, Message, SignatureScheme, SignerState};
@@ -56,44 +55,6 @@ impl Config {
             signature_scheme: Arc::new(BlsScheme),
             ack_policy: AckPolicy::default(),
         }
-    }
-}
-
-/// The finalized block, which the driver has verified, executed and stored.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct FinalizedTip {
-    /// Its header.
-    pub header: Header,
-    /// The proof that `header` is final, with a direct-child certificate. `None` for the genesis block.
-    pub proof: Option<FinalityProof>,
-    /// The history tree of its ancestors. Its root is `header.history_root`.
-    pub history: MerkleFrontier,
-    /// The set of the open term, which a child's `validator_set_hash` names.
-    pub child_validator_set: Arc<ValidatorSet>,
-    /// The set of the term before the open term. `None` in term 0.
-    pub previous_validator_set: Option<Arc<ValidatorSet>>,
-    /// The set that a child's `elected_set_hash` names.
-    pub child_elected_set: Arc<ValidatorSet>,
-    /// The root of the open term. If `None`, the node does not sign that term's checkpoint.
-    pub root_header: Option<Header>,
-}
-
-impl FinalizedTip {
-    /// Returns the tip of a chain without blocks.
-    ///
-    /// # Errors
-    /// Returns [`ValidatorSetError`] if the seated validators of `genesis` are not a valid set.
-    pub fn from_genesis(genesis: &Genesis) -> Result<Self, ValidatorSetError> {
-        let (header, validator_set) = (genesis.build_header(), Arc::new(genesis.build_validator_set()?));
-        Ok(Self {
-            root_header: Some(header.clone()),
-            header,
-            proof: None,
-            history: MerkleFrontier::default(),
-            child_validator_set: validator_set.clone(),
-            previous_validator_set: None,
-            child_elected_set: validator_set,
-        })
     }
 }
 

@@ -30,3 +30,4 @@ pub use schedule::*;
 pub use signature_scheme::*;
 pub use signer::*;
 pub use status::*;
+pub use tilbury_types::FinalizedTip;

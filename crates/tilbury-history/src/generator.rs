@@ -13,8 +13,8 @@ use tilbury_node::{ChainWriter, StorageSection};
 use tilbury_types::{
     Action, Allocation, Attestation, Batch, BatchEntry, Block, BlockId, BlockTemplate, BlsSignature, ChainId,
     ChainParameters, Checkpoint, CheckpointSignature, FinalityCertificate, FinalityProof, Genesis, Height,
-    MAX_BLOCK_OPERATION_COUNT, Operation, QuorumSignature, SeatIndex, SignerBitmap, Slot, Statement, Term, Transaction,
-    ValidatorSet, Vote,
+    MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_1, QuorumSignature, SeatIndex, SignerBitmap, Slot,
+    Statement, Term, Transaction, ValidatorSet, Vote,
 };
 
 use crate::Churn;
@@ -147,7 +147,14 @@ impl Generator {
         let operations = if root_distance == CHECKPOINT_OFFSET { self.sign_checkpoint() } else { Vec::new() };
         let proposer = rank_proposers(slot, self.parameters.seat_count.into()).next().context("the set is empty")?;
         let attestations = std::mem::take(&mut self.unrecorded_attestations);
-        let template = BlockTemplate { parent, slot, source: parent, proposer, attestations };
+        let template = BlockTemplate {
+            protocol_version: PROTOCOL_VERSION_1,
+            parent,
+            slot,
+            source: parent,
+            proposer,
+            attestations,
+        };
         let (block, executed) = self.ledger.build_block(template, operations, batches.as_slice())?;
         if height == self.parameters.get_last_height(term) {
             self.checkpoint = Checkpoint::from_root(term.next(), &block.header);

@@ -21,7 +21,7 @@ use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_keyless_addr
 use tilbury_ledger::{Ledger, write_allocations};
 use tilbury_types::{
     Action, Amount, Authorization, Batch, BatchEntry, BlockTemplate, ChainId, Ed25519Signature, Genesis, Lane,
-    Reference, SeatIndex, ShortBytes, Slot, Transaction, TransactionBody, Transfer,
+    PROTOCOL_VERSION_1, Reference, SeatIndex, ShortBytes, Slot, Transaction, TransactionBody, Transfer,
 };
 
 #[global_allocator]
@@ -133,7 +133,14 @@ fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, tim
         let batches =
             generate_batches(arguments, &chain_id, genesis.parameters.get_slot_start_ms(slot), &mut random_source)?;
         let parent = ids[ids.len() - 1];
-        let template = BlockTemplate { parent, slot, source: parent, proposer: SeatIndex(0), attestations: Vec::new() };
+        let template = BlockTemplate {
+            protocol_version: PROTOCOL_VERSION_1,
+            parent,
+            slot,
+            source: parent,
+            proposer: SeatIndex(0),
+            attestations: Vec::new(),
+        };
         let (_, executed) =
             timings.measure_stage("execute", || ledger.build_block(template, Vec::new(), &batches))??;
         ensure!(executed.receipts.iter().filter_map(|receipt| receipt.get_payment()).count() == arguments.transfers);

@@ -1,8 +1,17 @@
 //! Errors of genesis loading and block execution.
 
-use tilbury_types::{Address, Amount, AssetId, BlockStructureError, GenesisError, Hash, SeatIndex, Slot};
+use tilbury_types::{
+    Address, Amount, AssetId, BlockStructureError, BlsPublicKey, GenesisError, Hash, LagRuleError,
+    MAX_BLOCK_OPERATION_COUNT, MAX_SEAT_COUNT, SeatIndex, Slot,
+};
 
-use crate::{AllocationsError, MAX_UNFINALIZED_BLOCK_COUNT};
+use crate::AllocationsError;
+
+/// Maximum number of executed blocks that are not final.
+pub const MAX_UNFINALIZED_BLOCK_COUNT: usize = 4096;
+/// Maximum number of vote keys, with repetitions, in the operations of a version 2 block. The largest evidence fits,
+/// together with a full list of other operations.
+pub const MAX_OPERATION_KEY_COUNT: usize = 2 * MAX_SEAT_COUNT as usize + MAX_BLOCK_OPERATION_COUNT;
 
 /// The ledger refuses a genesis document or a block. Its state is unchanged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,6 +77,15 @@ pub enum LedgerError {
     /// The proposer is not a seat of the block's term.
     #[error("proposer {0} is not a seat of the validator set")]
     UnknownProposer(SeatIndex),
+    /// A version 2 block breaks the lag rule.
+    #[error(transparent)]
+    LagRule(#[from] LagRuleError),
+    /// The operations of a version 2 block name too many keys.
+    #[error("operations name {0} vote keys, above the limit of {MAX_OPERATION_KEY_COUNT}")]
+    TooManyOperationKeys(usize),
+    /// An operation of a version 2 block names a key that no candidate has registered.
+    #[error("an operation names vote key {0}, which is not registered")]
+    UnregisteredOperationKey(BlsPublicKey),
     /// A header field differs from the value that the chain determines.
     #[error("header field {0} differs from the value that execution derives")]
     HeaderMismatch(&'static str),

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{
-    Action, Address, Amount, AssetId, Attestation, Batch, BatchEntry, BlockId, Header, Lane, Operation, Receipt,
-    ReceiptDetail, ResultCode, STAKING_ASSET, StakingAction, Transfer, ValidatorSet,
+    Action, Address, Amount, AssetId, Attestation, Batch, BatchEntry, BlockId, Header, Lane, Operation,
+    PROTOCOL_VERSION_2, Receipt, ReceiptDetail, ResultCode, STAKING_ASSET, StakingAction, Transfer, ValidatorSet,
+    is_single_use_salt,
 };
 
 use crate::account::Account;
@@ -62,6 +63,8 @@ pub(crate) fn execute_block(
     let entries: Vec<&BatchEntry> = batches.iter().flat_map(|batch| batch.get_entries()).collect();
     let mut executor = Executor {
         parent,
+        replay_sets,
+        is_version_2: header.protocol_version >= PROTOCOL_VERSION_2,
         time_ms: parent.chain.parameters.get_slot_start_ms(header.slot),
         accounts: AccountCache::new(&parent.accounts, 2 * entries.len()),
         executed_ids: ReplaySetBuilder::with_capacity(entries.len()),
@@ -71,7 +74,7 @@ pub(crate) fn execute_block(
     };
     let applied_operations = operations.iter().filter(|operation| executor.apply_operation(operation));
     let applied_operations = applied_operations.cloned().collect();
-    let receipts = executor.execute_transactions(&entries, replay_sets);
+    let receipts = executor.execute_transactions(&entries);
     let receipt_tree = build_receipt_tree(&receipts);
     header.receipts_root = receipt_tree.compute_root();
 
@@ -101,7 +104,7 @@ fn build_receipt_tree(receipts: &[Receipt]) -> MerkleTree {
 
 /// What execution needs to know about a transaction, as far as that does not depend on the rest of the block.
 struct PreparedEntry<'a> {
-    /// `None` if the transaction is outside its validity window or an ancestor executed it.
+    /// `None` if the transaction is outside its validity window, an ancestor executed it, or it names a small-order key.
     replay_key: Option<ReplayKey>,
     /// The sender and the recipient, with their table hashes. The recipient of a staking action is its sender.
     parties: [(Address, u64); 2],
@@ -112,7 +115,7 @@ struct PreparedEntry<'a> {
 /// A transfer's values are copied, so that the sequential part of execution does not wait for the batches' memory.
 #[derive(Clone, Copy)]
 enum PreparedAction<'a> {
-    Transfer { asset: AssetId, amount: Amount, lane: Lane },
+    Transfer { asset: AssetId, amount: Amount, lane: Lane, has_single_use_salt: bool },
     Staking(&'a StakingAction),
 }
 
@@ -142,6 +145,8 @@ impl Outcome<'_> {
 
 struct Executor<'a> {
     parent: &'a State,
+    replay_sets: &'a [&'a ReplaySet],
+    is_version_2: bool,
     time_ms: u64,
     accounts: AccountCache<'a>,
     executed_ids: ReplaySetBuilder,
@@ -159,8 +164,8 @@ impl Executor<'_> {
         true
     }
 
-    fn execute_transactions(&mut self, entries: &[&BatchEntry], replay_sets: &[&ReplaySet]) -> Vec<Receipt> {
-        let prepared = map_chunks(entries, 1, |entries| self.prepare_entry(entries[0], replay_sets));
+    fn execute_transactions(&mut self, entries: &[&BatchEntry]) -> Vec<Receipt> {
+        let prepared = map_chunks(entries, 1, |entries| self.prepare_entry(entries[0]));
         let indices = self.accounts.load_accounts(prepared.iter().flat_map(|entry| entry.parties));
         let mut outcomes = Vec::with_capacity(entries.len());
         for ((entry, prepared), parties) in entries.iter().zip(&prepared).zip(indices.as_chunks().0) {
@@ -174,23 +179,29 @@ impl Executor<'_> {
         map_chunks(&outcomes, 1, |outcomes| outcomes[0].to_receipt())
     }
 
-    fn prepare_entry<'a>(&self, entry: &'a BatchEntry, replay_sets: &[&ReplaySet]) -> PreparedEntry<'a> {
+    fn prepare_entry<'a>(&self, entry: &'a BatchEntry) -> PreparedEntry<'a> {
         let body = &entry.get_transaction().body;
         let (recipient, action) = match &body.action {
             &Action::Transfer(Transfer { recipient, asset, amount, lane, .. }) => {
-                (recipient, PreparedAction::Transfer { asset, amount, lane })
+                let has_single_use_salt = self.is_version_2 && is_single_use_salt(body.salt);
+                (recipient, PreparedAction::Transfer { asset, amount, lane, has_single_use_salt })
             }
             Action::Staking(action) => (body.sender, PreparedAction::Staking(action)),
         };
         let key = ReplayKey::new(entry.get_id(), body.valid_until_ms);
-        let is_executable =
-            body.check_window(self.time_ms).is_ok() && !replay_sets.iter().any(|set| set.contains(&key));
+        let is_executable = body.check_window(self.time_ms).is_ok()
+            && (!self.is_version_2 || body.check_keys().is_ok())
+            && !self.is_in_ancestor(&key);
         PreparedEntry {
             replay_key: is_executable.then_some(key),
             parties: [body.sender, recipient].map(|address| (address, self.accounts.hash_address(&address))),
             fee_asset: body.action.get_fee_asset(),
             action,
         }
+    }
+
+    fn is_in_ancestor(&self, key: &ReplayKey) -> bool {
+        self.replay_sets.iter().any(|set| set.contains(key))
     }
 
     /// Returns the outcome of `entry`, or `None` if its sender cannot pay the fee.
@@ -203,7 +214,16 @@ impl Executor<'_> {
         let fee = self.charge_fee(sender, prepared.fee_asset)?;
         let outgoing_sequence = self.accounts.modify_account(sender).increment_outgoing_sequence();
         let result = match prepared.action {
-            PreparedAction::Transfer { asset, amount, lane } => self.execute_transfer(parties, asset, amount, lane),
+            PreparedAction::Transfer { asset, amount, lane, has_single_use_salt: false } => {
+                self.execute_transfer(parties, asset, amount, lane)
+            }
+            PreparedAction::Transfer { asset, amount, lane, has_single_use_salt: true } => {
+                self.check_salt(entry).and_then(|salt_key| {
+                    let incoming_sequence = self.execute_transfer(parties, asset, amount, lane)?;
+                    self.executed_ids.insert(salt_key);
+                    Ok(incoming_sequence)
+                })
+            }
             PreparedAction::Staking(action) => {
                 let (sender, action_counts) = (self.accounts.modify_account(sender), &mut self.action_counts);
                 let context = ActionContext { sender, time_ms: self.time_ms, action_counts };
@@ -211,6 +231,14 @@ impl Executor<'_> {
             }
         };
         Some(Outcome { entry, outgoing_sequence, fee, result })
+    }
+
+    /// Returns the key that marks the single-use salt of `entry` as used, unless it is used already.
+    fn check_salt(&self, entry: &BatchEntry) -> Result<ReplayKey, ResultCode> {
+        let body = &entry.get_transaction().body;
+        let new_key = ReplayKey::from_salt(&body.sender, body.salt, self.time_ms);
+        let is_used = |key: ReplayKey| self.executed_ids.contains(&key) || self.is_in_ancestor(&key);
+        if new_key.iterate_salt_buckets(self.time_ms).any(is_used) { Err(ResultCode::SALT_USED) } else { Ok(new_key) }
     }
 
     /// Moves the fee of `asset` from `sender` to the fee pool, or returns `None` and changes nothing.

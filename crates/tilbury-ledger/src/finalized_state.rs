@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::StatePath;
-use tilbury_types::{AccountRecord, Address, Amount, Header, Operation, STAKING_ASSET, ValidatorSet};
+use tilbury_types::{
+    AccountRecord, Address, Amount, FinalityProof, FinalizedTip, Header, LagState, Operation, STAKING_ASSET,
+    ValidatorSet,
+};
 
 use crate::account::Account;
 use crate::state::State;
@@ -40,6 +43,25 @@ impl FinalizedState {
     /// Returns the root of the open term, which is the term of the finalized block's child.
     pub fn get_root_header(&self) -> &Header {
         self.state.staking.get_root_header()
+    }
+
+    /// Returns what the lag rule reads of the finalized branch.
+    pub fn get_lag_state(&self) -> LagState {
+        self.state.lag_state.unwrap_or_default()
+    }
+
+    /// Returns the tip for consensus. `proof` shows that the finalized block is final, unless that is the genesis block.
+    pub fn to_tip(&self, proof: Option<FinalityProof>) -> FinalizedTip {
+        FinalizedTip {
+            header: self.get_header().clone(),
+            proof,
+            history: self.get_history().clone(),
+            child_validator_set: Arc::clone(self.get_child_validator_set()),
+            previous_validator_set: self.get_previous_validator_set().cloned(),
+            child_elected_set: Arc::clone(self.get_child_elected_set()),
+            root_header: Some(self.get_root_header().clone()),
+            lag_state: self.get_lag_state(),
+        }
     }
 
     /// Returns the set of the open term.

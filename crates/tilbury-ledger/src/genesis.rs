@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use tilbury_types::merkle::MerkleFrontier;
-use tilbury_types::{Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, STAKING_ASSET};
+use tilbury_types::{
+    Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, LagState, STAKING_ASSET,
+    to_version_2_allocations_hash,
+};
 
 use crate::account::Account;
 use crate::replay::ReplayDigests;
@@ -29,7 +32,8 @@ pub(crate) fn build_genesis_state(
         return Err(GenesisError::AssetCount(0).into());
     }
     let mut accounts = Tree::default();
-    for partition in partition_allocations(genesis, allocation_count, allocations)? {
+    let (partitions, lag_state) = partition_allocations(genesis, allocation_count, allocations)?;
+    for partition in partitions {
         accounts.load_sorted(&build_accounts(partition)?, allocation_count.into());
     }
     let (chain, header) = (Chain::from_genesis(genesis), genesis.build_header());
@@ -40,6 +44,7 @@ pub(crate) fn build_genesis_state(
         fee_pools: vec![Amount(0); genesis.assets.len()],
         staking: Staking::from_genesis(Arc::clone(&chain), genesis, &header)?,
         replay_digests: ReplayDigests::default(),
+        lag_state,
         cache: StateCache::default(),
         chain,
         header,
@@ -50,11 +55,13 @@ pub(crate) fn build_genesis_state(
 type AllocatedAccount = (Located<Account>, AssetId);
 
 /// Checks the hash and the supplies of `allocations`, and groups the non-zero ones into ascending ranges of paths.
+///
+/// It also returns the initial lag state, which depends on the protocol version that the hash commits to.
 fn partition_allocations(
     genesis: &Genesis,
     allocation_count: u32,
     allocations: impl Iterator<Item = Result<Allocation, AllocationsError>>,
-) -> Result<Vec<Vec<AllocatedAccount>>, LedgerError> {
+) -> Result<(Vec<Vec<AllocatedAccount>>, Option<LagState>), LedgerError> {
     let partition_count = if allocation_count < MIN_PARTITIONED_ALLOCATION_COUNT { 1 } else { 256 };
     // The allocator would retain the buffers that growing partitions leave behind. Paths are uniformly distributed.
     let mean_length = allocation_count.min(MAX_RESERVED_ALLOCATION_COUNT) as usize / partition_count;
@@ -75,7 +82,8 @@ fn partition_allocations(
         }
     }
     let (expected, actual) = (genesis.allocations_hash, hasher.finalize());
-    if actual != expected {
+    let lag_state = (to_version_2_allocations_hash(&actual) == expected).then_some(LagState::NEW_CHAIN);
+    if lag_state.is_none() && actual != expected {
         return Err(LedgerError::AllocationsHashMismatch { expected, actual });
     }
     for ((asset, record), total) in (0..=u16::MAX).map(AssetId).zip(&genesis.assets).zip(totals) {
@@ -83,7 +91,7 @@ fn partition_allocations(
             return Err(LedgerError::SupplyMismatch { asset, supply: record.supply, total });
         }
     }
-    Ok(partitions)
+    Ok((partitions, lag_state))
 }
 
 /// Sorts `partition` by path and merges the allocations of each account.

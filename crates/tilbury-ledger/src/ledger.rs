@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::Arc;
 
-use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
+use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::StatePath;
 use tilbury_types::{
     AccountRecord, Address, Allocation, Batch, Block, BlockTemplate, BlsSignature, Body, Genesis, Hash, Header,
-    MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION, ValidatorSet, compute_attestations_root, encode,
+    LagState, MAX_BLOCK_OPERATION_COUNT, Operation, ValidatorSet, compute_attestations_root,
 };
 
 use crate::account::Account;
@@ -19,16 +19,13 @@ use crate::replay::ReplaySet;
 use crate::snapshot::read_snapshot;
 use crate::state::{State, StateCache};
 use crate::tree::Located;
-use crate::{
-    AllocationReader, ExecutedBlock, FinalizedState, LedgerError, OperationRejection, Snapshot, SnapshotError,
-    StakingView,
+use crate::validation::{
+    check_chosen_fields, check_derived_fields, check_operation_keys, check_version_rules, derive_header,
 };
-
-/// Maximum number of executed blocks that are not final.
-pub const MAX_UNFINALIZED_BLOCK_COUNT: usize = 4096;
-/// Maximum encoded size of the operations that a proposer selects. Evidence can name 1,024 keys, and a block must fit
-/// in one consensus message of 1 MiB.
-const MAX_SELECTED_OPERATIONS_SIZE: usize = 512 << 10;
+use crate::{
+    AllocationReader, ExecutedBlock, FinalizedState, LedgerError, MAX_OPERATION_KEY_COUNT, MAX_UNFINALIZED_BLOCK_COUNT,
+    OperationRejection, Snapshot, SnapshotError, StakingView,
+};
 
 #[derive(Clone, Debug)]
 struct UnfinalizedBlock {
@@ -113,11 +110,12 @@ impl Ledger {
         operations: Vec<Operation>,
         batches: &[Arc<Batch>],
     ) -> Result<(Block, Arc<ExecutedBlock>), LedgerError> {
-        let BlockTemplate { parent, slot, source, proposer, attestations } = template;
+        let BlockTemplate { protocol_version, parent, slot, source, proposer, attestations } = template;
         let parent = self.prepare_state(&parent.hash)?;
         let body = Body { batch_digests: batches.iter().map(|batch| batch.get_digest()).collect(), operations };
         let (body_root, attestations_root) = (body.compute_root(), compute_attestations_root(&attestations));
-        let chosen = Header { slot, source, proposer, body_root, attestations_root, ..parent.header.clone() };
+        let chosen =
+            Header { protocol_version, slot, source, proposer, body_root, attestations_root, ..parent.header.clone() };
         let (header, history) = derive_header(&parent, &chosen);
         let mut block = Block { header, attestations, body, proposer_signature: BlsSignature::ZERO };
         block.check_structure()?;
@@ -157,6 +155,7 @@ impl Ledger {
             return Err(LedgerError::TooManyUnfinalizedBlocks);
         }
         check_chosen_fields(parent, &block.header, batches)?;
+        let lag_state = check_version_rules(parent, block)?;
         let ancestor_ids = self.iterate_ancestors(&parent.id.hash).map(|ancestor| &ancestor.executed_ids);
         let replay_sets: Vec<_> = ancestor_ids.chain([&self.finalized_ids]).filter(|set| !set.is_empty()).collect();
         let Block { header, attestations, body, .. } = block;
@@ -171,6 +170,7 @@ impl Ledger {
             fee_pools,
             staking,
             replay_digests: parent.replay_digests.clone(),
+            lag_state,
             cache: StateCache::default(),
         });
         Ok(UnfinalizedBlock { executed: Arc::new(executed), executed_ids, state, pending_accounts: Some(accounts) })
@@ -260,8 +260,24 @@ impl Ledger {
         Some((Arc::clone(&staking.validator_set), Arc::clone(&staking.elected_set)))
     }
 
+    /// Returns what the lag rule reads of the branch that ends in `block_hash`.
+    pub fn get_lag_state(&self, block_hash: &Hash) -> Option<LagState> {
+        Some(self.find_state(block_hash)?.lag_state.unwrap_or_default())
+    }
+
+    /// Checks the keys that the operations of `block` name, as executing a version 2 block does. Call it before
+    /// verifying their signatures, because it bounds that work.
+    ///
+    /// # Errors
+    /// Returns [`LedgerError`] if the parent is unknown, or the keys are too many or not registered.
+    pub fn check_operation_keys(&self, block: &Block) -> Result<(), LedgerError> {
+        let parent_hash = block.header.parent_hash;
+        let parent = self.find_state(&parent_hash).ok_or(LedgerError::UnknownBlock(parent_hash))?;
+        check_operation_keys(parent, &block.body.operations)
+    }
+
     /// Returns the `candidates` that would each have an effect in one child of `parent_hash`, at most
-    /// [`MAX_BLOCK_OPERATION_COUNT`] and 512 KiB, the most urgent first. An unknown parent yields none.
+    /// [`MAX_BLOCK_OPERATION_COUNT`] with [`MAX_OPERATION_KEY_COUNT`] keys, the most urgent first. An unknown parent yields none.
     pub fn filter_operations(
         &self,
         parent_hash: &Hash,
@@ -271,12 +287,12 @@ impl Ledger {
         let (mut staking, time_ms) = (parent.staking.clone(), parent.get_time_ms());
         let mut candidates: Vec<_> = candidates.into_iter().collect();
         candidates.sort_by_cached_key(|operation| staking.get_operation_priority(operation));
-        let mut total_size = 0;
+        let mut total_key_count = 0;
         let effective = candidates.into_iter().filter(|operation| {
-            let size = encode(operation).len();
-            let is_selected = total_size + size <= MAX_SELECTED_OPERATIONS_SIZE
+            let key_count = operation.iterate_vote_keys().count();
+            let is_selected = total_key_count + key_count <= MAX_OPERATION_KEY_COUNT
                 && staking.apply_operation(operation, time_ms).is_ok();
-            total_size += if is_selected { size } else { 0 };
+            total_key_count += if is_selected { key_count } else { 0 };
             is_selected
         });
         effective.take(MAX_BLOCK_OPERATION_COUNT).collect()
@@ -321,54 +337,4 @@ impl Ledger {
     pub fn check_operation(&self, operation: &Operation) -> Result<(), OperationRejection> {
         self.finalized.check_operation(operation)
     }
-}
-
-/// Returns `chosen` with the fields that `parent` determines, and the history tree of that child.
-fn derive_header(parent: &State, chosen: &Header) -> (Header, MerkleFrontier) {
-    let mut history = parent.history.clone();
-    history.append(hash_history_leaf(&parent.id.hash));
-    let header = Header {
-        protocol_version: PROTOCOL_VERSION,
-        height: parent.id.height.next(),
-        parent_hash: parent.id.hash,
-        state_root: parent.compute_root(),
-        history_root: history.compute_root(),
-        validator_set_hash: parent.staking.validator_set.get_hash(),
-        elected_set_hash: parent.staking.elected_set.get_hash(),
-        extension_hash: Hash::ZERO,
-        ..*chosen
-    };
-    (header, history)
-}
-
-fn check_derived_fields(header: &Header, expected: &Header) -> Result<(), LedgerError> {
-    let comparisons = [
-        ("protocol_version", header.protocol_version == expected.protocol_version),
-        ("height", header.height == expected.height),
-        ("receipts_root", header.receipts_root == expected.receipts_root),
-        ("state_root", header.state_root == expected.state_root),
-        ("history_root", header.history_root == expected.history_root),
-        ("validator_set_hash", header.validator_set_hash == expected.validator_set_hash),
-        ("elected_set_hash", header.elected_set_hash == expected.elected_set_hash),
-        ("extension_hash", header.extension_hash == expected.extension_hash),
-    ];
-    match comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
-        Some((field_name, _)) => Err(LedgerError::HeaderMismatch(field_name)),
-        None => Ok(()),
-    }
-}
-
-fn check_chosen_fields(parent: &State, header: &Header, batches: &[Arc<Batch>]) -> Result<(), LedgerError> {
-    if header.slot <= parent.header.slot {
-        return Err(LedgerError::SlotNotIncreasing { slot: header.slot, parent_slot: parent.header.slot });
-    }
-    if parent.staking.validator_set.get_seat(header.proposer).is_none() {
-        return Err(LedgerError::UnknownProposer(header.proposer));
-    }
-    let count = batches.iter().map(|batch| batch.get_entries().len()).sum();
-    let limit = parent.chain.parameters.max_block_transaction_count;
-    if count > limit as usize {
-        return Err(LedgerError::TooManyTransactions { count, limit });
-    }
-    Ok(())
 }

@@ -24,13 +24,14 @@ mod snapshot;
 mod staking;
 mod state;
 mod tree;
+mod validation;
 mod view;
 
 pub use allocations::{AllocationReader, AllocationsError, read_allocations, write_allocations};
-pub use error::LedgerError;
+pub use error::{LedgerError, MAX_OPERATION_KEY_COUNT, MAX_UNFINALIZED_BLOCK_COUNT};
 pub use execution::ExecutedBlock;
 pub use finalized_state::FinalizedState;
-pub use ledger::{Ledger, MAX_UNFINALIZED_BLOCK_COUNT};
+pub use ledger::Ledger;
 pub use snapshot::{Snapshot, SnapshotError};
 pub use staking::OperationRejection;
 pub use view::{CandidateView, StakingView, UnbondingView};

@@ -3,6 +3,8 @@
 //! IDs are grouped into buckets by the second in which they expire, and truncated to 128 bits. Every state commits to
 //! the buckets with [`ReplayDigests`]. The IDs themselves are in one [`ReplaySet`] for the finalized chain and one for
 //! each unfinalized block.
+//!
+//! A used single-use salt is an entry of the same window. Its expiry is rounded up, so that a lookup reads few buckets.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
@@ -10,7 +12,10 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashTable;
-use tilbury_types::{Domain, Hash, Hasher, TransactionId};
+use tilbury_types::{Address, Domain, Hash, Hasher, SINGLE_USE_SALT_LIFETIME_MS, TransactionId, hash_value};
+
+/// The expiry of a single-use salt is a multiple of this many seconds.
+const SALT_BUCKET_INTERVAL_S: u64 = 300;
 
 /// The first 16 bytes of a transaction ID.
 pub(crate) type IdPrefix = [u8; 16];
@@ -39,6 +44,20 @@ impl ReplayKey {
         let prefix = *id.0.first_chunk().expect("an ID is longer than its prefix");
         Self { expiry_second: get_second(valid_until_ms), prefix, table_hash: hash_prefix(&prefix) }
     }
+
+    /// Returns the key that a block with the timestamp `time_ms` records for the single-use `salt` of `sender`.
+    pub(crate) fn from_salt(sender: &Address, salt: u64, time_ms: u64) -> Self {
+        let id = TransactionId(hash_value(Domain::SingleUseSalt, &(sender, salt)).0);
+        let key = Self::new(&id, time_ms.saturating_add(SINGLE_USE_SALT_LIFETIME_MS));
+        Self { expiry_second: key.expiry_second.next_multiple_of(SALT_BUCKET_INTERVAL_S), ..key }
+    }
+
+    /// Iterates over the unexpired keys that blocks up to `time_ms` can have recorded for this key's salt.
+    pub(crate) fn iterate_salt_buckets(self, time_ms: u64) -> impl Iterator<Item = Self> {
+        let first_second = get_second(time_ms).next_multiple_of(SALT_BUCKET_INTERVAL_S);
+        let expiry_seconds = (first_second..=self.expiry_second).step_by(SALT_BUCKET_INTERVAL_S as usize);
+        expiry_seconds.map(move |expiry_second| Self { expiry_second, ..self })
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -66,7 +85,7 @@ impl Bucket {
     }
 }
 
-/// The transactions that one block has executed so far. Its one table never grows, unlike those of a [`ReplaySet`].
+/// The transactions that one block has executed so far. It has one table, unlike a [`ReplaySet`].
 pub(crate) struct ReplaySetBuilder {
     /// In execution order.
     keys: Vec<ReplayKey>,

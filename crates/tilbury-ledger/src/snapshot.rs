@@ -17,7 +17,8 @@ use crate::staking::Staking;
 use crate::state::{Chain, State, StateCache, SystemSummary};
 use crate::tree::{Leaf, Located, Tree, TreeDigest};
 
-const SNAPSHOT_FORMAT_VERSION: u16 = 1;
+/// Format 2 adds the lag state after the summary. A state without one is written in format 1.
+const MAX_SNAPSHOT_FORMAT_VERSION: u16 = 2;
 const BUFFER_SIZE: usize = 1 << 16;
 /// Maximum encoded size of a summary, a validator set or a proof.
 const MAX_VALUE_SIZE: u64 = 1 << 16;
@@ -30,7 +31,7 @@ const LEAF_CHUNK_LENGTH: u64 = 1 << 14;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
     /// The snapshot has another format version.
-    #[error("snapshot has format version {0}, expected {SNAPSHOT_FORMAT_VERSION}")]
+    #[error("snapshot has format version {0}, expected 1 to {MAX_SNAPSHOT_FORMAT_VERSION}")]
     FormatVersion(u16),
     /// Reading failed, or the stream is truncated or malformed.
     #[error("snapshot is truncated, malformed or unreadable: {0}")]
@@ -77,10 +78,7 @@ impl Snapshot {
     /// # Errors
     /// Returns [`SnapshotError`] if the stream is unreadable or has another format version.
     pub fn read_header(mut reader: impl Read) -> Result<Header, SnapshotError> {
-        match u16::deserialize_reader(&mut reader)? {
-            SNAPSHOT_FORMAT_VERSION => Ok(Header::deserialize_reader(&mut reader)?),
-            version => Err(SnapshotError::FormatVersion(version)),
-        }
+        Ok(read_version_and_header(&mut reader)?.1)
     }
 
     /// Writes the snapshot to `writer`, which need not be buffered. All nodes write the same bytes for one header.
@@ -90,14 +88,23 @@ impl Snapshot {
     pub fn write_to(&self, writer: impl Write) -> io::Result<()> {
         let ProvableState { header, state } = &*self.provable;
         let writer = &mut BufWriter::with_capacity(BUFFER_SIZE, writer);
-        (SNAPSHOT_FORMAT_VERSION, header, &state.header, &state.history).serialize(writer)?;
+        let format_version: u16 = if state.lag_state.is_some() { 2 } else { 1 };
+        (format_version, header, &state.header, &state.history).serialize(writer)?;
         (state.accounts.get_digest().root, state.build_summary()).serialize(writer)?;
+        state.lag_state.map_or(Ok(()), |lag_state| lag_state.serialize(writer))?;
         state.staking.write_snapshot(writer)?;
         write_tree(&state.accounts, writer)?;
         for (bucket, prefixes) in state.replay_digests.iter().zip(&self.replay_prefixes) {
             writer.write_all(prefixes[..bucket.id_count as usize].as_flattened())?;
         }
         writer.flush()
+    }
+}
+
+fn read_version_and_header(reader: &mut impl Read) -> Result<(u16, Header), SnapshotError> {
+    match u16::deserialize_reader(reader)? {
+        version @ 1..=MAX_SNAPSHOT_FORMAT_VERSION => Ok((version, Header::deserialize_reader(reader)?)),
+        version => Err(SnapshotError::FormatVersion(version)),
     }
 }
 
@@ -108,7 +115,7 @@ pub(crate) fn read_snapshot(
     trusted: &Header,
 ) -> Result<(State, ReplaySet), SnapshotError> {
     let reader = &mut BufReader::with_capacity(BUFFER_SIZE, reader);
-    let snapshot_header = Snapshot::read_header(&mut *reader)?;
+    let (format_version, snapshot_header) = read_version_and_header(reader)?;
     if snapshot_header != *trusted {
         return Err(SnapshotError::OtherBlock(snapshot_header.height));
     }
@@ -122,7 +129,9 @@ pub(crate) fn read_snapshot(
 
     let chain = Chain::from_genesis(genesis);
     let (accounts_root, summary): (Hash, SystemSummary) = read_value(reader)?;
-    check_section("summary", hash_state_root(&accounts_root, &summary.compute_hash()) == trusted.state_root)?;
+    let lag_state = (format_version >= 2).then(|| read_value(reader)).transpose()?;
+    let system_hash = summary.compute_hash(lag_state.as_ref());
+    check_section("summary", hash_state_root(&accounts_root, &system_hash) == trusted.state_root)?;
     check_section("chain ID", summary.chain_id == chain.id)?;
     let staking = Staking::read_snapshot(Arc::clone(&chain), summary.staking, reader)?;
     let accounts =
@@ -141,7 +150,8 @@ pub(crate) fn read_snapshot(
         return Err(SnapshotError::TrailingBytes);
     }
     let (fee_pools, cache) = (summary.fee_pools, StateCache::default());
-    Ok((State { chain, id, header, history, accounts, fee_pools, staking, replay_digests, cache }, executed_ids))
+    let state = State { chain, id, header, history, accounts, fee_pools, staking, replay_digests, lag_state, cache };
+    Ok((state, executed_ids))
 }
 
 pub(crate) fn check_section(section_name: &'static str, is_valid: bool) -> Result<(), SnapshotError> {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::hash_state_root;
 use tilbury_types::{
-    Address, Amount, AssetRecord, BlockId, ChainId, ChainParameters, Domain, Genesis, Hash, Header, hash_value,
+    Address, Amount, AssetRecord, BlockId, ChainId, ChainParameters, Domain, Genesis, Hash, Hasher, Header, LagState,
 };
 
 use crate::StakingView;
@@ -43,8 +43,12 @@ pub(crate) struct SystemSummary {
 }
 
 impl SystemSummary {
-    pub(crate) fn compute_hash(&self) -> Hash {
-        hash_value(Domain::SystemState, self)
+    /// Returns `system_hash`, which from protocol version 2 also covers `lag_state`.
+    pub(crate) fn compute_hash(&self, lag_state: Option<&LagState>) -> Hash {
+        let mut hasher = Hasher::new(Domain::SystemState);
+        hasher.update_value(self);
+        lag_state.inspect(|lag_state| hasher.update_value(lag_state));
+        hasher.finalize()
     }
 }
 
@@ -61,6 +65,8 @@ pub(crate) struct State {
     pub(crate) fee_pools: Vec<Amount>,
     pub(crate) staking: Staking,
     pub(crate) replay_digests: ReplayDigests,
+    /// `None` while a child may still be a version 1 block.
+    pub(crate) lag_state: Option<LagState>,
     pub(crate) cache: StateCache,
 }
 
@@ -88,7 +94,7 @@ impl State {
     }
 
     pub(crate) fn get_system_hash(&self) -> Hash {
-        *self.cache.system_hash.get_or_init(|| self.build_summary().compute_hash())
+        *self.cache.system_hash.get_or_init(|| self.build_summary().compute_hash(self.lag_state.as_ref()))
     }
 
     pub(crate) fn compute_root(&self) -> Hash {

@@ -93,14 +93,5 @@ pub(crate) fn finalize_in_ledger(ledger: &mut Ledger, id: BlockId) -> Result<(),
 /// Describes the finalized block of `ledger`, which must be stored and archived, to consensus.
 pub(crate) fn build_tip(context: &Context, ledger: &Ledger) -> Result<FinalizedTip, NodeError> {
     let state = ledger.get_finalized_state();
-    let header = state.get_header().clone();
-    Ok(FinalizedTip {
-        proof: context.stores.read_exact_proof(header.height)?,
-        history: state.get_history().clone(),
-        child_validator_set: state.get_child_validator_set().clone(),
-        previous_validator_set: state.get_previous_validator_set().cloned(),
-        child_elected_set: state.get_child_elected_set().clone(),
-        root_header: Some(state.get_root_header().clone()),
-        header,
-    })
+    Ok(state.to_tip(context.stores.read_exact_proof(state.get_header().height)?))
 }

@@ -8,8 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::hash::Hash;
 use crate::{Attestation, BlsSignature, Domain, Height, Operation, SeatIndex, Slot, Statement, hash_value};
 
-/// The protocol version that this code produces and executes.
-pub const PROTOCOL_VERSION: u16 = 1;
+/// The `protocol_version` of the genesis header and of the first release's blocks.
+pub const PROTOCOL_VERSION_1: u16 = 1;
+/// The `protocol_version` of blocks that rounds decide. `docs/ledger.md` lists the rules that it adds.
+pub const PROTOCOL_VERSION_2: u16 = 2;
 /// Maximum number of batches that a block names.
 pub const MAX_BLOCK_BATCH_COUNT: usize = 2048;
 /// Maximum number of operations in a block. This space is separate from the transaction limit.
@@ -108,6 +110,8 @@ pub fn compute_attestations_root(attestations: &[Attestation]) -> Hash {
 /// The fields of a new block that consensus chooses. The ledger derives the others.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockTemplate {
+    /// The header's `protocol_version`.
+    pub protocol_version: u16,
     /// The block to extend.
     pub parent: BlockId,
     /// The header's `slot`.

@@ -3,6 +3,7 @@
 use core::fmt;
 
 use ed25519_zebra::{Signature, SigningKey, VerificationKey};
+use hex_literal::hex;
 
 use crate::Address;
 
@@ -50,6 +51,27 @@ impl fmt::Debug for Ed25519SecretKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Ed25519SecretKey(for {})", self.get_address())
     }
+}
+
+/// The y coordinates of the eight points of small order, with the two non-canonical encodings that ZIP-215 accepts.
+const SMALL_ORDER_COORDINATES: [[u8; 32]; 7] = [
+    hex!("0000000000000000000000000000000000000000000000000000000000000000"),
+    hex!("0100000000000000000000000000000000000000000000000000000000000000"),
+    hex!("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"),
+    hex!("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a"),
+    hex!("ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"),
+    hex!("edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"),
+    hex!("eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f"),
+];
+
+/// Returns whether `public_key` encodes a point of small order. Under ZIP-215, anyone can sign for such a key.
+///
+/// It compares encodings, because decompressing the point would cost 3 µs per key.
+#[inline]
+pub fn is_small_order_key(public_key: &[u8; 32]) -> bool {
+    let mut coordinate = *public_key;
+    coordinate[31] &= 0x7f;
+    SMALL_ORDER_COORDINATES.contains(&coordinate)
 }
 
 impl Ed25519Signature {

@@ -11,9 +11,9 @@ use crate::merkle::{MerkleFrontier, MerkleTree};
 use crate::state::MAX_ASSET_COUNT;
 use crate::{
     Address, Amount, AssetId, AssetRecord, BlockId, BlsError, BlsSecretKey, Body, ChainId, ChainParameters, Domain,
-    Ed25519SecretKey, Ed25519Signature, Endpoint, Hash, Header, Height, MAX_ENDPOINT_ADDRESS_LENGTH, PROTOCOL_VERSION,
-    ParameterError, ProvenVoteKey, Registration, Seat, SeatIndex, Slot, Stake, ValidatorSet, ValidatorSetError,
-    compute_attestations_root, encode, hash_value,
+    Ed25519SecretKey, Ed25519Signature, Endpoint, Hash, Header, Height, MAX_ENDPOINT_ADDRESS_LENGTH,
+    PROTOCOL_VERSION_1, ParameterError, ProvenVoteKey, Registration, Seat, SeatIndex, Slot, Stake, ValidatorSet,
+    ValidatorSetError, compute_attestations_root, encode, hash_value,
 };
 
 /// The `format_version` of the genesis documents that this code reads and writes.
@@ -30,9 +30,16 @@ pub struct Allocation {
     pub amount: Amount,
 }
 
-/// Returns the `allocations_hash` of `allocations`.
+/// Returns the `allocations_hash` of `allocations` for a chain that starts with protocol version 1.
 pub fn compute_allocations_hash(allocations: &[Allocation]) -> Hash {
     hash_value(Domain::Allocations, allocations)
+}
+
+/// Converts a result of [`compute_allocations_hash`] to that of a chain that starts with protocol version 2.
+///
+/// Released verifiers refuse any other genesis format, so this field is where the chain ID commits to the version.
+pub fn to_version_2_allocations_hash(allocations_hash: &Hash) -> Hash {
+    hash_value(Domain::Version2Allocations, allocations_hash)
 }
 
 /// A candidate that is registered and bonded at genesis.
@@ -215,7 +222,7 @@ impl Genesis {
     pub fn build_header(&self) -> Header {
         let validator_set_hash = hash_value(Domain::ValidatorSet, &self.build_seats());
         Header {
-            protocol_version: PROTOCOL_VERSION,
+            protocol_version: PROTOCOL_VERSION_1,
             height: Height(0),
             slot: Slot(0),
             parent_hash: Hash(self.compute_chain_id().0),

@@ -70,6 +70,10 @@ pub enum Domain {
     RecordPath = 25,
     /// A leaf of a staking table.
     RecordLeaf = 26,
+    /// The `allocations_hash` of a chain that starts with protocol version 2.
+    Version2Allocations = 27,
+    /// The sender and salt of a transfer that executes once.
+    SingleUseSalt = 28,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

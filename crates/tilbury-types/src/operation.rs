@@ -119,6 +119,18 @@ impl Operation {
         }
     }
 
+    /// Iterates over the vote keys that this operation names, with repetitions.
+    pub fn iterate_vote_keys(&self) -> impl Iterator<Item = &BlsPublicKey> {
+        let (single_key, statements): (_, &[SignedStatement]) = match self {
+            Self::CheckpointSignature(CheckpointSignature { vote_key, .. }) | Self::FenceNonce { vote_key, .. } => {
+                (Some(vote_key), &[])
+            }
+            Self::Evidence(Evidence::Conflict(pair)) => (None, &pair[..]),
+            Self::Evidence(Evidence::FalseCheckpoint(signed)) => (None, core::slice::from_ref(signed)),
+        };
+        single_key.into_iter().chain(statements.iter().flat_map(|signed| &signed.signers))
+    }
+
     /// Performs the checks that need no ledger state.
     ///
     /// # Errors

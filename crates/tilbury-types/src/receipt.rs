@@ -60,6 +60,8 @@ define_result_codes! {
     VOTE_KEY_SLASHED = 14, "vote_key_slashed";
     /// The candidate has reached its limit of staking actions in this block.
     TOO_MANY_ACTIONS = 15, "too_many_actions";
+    /// Another transfer of the sender with this single-use salt has recently succeeded.
+    SALT_USED = 16, "salt_used";
 }
 
 impl fmt::Display for ResultCode {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, Amount, AssetId, BlsPublicKey, BlsSignature, ChainId, Domain, Ed25519SecretKey, Ed25519Signature, Lane,
-    MAX_LANE_COUNT, NetworkKey, ShortBytes, Stake, hash_value,
+    MAX_LANE_COUNT, NetworkKey, ShortBytes, Stake, hash_value, is_small_order_key,
 };
 
 /// Maximum distance from a block's timestamp to the `valid_until_ms` of a transaction that it executes.
@@ -17,6 +17,24 @@ pub const MAX_VALIDITY_MS: u64 = 5 * 60 * 1000;
 pub const MAX_ENDPOINT_ADDRESS_LENGTH: usize = 255;
 /// Upper bound of the encoded size of a transaction that passes [`TransactionBody::check_structure`].
 pub const MAX_TRANSACTION_SIZE: usize = 640;
+
+/// Minimum time after a successful transfer with a single-use salt during which its sender cannot use that salt again.
+pub const SINGLE_USE_SALT_LIFETIME_MS: u64 = 15 * 60 * 1000;
+/// The upper 16 bits of a single-use salt.
+const SINGLE_USE_SALT_PREFIX: u64 = 0x4f4e;
+
+/// Returns the single-use salt whose lower 48 bits are those of `value`.
+///
+/// In version 2 blocks, only one transfer per sender and single-use salt succeeds within
+/// [`SINGLE_USE_SALT_LIFETIME_MS`]. The others fail with [`crate::ResultCode::SALT_USED`].
+pub fn to_single_use_salt(value: u64) -> u64 {
+    SINGLE_USE_SALT_PREFIX << 48 | value & u64::MAX >> 16
+}
+
+/// Returns whether `salt` is a result of [`to_single_use_salt`].
+pub fn is_single_use_salt(salt: u64) -> bool {
+    salt >> 48 == SINGLE_USE_SALT_PREFIX
+}
 
 define_bytes! {
     /// The hash of the chain ID and a [`TransactionBody`]. It executes at most once.
@@ -132,7 +150,7 @@ pub struct TransactionBody {
     pub chain_prefix: [u8; 4],
     /// The account that authorizes the transaction and pays its fee.
     pub sender: Address,
-    /// Distinguishes otherwise identical transactions.
+    /// Distinguishes otherwise identical transactions. See also [`to_single_use_salt`].
     pub salt: u64,
     /// Unix time of the latest block timestamp at which the transaction can execute.
     pub valid_until_ms: u64,
@@ -168,6 +186,9 @@ pub enum TransactionError {
     /// The endpoint's address is too long.
     #[error("endpoint address has {0} bytes, above the limit of {MAX_ENDPOINT_ADDRESS_LENGTH}")]
     AddressTooLong(usize),
+    /// An account or a network key has small order.
+    #[error("{0} is a small-order key, for which anyone can sign")]
+    SmallOrderKey(&'static str),
     /// The authorization is invalid.
     #[error("signature is not the sender's signature of the transaction ID")]
     InvalidSignature,
@@ -231,6 +252,28 @@ impl TransactionBody {
             return Err(TransactionError::AddressTooLong(address_length));
         }
         Ok(())
+    }
+
+    /// Checks that no account or network key that the transaction names has small order.
+    ///
+    /// Gateways, proposers and payers call it. A version 2 block skips a transaction that fails it.
+    ///
+    /// # Errors
+    /// Returns [`TransactionError::SmallOrderKey`] with the name of the field.
+    pub fn check_keys(&self) -> Result<(), TransactionError> {
+        let named_key = match &self.action {
+            Action::Transfer(transfer) => Some(("recipient", &transfer.recipient.0)),
+            Action::Staking(StakingAction::Admit(owner)) => Some(("owner", &owner.0)),
+            Action::Staking(StakingAction::Register(registration)) => {
+                Some(("network_key", &registration.endpoint.network_key.0))
+            }
+            Action::Staking(StakingAction::SetEndpoint(endpoint)) => Some(("network_key", &endpoint.network_key.0)),
+            Action::Staking(_) => None,
+        };
+        match [("sender", &self.sender.0)].into_iter().chain(named_key).find(|(_, key)| is_small_order_key(key)) {
+            Some((field_name, _)) => Err(TransactionError::SmallOrderKey(field_name)),
+            None => Ok(()),
+        }
     }
 
     /// Checks that a block with the timestamp `time_ms` can execute the transaction.

@@ -276,3 +276,22 @@ impl BorshDeserialize for ValidatorSet {
             .map_err(|error| Error::new(ErrorKind::InvalidData, alloc::string::ToString::to_string(&error)))
     }
 }
+
+/// Returns the highest limit of the `stakes` under which all seats but any one are a quorum.
+///
+/// It is the largest stake if no limit is needed, or if there are fewer than four seats, where none suffices.
+pub fn compute_weight_cap(stakes: &[Stake]) -> Stake {
+    let is_sufficient =
+        |cap: u64| stakes.iter().map(|stake| u128::from(stake.0.min(cap))).sum::<u128>() > 3 * u128::from(cap);
+    let largest_stake = stakes.iter().copied().max().unwrap_or_default();
+    if stakes.len() < 4 || is_sufficient(largest_stake.0) {
+        return largest_stake;
+    }
+    // The capped total is concave in the cap, so the sufficient caps are an interval that starts at 1.
+    let (mut sufficient_cap, mut insufficient_cap) = (1, largest_stake.0);
+    while insufficient_cap - sufficient_cap > 1 {
+        let cap = sufficient_cap.midpoint(insufficient_cap);
+        *(if is_sufficient(cap) { &mut sufficient_cap } else { &mut insufficient_cap }) = cap;
+    }
+    Stake(sufficient_cap)
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tilbury_types::{Block, BlockId, Hash, Header, Slot, Statement, ValidatorSet};
+use tilbury_types::{Block, BlockId, Hash, Header, PROTOCOL_VERSION_1, Slot, Statement, ValidatorSet};
 
 use super::fetch::NeededBlocks;
 use super::{Consensus, Sender};
@@ -171,7 +171,8 @@ impl Consensus {
     /// Checks `block` against the header of `parent`. Returns `None` if that is not possible yet.
     fn verify_link(&mut self, parent: BlockId, block: &Block) -> Option<bool> {
         let (header, parent_header) = (&block.header, self.tree.get_header(parent)?);
-        let is_consistent = header.slot > parent_header.slot
+        let is_consistent = header.protocol_version == PROTOCOL_VERSION_1
+            && header.slot > parent_header.slot
             && header.source.height < header.height
             && header.validator_set_hash == self.get_child_set_hash(parent_header);
         if is_consistent { self.verify_block_attestations(header.height, &block.attestations) } else { Some(false) }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tilbury_types::{
-    Block, BlockId, BlockTemplate, BlsPublicKey, NetworkKey, SeatIndex, Slot, Statement, ValidatorSet,
+    Block, BlockId, BlockTemplate, BlsPublicKey, NetworkKey, PROTOCOL_VERSION_1, SeatIndex, Slot, Statement,
+    ValidatorSet,
 };
 
 use super::{Consensus, Sender};
@@ -194,7 +195,14 @@ impl Consensus {
             self.counters.backup_proposal_count += u64::from(first_proposer != self.own_key);
             let source = if is_recovery { self.get_justified() } else { parent };
             let attestations = self.select_block_attestations(parent);
-            let template = BlockTemplate { parent, slot, source, proposer: seat, attestations };
+            let template = BlockTemplate {
+                protocol_version: PROTOCOL_VERSION_1,
+                parent,
+                slot,
+                source,
+                proposer: seat,
+                attestations,
+            };
             self.proposer.pending_build = Some((template.clone(), write_id));
             self.effects.push(Effect::BuildBlock(template));
         } else if let Some(entry) = self.tree.get_entry_mut(parent) {

@@ -109,6 +109,7 @@ impl Disk {
         FinalizedTip {
             header: header.clone(),
             proof: self.proof.clone(),
+            lag_state: Default::default(),
             history: build_frontier(ancestors),
             child_validator_set: chain.get_set(term),
             previous_validator_set: term.previous().map(|term| chain.get_set(term)),

@@ -220,7 +220,14 @@ impl ScriptedChain {
         };
         let batches: Vec<_> = transactions.chunks(MAX_BATCH_TRANSACTION_COUNT).map(build_batch).collect();
         let (parent, slot) = (self.head, Slot(self.head.height.0 + 1));
-        let template = BlockTemplate { parent, slot, source: parent, proposer: SeatIndex(0), attestations: Vec::new() };
+        let template = BlockTemplate {
+            protocol_version: PROTOCOL_VERSION_1,
+            parent,
+            slot,
+            source: parent,
+            proposer: SeatIndex(0),
+            attestations: Vec::new(),
+        };
         let (block, executed) = self.ledger.build_block(template, self.sign_checkpoints(), &batches).unwrap();
         self.writer.log.append_block(&block, &batches).unwrap();
         self.head = executed.id;

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use tilbury_types::{Address, BlsPublicKey, Seat, Stake, is_quorum};
+use tilbury_types::{Address, BlsPublicKey, Seat, Stake, compute_weight_cap, is_quorum};
 
 /// A seat of the current set.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +33,8 @@ pub(super) struct Contender {
 pub(super) struct Election {
     pub(super) seat_count: usize,
     pub(super) max_swap_count: usize,
+    /// Whether a seat's weight is limited to less than a third of the set's, as from protocol version 2.
+    pub(super) is_weight_capped: bool,
     /// In seat order.
     pub(super) incumbents: Vec<Incumbent>,
     pub(super) contenders: Vec<Contender>,
@@ -51,7 +53,11 @@ struct Member {
 impl Election {
     /// Returns the elected seats, or `None` if the current set stays because their ready members hold no quorum.
     pub(super) fn elect_seats(&self) -> Option<Vec<Seat>> {
-        let members = self.fill_seats(&self.rank_contenders());
+        let mut members = self.fill_seats(&self.rank_contenders());
+        if self.is_weight_capped {
+            let weight_cap = compute_weight_cap(&members.iter().map(|member| member.seat.stake).collect::<Vec<_>>());
+            members.iter_mut().for_each(|member| member.seat.stake = member.seat.stake.min(weight_cap));
+        }
         let ready_stake = sum_stakes(members.iter().filter(|member| member.is_ready).map(|member| &member.seat));
         let seats: Vec<Seat> = members.iter().map(|member| member.seat).collect();
         is_quorum(ready_stake, sum_stakes(&seats)).then_some(seats)

@@ -79,6 +79,10 @@ impl Staking {
         &self.open_term.root
     }
 
+    pub(crate) fn is_registered(&self, vote_key: &BlsPublicKey) -> bool {
+        self.vote_keys.get(vote_key).is_some()
+    }
+
     fn get_candidate(&self, owner: &Address) -> &Candidate {
         self.candidates.get(owner).expect("the owner of a registered key is a candidate")
     }

@@ -4,7 +4,8 @@ use tilbury_ledger::fixture::PAYMENT_ASSET;
 use tilbury_ledger::{Ledger, LedgerError, MAX_UNFINALIZED_BLOCK_COUNT};
 use tilbury_types::merkle::{MerkleTree, hash_history_leaf};
 use tilbury_types::{
-    Block, BlockId, BlockStructureError, BlockTemplate, Hash, Header, Height, SeatIndex, Slot, Transaction,
+    Block, BlockId, BlockStructureError, BlockTemplate, Hash, Header, Height, PROTOCOL_VERSION_1, SeatIndex, Slot,
+    Transaction,
 };
 
 use crate::test_chain::{StoredBlock, TestChain, build_transfer, describe_network, get_address};
@@ -17,7 +18,14 @@ fn build_child(chain: &mut TestChain, parent: BlockId, slot: u64, transactions: 
 }
 
 fn build_template(parent: BlockId, slot: u64) -> BlockTemplate {
-    BlockTemplate { parent, slot: Slot(slot), source: parent, proposer: SeatIndex(0), attestations: Vec::new() }
+    BlockTemplate {
+        protocol_version: PROTOCOL_VERSION_1,
+        parent,
+        slot: Slot(slot),
+        source: parent,
+        proposer: SeatIndex(0),
+        attestations: Vec::new(),
+    }
 }
 
 #[test]
@@ -30,7 +38,7 @@ fn rejects_each_wrong_header_field_and_keeps_no_trace() {
     let StoredBlock { block, batches, .. } = chain.get_block(3);
     let (header, other_hash) = (&block.header, Hash([1; 32]));
     let cases = [
-        (Header { protocol_version: 2, ..*header }, LedgerError::HeaderMismatch("protocol_version")),
+        (Header { protocol_version: 3, ..*header }, LedgerError::HeaderMismatch("protocol_version")),
         (Header { height: Height(4), ..*header }, LedgerError::HeaderMismatch("height")),
         (Header { slot: Slot(2), ..*header }, LedgerError::SlotNotIncreasing { slot: Slot(2), parent_slot: Slot(2) }),
         (Header { parent_hash: other_hash, ..*header }, LedgerError::UnknownBlock(other_hash)),

@@ -13,9 +13,9 @@ use tilbury_ledger::{CandidateView, ExecutedBlock, Ledger};
 use tilbury_types::{
     Action, Address, Allocation, Amount, AssetId, Attestation, Batch, BatchEntry, Block, BlockId, BlockTemplate,
     BlsPublicKey, BlsSecretKey, BlsSignature, ChainId, Checkpoint, CheckpointSignature, Ed25519SecretKey, Endpoint,
-    Evidence, Genesis, Hash, Header, Height, Lane, Operation, QuorumSignature, Reference, Registration, ResultCode,
-    SeatIndex, SignedStatement, SignerBitmap, Slot, StakingAction, Statement, Term, Transaction, Transfer,
-    ValidatorSet, Vote,
+    Evidence, Genesis, Hash, Header, Height, Lane, Operation, PROTOCOL_VERSION_1, QuorumSignature, Reference,
+    Registration, ResultCode, SeatIndex, SignedStatement, SignerBitmap, Slot, StakingAction, Statement, Term,
+    Transaction, Transfer, ValidatorSet, Vote,
 };
 
 pub(crate) const FEE: u64 = 10;
@@ -262,7 +262,7 @@ impl TestChain {
         }
         let (parent, slot) = (self.get_id(height), Slot(self.next_slot));
         let proposer = SeatIndex((slot.0 as usize % seat_count.min(self.proposer_count)) as u16);
-        BlockTemplate { parent, slot, source: parent, proposer, attestations }
+        BlockTemplate { protocol_version: PROTOCOL_VERSION_1, parent, slot, source: parent, proposer, attestations }
     }
 
     pub(crate) fn add_block(&mut self, transactions: &[Transaction], operations: &[Operation]) -> Arc<ExecutedBlock> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tilbury_consensus::{Message, rank_proposers};
-use tilbury_types::{Block, BlockId, BlockTemplate, Hash, SeatIndex, Slot};
+use tilbury_types::{Block, BlockId, BlockTemplate, Hash, PROTOCOL_VERSION_1, SeatIndex, Slot};
 
 use super::Delivery;
 use crate::Strategy;
@@ -111,7 +111,14 @@ impl Simulation<'_, '_> {
             }
             false => parent,
         };
-        let template = BlockTemplate { parent, slot, source, proposer, attestations: Vec::new() };
+        let template = BlockTemplate {
+            protocol_version: PROTOCOL_VERSION_1,
+            parent,
+            slot,
+            source,
+            proposer,
+            attestations: Vec::new(),
+        };
         let mut block = self.build_block(validator, template, &digests)?;
         if strategy == Strategy::ColludeAndForge && self.random.random_ratio(1, 4) {
             block.header.receipts_root = Hash(self.random.random());

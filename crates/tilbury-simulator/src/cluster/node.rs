@@ -74,16 +74,7 @@ pub(crate) fn to_node_index(key: &NetworkKey) -> usize {
 
 /// Returns the tip of `ledger`, whose finalized block `proof` proves.
 pub(super) fn build_tip(ledger: &Ledger, proof: Option<FinalityProof>) -> FinalizedTip {
-    let state = ledger.get_finalized_state();
-    FinalizedTip {
-        header: state.get_header().clone(),
-        proof,
-        history: state.get_history().clone(),
-        child_validator_set: state.get_child_validator_set().clone(),
-        previous_validator_set: state.get_previous_validator_set().cloned(),
-        child_elected_set: state.get_child_elected_set().clone(),
-        root_header: Some(state.get_root_header().clone()),
-    }
+    ledger.get_finalized_state().to_tip(proof)
 }
 
 impl Simulation<'_, '_> {

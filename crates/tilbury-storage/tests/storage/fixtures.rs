@@ -18,7 +18,7 @@ pub(crate) fn build_batch(salt: u64, transaction_count: usize) -> Arc<Batch> {
 
 pub(crate) fn build_header(height: u64, parent_hash: Hash) -> Header {
     Header {
-        protocol_version: PROTOCOL_VERSION,
+        protocol_version: PROTOCOL_VERSION_1,
         height: Height(height),
         slot: Slot(height),
         parent_hash,

@@ -1,0 +1,42 @@
+//! Types that the sans-IO components of a node share.
+
+use alloc::vec::Vec;
+
+use bytes::Bytes;
+
+use crate::NetworkKey;
+
+/// The two clocks that a component reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Time {
+    /// A clock that never steps and includes suspended time. Every timeout and deadline uses it.
+    pub monotonic_us: u64,
+    /// The node's estimate of Unix time. Slots and transaction validity use it.
+    pub slot_clock_ms: u64,
+}
+
+/// The class of an outbound message, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    /// Proposals, signatures and statuses.
+    Consensus,
+    /// Requests and responses for the blocks and batches that consensus waits for.
+    Fetch,
+    /// New batches and operations.
+    Gossip,
+    /// Final blocks and snapshots.
+    Sync,
+}
+
+/// An encoded message for one or more peers. Delivery is not guaranteed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outbound {
+    /// The recipients.
+    pub to: Vec<NetworkKey>,
+    /// The class of the message.
+    pub priority: Priority,
+    /// The [`Time::monotonic_us`] after which a queued message may be dropped.
+    pub expiry_us: u64,
+    /// The encoded message.
+    pub payload: Bytes,
+}
