@@ -5,7 +5,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::hash::Hash;
-use crate::{BlockId, ChainId, Domain, Header, NetworkKey, QuorumSignature, Slot, Term, encode_into};
+use crate::{BlockId, ChainId, Domain, Header, NetworkKey, QuorumSignature, Round, Slot, Term, encode_into};
 
 /// A link from a justified `source` to a descendant `target`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -58,6 +58,17 @@ pub struct Ack {
     pub block: BlockId,
 }
 
+/// The block that a proposal, an ack or a lock of one round names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RoundBlock {
+    /// The term whose set runs the round.
+    pub term: Term,
+    /// The round.
+    pub round: Round,
+    /// The block.
+    pub block: BlockId,
+}
+
 /// The claim that `root` is final and opens `term` with the named set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
@@ -85,7 +96,7 @@ pub enum Statement {
     Vote(Vote),
     /// A commit vote.
     Commit(CommitVote),
-    /// The signer proposes a block.
+    /// Protocol version 1: the signer proposes a block.
     Proposal {
         /// The block's slot.
         slot: Slot,
@@ -96,10 +107,16 @@ pub enum Statement {
     Checkpoint(Checkpoint),
     /// The random nonce of a fenced validator.
     FenceNonce(Hash),
-    /// The signer acknowledges a block. Acks affect liveness only.
+    /// Protocol version 1: the signer acknowledges a block. It affects liveness only.
     Ack(Ack),
     /// The signer's node uses this network key.
     NetworkKey(NetworkKey),
+    /// The signer proposes the block in the round.
+    RoundProposal(RoundBlock),
+    /// The signer acknowledges the block. A quorum is a certificate, which ends the round.
+    RoundAck(RoundBlock),
+    /// The signer acknowledges no other block in the round. A quorum is a decision.
+    Lock(RoundBlock),
 }
 
 impl Statement {
@@ -110,7 +127,23 @@ impl Statement {
         message
     }
 
-    /// Returns whether signing both `self` and `other` is slashable. The relation is symmetric.
+    /// Returns whether signing both `self` and `other` is slashable in a block of protocol version 2. The relation is
+    /// symmetric, and includes [`Self::conflicts_with`].
+    pub fn conflicts_in_version_2(&self, other: &Self) -> bool {
+        let is_added_conflict = match (self, other) {
+            (Self::Commit(commit), Self::Vote(vote)) | (Self::Vote(vote), Self::Commit(commit)) => {
+                commit.term == vote.term && commit.block.height == vote.source.height && commit.block != vote.source
+            }
+            (Self::RoundProposal(first), Self::RoundProposal(second)) => {
+                (first.term, first.round) == (second.term, second.round) && first.block != second.block
+            }
+            _ => false,
+        };
+        is_added_conflict || self.conflicts_with(other)
+    }
+
+    /// Returns whether signing both `self` and `other` is slashable in every protocol version. The relation is
+    /// symmetric.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Vote(first), Self::Vote(second)) => {

@@ -13,6 +13,10 @@ define_integer! {
     Term(u64)
 }
 define_integer! {
+    /// Index of one attempt to decide a block. A term's first round is its root's slot plus one.
+    Round(u64)
+}
+define_integer! {
     /// Voting weight, in base units of the staking asset.
     Stake(u64)
 }

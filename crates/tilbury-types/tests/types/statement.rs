@@ -16,6 +16,14 @@ fn build_proposal(slot: u64, fork_tag: u8) -> Statement {
     Statement::Proposal { slot: Slot(slot), block_hash: Hash([fork_tag; 32]) }
 }
 
+fn build_round_block(term: u64, round: u64, fork_tag: u8) -> RoundBlock {
+    RoundBlock { term: Term(term), round: Round(round), block: build_block_id(fork_tag, 5) }
+}
+
+fn build_round_proposal(term: u64, round: u64, fork_tag: u8) -> Statement {
+    Statement::RoundProposal(build_round_block(term, round, fork_tag))
+}
+
 fn build_checkpoint(term: u64, fork_tag: u8) -> Statement {
     let root = build_block_id(fork_tag, 222);
     Statement::Checkpoint(Checkpoint { term: Term(term), root, root_slot: Slot(1), validator_set_hash: Hash::ZERO })
@@ -42,7 +50,21 @@ fn detects_every_slashable_pair() {
         (build_checkpoint(1, 1), build_checkpoint(1, 2)),
     ] {
         assert!(first.conflicts_with(&second) && second.conflicts_with(&first), "{first:?} and {second:?}");
-        assert!(!first.conflicts_with(&first), "{first:?}");
+        assert!(first.conflicts_in_version_2(&second), "{first:?} and {second:?}");
+        assert!(!first.conflicts_in_version_2(&first), "{first:?}");
+    }
+}
+
+#[test]
+fn detects_added_conflicts_in_version_2_only() {
+    for (first, second) in [
+        (build_commit(1, 1, 5), build_vote(1, 1, 5, 6)),
+        (build_round_proposal(1, 3, 1), build_round_proposal(1, 3, 2)),
+    ] {
+        assert!(first.conflicts_in_version_2(&second), "{first:?} and {second:?}");
+        assert!(second.conflicts_in_version_2(&first), "{first:?} and {second:?}");
+        assert!(!first.conflicts_with(&second) && !second.conflicts_with(&first), "{first:?} and {second:?}");
+        assert!(!first.conflicts_in_version_2(&first), "{first:?}");
     }
 }
 
@@ -58,13 +80,21 @@ fn allows_every_pair_that_an_honest_signer_can_produce() {
         (build_vote(1, 1, 4, 5), build_vote(2, 2, 4, 5)),
         (build_vote(1, 1, 4, 5), build_vote(2, 2, 3, 6)),
         (build_commit(1, 1, 5), build_vote(1, 2, 4, 5)),
-        (build_commit(1, 1, 5), build_vote(1, 1, 5, 7)),
+        (build_commit(1, 0, 5), build_vote(1, 1, 5, 7)),
+        (build_commit(2, 1, 5), build_vote(1, 1, 5, 6)),
         (build_commit(2, 1, 5), build_vote(1, 2, 4, 6)),
         (build_commit(1, 1, 5), build_commit(1, 1, 6)),
         (build_proposal(3, 1), build_proposal(4, 2)),
         (build_checkpoint(1, 1), build_checkpoint(2, 2)),
         (build_ack(1), build_ack(2)),
+        (build_round_proposal(1, 3, 1), build_round_proposal(1, 4, 2)),
+        (build_round_proposal(1, 3, 1), build_round_proposal(2, 3, 2)),
+        (build_round_proposal(1, 3, 1), build_proposal(3, 2)),
+        (Statement::RoundAck(build_round_block(1, 3, 1)), Statement::RoundAck(build_round_block(1, 3, 2))),
+        (Statement::Lock(build_round_block(1, 3, 1)), Statement::RoundAck(build_round_block(1, 3, 2))),
     ] {
+        assert!(!first.conflicts_in_version_2(&second), "{first:?} and {second:?}");
+        assert!(!second.conflicts_in_version_2(&first), "{first:?} and {second:?}");
         assert!(!first.conflicts_with(&second) && !second.conflicts_with(&first), "{first:?} and {second:?}");
     }
 }
