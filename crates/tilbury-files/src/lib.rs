@@ -1,0 +1,15 @@
+//! Durable file writes and file locks. All I/O is blocking, and callers add the path to errors.
+//!
+//! When a function returns, the content and the directory entry survive a power loss.
+
+#![forbid(unsafe_code)]
+
+mod directory;
+mod lock;
+mod rewrite;
+mod write;
+
+pub use directory::{create_directory, sync_parent};
+pub use lock::{FileLock, get_lock_path};
+pub use rewrite::{rewrite_file, rewrite_range};
+pub use write::{DEFAULT_MODE, PRIVATE_MODE, TEMPORARY_EXTENSION, create_file, replace_file};

@@ -1,0 +1,47 @@
+//! Exclusion between processes.
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Returns the lock file that guards `path`: a sibling with the added extension `.lock`.
+///
+/// Symbolic links are resolved, so that every name of a file has the same lock.
+pub fn get_lock_path(path: &Path) -> PathBuf {
+    path.canonicalize().unwrap_or_else(|_| path.into()).with_added_extension("lock")
+}
+
+/// An exclusive advisory lock. The operating system releases it when the value is dropped or the process ends.
+#[derive(Debug)]
+pub struct FileLock {
+    file: File,
+}
+
+impl FileLock {
+    fn open_unlocked(lock_path: &Path) -> io::Result<Self> {
+        Ok(Self { file: File::options().create(true).append(true).open(lock_path)? })
+    }
+
+    /// Locks the file `lock_path`, which is created if necessary, and waits while the lock is held.
+    ///
+    /// # Errors
+    /// Returns the error of opening or locking `lock_path`.
+    pub fn acquire(lock_path: &Path) -> io::Result<Self> {
+        let lock = Self::open_unlocked(lock_path)?;
+        lock.file.lock()?;
+        Ok(lock)
+    }
+
+    /// As [`FileLock::acquire`], but returns `None` if the lock is held.
+    ///
+    /// # Errors
+    /// Returns the error of opening or locking `lock_path`.
+    pub fn try_acquire(lock_path: &Path) -> io::Result<Option<Self>> {
+        let lock = Self::open_unlocked(lock_path)?;
+        match lock.file.try_lock() {
+            Ok(()) => Ok(Some(lock)),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+}
