@@ -2,7 +2,9 @@
 
 use alloc::vec::Vec;
 
-use tilbury_types::{ChainId, DecodeError, Domain, Ed25519SecretKey, Ed25519Signature, Height, decode, encode};
+use tilbury_types::{
+    Address, ChainId, DecodeError, Domain, Ed25519SecretKey, Ed25519Signature, Header, Height, decode, encode,
+};
 
 use crate::state_encoding::StoredTrust;
 use crate::{LightClient, VerifyError};
@@ -56,6 +58,23 @@ pub enum CheckpointFileError {
 }
 
 impl CheckpointFile {
+    /// Returns the finalized header that the file claims. See [`Self::verify_signature`].
+    pub fn get_header(&self) -> &Header {
+        &self.trust.header
+    }
+
+    /// Checks that `operator_key` signed this file for the chain `chain_id`.
+    ///
+    /// # Errors
+    /// Returns [`CheckpointFileError::ForeignChain`] or [`CheckpointFileError::InvalidSignature`].
+    pub fn verify_signature(&self, chain_id: &ChainId, operator_key: &Address) -> Result<(), CheckpointFileError> {
+        if self.chain_id != *chain_id {
+            return Err(CheckpointFileError::ForeignChain(self.chain_id));
+        }
+        let is_valid = self.signature.is_valid(&operator_key.0, &build_message(chain_id, &self.trust));
+        is_valid.then_some(()).ok_or(CheckpointFileError::InvalidSignature)
+    }
+
     /// Returns the content of the file.
     pub fn to_bytes(&self) -> Vec<u8> {
         encode(&(CHECKPOINT_FILE_FORMAT_VERSION, &self.chain_id, &self.trust, &self.signature))
@@ -111,12 +130,7 @@ impl LightClient {
             return Err(CheckpointFileError::ClientUsable);
         }
         let operator_key = self.settings.operator_key.ok_or(CheckpointFileError::NoOperatorKey)?;
-        if file.chain_id != self.chain_id {
-            return Err(CheckpointFileError::ForeignChain(file.chain_id));
-        }
-        if !file.signature.is_valid(&operator_key.0, &build_message(&self.chain_id, &file.trust)) {
-            return Err(CheckpointFileError::InvalidSignature);
-        }
+        file.verify_signature(&self.chain_id, &operator_key)?;
         let trusted = file.trust.to_trusted_state(&self.parameters).ok_or(CheckpointFileError::Inconsistent)?;
         let height = trusted.finalized.get_height();
         if height <= finalized_height {

@@ -98,9 +98,31 @@ impl LightClient {
     ) -> Option<Self> {
         let term = parameters.get_elected_term(root.height);
         let is_root = root.height == parameters.get_root_height(term);
-        let finalized = VerifiedHeader::new(root, &parameters);
+        Self::from_trusted_parts(chain_id, parameters, root, term, set).filter(|_| is_root)
+    }
+
+    /// Creates a client that trusts the final `header`, whose hash the caller has from a trusted source, with default
+    /// settings. Returns `None` if `set` is not the set that `header` names for its own term.
+    pub fn from_trusted_header(
+        chain_id: ChainId,
+        parameters: ChainParameters,
+        header: Header,
+        set: Arc<ValidatorSet>,
+    ) -> Option<Self> {
+        let term = parameters.get_term(header.height);
+        Self::from_trusted_parts(chain_id, parameters, header, term, set)
+    }
+
+    fn from_trusted_parts(
+        chain_id: ChainId,
+        parameters: ChainParameters,
+        header: Header,
+        term: Term,
+        set: Arc<ValidatorSet>,
+    ) -> Option<Self> {
+        let finalized = VerifiedHeader::new(header, &parameters);
         let trusted = TrustedState { finalized, witness: None, term, set, next_set: None };
-        (is_root && trusted.is_consistent(&parameters)).then(|| Self {
+        trusted.is_consistent(&parameters).then(|| Self {
             chain_id,
             parameters,
             settings: Settings::default(),

@@ -35,7 +35,7 @@ pub enum StateError {
 /// A finalized header and the sets that it names. State files and checkpoint files share it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredTrust {
-    header: Header,
+    pub(crate) header: Header,
     term: Term,
     set: Arc<ValidatorSet>,
     next_set: Option<SetDifference>,

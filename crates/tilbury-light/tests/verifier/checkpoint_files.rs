@@ -85,3 +85,18 @@ fn provisions_a_new_client_and_refuses_a_file_with_any_byte_changed() {
         |client, bytes| client.import_checkpoint(&CheckpointFile::from_bytes(bytes)?, chain.get_time_ms()),
     );
 }
+
+#[test]
+fn client_from_a_trusted_header_needs_the_set_of_that_term() {
+    let chain = build_short_epoch_chain(Churn::Replace, 6, 5);
+    let (genesis, header) = (chain.get_genesis(), chain.get_header(Height(22)));
+    let create_client = |term| {
+        let set = chain.get_set(term).clone();
+        LightClient::from_trusted_header(genesis.compute_chain_id(), genesis.parameters, header.clone(), set)
+    };
+    let term = genesis.parameters.get_term(header.height);
+    assert_eq!(create_client(term.next()), None);
+    let mut client = create_client(term).unwrap();
+    client.verify_handoff(&chain.prove_handoff(term.next()), chain.get_time_ms()).unwrap();
+    assert_eq!(client.get_known_term(), term.next());
+}
