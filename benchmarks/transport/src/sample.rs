@@ -46,6 +46,7 @@ pub fn start_node(
         listen_address,
         advertised_address: None,
         secret_key: derive_network_key(index),
+        process_key: derive_network_key(index),
         chain_id: ChainId::ZERO,
         hello: Vec::new(),
         seeds: vec![Endpoint {

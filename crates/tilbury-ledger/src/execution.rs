@@ -72,6 +72,7 @@ pub(crate) fn execute_block(
         staking: parent.staking.clone(),
         action_counts: BTreeMap::new(),
     };
+    executor.staking.is_version_2 = executor.is_version_2;
     let applied_operations = operations.iter().filter(|operation| executor.apply_operation(operation));
     let applied_operations = applied_operations.cloned().collect();
     let receipts = executor.execute_transactions(&entries);

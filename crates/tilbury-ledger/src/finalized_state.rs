@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::StatePath;
 use tilbury_types::{
-    AccountRecord, Address, Amount, FinalityProof, FinalizedTip, Header, LagState, Operation, STAKING_ASSET,
+    AccountRecord, Address, Amount, Endpoint, FinalityProof, FinalizedTip, Header, LagState, Operation, STAKING_ASSET,
     ValidatorSet,
 };
 
@@ -96,6 +96,13 @@ impl FinalizedState {
     /// Returns the staking state after the finalized block.
     pub fn get_staking_view(&self) -> Arc<StakingView> {
         self.state.get_staking_view()
+    }
+
+    /// Returns the endpoints of the electable candidates and of the owners of the previous, open and elected sets.
+    ///
+    /// Unlike [`Self::get_staking_view`], it reads no former candidate.
+    pub fn list_active_endpoints(&self) -> Vec<Endpoint> {
+        self.state.staking.list_active_endpoints()
     }
 
     /// Checks that `operation` would have an effect in a child of the finalized block. Signatures are not checked.

@@ -37,12 +37,14 @@ pub(crate) fn build_genesis_state(
         accounts.load_sorted(&build_accounts(partition)?, allocation_count.into());
     }
     let (chain, header) = (Chain::from_genesis(genesis), genesis.build_header());
+    let mut staking = Staking::from_genesis(Arc::clone(&chain), genesis, &header)?;
+    staking.is_version_2 = lag_state.is_some();
     Ok(State {
         id: header.compute_id(),
         history: MerkleFrontier::default(),
         accounts,
         fee_pools: vec![Amount(0); genesis.assets.len()],
-        staking: Staking::from_genesis(Arc::clone(&chain), genesis, &header)?,
+        staking,
         replay_digests: ReplayDigests::default(),
         lag_state,
         cache: StateCache::default(),

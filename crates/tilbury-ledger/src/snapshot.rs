@@ -133,7 +133,7 @@ pub(crate) fn read_snapshot(
     let system_hash = summary.compute_hash(lag_state.as_ref());
     check_section("summary", hash_state_root(&accounts_root, &system_hash) == trusted.state_root)?;
     check_section("chain ID", summary.chain_id == chain.id)?;
-    let staking = Staking::read_snapshot(Arc::clone(&chain), summary.staking, reader)?;
+    let staking = Staking::read_snapshot(Arc::clone(&chain), summary.staking, lag_state.is_some(), reader)?;
     let accounts =
         read_tree("accounts", TreeDigest { leaf_count: summary.account_count, root: accounts_root }, reader)?;
 

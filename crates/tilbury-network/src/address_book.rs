@@ -3,11 +3,13 @@
 //! An entry is a key with an address, so a false address from one peer does not hide the true one.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tilbury_types::{Endpoint, NetworkKey};
 use tokio::time::Instant;
 
+use crate::address::Resolution;
 use crate::limits::{
     MAX_ADDRESS_LENGTH, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_LEARNED_DIAL_COUNT, MAX_LEARNED_ENDPOINT_COUNT,
 };
@@ -36,6 +38,7 @@ struct Entry {
     /// `None` while a dial is in progress.
     next_dial_time: Option<Instant>,
     failure_count: u32,
+    resolution: Arc<Resolution>,
 }
 
 #[derive(Debug, Default)]
@@ -45,7 +48,17 @@ pub(crate) struct AddressBook {
 
 impl AddressBook {
     fn get_or_insert_entry(&mut self, key: (NetworkKey, String), now: Instant) -> &mut Entry {
-        self.entries.entry(key).or_insert(Entry { expiry_time: Some(now), next_dial_time: Some(now), failure_count: 0 })
+        self.entries.entry(key).or_insert_with(|| Entry {
+            expiry_time: Some(now),
+            next_dial_time: Some(now),
+            failure_count: 0,
+            resolution: Arc::default(),
+        })
+    }
+
+    pub(crate) fn get_resolution(&self, endpoint: &Endpoint) -> Arc<Resolution> {
+        let entry = self.entries.get(&(endpoint.network_key, endpoint.address.clone()));
+        entry.map(|entry| entry.resolution.clone()).unwrap_or_default()
     }
 
     /// Replaces the seeds and known peers with `endpoints`.

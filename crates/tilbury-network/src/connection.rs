@@ -52,7 +52,7 @@ async fn write_frames(
         if route == Route::Consensus {
             number_and_duplicate_messages(shared, session, &mut frames, &mut next_message_id);
         }
-        if frames.iter().any(|frame| frame.kind.is_busy_traffic(frame.payload.len())) {
+        if frames.iter().any(|frame| frame.kind.is_busy_traffic(route, frame.payload.len())) {
             shared.coalescer.record_busy_traffic();
         }
         let headers: Vec<_> = frames.iter().map(Frame::encode_header).collect();
@@ -139,7 +139,7 @@ async fn read_frame(
     let mut header = [0; FRAME_HEADER_SIZE];
     input.read_exact(&mut header).await?;
     let (kind, id, size) = Frame::decode_header(&header, route)?;
-    if kind.is_busy_traffic(size) {
+    if kind.is_busy_traffic(route, size) {
         shared.coalescer.record_busy_traffic();
     }
     let mut payload = Vec::with_capacity(size).limit(size);
@@ -161,9 +161,13 @@ async fn deliver_message(shared: &Shared, session: &Session, route: Route, frame
         Some(permit) => permit,
         None => session.pause_reading(route, session.budget.acquire(route, size)).await,
     };
-    if route == Route::Bulk {
+    if route != Route::Consensus {
         // A send fails only if the application has dropped the receiver, and so does not use these messages.
-        let _ = shared.bulk.send(Message { peer: session.peer, payload: frame.payload, permit });
+        let _ = (if route == Route::Bulk { &shared.bulk } else { &shared.sync }).send(Message {
+            peer: session.peer,
+            payload: frame.payload,
+            permit,
+        });
     } else {
         deliver_consensus_message(shared, session, frame, permit);
     }

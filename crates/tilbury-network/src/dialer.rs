@@ -9,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use tilbury_types::{Endpoint, NetworkKey};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use crate::address_book::DialOutcome;
@@ -18,6 +18,7 @@ use crate::frame::Route;
 use crate::handshake::{Offer, Reply, read_value, write_value};
 use crate::limits::HANDSHAKE_TIMEOUT;
 use crate::shared::{Role, Shared};
+use crate::socket::{create_socket, has_spare_descriptors};
 
 /// The kernel repeats a SYN only after a second, so a new socket is tried at this interval.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
@@ -44,11 +45,19 @@ pub(crate) async fn run_dial(shared: Arc<Shared>, endpoint: Endpoint) {
     }
 }
 
+async fn open_connection(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = create_socket(address)?;
+    if !has_spare_descriptors(&socket) {
+        return Err(io::ErrorKind::QuotaExceeded.into());
+    }
+    socket.connect(address).await
+}
+
 /// Connects to one of `addresses`, trying them in turn until all have refused.
 async fn connect_socket(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     // The first attempt has no shorter timeout than the dial, so that any round trip within that can succeed.
     let attempt_timeouts = iter::once(HANDSHAKE_TIMEOUT).chain(iter::repeat(2 * CONNECT_INTERVAL));
-    let start_attempt = |(duration, address)| timeout(duration, TcpStream::connect(address));
+    let start_attempt = |(duration, address)| timeout(duration, open_connection(address));
     let mut next_attempts = attempt_timeouts.zip(addresses.iter().copied().cycle()).map(start_attempt);
     let (mut attempts, mut ticks, mut refusal_count) = (FuturesUnordered::new(), interval(CONNECT_INTERVAL), 0);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -93,11 +102,10 @@ impl Drop for OfferGuard<'_> {
 }
 
 async fn dial_session(shared: &Arc<Shared>, endpoint: &Endpoint) -> Result<(), ConnectionError> {
-    let connect_sockets = async {
-        let addresses: Vec<_> = lookup_host(&endpoint.address).await?.collect();
-        try_join_all(Route::ALL.map(|_| connect_socket(&addresses))).await
-    };
-    let sockets = timeout(HANDSHAKE_TIMEOUT, connect_sockets).await??;
+    let resolution = shared.address_book.lock().get_resolution(endpoint);
+    let addresses =
+        resolution.resolve_address(&endpoint.address, shared.lookup).await.map_err(ConnectionError::Unresolved)?;
+    let sockets = timeout(HANDSHAKE_TIMEOUT, try_join_all(Route::ALL.map(|_| connect_socket(&addresses)))).await??;
     timeout(HANDSHAKE_TIMEOUT, offer_session(shared, endpoint.network_key, sockets)).await?
 }
 
@@ -119,11 +127,12 @@ async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, sockets: Vec<TcpS
             session_id,
             replaced_session_id: guard.replaced_session_id,
             route,
-            introduction: shared.introduction.clone(),
+            introduction: (route == Route::Consensus).then(|| shared.bind_introduction(stream)).transpose()?,
         };
         write_value(stream, &offer).await?;
     }
-    let introduction = read_value::<Reply>(&mut streams[Route::Consensus as usize]).await??;
+    let stream = &mut streams[Route::Consensus as usize];
+    let introduction = read_value::<Reply>(stream).await??.verify(&peer, stream)?;
     shared.start_session(&shared.admit_session(peer, session_id, introduction, Role::Dialer)?, streams);
     Ok(())
 }

@@ -71,7 +71,7 @@ pub(crate) enum Refusal {
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ConnectionError {
     #[error(transparent)]
-    Io(#[from] io::Error),
+    Io(io::Error),
     #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error("session refused: {0}")]
@@ -80,6 +80,12 @@ pub(crate) enum ConnectionError {
     UnexpectedKey(NetworkKey),
     #[error("frame of kind {kind} with {size} bytes is not allowed on this connection")]
     InvalidFrame { kind: u8, size: usize },
+    #[error("the peer's process key has not signed this connection")]
+    UnboundIntroduction,
+    #[error("cannot resolve the address: {0}")]
+    Unresolved(io::Error),
+    #[error("the peer runs a release with another peer protocol")]
+    IncompatibleProtocol,
     #[error("timed out")]
     Timeout,
 }
@@ -87,7 +93,25 @@ pub(crate) enum ConnectionError {
 impl ConnectionError {
     /// Returns whether the cause is a configuration that an operator must correct.
     pub(crate) fn is_misconfiguration(&self) -> bool {
-        matches!(self, Self::UnexpectedKey(_) | Self::Refused(Refusal::ChainMismatch { .. } | Refusal::DuplicateKey))
+        matches!(
+            self,
+            Self::UnexpectedKey(_)
+                | Self::Unresolved(_)
+                | Self::IncompatibleProtocol
+                | Self::Refused(Refusal::ChainMismatch { .. } | Refusal::DuplicateKey)
+        )
+    }
+}
+
+impl From<io::Error> for ConnectionError {
+    fn from(error: io::Error) -> Self {
+        use rustls::AlertDescription::NoApplicationProtocol;
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(rustls::Error::NoApplicationProtocol | rustls::Error::AlertReceived(NoApplicationProtocol)) => {
+                Self::IncompatibleProtocol
+            }
+            _ => Self::Io(error),
+        }
     }
 }
 

@@ -39,6 +39,7 @@ impl From<Channel> for Route {
         match channel {
             Channel::Consensus => Self::Consensus,
             Channel::Bulk => Self::Bulk,
+            Channel::Sync => Self::Requests,
         }
     }
 }
@@ -72,16 +73,17 @@ impl FrameKind {
             (Self::Message, Route::Consensus) => size <= MAX_CONSENSUS_MESSAGE_SIZE,
             (Self::Message, Route::Bulk) => size <= MAX_BULK_MESSAGE_SIZE,
             (Self::Duplicate, Route::Requests) => size <= MAX_DUPLICATED_MESSAGE_SIZE,
-            (Self::Request, Route::Requests) => size <= MAX_REQUEST_SIZE,
+            (Self::Message | Self::Request, Route::Requests) => size <= MAX_REQUEST_SIZE,
             (Self::Response, Route::Requests) => size <= MAX_RESPONSE_SIZE,
             (Self::Endpoints, Route::Requests) => size <= 4 + MAX_EXCHANGED_ENDPOINT_COUNT * (36 + MAX_ADDRESS_LENGTH),
             _ => false,
         }
     }
 
-    /// Returns whether a frame of this kind with a payload of `size` bytes suspends wakeup coalescing.
-    pub(crate) fn is_busy_traffic(self, size: usize) -> bool {
-        matches!(self, Self::Request | Self::Response) || size >= MIN_BUSY_FRAME_SIZE
+    /// Returns whether a frame of this kind with a payload of `size` bytes on `route` suspends wakeup coalescing.
+    pub(crate) fn is_busy_traffic(self, route: Route, size: usize) -> bool {
+        matches!((self, route), (Self::Message | Self::Request | Self::Response, Route::Requests))
+            || size >= MIN_BUSY_FRAME_SIZE
     }
 }
 
@@ -157,6 +159,6 @@ mod tests {
     fn refuses_unknown_kinds_and_kinds_of_other_routes() {
         let list_allowed_kinds =
             |route| (0..=u8::MAX).filter(|kind| decode_header(0, *kind, route).is_some()).collect::<Vec<_>>();
-        assert_eq!(Route::ALL.map(list_allowed_kinds), [vec![0, 1, 2, 3], vec![0, 3], vec![0, 4, 5, 6, 7, 8]]);
+        assert_eq!(Route::ALL.map(list_allowed_kinds), [vec![0, 1, 2, 3], vec![0, 3], vec![0, 3, 4, 5, 6, 7, 8]]);
     }
 }

@@ -4,20 +4,52 @@
 //! consensus connection.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{ChainId, decode, encode};
+use tilbury_types::{ChainId, Domain, Ed25519SecretKey, Ed25519Signature, NetworkKey, decode, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::Route;
-use crate::tls::Stream;
+use crate::tls::{Stream, export_binding};
 
 /// What a node tells each peer about itself.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Introduction {
-    /// A random number that distinguishes processes with one network key.
-    pub(crate) process_id: u64,
+    /// A key that the process generated at its start. It distinguishes processes with one network key.
+    pub(crate) process_key: NetworkKey,
     pub(crate) advertised_address: Option<String>,
     pub(crate) hello: Vec<u8>,
+}
+
+/// An introduction whose process key has signed the connection that carries it, so that nobody can replay it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BoundIntroduction {
+    introduction: Introduction,
+    signature: Ed25519Signature,
+}
+
+fn build_binding_message(stream: &Stream, sender: &NetworkKey) -> Result<Vec<u8>, ConnectionError> {
+    Ok(encode(&(Domain::ConnectionBinding as u8, export_binding(stream, &sender.0)?)))
+}
+
+impl BoundIntroduction {
+    /// Binds the `introduction` of the node with the network key `sender` to `stream`.
+    pub(crate) fn sign(
+        introduction: Introduction,
+        process_key: &Ed25519SecretKey,
+        sender: &NetworkKey,
+        stream: &Stream,
+    ) -> Result<Self, ConnectionError> {
+        Ok(Self { introduction, signature: process_key.sign(&build_binding_message(stream, sender)?) })
+    }
+
+    /// Returns the introduction if its process key has bound it to `stream`, whose other end is `sender`.
+    pub(crate) fn verify(self, sender: &NetworkKey, stream: &Stream) -> Result<Introduction, ConnectionError> {
+        let message = build_binding_message(stream, sender)?;
+        match self.signature.is_valid(&self.introduction.process_key.0, &message) {
+            true => Ok(self.introduction),
+            false => Err(ConnectionError::UnboundIntroduction),
+        }
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -28,10 +60,11 @@ pub(crate) struct Offer {
     /// The dialer's unresponsive session with the listener, if it has one.
     pub(crate) replaced_session_id: Option<u64>,
     pub(crate) route: Route,
-    pub(crate) introduction: Introduction,
+    /// Present on the consensus connection.
+    pub(crate) introduction: Option<BoundIntroduction>,
 }
 
-pub(crate) type Reply = Result<Introduction, Refusal>;
+pub(crate) type Reply = Result<BoundIntroduction, Refusal>;
 
 pub(crate) async fn write_value(stream: &mut Stream, value: &impl BorshSerialize) -> Result<(), ConnectionError> {
     let bytes = encode(value);
@@ -44,4 +77,35 @@ pub(crate) async fn read_value<T: BorshDeserialize>(stream: &mut Stream) -> Resu
     let mut bytes = vec![0; stream.read_u16_le().await?.into()];
     stream.read_exact(&mut bytes).await?;
     Ok(decode(&bytes)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::fixtures::derive_network_key;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+    use crate::tls::Tls;
+
+    async fn connect_streams() -> (Stream, Stream) {
+        let tls = Tls::new(&derive_network_key(0)).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (accepted_socket, _) = listener.accept().await.unwrap();
+        let (client, server) = tokio::try_join!(tls.connect(socket), tls.accept(accepted_socket)).unwrap();
+        (client.0, server.0)
+    }
+
+    #[tokio::test]
+    async fn introduction_is_valid_only_on_its_own_connection_and_from_its_own_sender() {
+        let (process_key, sender) = (derive_network_key(1), NetworkKey([1; 32]));
+        let introduction =
+            Introduction { process_key: process_key.get_network_key(), advertised_address: None, hello: vec![7] };
+        let ((client, server), (_, other_server)) = (connect_streams().await, connect_streams().await);
+        let bound = BoundIntroduction::sign(introduction, &process_key, &sender, &client).unwrap();
+        assert_eq!(bound.clone().verify(&sender, &server).unwrap().hello, [7]);
+        for (sender, stream) in [(sender, &other_server), (NetworkKey([2; 32]), &client)] {
+            assert!(matches!(bound.clone().verify(&sender, stream), Err(ConnectionError::UnboundIntroduction)));
+        }
+    }
 }

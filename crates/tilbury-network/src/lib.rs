@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod address;
 mod address_book;
 mod coalescing;
 mod conditions;
@@ -23,12 +24,14 @@ mod request;
 mod send_queue;
 mod session;
 mod shared;
+pub mod socket;
 mod tls;
 
+pub use address::{PeerAddressError, parse_peer_address};
 pub use bytes::Bytes;
 pub use conditions::LinkConditions;
 pub use error::{RequestError, StartError};
-pub use message::{Channel, Event, Message, Permit, Receivers};
+pub use message::{Channel, Event, Hello, Message, Permit, Receivers};
 pub use metrics::{NetworkMetrics, TrafficMetrics};
 pub use network::{Network, NetworkConfig};
 pub use request::{Request, Responder};

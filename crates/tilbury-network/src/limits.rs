@@ -10,7 +10,7 @@ pub const MAX_CONSENSUS_MESSAGE_SIZE: usize = MIB;
 pub const MAX_BULK_MESSAGE_SIZE: usize = tilbury_types::MAX_BATCH_SIZE + 1024;
 /// Maximum size of a consensus message that [`crate::Network::set_consensus_duplication`] sends twice.
 pub const MAX_DUPLICATED_MESSAGE_SIZE: usize = 16 << 10;
-/// Maximum size of a request.
+/// Maximum size of a request, and of a message on [`crate::Channel::Sync`].
 pub const MAX_REQUEST_SIZE: usize = MIB;
 /// Maximum size of a response.
 pub const MAX_RESPONSE_SIZE: usize = 16 * MIB;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tilbury_types::NetworkKey;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -16,6 +16,7 @@ use crate::frame::Route;
 use crate::handshake::{Offer, Reply, read_value, write_value};
 use crate::limits::{HANDSHAKE_TIMEOUT, MAINTENANCE_INTERVAL, MAX_INBOUND_HANDSHAKE_COUNT};
 use crate::shared::{Role, Shared};
+use crate::socket::{create_socket, has_spare_descriptors};
 use crate::tls::Stream;
 
 /// Minimum interval between warnings about refused peers.
@@ -32,6 +33,7 @@ struct OfferedStream {
 struct PartialSession {
     start_time: Instant,
     streams: [Option<Stream>; Route::COUNT],
+    consensus_offer: Option<Offer>,
 }
 
 /// A task that reads an offer returns the connection. A task that replies to an offer returns `None`.
@@ -47,7 +49,7 @@ struct Listener {
 }
 
 pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     // After a restart, all peers connect at once.
@@ -72,6 +74,7 @@ pub(crate) async fn run_listener(shared: Arc<Shared>, socket: TcpListener) {
                 Err(_) => listener.report_failure(&Refusal::AtCapacity.into()),
             },
             accepted = socket.accept() => match accepted {
+                Ok((socket, _)) if !has_spare_descriptors(&socket) => listener.evict_oldest_handshake(),
                 Ok((socket, _)) => listener.spawn_handshake(read_offer(listener.shared.clone(), socket)),
                 Err(cause) => {
                     tracing::warn!(%cause, "cannot accept a peer connection");
@@ -85,22 +88,28 @@ pub(crate) async fn run_listener(shared: Arc<Shared>, socket: TcpListener) {
 }
 
 impl Listener {
+    fn evict_oldest_handshake(&mut self) {
+        self.task_handles.pop_front().iter().for_each(AbortHandle::abort);
+    }
+
     fn spawn_handshake(&mut self, task: impl Future<Output = TaskResult> + Send + 'static) {
         self.task_handles.retain(|handle| !handle.is_finished());
-        if self.task_handles.len() >= MAX_INBOUND_HANDSHAKE_COUNT
-            && let Some(oldest) = self.task_handles.pop_front()
-        {
-            oldest.abort();
+        if self.task_handles.len() >= MAX_INBOUND_HANDSHAKE_COUNT {
+            self.evict_oldest_handshake();
         }
         self.task_handles.push_back(self.tasks.spawn(async { timeout(HANDSHAKE_TIMEOUT, task).await? }));
     }
 
     fn add_stream(&mut self, OfferedStream { peer, offer, stream }: OfferedStream) {
         let key = (peer, offer.session_id);
-        let new_partial = || PartialSession { start_time: Instant::now(), streams: Default::default() };
+        let new_partial =
+            || PartialSession { start_time: Instant::now(), streams: Default::default(), consensus_offer: None };
         let mut partial = self.partial_sessions.remove(&key).unwrap_or_else(new_partial);
         partial.streams[offer.route as usize] = Some(stream);
-        if partial.streams.iter().all(Option::is_some) {
+        if offer.route == Route::Consensus {
+            partial.consensus_offer = Some(offer);
+        }
+        if let Some(offer) = partial.consensus_offer.take_if(|_| partial.streams.iter().all(Option::is_some)) {
             let streams = partial.streams.into_iter().flatten().collect();
             return self.spawn_handshake(reply_to_offer(self.shared.clone(), peer, offer, streams));
         }
@@ -132,15 +141,18 @@ async fn read_offer(shared: Arc<Shared>, socket: TcpStream) -> TaskResult {
 
 async fn reply_to_offer(shared: Arc<Shared>, peer: NetworkKey, offer: Offer, mut streams: Vec<Stream>) -> TaskResult {
     shared.wait_until_unblocked(&peer).await;
+    let stream = &mut streams[Route::Consensus as usize];
+    let introduction = offer.introduction.ok_or(ConnectionError::UnboundIntroduction)?.verify(&peer, stream)?;
+    let own_introduction = shared.bind_introduction(stream)?;
     let admission = if offer.chain_id == shared.chain_id {
         let role = Role::Listener { replaced_session_id: offer.replaced_session_id };
-        shared.admit_session(peer, offer.session_id, offer.introduction, role)
+        shared.admit_session(peer, offer.session_id, introduction, role)
     } else {
         Err(Refusal::ChainMismatch { dialer: offer.chain_id, listener: shared.chain_id })
     };
-    let reply: Reply = admission.clone().map(|_| shared.introduction.clone());
+    let reply: Reply = admission.clone().map(|_| own_introduction);
     // If the write fails or this task is evicted, an admitted session ends at its silence timeout.
-    write_value(&mut streams[Route::Consensus as usize], &reply).await?;
+    write_value(stream, &reply).await?;
     shared.start_session(&admission?, streams);
     Ok(None)
 }

@@ -18,6 +18,8 @@ pub enum Channel {
     Consensus,
     /// Batches.
     Bulk,
+    /// Final blocks and snapshots. It shares the connection of the requests.
+    Sync,
 }
 
 /// A payload from an authenticated peer.
@@ -31,11 +33,24 @@ pub struct Message {
     pub permit: Permit,
 }
 
+/// What a peer presents at the start of a session.
+#[derive(Debug)]
+pub struct Hello {
+    /// The peer.
+    pub peer: NetworkKey,
+    /// The public part of its [`crate::NetworkConfig::process_key`], which has signed this session.
+    pub process_key: NetworkKey,
+    /// Its [`crate::NetworkConfig::hello`].
+    pub payload: Bytes,
+    /// Keep this until the payload is processed.
+    pub permit: Permit,
+}
+
 /// A peer's consensus messages arrive between its `Connected` and `Disconnected` events, which alternate.
 #[derive(Debug)]
 pub enum Event {
-    /// A session started. The payload is the peer's [`crate::NetworkConfig::hello`].
-    Connected(Message),
+    /// A session started.
+    Connected(Hello),
     /// A message on [`Channel::Consensus`].
     Message(Message),
     /// The session ended.
@@ -49,6 +64,8 @@ pub struct Receivers {
     pub events: UnboundedReceiver<Event>,
     /// Messages on [`Channel::Bulk`].
     pub bulk: UnboundedReceiver<Message>,
+    /// Messages on [`Channel::Sync`].
+    pub sync: UnboundedReceiver<Message>,
     /// Requests.
     pub requests: UnboundedReceiver<Request>,
 }

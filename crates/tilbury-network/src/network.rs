@@ -12,6 +12,7 @@ use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::address::{Lookup, look_up_address};
 use crate::frame::{Frame, Route};
 use crate::handshake::Introduction;
 use crate::limits::{MAX_ADDRESS_LENGTH, MAX_HELLO_SIZE, MAX_REQUEST_SIZE};
@@ -32,6 +33,8 @@ pub struct NetworkConfig {
     pub advertised_address: Option<String>,
     /// The key that identifies this node.
     pub secret_key: Ed25519SecretKey,
+    /// A key that is new at each start. It signs every session, so a `hello` that certifies it cannot be replayed.
+    pub process_key: Ed25519SecretKey,
     /// Peers with another chain ID are refused.
     pub chain_id: ChainId,
     /// The payload of the [`crate::Event::Connected`] event that each peer receives.
@@ -68,6 +71,11 @@ impl Network {
     /// # Errors
     /// Returns [`StartError`] if the address cannot be bound or a field of `config` is too long.
     pub fn start(config: NetworkConfig) -> Result<(Self, Receivers), StartError> {
+        Self::start_with_lookup(config, look_up_address)
+    }
+
+    fn start_with_lookup(config: NetworkConfig, lookup: Lookup) -> Result<(Self, Receivers), StartError> {
+        let process_key = config.process_key.get_network_key();
         check_field_size("hello", config.hello.len(), MAX_HELLO_SIZE)?;
         check_field_size(
             "advertised_address",
@@ -81,11 +89,14 @@ impl Network {
         let advertised_address = config.advertised_address.or(default_address);
         let (event_sender, events) = unbounded_channel();
         let (bulk_sender, bulk) = unbounded_channel();
+        let (sync_sender, sync) = unbounded_channel();
         let (request_sender, requests) = unbounded_channel();
         let shared = Arc::new(Shared {
             local_key: config.secret_key.get_network_key(),
             chain_id: config.chain_id,
-            introduction: Introduction { process_id: rand::random(), advertised_address, hello: config.hello },
+            introduction: Introduction { process_key, advertised_address, hello: config.hello },
+            process_key: config.process_key,
+            lookup,
             tls: Tls::new(&config.secret_key)?,
             peers: Default::default(),
             address_book: Default::default(),
@@ -95,6 +106,7 @@ impl Network {
             coalescer: Arc::default(),
             events: event_sender,
             bulk: bulk_sender,
+            sync: sync_sender,
             requests: request_sender,
             shutdown: CancellationToken::new(),
         });
@@ -108,7 +120,7 @@ impl Network {
         network.set_known_peers(Vec::new());
         shared.spawn_task(run_listener(shared.clone(), socket));
         shared.spawn_task(shared.clone().run_maintenance());
-        Ok((network, Receivers { events, bulk, requests }))
+        Ok((network, Receivers { events, bulk, sync, requests }))
     }
 
     /// Returns the bound address.
@@ -242,5 +254,42 @@ impl Network {
             bulk,
             requests,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tilbury_types::fixtures::derive_network_key;
+
+    use super::*;
+    use crate::Event;
+    use crate::limits::HANDSHAKE_TIMEOUT;
+
+    fn build_config(index: usize, seeds: Vec<Endpoint>) -> NetworkConfig {
+        NetworkConfig {
+            listen_address: ([127, 0, 0, 1], 0).into(),
+            advertised_address: None,
+            secret_key: derive_network_key(index),
+            process_key: Ed25519SecretKey::from_seed(rand::random()),
+            chain_id: ChainId::ZERO,
+            hello: Vec::new(),
+            seeds,
+        }
+    }
+
+    #[tokio::test]
+    async fn connects_although_every_lookup_takes_longer_than_a_handshake() {
+        let (seed, _receivers) = Network::start(build_config(0, Vec::new())).unwrap();
+        let address = format!("seed.test:{}", seed.get_listen_address().port());
+        let endpoint = Endpoint { network_key: derive_network_key(0).get_network_key(), address };
+        let slow_lookup: Lookup = |address| {
+            let delay = tokio::time::sleep(HANDSHAKE_TIMEOUT + Duration::from_secs(1));
+            delay.then(move |()| look_up_address(address.replace("seed.test", "127.0.0.1"))).boxed()
+        };
+        let (_network, mut receivers) =
+            Network::start_with_lookup(build_config(1, vec![endpoint]), slow_lookup).unwrap();
+        let event = tokio::time::timeout(Duration::from_secs(60), receivers.events.recv()).await;
+        assert!(matches!(event, Ok(Some(Event::Connected(_)))), "{event:?}");
     }
 }

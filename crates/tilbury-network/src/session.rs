@@ -45,7 +45,7 @@ impl PingState {
 pub(crate) struct Session {
     pub(crate) id: u64,
     pub(crate) peer: NetworkKey,
-    pub(crate) process_id: u64,
+    pub(crate) process_key: NetworkKey,
     pub(crate) advertised_address: Option<String>,
     pub(crate) send_queues: [SendQueue; Route::COUNT],
     pub(crate) budget: Arc<ReceiveBudget>,
@@ -72,7 +72,7 @@ impl Session {
         Self {
             id,
             peer,
-            process_id: introduction.process_id,
+            process_key: introduction.process_key,
             advertised_address: introduction.advertised_address.clone().filter(|text| text.len() <= MAX_ADDRESS_LENGTH),
             send_queues: Route::ALL.map(|route| SendQueue::new(route.get_limits().send_queue_size)),
             budget,

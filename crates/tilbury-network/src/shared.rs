@@ -8,25 +8,26 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
-use tilbury_types::{ChainId, Endpoint, NetworkKey, encode};
+use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey, encode};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::address::Lookup;
 use crate::address_book::AddressBook;
 use crate::coalescing::WakeupCoalescer;
 use crate::connection::run_connection;
 use crate::dialer::run_dial;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::{Frame, FrameKind, Route};
-use crate::handshake::Introduction;
+use crate::handshake::{BoundIntroduction, Introduction};
 use crate::limits::{MAINTENANCE_INTERVAL, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_OTHER_PEER_COUNT};
 use crate::message::ReceiveBudget;
 use crate::metrics::Counters;
 use crate::session::Session;
 use crate::tls::{Stream, Tls};
-use crate::{Event, LinkConditions, Message, Request};
+use crate::{Event, Hello, LinkConditions, Message, Request};
 
 /// Interval at which a node sends the endpoints of its peers to all of them, in addition to each session's start.
 pub(crate) const ENDPOINT_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
@@ -81,6 +82,8 @@ pub(crate) struct Shared {
     pub(crate) local_key: NetworkKey,
     pub(crate) chain_id: ChainId,
     pub(crate) introduction: Introduction,
+    pub(crate) process_key: Ed25519SecretKey,
+    pub(crate) lookup: Lookup,
     pub(crate) tls: Tls,
     pub(crate) peers: RwLock<Peers>,
     pub(crate) address_book: Mutex<AddressBook>,
@@ -90,6 +93,7 @@ pub(crate) struct Shared {
     pub(crate) coalescer: Arc<WakeupCoalescer>,
     pub(crate) events: UnboundedSender<Event>,
     pub(crate) bulk: UnboundedSender<Message>,
+    pub(crate) sync: UnboundedSender<Message>,
     pub(crate) requests: UnboundedSender<Request>,
     pub(crate) shutdown: CancellationToken,
 }
@@ -104,6 +108,10 @@ impl Shared {
     /// Runs `task` until it completes or the network shuts down.
     pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    pub(crate) fn bind_introduction(&self, stream: &Stream) -> Result<BoundIntroduction, ConnectionError> {
+        BoundIntroduction::sign(self.introduction.clone(), &self.process_key, &self.local_key, stream)
     }
 
     fn is_blocked(&self, peer: &NetworkKey) -> bool {
@@ -131,7 +139,7 @@ impl Shared {
         let mut peers = self.peers.write();
         let responsive_session = peers.sessions.get(&peer).filter(|session| session.is_responsive());
         if peer == self.local_key
-            || responsive_session.is_some_and(|session| session.process_id != introduction.process_id)
+            || responsive_session.is_some_and(|session| session.process_key != introduction.process_key)
         {
             return Err(Refusal::DuplicateKey);
         }
@@ -148,7 +156,8 @@ impl Shared {
         if let Some(replaced_session) = peers.sessions.insert(peer, session.clone()) {
             self.announce_end(&replaced_session);
         }
-        let _ = self.events.send(Event::Connected(Message { peer, payload: Bytes::from(introduction.hello), permit }));
+        let (process_key, payload) = (introduction.process_key, Bytes::from(introduction.hello));
+        let _ = self.events.send(Event::Connected(Hello { peer, process_key, payload, permit }));
         self.counters.sessions.add(1);
         tracing::debug!(%peer, ?role, "peer connected");
         Ok(session)

@@ -21,7 +21,8 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// The ALPN identifier, which versions the handshake and the frames.
-const PROTOCOL_NAME: &[u8] = b"tilbury/1";
+const PROTOCOL_NAME: &[u8] = b"tilbury/2";
+const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL tilbury process key";
 /// The DER encodings of RFC 8410 keys, up to the 32 key bytes.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -80,6 +81,15 @@ impl Tls {
 fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     Ok(BufReader::with_capacity(READ_BUFFER_SIZE, socket))
+}
+
+/// Returns 32 bytes that both ends of `stream`, and nobody else, can derive for `context` (RFC 8446, section 7.5).
+pub(crate) fn export_binding(stream: &Stream, context: &[u8]) -> io::Result<[u8; 32]> {
+    let result = match stream {
+        TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, Some(context)),
+        TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, Some(context)),
+    };
+    result.map_err(io::Error::other)
 }
 
 fn identify_peer(stream: Stream) -> io::Result<(Stream, NetworkKey)> {

@@ -26,6 +26,7 @@ fn build_config(index: u16, seeds: &[&Node]) -> NetworkConfig {
         listen_address: "127.0.0.1:0".parse().unwrap(),
         advertised_address: None,
         secret_key: Ed25519SecretKey::from_seed(seed),
+        process_key: Ed25519SecretKey::from_seed(rand::random()),
         chain_id: ChainId::ZERO,
         hello: format!("hello {index}").into(),
         seeds: seeds.iter().map(|node| node.get_endpoint()).collect(),
@@ -98,6 +99,14 @@ async fn start_pair() -> (Node, Node) {
 
 fn build_payload(size: usize) -> Bytes {
     (0..size).map(|index| (index % 251) as u8).collect()
+}
+
+#[tokio::test]
+async fn delivers_sync_messages_to_their_own_receiver() {
+    let (first, mut second) = start_pair().await;
+    first.network.send(second.key, Channel::Sync, build_payload(70_000));
+    let message = timeout(TIMEOUT, second.receivers.sync.recv()).await.unwrap().unwrap();
+    assert_eq!((message.peer, message.payload), (first.key, build_payload(70_000)));
 }
 
 #[tokio::test]

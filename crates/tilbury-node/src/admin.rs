@@ -13,6 +13,7 @@ use tilbury_network::LinkConditions;
 use tokio::net::TcpListener;
 
 use crate::admin_api::*;
+use crate::admin_listener::serve_connections;
 use crate::clock::get_time_ms;
 use crate::context::Context;
 use crate::{NodeError, telemetry};
@@ -41,8 +42,7 @@ pub(crate) async fn start_admin_server(context: &Arc<Context>) -> Result<(), Nod
         };
         router = router.route(TEST_CONDITIONS_PATH, put(put_conditions));
     }
-    let server = axum::serve(listener, router.with_state(context.clone()));
-    context.spawn_task(async move { server.await.expect("axum::serve retries failed accepts and never returns") });
+    context.spawn_task(serve_connections(listener, router.with_state(context.clone())));
     context.spawn_task(async {
         loop {
             tokio::time::sleep(METRICS_UPKEEP_INTERVAL).await;

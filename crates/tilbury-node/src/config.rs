@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tilbury_network::parse_peer_address;
 use tilbury_types::Endpoint;
 
 use crate::{NodeError, TestConditions};
@@ -131,10 +132,24 @@ impl NodeConfig {
         if config.storage.snapshot_interval_blocks == 0 || config.storage.segment_bytes == 0 {
             return Err(NodeError::from_file(path, "snapshot_interval_blocks and segment_bytes must be positive"));
         }
-        let required_paths = [&mut config.genesis_file, &mut config.data_directory, &mut config.network_key_file];
-        let testing_paths = config.testing.iter_mut().map(|testing| &mut testing.trace_file);
-        let optional_paths = [&mut config.allocations_file, &mut config.vote_key_file].into_iter().chain(testing_paths);
-        for configured_path in required_paths.into_iter().chain(optional_paths.flatten()) {
+        let seed_addresses = config.network.seeds.iter().map(|seed| ("seeds", &seed.address));
+        let advertised_address = config.network.advertised_address.iter().map(|text| ("advertised_address", text));
+        for (key, address) in seed_addresses.chain(advertised_address) {
+            parse_peer_address(address).map_err(|error| NodeError::from_file(path, format!("{key}: {error}")))?;
+        }
+        let trace_file = config.testing.as_mut().and_then(|testing| testing.trace_file.as_mut());
+        for (key, configured_path) in [
+            ("genesis_file", Some(&mut config.genesis_file)),
+            ("allocations_file", config.allocations_file.as_mut()),
+            ("data_directory", Some(&mut config.data_directory)),
+            ("network_key_file", Some(&mut config.network_key_file)),
+            ("vote_key_file", config.vote_key_file.as_mut()),
+            ("trace_file", trace_file),
+        ] {
+            let Some(configured_path) = configured_path else { continue };
+            if configured_path.as_os_str().is_empty() {
+                return Err(NodeError::from_file(path, format!("{key} is empty")));
+            }
             *configured_path = path.with_file_name(&*configured_path);
         }
         Ok(config)

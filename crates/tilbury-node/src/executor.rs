@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
 use tilbury_consensus::FinalizedTip;
-use tilbury_ledger::{ExecutedBlock, Ledger, StakingView};
+use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_storage::StoredBlock;
 use tilbury_types::{Batch, Block, BlockTemplate, FinalityProof, Hash, Slot};
 use tokio::sync::{mpsc, oneshot};
@@ -163,12 +163,9 @@ impl Executor {
 /// Shows the finalized state of `ledger` to the other threads.
 pub(crate) fn publish_state(context: &Context, ledger: &Ledger, proof: Option<Arc<FinalityProof>>) {
     let state = ledger.get_finalized_state();
-    let staking: Arc<StakingView> = state.get_staking_view();
+    peers::register_candidates(context, &state);
     context.mempool.operations.lock().remove_obsolete(&state);
-    let previous = context.proven_state.write().replace(ProvenState { state, proof });
-    if previous.is_none_or(|previous| !Arc::ptr_eq(&previous.state.get_staking_view(), &staking)) {
-        peers::register_candidates(context, &staking);
-    }
+    let _previous = context.proven_state.write().replace(ProvenState { state, proof });
 }
 
 fn unwrap_batches(batches: &[Arc<PooledBatch>]) -> Vec<Arc<Batch>> {

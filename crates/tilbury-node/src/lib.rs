@@ -13,6 +13,7 @@
 
 mod admin;
 mod admin_api;
+mod admin_listener;
 mod block_size;
 mod chain_store;
 mod clock;

@@ -60,7 +60,7 @@ pub async fn recover_signer(config: &NodeConfig, connection_time: Duration) -> R
     let record_hellos = async {
         while let Some(event) = receivers.events.recv().await {
             if let tilbury_network::Event::Connected(hello) = event {
-                peer_vote_keys.push((hello.peer, peer_table.verify_hello(&chain_id, hello.peer, &hello.payload)));
+                peer_vote_keys.push((hello.peer, peer_table.verify_hello(&chain_id, &hello)));
             }
         }
     };

@@ -123,12 +123,14 @@ pub(crate) fn start_network(
 ) -> Result<(Network, Receivers), NodeError> {
     let _runtime_guard = runtime.enter();
     let address = config.network.listen_address;
+    let process_key = Ed25519SecretKey::from_seed(rand::random());
     let result = Network::start(NetworkConfig {
         listen_address: address,
         advertised_address: config.network.advertised_address.clone(),
         secret_key: secret_key.clone(),
         chain_id,
-        hello: peers::build_hello(&chain_id, secret_key.get_network_key(), vote_key),
+        hello: peers::build_hello(&chain_id, secret_key.get_network_key(), process_key.get_network_key(), vote_key),
+        process_key,
         seeds: config.network.seeds.clone(),
     });
     result.map_err(|error| match error {

@@ -74,6 +74,10 @@ pub enum Domain {
     Version2Allocations = 27,
     /// The sender and salt of a transfer that executes once.
     SingleUseSalt = 28,
+    /// A process key's signature of a peer connection.
+    ConnectionBinding = 29,
+    /// The network key and the process key of a validator's process.
+    ProcessIdentity = 30,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

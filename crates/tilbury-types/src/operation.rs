@@ -90,10 +90,11 @@ impl SignedStatement {
 }
 
 impl Evidence {
-    /// Returns the accused keys, or none if the statements are not slashable. Signatures are not checked.
+    /// Returns the accused keys, or none if the statements are not slashable in any protocol version. Signatures
+    /// are not checked.
     pub fn get_offenders(&self) -> Vec<BlsPublicKey> {
         match self {
-            Self::Conflict(pair) if pair[0].statement.conflicts_with(&pair[1].statement) => {
+            Self::Conflict(pair) if pair[0].statement.conflicts_in_version_2(&pair[1].statement) => {
                 pair[0].signers.iter().filter(|key| pair[1].signers.binary_search(key).is_ok()).copied().collect()
             }
             Self::FalseCheckpoint(signed) if matches!(signed.statement, Statement::Checkpoint(_)) => {

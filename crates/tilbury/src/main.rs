@@ -2,6 +2,7 @@
 
 mod allocator;
 mod commands;
+mod logging;
 mod output;
 
 use std::process::ExitCode;

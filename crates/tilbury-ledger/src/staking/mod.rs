@@ -14,7 +14,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tilbury_types::{
-    Address, BlsPublicKey, Genesis, GenesisError, GenesisValidator, Header, Seat, SeatIndex, Stake, Term, ValidatorSet,
+    Address, BlsPublicKey, Endpoint, Genesis, GenesisError, GenesisValidator, Header, Seat, SeatIndex, Stake, Term,
+    ValidatorSet,
 };
 
 pub(crate) use self::actions::ActionContext;
@@ -29,6 +30,8 @@ use crate::{CandidateView, StakingView, UnbondingView};
 #[derive(Clone, Debug)]
 pub(crate) struct Staking {
     chain: Arc<Chain>,
+    /// Whether the rules of protocol version 2 apply. The state commits to it through its lag state.
+    pub(crate) is_version_2: bool,
     /// The term of the block's child.
     open_term: OpenTerm,
     /// The term of the latest election.
@@ -52,6 +55,7 @@ impl Staking {
         let validator_set = Arc::new(genesis.build_validator_set()?);
         let mut staking = Self {
             chain,
+            is_version_2: false,
             open_term: OpenTerm::new(Term(0), header, &validator_set),
             elected_term: Term(0),
             confirmed_term: Term(0),
@@ -128,6 +132,13 @@ impl Staking {
     /// Returns the owner of each seat of `set`.
     fn get_owners(&self, set: &ValidatorSet) -> Vec<Address> {
         set.get_seats().iter().map(|Seat { vote_key, .. }| self.get_key_record(vote_key).owner).collect()
+    }
+
+    pub(crate) fn list_active_endpoints(&self) -> Vec<Endpoint> {
+        let sets = self.previous_set.iter().chain([&self.validator_set, &self.elected_set]);
+        let mut owners = BTreeSet::clone(&self.electable_owners);
+        owners.extend(sets.flat_map(|set| self.get_owners(set)));
+        owners.iter().filter_map(|owner| Some(self.get_candidate(owner).node.as_ref()?.endpoint.clone())).collect()
     }
 
     /// Returns the bonded and unbonding stake of all candidates.

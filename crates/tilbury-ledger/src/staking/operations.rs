@@ -164,6 +164,9 @@ impl Staking {
     /// Returns the slashable keys that `evidence` convicts: at least one.
     fn find_offenders(&self, evidence: &Evidence, time_ms: u64) -> Result<Vec<BlsPublicKey>, OperationRejection> {
         let statements: &[SignedStatement] = match evidence {
+            Evidence::Conflict(pair) if !self.is_version_2 && !pair[0].statement.conflicts_with(&pair[1].statement) => {
+                return Err(OperationRejection::NoSlashableOffender);
+            }
             Evidence::Conflict(pair) => &pair[..],
             Evidence::FalseCheckpoint(signed) => match &signed.statement {
                 // A checkpoint of a later term is false too: its root cannot descend from a block that quotes it.

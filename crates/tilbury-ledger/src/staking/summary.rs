@@ -62,6 +62,7 @@ impl Staking {
     pub(crate) fn read_snapshot(
         chain: Arc<Chain>,
         summary: StakingSummary,
+        is_version_2: bool,
         reader: &mut impl Read,
     ) -> Result<Self, SnapshotError> {
         let previous_set = summary.previous_set_hash.map(|hash| read_set(hash, reader)).transpose()?;
@@ -72,6 +73,7 @@ impl Staking {
         Ok(Self {
             electable_owners: Arc::new(electable_candidates.map(|candidate| candidate.owner).collect()),
             chain,
+            is_version_2,
             open_term: summary.open_term,
             elected_term: summary.elected_term,
             confirmed_term: summary.confirmed_term,

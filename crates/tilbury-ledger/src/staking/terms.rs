@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{
-    Amount, AssetId, Attestation, Checkpoint, Header, Height, PROTOCOL_VERSION_2, SeatIndex, Term, ValidatorSet,
-};
+use tilbury_types::{Amount, AssetId, Attestation, Checkpoint, Header, Height, SeatIndex, Term, ValidatorSet};
 
 use super::Staking;
 use super::election::{Contender, Election, Incumbent};
@@ -48,7 +46,7 @@ impl Staking {
             self.record_attestation(attestation, parameters.get_slot_start_ms(header.slot));
         }
         if parameters.get_elected_term(header.height.next()) > self.elected_term {
-            self.run_election(header.protocol_version);
+            self.run_election();
         }
         if header.height == parameters.get_last_height(self.open_term.term) {
             self.distribute_fees(fee_pools, accounts);
@@ -98,8 +96,8 @@ impl Staking {
         }
     }
 
-    fn run_election(&mut self, protocol_version: u16) {
-        if let Some(seats) = self.build_election(protocol_version).elect_seats() {
+    fn run_election(&mut self) {
+        if let Some(seats) = self.build_election().elect_seats() {
             let set = self.validator_set.with_seats(seats);
             self.elected_set =
                 Arc::new(set.expect("elected keys are valid and distinct, and stakes within the supply"));
@@ -108,7 +106,7 @@ impl Staking {
         self.record_elected_seats();
     }
 
-    fn build_election(&self, protocol_version: u16) -> Election {
+    fn build_election(&self) -> Election {
         let contenders = self.electable_owners.iter().map(|owner| {
             let candidate = self.get_candidate(owner);
             let vote_key = candidate.get_vote_key().expect("an electable candidate is registered");
@@ -123,7 +121,7 @@ impl Staking {
         Election {
             seat_count: self.chain.parameters.seat_count.into(),
             max_swap_count: self.chain.parameters.max_swap_count.into(),
-            is_weight_capped: protocol_version >= PROTOCOL_VERSION_2,
+            is_weight_capped: self.is_version_2,
             incumbents: incumbents.collect(),
             contenders: contenders.collect(),
         }

@@ -10,3 +10,4 @@ mod staking;
 mod test_chain;
 mod transfers;
 mod vectors;
+mod version_2;

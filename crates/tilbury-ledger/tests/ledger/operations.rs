@@ -236,6 +236,6 @@ fn filter_keeps_a_block_of_padded_evidence_within_the_message_size() {
     let evidence: Vec<_> = vote_keys.iter().map(build_evidence).collect();
     assert_eq!(encode(&evidence[0]).len(), 10_028);
     let operations = chain.ledger.filter_operations(&chain.get_id(0).hash, evidence.clone());
-    assert_eq!((operations.len(), encode(&operations).len()), (52, 521_460));
-    assert_eq!(operations, evidence[..52]);
+    assert_eq!((operations.len(), encode(&operations).len()), (5, 50_144));
+    assert_eq!(operations, evidence[..5]);
 }

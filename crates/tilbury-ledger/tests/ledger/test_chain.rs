@@ -13,9 +13,9 @@ use tilbury_ledger::{CandidateView, ExecutedBlock, Ledger};
 use tilbury_types::{
     Action, Address, Allocation, Amount, AssetId, Attestation, Batch, BatchEntry, Block, BlockId, BlockTemplate,
     BlsPublicKey, BlsSecretKey, BlsSignature, ChainId, Checkpoint, CheckpointSignature, Ed25519SecretKey, Endpoint,
-    Evidence, Genesis, Hash, Header, Height, Lane, Operation, PROTOCOL_VERSION_1, QuorumSignature, Reference,
-    Registration, ResultCode, SeatIndex, SignedStatement, SignerBitmap, Slot, StakingAction, Statement, Term,
-    Transaction, Transfer, ValidatorSet, Vote,
+    Evidence, Genesis, Hash, Header, Height, Lane, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature,
+    Reference, Registration, ResultCode, SeatIndex, SignedStatement, SignerBitmap, Slot, StakingAction, Statement,
+    Term, Transaction, Transfer, ValidatorSet, Vote, to_version_2_allocations_hash,
 };
 
 pub(crate) const FEE: u64 = 10;
@@ -84,6 +84,8 @@ pub(crate) struct TestChain {
     /// The number of seats, from the first, that take turns to propose.
     pub(crate) proposer_count: usize,
     pub(crate) has_attestations: bool,
+    /// The version of the next block.
+    pub(crate) protocol_version: u16,
     salt: u64,
 }
 
@@ -93,7 +95,16 @@ impl TestChain {
     }
 
     pub(crate) fn from_builder(builder: &GenesisBuilder) -> Self {
-        let (genesis, allocations) = builder.build();
+        Self::from_genesis(builder.build())
+    }
+
+    pub(crate) fn with_version_2_genesis() -> Self {
+        let (mut genesis, allocations) = describe_network(6, 3).build();
+        genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
+        Self { protocol_version: PROTOCOL_VERSION_2, ..Self::from_genesis((genesis, allocations)) }
+    }
+
+    fn from_genesis((genesis, allocations): (Genesis, Vec<Allocation>)) -> Self {
         Self {
             chain_id: genesis.compute_chain_id(),
             ledger: Ledger::from_genesis(&genesis, &allocations).unwrap(),
@@ -103,6 +114,7 @@ impl TestChain {
             silent_seats: Vec::new(),
             proposer_count: usize::MAX,
             has_attestations: true,
+            protocol_version: PROTOCOL_VERSION_1,
             salt: 0,
             genesis,
             allocations,
@@ -262,7 +274,7 @@ impl TestChain {
         }
         let (parent, slot) = (self.get_id(height), Slot(self.next_slot));
         let proposer = SeatIndex((slot.0 as usize % seat_count.min(self.proposer_count)) as u16);
-        BlockTemplate { protocol_version: PROTOCOL_VERSION_1, parent, slot, source: parent, proposer, attestations }
+        BlockTemplate { protocol_version: self.protocol_version, parent, slot, source: parent, proposer, attestations }
     }
 
     pub(crate) fn add_block(&mut self, transactions: &[Transaction], operations: &[Operation]) -> Arc<ExecutedBlock> {

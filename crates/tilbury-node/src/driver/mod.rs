@@ -143,7 +143,7 @@ impl Driver {
         let context = &self.context;
         let input = match event {
             Event::Connected(hello) => {
-                let vote_key = context.peers.verify_hello(&context.chain_id, hello.peer, &hello.payload);
+                let vote_key = context.peers.verify_hello(&context.chain_id, &hello);
                 Input::PeerConnected { peer: hello.peer, vote_key }
             }
             Event::Disconnected(peer) => Input::PeerDisconnected(peer),

@@ -80,9 +80,10 @@ impl ConsumerArguments {
         let config =
             SubscriptionConfig { finality: self.finality, is_cross_checked: self.cross_check, ..Default::default() };
         // A cross-check that gets no proof is reported in the log.
-        super::node::start_logging(output);
-        let consumer = Consumer::new(database, handler, pool.clone(), config)?;
-        create_runtime()?.block_on(self.process_events(consumer, &pool, &genesis.assets, output))
+        crate::logging::run_with_logging(output, || {
+            let consumer = Consumer::new(database, handler, pool.clone(), config)?;
+            create_runtime()?.block_on(self.process_events(consumer, &pool, &genesis.assets, output))
+        })
     }
 
     async fn process_events<H: PaymentHandler>(

@@ -1,6 +1,5 @@
 //! `tilbury node`: runs one validator or gateway.
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -8,9 +7,8 @@ use anyhow::Context;
 use tilbury_gateway::{Gateway, GatewayConfig};
 use tilbury_node::NodeConfig;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
+use crate::logging::run_with_logging;
 use crate::output::Output;
 
 /// Number of threads for sync and the admin API. Consensus, peers and gateway clients have threads of their own.
@@ -44,27 +42,23 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     if config.prefault_bytes > 0 {
         crate::allocator::disable_purging();
     }
-    start_logging(output);
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open-file limit")?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
-    let result = runtime.block_on(run_node(config, gateway_config));
-    runtime.shutdown_background();
-    result
-}
-
-pub(super) fn start_logging(output: Output) {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    if output.is_json {
-        logger.json().flatten_event(true).init();
-    } else {
-        logger.with_ansi(std::io::stderr().is_terminal()).init();
-    }
+    run_with_logging(output, || {
+        let result = runtime.block_on(run_node(config, gateway_config));
+        runtime.shutdown_background();
+        result
+    })
 }
 
 async fn run_node(config: NodeConfig, gateway_config: Option<GatewayConfig>) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // Log rotation and a closed terminal send these, and their default action ends the process. A handler stays
+    // installed after its stream is dropped.
+    for kind in [SignalKind::hangup(), SignalKind::user_defined1(), SignalKind::user_defined2()] {
+        drop(signal(kind)?);
+    }
     let open_gateway = |gateway_config| -> anyhow::Result<_> {
         let genesis = Arc::new(tilbury_node::read_genesis_file(&config.genesis_file)?);
         Ok(Gateway::open(gateway_config, genesis, &config.data_directory)?)

@@ -29,6 +29,7 @@ impl TestPeer {
             listen_address: ([127, 0, 0, 1], 0).into(),
             advertised_address: None,
             secret_key: derive_network_key(key_index),
+            process_key: derive_account_key(key_index),
             chain_id: status.chain_id,
             hello: Vec::new(),
             seeds: vec![Endpoint { network_key: status.network_key, address: node.get_peer_address() }],

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -81,6 +81,10 @@ impl<'a> Node<'a> {
         format!("127.0.0.1:{}", self.ports[0])
     }
 
+    pub(crate) fn get_admin_address(&self) -> String {
+        format!("127.0.0.1:{}", self.ports[1])
+    }
+
     pub(crate) fn get_gateway_url(&self) -> String {
         format!("http://127.0.0.1:{}", self.ports[2])
     }
@@ -126,31 +130,46 @@ impl<'a> Node<'a> {
 
     /// Starts the process with an empty log and trace.
     pub(crate) fn start_process(&mut self) {
-        self.spawn_process(self.workspace.build_command(&self.format_command("node")));
+        self.spawn_process(self.workspace.build_command(&self.format_command("node")), None);
+    }
+
+    /// Starts a process whose logs go to `standard_error`.
+    pub(crate) fn start_with_standard_error(&mut self, standard_error: Stdio) {
+        self.spawn_process(self.workspace.build_command(&self.format_command("node")), Some(standard_error));
     }
 
     /// Starts a process whose writes fail beyond `max_file_size` bytes of any file.
     pub(crate) fn start_with_file_size_limit(&mut self, max_file_size: u64) {
+        self.start_after_script(&format!("trap '' XFSZ; ulimit -f {}", max_file_size / 512));
+    }
+
+    /// Starts a process from a shell that has run `script`.
+    pub(crate) fn start_after_script(&mut self, script: &str) {
         let node_command = self.workspace.build_command(&self.format_command("node"));
-        let script = format!("trap '' XFSZ; ulimit -f {}; exec \"$@\"", max_file_size / 512);
+        let script = format!("{script}; exec \"$@\"");
         let mut command = Command::new("sh");
         command.args(["-c", &script, "sh"]).arg(node_command.get_program()).args(node_command.get_args());
         command.current_dir(node_command.get_current_dir().unwrap());
-        self.spawn_process(command);
+        self.spawn_process(command, None);
     }
 
-    fn spawn_process(&mut self, mut command: Command) {
+    fn spawn_process(&mut self, mut command: Command, standard_error: Option<Stdio>) {
         assert!(self.process.is_none(), "{} is running", self.name);
         File::create(self.get_path("trace.jsonl")).unwrap();
         let log = File::create(self.get_path("log.jsonl")).unwrap();
-        self.process = Some(Process(command.env_remove("RUST_LOG").stderr(log).spawn().unwrap()));
+        self.process =
+            Some(Process(command.env_remove("RUST_LOG").stderr(standard_error.unwrap_or(log.into())).spawn().unwrap()));
+    }
+
+    pub(crate) fn send_signal(&self, signal: Signal) {
+        let (mut system, pid) = (System::new().unwrap(), Pid::from_u32(self.process.as_ref().unwrap().0.id()));
+        system.refresh_processes(ProcessesToUpdate::Some(&[pid]), false);
+        assert_eq!(system.process(pid).unwrap().kill_with(signal), Some(true));
     }
 
     /// Sends SIGTERM, and expects a successful exit.
     pub(crate) fn stop_process(&mut self) {
-        let (mut system, pid) = (System::new().unwrap(), Pid::from_u32(self.process.as_ref().unwrap().0.id()));
-        system.refresh_processes(ProcessesToUpdate::Some(&[pid]), false);
-        assert_eq!(system.process(pid).unwrap().kill_with(Signal::Term), Some(true));
+        self.send_signal(Signal::Term);
         assert_eq!(self.wait_for_exit(), Some(0), "{} did not stop cleanly", self.name);
     }
 

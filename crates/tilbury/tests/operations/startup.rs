@@ -23,6 +23,11 @@ fn start_fails_with_the_cause_of_a_bad_configuration() {
         ("testing = {}", "the [testing] section requires a genesis with is_test_network = true"),
         ("storage.retention = 1", "unknown field `retention`"),
         ("storage.segment_bytes = 0", "snapshot_interval_blocks and segment_bytes must be positive"),
+        ("data_directory = ''", "data_directory is empty"),
+        (
+            "network.advertised_address = 'http://node:7400'",
+            "advertised_address: \"http://node:7400\" is not of the form",
+        ),
         ("gateway.port = 1", "invalid [gateway] section: unknown field `port`"),
     ] {
         node.set_config(overrides);

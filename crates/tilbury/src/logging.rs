@@ -1,0 +1,50 @@
+//! Logs of long-running commands. No state of standard error can block or end the process.
+
+use std::io::IsTerminal;
+use std::time::Duration;
+
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::output::Output;
+
+/// Number of lines that wait for standard error. Further lines are dropped.
+const MAX_QUEUED_LINE_COUNT: usize = 8192;
+/// Time for which an ending process waits until standard error has accepted its last lines.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Runs `command` with logs on standard error, and flushes them before it returns.
+///
+/// The process exits at most [`FLUSH_TIMEOUT`] after `command` has returned or any thread has panicked.
+pub(crate) fn run_with_logging(output: Output, command: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let _flush_guard = start_logging(output);
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        schedule_exit(101);
+        report_panic(panic);
+    }));
+    let result = command();
+    schedule_exit(result.is_err().into());
+    result
+}
+
+fn start_logging(output: Output) -> WorkerGuard {
+    let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINE_COUNT).lossy(true);
+    let (writer, flush_guard) = builder.thread_name("logging").finish(std::io::stderr());
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
+    if output.is_json {
+        logger.json().flatten_event(true).init();
+    } else {
+        logger.with_ansi(std::io::stderr().is_terminal()).init();
+    }
+    flush_guard
+}
+
+fn schedule_exit(exit_code: i32) {
+    std::thread::spawn(move || {
+        std::thread::sleep(FLUSH_TIMEOUT);
+        std::process::exit(exit_code);
+    });
+}

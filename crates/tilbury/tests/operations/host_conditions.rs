@@ -1,0 +1,64 @@
+//! Accidents of a host's administration, none of which may stop a node.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
+use sysinfo::Signal;
+
+use crate::network::Network;
+use crate::workspace::Workspace;
+
+/// Returns the ends of a stream whose buffer is full, so that a write to the first blocks.
+fn create_full_stream() -> (UnixStream, UnixStream) {
+    let (mut writer, reader) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0; 4096]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    (writer, reader)
+}
+
+#[test]
+fn node_votes_and_stops_while_its_standard_error_is_full_or_closed() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let node = &mut network.validators[0];
+    node.stop_process();
+    for is_closed in [false, true] {
+        let (writer, reader) = create_full_stream();
+        let _reader = (!is_closed).then_some(reader);
+        node.start_with_standard_error(OwnedFd::from(writer).into());
+        node.wait_for_blocks(2);
+        node.wait_for_vote();
+        node.stop_process();
+    }
+}
+
+#[test]
+fn node_survives_the_signals_of_log_rotation() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let node = &mut network.validators[0];
+    for signal in [Signal::Hangup, Signal::User1, Signal::User2] {
+        node.send_signal(signal);
+    }
+    node.wait_for_blocks(2);
+    node.stop_process();
+}
+
+#[test]
+fn leaked_connections_leave_descriptors_for_storage_and_for_other_clients() {
+    rlimit::increase_nofile_limit(4096).unwrap();
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let node = &mut network.validators[0];
+    node.stop_process();
+    node.start_after_script("ulimit -n 256");
+    node.wait_for_vote();
+    let addresses = [node.get_admin_address(), node.get_peer_address()];
+    let _leaked: Vec<_> = (0..800).map(|index| TcpStream::connect(&addresses[index % 2]).unwrap()).collect();
+    node.wait_for_blocks(8);
+    node.wait_for_vote();
+    node.stop_process();
+}
