@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 
 use tilbury_ledger::{Ledger, LedgerError};
 use tilbury_types::{
-    Allocation, Amount, Domain, GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisValidator, Hash,
-    compute_allocations_hash, hash_value,
+    Address, Allocation, Amount, Domain, GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisValidator, Hash, Stake,
+    compute_allocations_hash, compute_weight_cap, hash_value, is_small_order_key,
 };
 
 use crate::document::CeremonyDocument;
@@ -43,6 +43,24 @@ pub enum CeremonyError {
     /// The seats are not the candidates with the most stake.
     #[error("validators must be ordered by descending stake, then by owner")]
     ValidatorOrder,
+    /// Anyone could sign for an account of the document.
+    #[error("{role} {address} is a small-order key, for which anyone can sign")]
+    SmallOrderKey {
+        /// What the account is in the document.
+        role: &'static str,
+        /// The account.
+        address: Address,
+    },
+    /// One seat could stop finality alone.
+    #[error("validator {owner} has {stake} base units of stake, which is a third of its set; the limit is {limit}")]
+    SeatTooLarge {
+        /// The seat's owner.
+        owner: Address,
+        /// Its stake.
+        stake: Stake,
+        /// The highest stake that the other seats allow.
+        limit: Stake,
+    },
     /// The document is invalid.
     #[error(transparent)]
     Genesis(#[from] GenesisError),
@@ -83,6 +101,7 @@ impl Ceremony {
             parameters.validate()?;
             draft.validate_assets()?;
             let allocations = document.read_allocations(&draft.assets)?;
+            check_account_keys(&draft, &allocations)?;
             draft.allocations_hash = compute_allocations_hash(&allocations);
             draft.ceremony_id = compute_ceremony_id(&draft);
             Ok(Self { draft, allocations })
@@ -104,6 +123,7 @@ impl Ceremony {
                 asset.supply.checked_add(amount).ok_or_else(|| CeremonyError::SupplyOverflow(asset.code.clone()))?;
         }
         verify_genesis(&genesis, &self.allocations)?;
+        check_seat_weights(&genesis)?;
         Ok(genesis)
     }
 }
@@ -121,8 +141,30 @@ pub fn verify_genesis(genesis: &Genesis, allocations: &[Allocation]) -> Result<(
         return Err(CeremonyError::ValidatorOrder);
     }
     genesis.validate()?;
+    check_account_keys(genesis, allocations)?;
     Ledger::from_genesis(genesis, allocations)?;
     Ok(())
+}
+
+fn check_account_keys(genesis: &Genesis, allocations: &[Allocation]) -> Result<(), CeremonyError> {
+    let mut accounts = (std::iter::once(("authority", genesis.authority)))
+        .chain(genesis.assets.iter().map(|asset| ("issuer", asset.issuer)))
+        .chain(genesis.validators.iter().map(|validator| ("owner", validator.owner)))
+        .chain(allocations.iter().map(|allocation| ("account", allocation.address)));
+    match accounts.find(|(_, address)| is_small_order_key(&address.0)) {
+        Some((role, address)) => Err(CeremonyError::SmallOrderKey { role, address }),
+        None => Ok(()),
+    }
+}
+
+/// Elections limit a seat's weight, but the set of term 0 has the stakes of the document.
+fn check_seat_weights(genesis: &Genesis) -> Result<(), CeremonyError> {
+    let seated = || genesis.validators.iter().take(genesis.parameters.seat_count.into());
+    let limit = compute_weight_cap(&seated().map(|validator| validator.stake).collect::<Vec<_>>());
+    match seated().find(|validator| validator.stake > limit) {
+        Some(&GenesisValidator { owner, stake, .. }) => Err(CeremonyError::SeatTooLarge { owner, stake, limit }),
+        None => Ok(()),
+    }
 }
 
 fn get_rank(validator: &GenesisValidator) -> impl Ord + use<> {

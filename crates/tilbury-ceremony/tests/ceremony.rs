@@ -2,7 +2,7 @@
 
 use tilbury_ceremony::{Ceremony, CeremonyError, verify_genesis};
 use tilbury_types::fixtures::{derive_account_key, derive_network_key, derive_owner_key, derive_vote_key};
-use tilbury_types::{Amount, Endpoint, GenesisError, GenesisValidator, Hash, Stake};
+use tilbury_types::{Address, Amount, Endpoint, GenesisError, GenesisValidator, Hash, Stake};
 
 fn read_ceremony(parameters: &str, balance_rows: &[(usize, &str)]) -> Result<Ceremony, CeremonyError> {
     let directory = tempfile::tempdir().unwrap();
@@ -21,8 +21,12 @@ fn read_ceremony(parameters: &str, balance_rows: &[(usize, &str)]) -> Result<Cer
 }
 
 fn sign_registration(ceremony_id: &Hash, index: usize) -> GenesisValidator {
+    sign_with_stake(ceremony_id, index, 100)
+}
+
+fn sign_with_stake(ceremony_id: &Hash, index: usize, stake: u64) -> GenesisValidator {
     let endpoint = Endpoint { network_key: derive_network_key(index).get_network_key(), address: "host:7400".into() };
-    GenesisValidator::sign(ceremony_id, &derive_owner_key(index), &derive_vote_key(index), endpoint, Stake(100))
+    GenesisValidator::sign(ceremony_id, &derive_owner_key(index), &derive_vote_key(index), endpoint, Stake(stake))
 }
 
 #[test]
@@ -64,4 +68,24 @@ fn names_the_cause_of_an_invalid_file() {
         let message = read_ceremony(parameters, rows).unwrap_err().to_string();
         assert!(message.contains(expected_text), "{message}");
     }
+}
+
+#[test]
+fn rejects_a_seat_with_a_third_of_the_stake() {
+    let ceremony = read_ceremony("seat_count = 4", &[(0, "1")]).unwrap();
+    let assemble_genesis = |largest_stake| {
+        let stakes = [100, 100, 100, largest_stake].into_iter().enumerate();
+        let registrations = stakes.map(|(index, stake)| sign_with_stake(&ceremony.draft.ceremony_id, index, stake));
+        ceremony.assemble_genesis(registrations.collect())
+    };
+    assemble_genesis(149).unwrap();
+    assert!(matches!(assemble_genesis(150), Err(CeremonyError::SeatTooLarge { limit: Stake(149), .. })));
+}
+
+#[test]
+fn rejects_a_small_order_account() {
+    let mut ceremony = read_ceremony("", &[(0, "1")]).unwrap();
+    ceremony.allocations[0].address = Address([0; 32]);
+    let error = ceremony.assemble_genesis(vec![sign_registration(&ceremony.draft.ceremony_id, 0)]);
+    assert!(matches!(error, Err(CeremonyError::SmallOrderKey { role: "account", .. })));
 }

@@ -87,3 +87,24 @@ fn decodes_only_valid_secret_keys() {
     assert_eq!([[0; 32], [0xff; 32]].map(decode_key), [Err(BlsError::InvalidSecretKey); 2]);
     assert_eq!(format!("{key:?}"), format!("BlsSecretKey(for {})", key.get_public_key()));
 }
+
+#[test]
+fn small_order_check_agrees_with_curve_arithmetic() {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::edwards::CompressedEdwardsY;
+
+    // Only the 19 coordinates below 19 have a second encoding, whose bytes are 0xed to 0xff, then 0xff.
+    let non_canonical_keys =
+        (0xed..=0xff).map(|first_byte| core::array::from_fn(|index| if index == 0 { first_byte } else { 0xff }));
+    let ordinary_keys = (0..20).map(|index| tilbury_types::fixtures::derive_account_key(index).get_address().0);
+    let mut small_order_keys = std::collections::BTreeSet::new();
+    for mut key in EIGHT_TORSION.iter().map(|point| point.compress().0).chain(non_canonical_keys).chain(ordinary_keys) {
+        for _ in 0..2 {
+            key[31] ^= 0x80;
+            let is_small_order = CompressedEdwardsY(key).decompress().is_some_and(|point| point.is_small_order());
+            assert_eq!(tilbury_types::is_small_order_key(&key), is_small_order, "{key:?}");
+            small_order_keys.extend(is_small_order.then_some(key));
+        }
+    }
+    assert_eq!(small_order_keys.len(), 14);
+}
