@@ -55,6 +55,9 @@ type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 impl CeremonyDocument {
     pub(crate) fn read_file(path: &Path) -> Result<Self> {
         let mut document: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+        if document.network_name.trim().is_empty() {
+            return Err("network_name is empty".into());
+        }
         document.balances_file = path.with_file_name(&document.balances_file);
         Ok(document)
     }

@@ -3,7 +3,10 @@
 use tilbury_api::{AmountError, parse_amount};
 use tilbury_types::{Amount, AssetRecord};
 
-const CURRENCY_SYMBOLS: [(&str, &str); 5] = [("USD", "$"), ("EUR", "€"), ("GBP", "£"), ("JPY", "¥"), ("INR", "₹")];
+/// Each ISO 4217 code with a symbol that spreadsheets display for it. Of two symbols, the longer comes first.
+const CURRENCY_SYMBOLS: &str = "AUD A$ AUD $ BDT ৳ BRL R$ CAD CA$ CAD $ CNY CN¥ CNY ¥ COP $ EGP E£ EUR € GBP £ GHS GH₵ \
+    GHS ₵ IDR Rp ILS ₪ INR ₹ JPY ¥ JPY ￥ KES KSh KES Ksh KRW ₩ MXN MX$ MXN $ NGN ₦ PHP ₱ PKR Rs PLN zł THB ฿ TRY ₺ \
+    TZS TSh UAH ₴ UGX USh USD US$ USD $ VND ₫ XAF FCFA XOF CFA ZAR R";
 /// Characters that can separate digit groups, but never the fraction.
 const GROUP_ONLY_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
@@ -25,6 +28,12 @@ pub enum AmountCellError {
     /// The text has different values with a decimal point and with a decimal comma.
     #[error("is ambiguous, because its separator can mark thousands or decimals; set --decimal-separator")]
     Ambiguous,
+    /// As [`Self::Ambiguous`], for an amount that is not in a file.
+    #[error(
+        "is ambiguous, because its separator can mark thousands or decimals; write it without digit \
+         groups and with at most {0} decimal places"
+    )]
+    AmbiguousArgument(u8),
     /// The text is in scientific notation, to which a spreadsheet rounds a long number.
     #[error("is in scientific notation, which can be rounded; format the column as a number with all its digits")]
     Scientific,
@@ -69,11 +78,12 @@ fn split_digits(number: &str, separator: DecimalSeparator) -> Option<Digits<'_>>
 
 /// Removes the code or symbol of `asset` from either end of `text`.
 fn strip_currency<'a>(text: &'a str, asset: &AssetRecord) -> &'a str {
-    let symbol = CURRENCY_SYMBOLS.iter().find(|(code, _)| *code == asset.code).map(|(_, symbol)| *symbol);
+    let entries = CURRENCY_SYMBOLS.split(' ').zip(CURRENCY_SYMBOLS.split(' ').skip(1)).step_by(2);
+    let symbols = entries.filter(|(code, _)| *code == asset.code).map(|(_, symbol)| symbol);
     // A code that starts or ends with a digit cannot be told apart from the amount.
     let is_letter = |character: char| character.is_ascii_alphabetic();
     let code = Some(asset.code.as_str()).filter(|code| code.starts_with(is_letter) && code.ends_with(is_letter));
-    let mut markers = code.into_iter().chain(symbol);
+    let mut markers = code.into_iter().chain(symbols);
     markers.find_map(|marker| text.strip_prefix(marker).or(text.strip_suffix(marker))).unwrap_or(text).trim()
 }
 
@@ -100,6 +110,8 @@ pub(super) fn parse_amount_cell(
     let [point_digits, comma_digits] = [DecimalSeparator::Point, DecimalSeparator::Comma]
         .map(|candidate| split_digits(number, candidate).filter(|_| separator.is_none_or(|known| known == candidate)));
     let Digits { integer, fraction } = match (point_digits, comma_digits) {
+        // An asset without decimals is not displayed with three, but a point is also what programs write.
+        (Some(grouped), Some(_)) if asset.decimals == 0 && number.contains(',') => grouped,
         (Some(first), Some(second)) if first != second => return Err(AmountCellError::Ambiguous),
         (first, second) => first.or(second).ok_or_else(|| AmountCellError::Malformed(asset.code.clone()))?,
     };
@@ -108,6 +120,19 @@ pub(super) fn parse_amount_cell(
         Err(AmountError::TooPrecise { .. }) => Err(AmountCellError::TooPrecise(asset.code.clone(), asset.decimals)),
         _ => Err(AmountCellError::OutOfRange),
     }
+}
+
+/// Parses `text`, which a user typed as one amount of `asset`. It has the notations of a payment file. A point before
+/// three digits is a decimal point only if `asset` has that many decimal places.
+///
+/// # Errors
+/// Returns [`AmountCellError`] if `text` is not a positive amount with one possible value.
+pub fn parse_typed_amount(text: &str, asset: &AssetRecord) -> Result<Amount, AmountCellError> {
+    let separator = (asset.decimals >= 3 && !text.contains(',')).then_some(DecimalSeparator::Point);
+    parse_amount_cell(text, asset, separator).map_err(|error| match error {
+        AmountCellError::Ambiguous => AmountCellError::AmbiguousArgument(asset.decimals),
+        error => error,
+    })
 }
 
 #[cfg(test)]

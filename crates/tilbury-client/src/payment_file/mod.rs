@@ -1,26 +1,28 @@
 //! Reading of payment files: CSV with one payment per row, as spreadsheets save it.
 //!
 //! A file is either read whole or refused with all of its invalid rows, so that nothing is paid from a file that still
-//! needs an edit.
+//! needs an edit. Whatever may change who gets what is used or refused, and never dropped.
 
 mod amount;
+mod column;
+mod error;
 mod table;
+mod totals;
 
 use std::fmt;
 use std::io::Read;
 
-pub use amount::{AmountCellError, DecimalSeparator};
-use table::{Column, MAX_TITLE_ROW_COUNT, Row, Table};
-use tilbury_types::{Amount, AssetId, AssetRecord, Lane, MAX_LANE_COUNT, Reference, Transfer};
+pub use amount::{AmountCellError, DecimalSeparator, parse_typed_amount};
+use column::{Column, is_descriptive_name, normalize_name};
+use error::quote_cell;
+pub use error::{MAX_FILE_SIZE, MAX_ROW_COUNT, PaymentFileError, RowProblem, RowProblems};
+use table::{AmountSplit, Row, RowKind, Table, contains_address};
+use tilbury_types::{
+    Address, Amount, AssetId, AssetRecord, Lane, MAX_LANE_COUNT, Reference, Transfer, is_small_order_key,
+};
+use totals::Totals;
 
-use crate::parse_reference_text;
-
-/// Maximum size of a payment file.
-pub const MAX_FILE_SIZE: u64 = 256 << 20;
-/// Maximum number of payments in a file.
-pub const MAX_ROW_COUNT: usize = 500_000;
-/// Maximum number of characters of a cell that an error message quotes.
-const MAX_QUOTED_LENGTH: usize = 80;
+use crate::{find_asset, parse_reference_text};
 
 /// How to read the cells that a file leaves open.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,81 +47,8 @@ pub struct PaymentRow {
 pub struct PaymentFile {
     /// The payments, in file order.
     pub rows: Vec<PaymentRow>,
-    /// The names of the columns that are not part of a payment.
+    /// The names of the columns that were ignored.
     pub ignored_columns: Vec<String>,
-}
-
-/// What is wrong with a row.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RowProblem {
-    /// A required cell is empty or absent.
-    #[error("{0} is missing")]
-    MissingCell(&'static str),
-    /// A cell's value is invalid.
-    #[error("{column} {value:?} {cause}")]
-    InvalidCell {
-        /// The column's name.
-        column: &'static str,
-        /// The start of the cell.
-        value: String,
-        /// Why it is invalid.
-        cause: String,
-    },
-    /// The row has more than one reference.
-    #[error("only one of reference, partner_address and refund can be set")]
-    MultipleReferences,
-    /// The row is longer than the header.
-    #[error(
-        "the row has {cell_count} cells, but the header has {column_count}; quote cells that contain the delimiter"
-    )]
-    TooManyCells {
-        /// Number of cells in the row.
-        cell_count: usize,
-        /// Number of cells in the header.
-        column_count: usize,
-    },
-    /// A quoted cell contains later rows.
-    #[error("a quotation mark is not closed, so a cell contains the following rows")]
-    UnclosedQuote,
-}
-
-/// The problems of a file's rows, each with its line number, in file order.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RowProblems(pub Vec<(u64, RowProblem)>);
-
-impl fmt::Display for RowProblems {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.iter().try_for_each(|(line_number, problem)| write!(formatter, "\n  line {line_number}: {problem}"))
-    }
-}
-
-/// A payment file is refused.
-#[derive(Debug, thiserror::Error)]
-pub enum PaymentFileError {
-    /// The file cannot be read.
-    #[error(transparent)]
-    Io(#[from] std::io::Error),
-    /// The CSV reader failed.
-    #[error(transparent)]
-    Csv(#[from] csv::Error),
-    /// The file exceeds a limit.
-    #[error("the file exceeds the limit of {MAX_ROW_COUNT} rows or {MAX_FILE_SIZE} bytes; split it")]
-    TooLarge,
-    /// No row names the required columns.
-    #[error(
-        "none of the first {MAX_TITLE_ROW_COUNT} rows is a header with the columns recipient and amount; \
-         the file must be CSV text in UTF-8, or in UTF-16 with a byte order mark"
-    )]
-    MissingHeader,
-    /// Two columns have the same meaning.
-    #[error("the columns {0:?} and {1:?} have the same meaning; rename or remove one")]
-    DuplicateColumn(String, String),
-    /// The file has a header only.
-    #[error("the file has no payment below its header")]
-    NoRows,
-    /// Some rows are invalid.
-    #[error("the file has invalid rows, and nothing was sent:{0}")]
-    InvalidRows(RowProblems),
 }
 
 /// Reads the payments in `input`, whose amounts are in `assets`.
@@ -131,60 +60,161 @@ pub fn read_payment_file(
     assets: &[AssetRecord],
     options: ReadOptions,
 ) -> Result<PaymentFile, PaymentFileError> {
+    read_payment_file_ignoring(input, assets, options, &[])
+}
+
+/// As [`read_payment_file`], but also ignores the unknown columns with `ignored_names`.
+///
+/// # Errors
+/// As [`read_payment_file`].
+pub fn read_payment_file_ignoring(
+    input: impl Read,
+    assets: &[AssetRecord],
+    options: ReadOptions,
+    ignored_names: &[String],
+) -> Result<PaymentFile, PaymentFileError> {
     let mut bytes = Vec::new();
     if input.take(MAX_FILE_SIZE + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_SIZE {
         return Err(PaymentFileError::TooLarge);
     }
     let text = encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n").replace('\r', "\n");
     drop(bytes);
-    let mut parser = RowParser { assets, options, problems: Vec::new() };
-    if options.decimal_separator.is_none() {
-        parser.options.decimal_separator = parser.detect_separator(Table::find_header(&text)?)?;
-    }
-    let table = Table::find_header(&text)?;
-    let mut file = PaymentFile { rows: Vec::new(), ignored_columns: table.get_ignored_columns() };
-    table.visit_rows(|row| {
-        file.rows.extend(parser.parse_row(row).map(|transfer| PaymentRow { line_number: row.line_number, transfer }));
-        if file.rows.len() + parser.problems.len() > MAX_ROW_COUNT { Err(PaymentFileError::TooLarge) } else { Ok(()) }
+    // The CSV reader would skip a repeated byte order mark without counting it as a cell's text.
+    let table = Table::find_header(text.trim_start_matches('\u{feff}'))?;
+    let mut parser = RowParser::new(&table, assets, options)?;
+    let mut rows = Vec::new();
+    table.visit_rows(|kind, row| {
+        let line_number = row.line_number;
+        rows.extend(parser.parse_row(kind, row).map(|transfer| PaymentRow { line_number, transfer }));
+        Ok(())
     })?;
+    if parser.problems.is_empty() {
+        check_unused_columns(&table, assets, ignored_names)?;
+        parser.problems = parser.totals.list_problems(assets, parser.options.decimal_separator);
+    }
     if !parser.problems.is_empty() {
         return Err(PaymentFileError::InvalidRows(RowProblems(parser.problems)));
     }
-    if file.rows.is_empty() { Err(PaymentFileError::NoRows) } else { Ok(file) }
+    let ignored_columns = table.iterate_unused_columns().map(|(_, name)| name.to_owned());
+    let ignored_columns = ignored_columns.filter(|name| !name.is_empty()).collect();
+    if rows.is_empty() { Err(PaymentFileError::NoRows) } else { Ok(PaymentFile { rows, ignored_columns }) }
+}
+
+/// Refuses a value in an unknown column, and an asset or another address in a descriptive one.
+fn check_unused_columns(
+    table: &Table,
+    assets: &[AssetRecord],
+    ignored_names: &[String],
+) -> Result<(), PaymentFileError> {
+    let columns: Vec<_> = (table.iterate_unused_columns())
+        .filter(|(_, name)| !ignored_names.iter().any(|ignored| normalize_name(ignored) == normalize_name(name)))
+        // Data-frame libraries write the row index as a first column without a name.
+        .map(|(index, name)| (index, name, is_descriptive_name(name) || (index == 0 && name.is_empty())))
+        .collect();
+    table.visit_rows(|kind, row| {
+        let present_columns = columns.iter().take(row.iterate_cells().count());
+        for (index, name, is_descriptive) in present_columns.filter(|_| kind == RowKind::Payment) {
+            let Some(cell) = row.get_cell_at(*index) else { continue };
+            let is_other_address = cell.parse::<Address>().is_ok()
+                && row.get_cell(Column::Recipient).is_some_and(|recipient| !recipient.eq_ignore_ascii_case(cell));
+            if !is_descriptive || is_other_address || assets.iter().any(|asset| asset.code == cell) {
+                let (name, line_number, value) = (quote_cell(name), row.line_number, quote_cell(cell));
+                return Err(PaymentFileError::UnknownColumn { column_number: index + 1, name, line_number, value });
+            }
+        }
+        Ok(())
+    })
 }
 
 struct RowParser<'a> {
     assets: &'a [AssetRecord],
     options: ReadOptions,
+    /// Whether a row takes the default asset.
+    uses_default_asset: bool,
+    /// Whether the file shows that its author fills the column after the amount, and omits no cell. A split amount
+    /// then makes its row too long.
+    is_next_column_filled: bool,
+    totals: Totals,
     problems: Vec<(u64, RowProblem)>,
 }
 
-impl RowParser<'_> {
-    /// Returns the decimal separator on which all unambiguous amounts of `table` agree.
-    fn detect_separator(&self, table: Table) -> Result<Option<DecimalSeparator>, PaymentFileError> {
-        let (mut separator, mut is_consistent) = (None, true);
-        table.visit_rows(|row| {
-            if let (Ok(asset), Some(cell)) = (self.parse_asset(row), row.get_cell(Column::Amount))
-                && let Some(detected) = amount::detect_separator(cell, &self.assets[usize::from(asset.0)])
-            {
-                is_consistent &= *separator.get_or_insert(detected) == detected;
+impl<'a> RowParser<'a> {
+    /// Creates a parser with the conventions that the rows of `table` have in common.
+    fn new(table: &Table, assets: &'a [AssetRecord], options: ReadOptions) -> Result<Self, PaymentFileError> {
+        let (totals, problems) = Default::default();
+        let mut parser =
+            Self { assets, options, uses_default_asset: false, is_next_column_filled: false, totals, problems };
+        let (mut separator, mut is_consistent, mut has_all_cells, mut row_count) = (None, true, true, 0);
+        table.visit_rows(|kind, row| {
+            row_count += usize::from(matches!(kind, RowKind::Payment | RowKind::Total));
+            if kind == RowKind::Payment {
+                has_all_cells &= row.has_all_cells();
+                parser.uses_default_asset |= row.get_cell(Column::Asset).is_none();
+                parser.is_next_column_filled |= row.detect_amount_split() == Some(AmountSplit::Impossible);
+                if let (Ok(asset), Some(cell)) = (parser.parse_asset(row), row.get_cell(Column::Amount))
+                    && let Some(detected) = amount::detect_separator(cell, &assets[usize::from(asset.0)])
+                {
+                    is_consistent &= *separator.get_or_insert(detected) == detected;
+                }
             }
-            Ok(())
+            if row_count > MAX_ROW_COUNT { Err(PaymentFileError::TooLarge) } else { Ok(()) }
         })?;
-        Ok(separator.filter(|_| is_consistent))
+        parser.is_next_column_filled &= has_all_cells;
+        parser.options.decimal_separator = options.decimal_separator.or(separator.filter(|_| is_consistent));
+        Ok(parser)
     }
 
-    /// Returns the row's payment, or records all of its problems.
-    fn parse_row(&mut self, row: &Row) -> Option<Transfer> {
-        self.record_problem(row, row.check_structure())?;
-        let recipient = parse_cell(row, Column::Recipient, "recipient", |cell| {
-            cell.parse().map_err(|error| format!("is invalid: {error}"))
-        });
+    /// Returns the row's payment if it is one, and records all of its problems.
+    fn parse_row(&mut self, kind: RowKind, row: &Row) -> Option<Transfer> {
+        let result = match kind {
+            RowKind::Title => self.check_title(row),
+            RowKind::Header => row.check_quotes(),
+            RowKind::Total => row.check_quotes().and(row.check_cell_count()).and_then(|()| self.parse_total(row)),
+            RowKind::Payment => return self.parse_payment(row),
+        };
+        self.record_problem(row, result);
+        None
+    }
+
+    fn check_title(&self, row: &Row) -> Result<(), RowProblem> {
+        if row.iterate_cells().any(|cell| cell.contains('\n') && contains_address(cell))
+            || (row.get_cell(Column::Recipient).is_some_and(contains_address) && row.get_cell(Column::Amount).is_some())
+        {
+            return Err(RowProblem::PaymentAboveHeader);
+        }
+        let Some(default_asset) = self.options.default_asset.filter(|_| self.uses_default_asset) else { return Ok(()) };
+        let default_code = &self.assets[usize::from(default_asset.0)].code;
+        let words = row.iterate_cells().flat_map(|cell| cell.split(|character: char| !character.is_alphanumeric()));
+        let codes: Vec<_> = words.filter(|word| self.assets.iter().any(|asset| asset.code == *word)).collect();
+        match codes.first().filter(|_| !codes.contains(&default_code.as_str())) {
+            Some(code) => {
+                Err(RowProblem::TitleAsset { title_code: (*code).into(), default_code: default_code.clone() })
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn parse_total(&mut self, row: &Row) -> Result<(), RowProblem> {
+        let asset = row.get_cell(Column::Asset).and_then(|cell| find_asset(self.assets, cell));
+        match row.get_cell(Column::Amount) {
+            Some(cell) => self.totals.add_total(row.line_number, asset, cell),
+            None if row.iterate_cells().any(|cell| cell.contains(char::is_numeric)) => {
+                return Err(RowProblem::MissingCell("the amount of the total"));
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn parse_payment(&mut self, row: &Row) -> Option<Transfer> {
+        self.record_problem(row, row.check_quotes().and(row.check_cell_count()))?;
+        let recipient = parse_cell(row, Column::Recipient, "recipient", parse_recipient);
         let recipient = self.record_problem(row, recipient.unwrap_or(Err(RowProblem::MissingCell("recipient"))));
         let asset = self.record_problem(row, self.parse_asset(row));
         let amount = asset.and_then(|asset| self.record_problem(row, self.parse_amount(row, asset)));
         let lane = self.record_problem(row, parse_cell(row, Column::Lane, "lane", parse_lane).unwrap_or(Ok(Lane(0))));
         let reference = self.record_problem(row, parse_reference(row));
+        self.totals.add_payment(asset?, amount?);
         Some(Transfer { recipient: recipient?, lane: lane?, asset: asset?, amount: amount?, reference: reference? })
     }
 
@@ -193,15 +223,23 @@ impl RowParser<'_> {
     }
 
     fn parse_asset(&self, row: &Row) -> Result<AssetId, RowProblem> {
-        let find_asset = |cell: &str| crate::find_asset(self.assets, cell).ok_or("is not an asset of this chain");
+        let find_asset = |cell: &str| find_asset(self.assets, cell).ok_or("is not an asset of this chain");
         parse_cell(row, Column::Asset, "asset", find_asset)
             .unwrap_or(self.options.default_asset.ok_or(RowProblem::MissingCell("asset (or --asset)")))
     }
 
     fn parse_amount(&self, row: &Row, asset: AssetId) -> Result<Amount, RowProblem> {
-        let (asset, separator) = (&self.assets[usize::from(asset.0)], self.options.decimal_separator);
-        parse_cell(row, Column::Amount, "amount", |cell| amount::parse_amount_cell(cell, asset, separator))
-            .unwrap_or(Err(RowProblem::MissingCell("amount")))
+        let cell = row.get_cell(Column::Amount).ok_or(RowProblem::MissingCell("amount"))?;
+        let is_split = match row.detect_amount_split() {
+            Some(AmountSplit::Likely) => true,
+            Some(AmountSplit::Possible) => !self.is_next_column_filled,
+            Some(AmountSplit::Impossible) | None => false,
+        };
+        if is_split {
+            return Err(RowProblem::SplitAmount(quote_cell(cell)));
+        }
+        amount::parse_amount_cell(cell, &self.assets[usize::from(asset.0)], self.options.decimal_separator)
+            .map_err(|cause| RowProblem::from_invalid_cell("amount", cell, cause))
     }
 }
 
@@ -213,11 +251,15 @@ fn parse_cell<T, E: fmt::Display>(
     parse: impl FnOnce(&str) -> Result<T, E>,
 ) -> Option<Result<T, RowProblem>> {
     let cell = row.get_cell(column)?;
-    Some(parse(cell).map_err(|cause| RowProblem::InvalidCell {
-        column: column_name,
-        value: cell.chars().take(MAX_QUOTED_LENGTH).collect(),
-        cause: cause.to_string(),
-    }))
+    Some(parse(cell).map_err(|cause| RowProblem::from_invalid_cell(column_name, cell, cause)))
+}
+
+fn parse_recipient(cell: &str) -> Result<Address, String> {
+    let address: Address = cell.parse().map_err(|error| format!("is invalid: {error}"))?;
+    if is_small_order_key(&address.0) {
+        return Err("is a small-order key, from which anyone could spend".into());
+    }
+    Ok(address)
 }
 
 fn parse_lane(cell: &str) -> Result<Lane, String> {

@@ -1,66 +1,78 @@
 //! Finds the header of a delimited text file, and splits the rows below it into the columns of a payment.
 
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::{ReaderBuilder, StringRecord};
 
-use super::{PaymentFileError, RowProblem};
+use super::column::Column;
+use super::error::{MAX_TITLE_ROW_COUNT, PaymentFileError, RowProblem};
 
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
-/// Maximum number of non-empty rows above the header.
-pub(super) const MAX_TITLE_ROW_COUNT: usize = 50;
+const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 
-/// A column that defines part of a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Column {
-    Recipient,
-    Amount,
-    Asset,
-    Lane,
-    Invoice,
-    PartnerAddress,
-    Refund,
-}
-
-impl Column {
-    /// Matches the header cell `name`, ignoring case, spaces and punctuation.
-    fn from_name(name: &str) -> Option<Self> {
-        let letters: String = name.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect();
-        Some(match letters.as_str() {
-            "recipient" | "recipientaddress" | "to" | "address" => Self::Recipient,
-            "amount" => Self::Amount,
-            "asset" | "currency" => Self::Asset,
-            "lane" => Self::Lane,
-            "reference" | "invoice" | "memo" => Self::Invoice,
-            "partneraddress" => Self::PartnerAddress,
-            "refund" => Self::Refund,
-            _ => return None,
-        })
-    }
-}
-
-/// A delimited text file whose header has been read.
+/// A delimited text file whose header has been found.
 pub(super) struct Table<'a> {
     text: &'a str,
-    reader: csv::Reader<&'a [u8]>,
+    delimiter: u8,
     header: StringRecord,
     columns: Vec<Option<Column>>,
 }
 
-/// A non-empty row below the header.
+/// The position of a row relative to the header.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RowKind {
+    Title,
+    /// The header, or a repetition of it.
+    Header,
+    Total,
+    Payment,
+}
+
+/// A non-empty row.
 pub(super) struct Row<'a> {
     pub(super) line_number: u64,
+    /// The file's text from the start of the row on.
+    source: &'a str,
     record: &'a StringRecord,
-    columns: &'a [Option<Column>],
+    table: &'a Table<'a>,
+}
+
+/// The evidence that the cells after an amount are its remaining digits, which an unquoted comma split off.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum AmountSplit {
+    /// The next cell cannot continue the amount.
+    Impossible,
+    /// The next cell is a number of two or three digits, as a reference can be too.
+    Possible,
+    /// The next cells are digit groups that are zero, or that end with a fraction.
+    Likely,
+}
+
+fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
+    ReaderBuilder::new().has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes())
+}
+
+fn is_blank(record: &StringRecord) -> bool {
+    record.as_slice().trim().is_empty()
+}
+
+fn get_offset(record: &StringRecord) -> usize {
+    record.position().expect("the reader sets the position of each record").byte() as usize
+}
+
+/// Returns whether `text` contains the start of an address, in either letter case.
+pub(super) fn contains_address(text: &str) -> bool {
+    text.split(|character: char| !character.is_ascii_alphanumeric())
+        .any(|word| word.len() > 32 && word[..4].eq_ignore_ascii_case("til1"))
 }
 
 impl<'a> Table<'a> {
     /// Finds the first row of `text` that names a recipient column and an amount column. Lines must end with `\n`.
     pub(super) fn find_header(text: &'a str) -> Result<Self, PaymentFileError> {
         let table = (DELIMITERS.into_iter().filter_map(|delimiter| Self::find_header_with(text, delimiter)))
-            .min_by_key(|table| table.header.position().map(csv::Position::byte))
+            .min_by_key(|table| get_offset(&table.header))
             .ok_or(PaymentFileError::MissingHeader)?;
         for (index, column) in table.columns.iter().enumerate().filter(|(_, column)| column.is_some()) {
             if let Some(first_index) = table.columns[..index].iter().position(|other| other == column) {
-                let (first_name, second_name) = (table.header[first_index].into(), table.header[index].into());
+                let [first_name, second_name] = [first_index, index].map(|index| table.header[index].trim().into());
                 return Err(PaymentFileError::DuplicateColumn(first_name, second_name));
             }
         }
@@ -68,66 +80,140 @@ impl<'a> Table<'a> {
     }
 
     fn find_header_with(text: &'a str, delimiter: u8) -> Option<Self> {
-        let mut builder = ReaderBuilder::new();
-        builder.has_headers(false).flexible(true).trim(Trim::All).delimiter(delimiter);
-        let mut reader = builder.from_reader(text.as_bytes());
-        let records = reader.records().map_while(Result::ok).filter(|record| !record.as_slice().is_empty());
-        let (header, columns) = records.take(MAX_TITLE_ROW_COUNT + 1).find_map(|record| {
-            let columns: Vec<_> = record.iter().map(Column::from_name).collect();
+        let records = create_reader(text, delimiter).into_records().map_while(Result::ok);
+        records.filter(|record| !is_blank(record)).take(MAX_TITLE_ROW_COUNT + 1).find_map(|header| {
+            let columns: Vec<_> = header.iter().map(Column::from_name).collect();
             let is_header = columns.contains(&Some(Column::Recipient)) && columns.contains(&Some(Column::Amount));
-            is_header.then_some((record, columns))
-        })?;
-        Some(Self { text, reader, header, columns })
+            is_header.then_some(Self { text, delimiter, header, columns })
+        })
     }
 
-    /// Returns the names of the columns that are not part of a payment.
-    pub(super) fn get_ignored_columns(&self) -> Vec<String> {
-        let ignored =
-            self.header.iter().zip(&self.columns).filter(|(name, column)| column.is_none() && !name.is_empty());
-        ignored.map(|(name, _)| name.to_owned()).collect()
+    /// Iterates over the index and name of each column that is not part of a payment.
+    pub(super) fn iterate_unused_columns(&self) -> impl Iterator<Item = (usize, &str)> {
+        self.header.iter().map(str::trim).enumerate().filter(|(index, _)| self.columns[*index].is_none())
     }
 
-    /// Passes each row to `visit_row`, except empty rows, repeated headers and a row of totals.
+    fn find_column(&self, column: Column) -> Option<usize> {
+        self.columns.iter().position(|candidate| *candidate == Some(column))
+    }
+
+    /// Passes each non-empty row to `visit_row`.
     pub(super) fn visit_rows(
-        mut self,
-        mut visit_row: impl FnMut(&Row) -> Result<(), PaymentFileError>,
+        &self,
+        mut visit_row: impl FnMut(RowKind, &Row) -> Result<(), PaymentFileError>,
     ) -> Result<(), PaymentFileError> {
-        let mut record = StringRecord::new();
-        while self.reader.read_record(&mut record)? {
-            let position = record.position().expect("the reader sets the position of each record");
-            // The position precedes the empty lines that the reader skipped.
-            let following_bytes = self.text.as_bytes()[position.byte() as usize..].iter();
-            let line_number = position.line() + following_bytes.take_while(|byte| **byte == b'\n').count() as u64;
-            let row = Row { line_number, record: &record, columns: &self.columns };
-            if !(record.as_slice().is_empty() || record == self.header || row.is_total()) {
-                visit_row(&row)?;
+        let (mut reader, mut record) = (create_reader(self.text, self.delimiter), StringRecord::new());
+        while reader.read_record(&mut record)? {
+            if is_blank(&record) {
+                continue;
             }
+            // The position precedes the empty lines that the reader skipped.
+            let following_text = &self.text[get_offset(&record)..];
+            let source = following_text.trim_start_matches('\n');
+            let line_number =
+                record.position().map_or(0, csv::Position::line) + (following_text.len() - source.len()) as u64;
+            let row = Row { line_number, source, record: &record, table: self };
+            let kind = if get_offset(&record) < get_offset(&self.header) {
+                RowKind::Title
+            } else if row.iterate_cells().eq(self.header.iter().map(str::trim)) {
+                RowKind::Header
+            } else if row.is_total() {
+                RowKind::Total
+            } else {
+                RowKind::Payment
+            };
+            visit_row(kind, &row)?;
         }
         Ok(())
     }
 }
 
 impl Row<'_> {
+    pub(super) fn iterate_cells(&self) -> impl Iterator<Item = &str> {
+        self.record.iter().map(str::trim)
+    }
+
+    /// Returns the cell at `index`, or `None` if it is empty or absent.
+    pub(super) fn get_cell_at(&self, index: usize) -> Option<&str> {
+        self.record.get(index).map(str::trim).filter(|cell| !cell.is_empty())
+    }
+
     /// Returns the cell in `column`, or `None` if it is empty or absent.
     pub(super) fn get_cell(&self, column: Column) -> Option<&str> {
-        let index = self.columns.iter().position(|candidate| *candidate == Some(column))?;
-        self.record.get(index).filter(|cell| !cell.is_empty())
+        self.get_cell_at(self.table.find_column(column)?)
     }
 
     fn is_total(&self) -> bool {
-        let is_label = |cell: &str| cell.trim_end_matches(':').eq_ignore_ascii_case("total");
-        self.get_cell(Column::Recipient).is_none_or(is_label) && self.record.iter().any(is_label)
+        let is_label =
+            |cell: &str| TOTAL_LABELS.iter().any(|label| cell.trim_end_matches(':').eq_ignore_ascii_case(label));
+        self.get_cell(Column::Recipient).is_none_or(is_label) && self.iterate_cells().any(is_label)
     }
 
-    /// Checks that the row's cells line up with the header's.
-    pub(super) fn check_structure(&self) -> Result<(), RowProblem> {
-        if self.record.iter().any(|cell| cell.split_once('\n').is_some_and(|(_, rest)| rest.contains("til1"))) {
+    /// Returns whether the row has as many cells as the header.
+    pub(super) fn has_all_cells(&self) -> bool {
+        self.record.len() == self.table.columns.len()
+    }
+
+    /// Checks that the row has no more cells than the header. An unquoted delimiter shifts the later cells, even if the
+    /// last of them is empty.
+    pub(super) fn check_cell_count(&self) -> Result<(), RowProblem> {
+        let (cell_count, column_count) = (self.record.len(), self.table.columns.len());
+        if cell_count > column_count { Err(RowProblem::TooManyCells { cell_count, column_count }) } else { Ok(()) }
+    }
+
+    /// Checks that no cell contains another row, and that each cell is what the file says by RFC 4180.
+    pub(super) fn check_quotes(&self) -> Result<(), RowProblem> {
+        if self.record.iter().any(|cell| cell.contains('\n') && contains_address(cell)) {
             return Err(RowProblem::UnclosedQuote);
         }
-        // An unquoted delimiter in an amount shifts the later cells, even if the last of them is empty.
-        if self.record.len() > self.columns.len() {
-            return Err(RowProblem::TooManyCells { cell_count: self.record.len(), column_count: self.columns.len() });
+        self.list_quoted_cells().map(drop).ok_or(RowProblem::MalformedQuote)
+    }
+
+    /// Returns whether each cell is quoted, or `None` if the quotes are malformed. The CSV reader repairs those without
+    /// an error, so this encodes each cell again and compares it with the source.
+    fn list_quoted_cells(&self) -> Option<Vec<bool>> {
+        let mut source = self.source;
+        let match_cell = |cell: &str| {
+            let is_quoted = source.starts_with('"');
+            source = if is_quoted {
+                let strip_quoted = |cell: &str| source.strip_prefix(&format!("\"{}\"", cell.replace('"', "\"\"")));
+                strip_quoted(cell).or_else(|| strip_quoted(cell.trim_end_matches(' ')))?.trim_start_matches(' ')
+            } else {
+                source.strip_prefix(cell).filter(|_| !cell.trim_start().starts_with('"'))?
+            };
+            if !source.is_empty() {
+                source = source.strip_prefix([char::from(self.table.delimiter), '\n'])?;
+            }
+            Some(is_quoted)
+        };
+        self.record.iter().map(match_cell).collect()
+    }
+
+    /// Returns the evidence that an unquoted comma has split the amount, or `None` if the next cell is empty.
+    pub(super) fn detect_amount_split(&self) -> Option<AmountSplit> {
+        let index = self.table.find_column(Column::Amount)?;
+        let (amount, next_cell) = (self.get_cell_at(index)?, self.get_cell_at(index + 1)?);
+        let is_digits = |text: &str, length| text.len() == length && text.bytes().all(|byte| byte.is_ascii_digit());
+        let is_unquoted_integer = self.table.delimiter == b','
+            && !amount.contains('.')
+            && self.record[index].ends_with(|character: char| character.is_ascii_digit())
+            && self.record[index + 1].starts_with(|character: char| character.is_ascii_digit())
+            && self.list_quoted_cells().is_some_and(|is_quoted| !is_quoted[index] && !is_quoted[index + 1]);
+        if !is_unquoted_integer {
+            return Some(AmountSplit::Impossible);
         }
-        Ok(())
+        let is_leading_group = amount.bytes().filter(u8::is_ascii_digit).count() <= 3;
+        let has_fraction =
+            self.iterate_cells().skip(index + 1).find(|cell| !is_digits(cell, 3)).and_then(|cell| cell.split_once('.'));
+        let has_fraction = has_fraction
+            .is_some_and(|(group, fraction)| is_digits(group, 3) && fraction.starts_with(|c: char| c.is_ascii_digit()));
+        let is_lane = self.table.find_column(Column::Lane) == Some(index + 1);
+        Some(if is_leading_group && (has_fraction || next_cell == "000") {
+            AmountSplit::Likely
+        } else if (is_leading_group && is_digits(next_cell, 3)) || (is_digits(next_cell, 2) && !is_lane) {
+            AmountSplit::Possible
+        } else {
+            AmountSplit::Impossible
+        })
     }
 }

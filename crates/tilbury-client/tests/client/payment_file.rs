@@ -1,19 +1,25 @@
-use tilbury_client::payment_file::{DecimalSeparator, PaymentFile, PaymentFileError, ReadOptions, read_payment_file};
+use tilbury_client::payment_file::{
+    AmountCellError, DecimalSeparator, PaymentFile, PaymentFileError, ReadOptions, parse_typed_amount,
+    read_payment_file, read_payment_file_ignoring,
+};
 use tilbury_types::{Amount, AssetId, AssetRecord, Lane, Reference, ShortBytes, Transfer};
 
 use crate::mock_chain::{build_transfer, get_address};
 
 const DEFAULT_OPTIONS: ReadOptions = ReadOptions { default_asset: Some(AssetId(0)), decimal_separator: None };
 
-fn read_bytes(bytes: &[u8], options: ReadOptions) -> Result<PaymentFile, PaymentFileError> {
-    let assets = [("USD", 2), ("KWD", 3)].map(|(code, decimals)| AssetRecord {
+fn build_assets() -> [AssetRecord; 4] {
+    [("USD", 2), ("KWD", 3), ("NGN", 2), ("JPY", 0)].map(|(code, decimals)| AssetRecord {
         code: code.into(),
         decimals,
         supply: Amount(0),
         fee: Amount(0),
         issuer: get_address(0),
-    });
-    read_payment_file(bytes, &assets, options)
+    })
+}
+
+fn read_bytes(bytes: &[u8], options: ReadOptions) -> Result<PaymentFile, PaymentFileError> {
+    read_payment_file(bytes, &build_assets(), options)
 }
 
 /// Replaces each `ADDRESS` in `text` with the address of account 1.
@@ -101,4 +107,111 @@ fn refuses_files_without_a_usable_table() {
     let error =
         read_bytes(&[fill_addresses("to,amount,memo\nADDRESS,1,M").as_bytes(), b"\xe4rz"].concat(), DEFAULT_OPTIONS);
     assert!(error.unwrap_err().to_string().ends_with("is not UTF-8; save the file as CSV UTF-8"));
+}
+
+fn read_amounts(text: &str) -> Result<Vec<u64>, String> {
+    let transfers = read_transfers(text, DEFAULT_OPTIONS);
+    let to_problems = |error: String| error.replace("the file has invalid rows, and nothing was sent:\n  ", "");
+    Ok(transfers.map_err(to_problems)?.iter().map(|transfer| transfer.amount.0).collect())
+}
+
+#[track_caller]
+fn assert_refused(text: &str, expected_start: &str) {
+    let result = read_amounts(text);
+    assert!(result.as_ref().is_err_and(|error| error.starts_with(expected_start)), "{text}: {result:?}");
+}
+
+#[test]
+fn uses_the_column_names_of_bank_exports() {
+    let text = "Recipient,Amount,Currency Code,Payment Reference,Partner Account\n\
+                ADDRESS,250000.00,NGN,INV-1,\nADDRESS,1,USD,,DE-1\n";
+    let reference = Reference::PartnerAddress(ShortBytes::new(b"DE-1").unwrap());
+    let expected = vec![
+        Transfer { asset: AssetId(2), ..build_transfer(25_000_000, "INV-1") },
+        Transfer { reference, ..build_transfer(100, "") },
+    ];
+    assert_eq!(read_transfers(text, DEFAULT_OPTIONS), Ok(expected));
+}
+
+#[test]
+fn refuses_a_column_or_title_that_may_change_a_payment() {
+    assert_refused(
+        "to,amount,Währung\nADDRESS,1,\nADDRESS,1,NGN\n",
+        "column 3, \"Währung\", has the value \"NGN\" in line 3",
+    );
+    assert_refused("to,amount,Status\nADDRESS,1,on hold\n", "column 3, \"Status\"");
+    assert_refused("to,amount,\nADDRESS,1,x\n", "column 3, \"\"");
+    assert_refused("to,amount,note\nADDRESS,1,NGN\n", "column 3, \"note\"");
+    assert_refused(&format!("payee,to,amount\n{},ADDRESS,1\n", get_address(2)), "column 1, \"payee\"");
+    assert_refused("Amounts in NGN\nto,amount\nADDRESS,1\n", "line 1: the title names NGN");
+    assert_refused("ADDRESS,5\nto,amount\nADDRESS,1\n", "line 1: a payment is above the header");
+    assert_eq!(read_amounts("USD payroll\n,Employee ID,to,amount,Status\n0,E-1,ADDRESS,1,\n"), Ok(vec![100]));
+    let text = fill_addresses("to,amount,Gross Pay\nADDRESS,1,2.00\n");
+    let file = read_payment_file_ignoring(text.as_bytes(), &build_assets(), DEFAULT_OPTIONS, &["gross pay".into()]);
+    assert_eq!(file.unwrap().ignored_columns, ["Gross Pay"]);
+}
+
+#[test]
+fn total_must_equal_the_sum_of_its_section_or_of_the_file() {
+    let expected = "line 4: the total is 4.00 USD, but the payments add up to 3.00 USD";
+    assert_refused("to,amount\nADDRESS,1\nADDRESS,2\nTotal,4\n", expected);
+    assert_refused("to,amount\nTotal,4\nADDRESS,1\n", "line 2: the total is 4.00 USD, but the payments add up to 1.00");
+    assert_refused("to,amount,note\nADDRESS,1,\n,5,total\n", "line 3: the total is 5.00 USD");
+    assert_refused("to,amount,note\nADDRESS,1,\nTotal,,9\n", "line 3: the amount of the total is missing");
+    assert_refused("to,amount,asset\nADDRESS,1,USD\nADDRESS,2,NGN\nTotal,3,\n", "line 4: the asset of the total is");
+    let sections = "to,amount\nADDRESS,1\nADDRESS,2\nSubtotal,3\nADDRESS,4\nSubtotal,4\nGrand Total,7\n";
+    assert_eq!(read_amounts(sections), Ok(vec![100, 200, 400]));
+    assert_eq!(
+        read_amounts("to,amount,asset\nADDRESS,1,USD\nADDRESS,2,JPY\nTotal,1,USD\nTotal,2,JPY\n"),
+        Ok(vec![100, 2])
+    );
+}
+
+#[test]
+fn refuses_an_amount_that_an_unquoted_comma_may_have_split() {
+    for rows in ["ADDRESS,1,234.50", "ADDRESS,125,000\nADDRESS,1,a", "ADDRESS,1,500", "ADDRESS,12,50\nADDRESS,1"] {
+        assert_refused(&format!("recipient,amount,reference\n{rows}\n"), "line 2: amount \"1");
+    }
+    for rows in ["ADDRESS,\"1\",234.50", "ADDRESS,1.00,500", "ADDRESS,1, 500", "ADDRESS,1,500\nADDRESS,1,INV-2"] {
+        assert_eq!(read_amounts(&format!("recipient,amount,reference\n{rows}\n")).unwrap()[0], 100, "{rows}");
+    }
+}
+
+#[test]
+fn reads_grouped_amounts_without_decimals_and_local_symbols() {
+    let text = "to,amount,asset\nADDRESS,\"125,000\",JPY\n";
+    assert_eq!(read_amounts(text), Ok(vec![125_000]));
+    assert_eq!(read_amounts("to,amount,asset\nADDRESS,\"₦1,500.00\",NGN\n"), Ok(vec![150_000]));
+    assert_refused("to,amount\nADDRESS,₦15\n", "line 2: amount \"₦15\" is not a positive decimal amount of USD");
+    assert_refused("to,amount,asset\nADDRESS,1.000,JPY\n", "line 2: amount \"1.000\" is ambiguous");
+    let [dollar, dinar, _, yen] = build_assets();
+    assert_eq!(parse_typed_amount("1.000", &yen), Err(AmountCellError::AmbiguousArgument(0)));
+    assert_eq!(parse_typed_amount("1.000", &dollar), Err(AmountCellError::AmbiguousArgument(2)));
+    assert_eq!(parse_typed_amount("1,250", &dinar), Err(AmountCellError::AmbiguousArgument(3)));
+    assert_eq!(parse_typed_amount("1.250", &dinar), Ok(Amount(1250)));
+    assert_eq!(parse_typed_amount("125,000", &yen), Ok(Amount(125_000)));
+}
+
+#[test]
+fn quotation_marks_never_hide_a_row_or_alter_a_cell() {
+    let swallowed_row = "line 3: a quotation mark is not closed, so a cell contains the following rows";
+    assert_refused("to,amount,note\nADDRESS,1,a\nADDRESS,2,\"\nADDRESS,3,\"\nADDRESS,4,b\n", swallowed_row);
+    assert_refused("note,to,amount\na,ADDRESS,1\n\",ADDRESS,2\n\",ADDRESS,3\n", swallowed_row);
+    assert_refused("to,amount,note\nADDRESS,1,a\nADDRESS,2,\"\nADDRESS,3,\n", swallowed_row);
+    assert_refused("to,amount,\"note\nADDRESS,1,a\"\nADDRESS,2,b\n", "line 1: a quotation mark is not closed");
+    for cell in ["\"say \"hi\" now\"", "\"a\"b", "\"open", " \"a\""] {
+        assert_refused(&format!("to,amount,memo\nADDRESS,1,{cell}"), "line 2: a quotation mark is not closed, or is");
+    }
+    let text = "name,to,amount,memo\n\"A\nB\",ADDRESS,1,\"say \"\"hi\"\"\" \nC,ADDRESS,2,5\" disk\n";
+    let expected = vec![build_transfer(100, "say \"hi\""), build_transfer(200, "5\" disk")];
+    assert_eq!(read_transfers(text, DEFAULT_OPTIONS), Ok(expected));
+}
+
+#[test]
+fn refuses_a_small_order_recipient() {
+    let address = tilbury_types::Address([0; 32]);
+    assert_refused(
+        &format!("to,amount\n{address},1\n"),
+        &format!("line 2: recipient \"{address}\" is a small-order key"),
+    );
 }

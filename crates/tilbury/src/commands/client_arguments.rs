@@ -6,14 +6,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tilbury_api::FinalityMode;
-use tilbury_client::payment_file::{PaymentRow, ReadOptions, read_payment_file};
+use tilbury_client::payment_file::{PaymentRow, ReadOptions, parse_typed_amount, read_payment_file_ignoring};
 use tilbury_client::{
     ClientError, GatewayPool, QueryClient, QueryConfig, find_asset, open_state_store, read_small_file,
 };
 use tilbury_light::{LightClient, VerifyError};
 use tilbury_types::{Amount, AssetId, Genesis, Lane, MAX_LANE_COUNT};
-
-use crate::output::Output;
 
 #[derive(clap::Args)]
 pub(super) struct GenesisArguments {
@@ -94,9 +92,8 @@ pub(super) fn parse_price(genesis: &Genesis, code: Option<&str>, amount: &str) -
     let asset = select_asset(genesis, code)?.with_context(|| {
         format!("--asset is required, because the chain has the assets {}", list_asset_codes(genesis))
     })?;
-    let amount = tilbury_api::parse_amount(amount, genesis.assets[usize::from(asset.0)].decimals)?;
-    ensure!(amount.0 > 0, "--amount must be above zero");
-    Ok((asset, amount))
+    let base_units = parse_typed_amount(amount, &genesis.assets[usize::from(asset.0)]);
+    Ok((asset, base_units.map_err(|error| anyhow!("--amount {amount:?} {error}"))?))
 }
 
 fn list_asset_codes(genesis: &Genesis) -> String {
@@ -122,17 +119,23 @@ pub(super) fn explain_error(error: ClientError, state_path: Option<&Path>) -> an
     }
 }
 
-/// Reads the payment file at `path`, and warns about the columns that it ignores.
-pub(super) fn read_payment_rows(
-    path: &Path,
-    genesis: &Genesis,
-    options: ReadOptions,
-    output: Output,
-) -> anyhow::Result<Vec<PaymentRow>> {
-    let read_file = || read_payment_file(File::open(path)?, &genesis.assets, options);
-    let file = read_file().with_context(|| path.display().to_string())?;
-    if !file.ignored_columns.is_empty() {
-        output.print_warning(format_args!("ignoring the columns {:?}", file.ignored_columns));
+#[derive(clap::Args)]
+pub(super) struct ColumnArguments {
+    /// A column of the CSV file that does not change any payment. Repeat it for each. Descriptive columns, such as name
+    /// and note, do not need it.
+    #[arg(long = "ignore-column", value_name = "NAME")]
+    ignored_names: Vec<String>,
+}
+
+impl ColumnArguments {
+    /// Reads the payment file at `path`.
+    pub(super) fn read_payment_rows(
+        &self,
+        path: &Path,
+        genesis: &Genesis,
+        options: ReadOptions,
+    ) -> anyhow::Result<Vec<PaymentRow>> {
+        let read_file = || read_payment_file_ignoring(File::open(path)?, &genesis.assets, options, &self.ignored_names);
+        Ok(read_file().with_context(|| path.display().to_string())?.rows)
     }
-    Ok(file.rows)
 }

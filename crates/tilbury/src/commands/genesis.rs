@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use tilbury_api::format_amount;
 use tilbury_ceremony::{Ceremony, verify_genesis};
 use tilbury_client::{read_small_file, write_file_atomically};
-use tilbury_types::{Genesis, GenesisValidator};
+use tilbury_types::{Amount, AssetRecord, Genesis, GenesisValidator, Stake};
 
 use super::client_arguments::GenesisArguments;
 use super::operator_arguments::{EndpointArguments, parse_stake};
@@ -63,7 +64,7 @@ enum Action {
         #[arg(required = true, value_name = "REGISTRATION")]
         registrations: Vec<PathBuf>,
     },
-    /// Check every signature, parameter and balance, and print the chain ID and the validators.
+    /// Check every signature, parameter and balance, and print the chain ID, assets, parameters and validators.
     #[command(after_help = "Example:\n  tilbury genesis verify --genesis genesis.json --allocations allocations.bin")]
     Verify {
         #[command(flatten)]
@@ -115,16 +116,36 @@ fn read_registration(path: &Path, ceremony: &Ceremony) -> anyhow::Result<Genesis
     Ok(validator)
 }
 
+/// Prints everything that a participant agrees to by using `genesis`.
 fn print_summary(genesis: &Genesis, output: Output) -> anyhow::Result<()> {
-    let (chain_id, ceremony_id, asset) = (genesis.compute_chain_id(), genesis.ceremony_id, &genesis.assets[0]);
-    let mut text = format!("chain ID    {chain_id}\nceremony ID {ceremony_id}");
-    for (index, GenesisValidator { owner, stake, registration, .. }) in genesis.validators.iter().enumerate() {
-        let role = if index < genesis.parameters.seat_count.into() { "seated " } else { "standby" };
-        let stake = tilbury_api::format_amount(tilbury_types::Amount(stake.0), asset.decimals);
-        text += &format!("\n{role} {owner} {stake} {} {}", asset.code, registration.endpoint.address.escape_debug());
+    let Genesis { network_name, is_test_network, ceremony_id, parameters, authority, assets, validators, .. } = genesis;
+    let (chain_id, kind) = (genesis.compute_chain_id(), if *is_test_network { " (test network)" } else { "" });
+    let mut lines = vec![
+        format!("chain ID    {chain_id}"),
+        format!("ceremony ID {ceremony_id}"),
+        format!("network     {}{kind}", network_name.escape_debug()),
+        format!("authority   {authority}"),
+    ];
+    let mut asset_views = Vec::new();
+    for AssetRecord { code, decimals, supply, fee, issuer } in assets {
+        let [supply, fee] = [supply, fee].map(|amount| format_amount(*amount, *decimals));
+        lines.push(format!("asset       {code}: {decimals} decimals, supply {supply}, fee {fee}, issuer {issuer}"));
+        asset_views.push(json!({ "code": code, "decimals": decimals, "supply": supply, "fee": fee, "issuer": issuer }));
     }
-    output.print_result(
-        &json!({ "chain_id": chain_id, "ceremony_id": ceremony_id, "validators": genesis.validators }),
-        text,
-    )
+    let format_stake = |stake: Stake| format_amount(Amount(stake.0), assets[0].decimals);
+    let mut parameter_view = serde_json::to_value(parameters)?;
+    parameter_view["minimum_stake"] = format_stake(parameters.minimum_stake).into();
+    let parameter_entries = parameter_view.as_object().into_iter().flatten();
+    lines.extend(parameter_entries.map(|(name, value)| format!("parameter   {name} = {value}")));
+    for (index, GenesisValidator { owner, stake, registration, .. }) in validators.iter().enumerate() {
+        let role = if index < parameters.seat_count.into() { "seated " } else { "standby" };
+        let address = registration.endpoint.address.escape_debug();
+        lines.push(format!("{role} {owner} {} {} {address}", format_stake(*stake), assets[0].code));
+    }
+    let summary = json!({
+        "chain_id": chain_id, "ceremony_id": ceremony_id, "network_name": network_name,
+        "is_test_network": is_test_network, "authority": authority, "assets": asset_views,
+        "parameters": parameter_view, "validators": validators,
+    });
+    output.print_result(&summary, lines.join("\n"))
 }

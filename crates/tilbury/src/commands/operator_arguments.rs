@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
+use tilbury_client::payment_file::parse_typed_amount;
 use tilbury_types::{Endpoint, Genesis, Stake};
 
 #[derive(clap::Args)]
@@ -28,5 +29,5 @@ impl EndpointArguments {
 /// Parses a decimal amount of the staking asset of `genesis`.
 pub(super) fn parse_stake(genesis: &Genesis, text: &str) -> anyhow::Result<Stake> {
     let asset = genesis.assets.first().context("the genesis document has no asset")?;
-    Ok(Stake(tilbury_api::parse_amount(text, asset.decimals)?.0))
+    Ok(Stake(parse_typed_amount(text, asset).map_err(|error| anyhow!("amount {text:?} {error}"))?.0))
 }

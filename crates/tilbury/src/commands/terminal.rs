@@ -6,7 +6,7 @@ use tilbury_client::payment_file::ReadOptions;
 use tilbury_client::{Invoice, Terminal};
 use tilbury_types::{Genesis, Reference};
 
-use super::client_arguments::{read_payment_rows, select_asset};
+use super::client_arguments::{ColumnArguments, select_asset};
 use super::consumer::ConsumerArguments;
 use crate::output::Output;
 
@@ -21,15 +21,17 @@ pub(crate) struct Arguments {
     /// A CSV file in the format of `transfer --file`. Each row for this address and lane is an invoice.
     #[arg(long, value_name = "FILE")]
     invoices: Option<PathBuf>,
+    #[command(flatten)]
+    columns: ColumnArguments,
     /// Release goods for a payment that names no stored invoice, too. This is for load tests.
     #[arg(long)]
     accept_any_invoice: bool,
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let Arguments { consumer, invoices, accept_any_invoice } = arguments;
+    let Arguments { consumer, invoices, columns, accept_any_invoice } = arguments;
     let genesis = consumer.genesis.read_genesis()?;
-    let invoices = invoices.map(|path| read_invoices(&path, &genesis, &consumer, output)).transpose()?;
+    let invoices = invoices.map(|path| read_invoices(&path, &genesis, &consumer, &columns)).transpose()?;
     let database = consumer.open_database::<Terminal>(&genesis)?;
     if let Some(invoices) = invoices {
         Terminal::add_invoices(&consumer.state, &invoices)?;
@@ -41,10 +43,10 @@ fn read_invoices(
     path: &Path,
     genesis: &Genesis,
     consumer: &ConsumerArguments,
-    output: Output,
+    columns: &ColumnArguments,
 ) -> anyhow::Result<Vec<Invoice>> {
     let options = ReadOptions { default_asset: select_asset(genesis, None)?, decimal_separator: None };
-    let rows = read_payment_rows(path, genesis, options, output)?.into_iter();
+    let rows = columns.read_payment_rows(path, genesis, options)?.into_iter();
     rows.filter(|row| (row.transfer.recipient, row.transfer.lane) == (consumer.address, consumer.lane))
         .map(|row| match row.transfer.reference {
             Reference::Invoice(reference) => {

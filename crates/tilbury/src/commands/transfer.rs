@@ -19,8 +19,8 @@ use tilbury_light::LightClient;
 use tilbury_types::{Address, Genesis, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
 
 use super::client_arguments::{
-    GatewayArguments, GenesisArguments, TrustArguments, create_finality_parser, create_lane_parser, create_runtime,
-    explain_error, parse_price, read_payment_rows, select_asset,
+    ColumnArguments, GatewayArguments, GenesisArguments, TrustArguments, create_finality_parser, create_lane_parser,
+    create_runtime, explain_error, parse_price, select_asset,
 };
 use crate::output::Output;
 
@@ -112,6 +112,8 @@ pub(crate) struct Arguments {
     /// The decimal separator of the amounts. It is needed only if they are ambiguous, as 1,250 is.
     #[arg(long, conflicts_with = "to", value_parser = create_separator_parser(), help_heading = "A file")]
     decimal_separator: Option<DecimalSeparator>,
+    #[command(flatten, next_help_heading = "A file")]
+    columns: ColumnArguments,
 }
 
 fn create_separator_parser() -> impl TypedValueParser<Value = DecimalSeparator> {
@@ -121,7 +123,7 @@ fn create_separator_parser() -> impl TypedValueParser<Value = DecimalSeparator> 
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let genesis = arguments.genesis.read_genesis()?;
-    let rows = arguments.read_rows(&genesis, output)?;
+    let rows = arguments.read_rows(&genesis)?;
     if arguments.dry_run {
         return rows.iter().try_for_each(|row| print_payment(&genesis, &row.transfer, output));
     }
@@ -142,11 +144,11 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
 }
 
 impl Arguments {
-    fn read_rows(&self, genesis: &Genesis, output: Output) -> anyhow::Result<Vec<PaymentRow>> {
+    fn read_rows(&self, genesis: &Genesis) -> anyhow::Result<Vec<PaymentRow>> {
         if let Some(path) = &self.file {
             let default_asset = select_asset(genesis, self.asset.as_deref())?;
             let options = ReadOptions { default_asset, decimal_separator: self.decimal_separator };
-            return read_payment_rows(path, genesis, options, output);
+            return self.columns.read_payment_rows(path, genesis, options);
         }
         let (recipient, amount) = self.to.zip(self.amount.as_deref()).context("--to and --amount are required")?;
         let (asset, amount) = parse_price(genesis, self.asset.as_deref(), amount)?;

@@ -66,6 +66,12 @@ fn ceremony_refuses_unworkable_parameters_and_edits_after_signing() {
     let workspace = Workspace::create();
     let network = Network::prepare_ceremony(&workspace, 4, "");
     let chain_id = network.assemble_genesis()["chain_id"].clone();
+    let summary =
+        workspace.run_command("genesis verify --genesis genesis.json --allocations allocations.bin").remove(0);
+    assert_eq!([&summary["assets"][1]["code"], &summary["assets"][1]["supply"]], ["USD", "1000000.00"]);
+    assert_eq!(summary["assets"][0]["fee"], "0.01");
+    assert_eq!(summary["authority"], summary["assets"][0]["issuer"]);
+    assert_eq!(summary["parameters"]["slot_duration_ms"], 250);
     let assemble = "genesis assemble --ceremony ceremony.toml --output-directory other";
     let reversed = format!("{assemble} validator-3.json validator-2.json validator-1.json validator-0.json");
     assert_eq!(workspace.run_command(&reversed)[0]["chain_id"], chain_id);
@@ -83,4 +89,6 @@ fn ceremony_refuses_unworkable_parameters_and_edits_after_signing() {
     edit_file("ceremony.toml", "switch_delay = 4", "switch_delay = 13");
     let error = workspace.run_failing_command(&reversed);
     assert!(error.starts_with("ceremony.toml: switch_delay is 13, but must be from 2 to 12: "), "{error}");
+    edit_file("ceremony.toml", summary["network_name"].as_str().unwrap(), "");
+    assert_eq!(workspace.run_failing_command(&reversed), "ceremony.toml: network_name is empty");
 }

@@ -1,0 +1,142 @@
+//! The limits of a payment file, and the reasons for refusing one.
+
+use std::fmt;
+
+/// Maximum size of a payment file.
+pub const MAX_FILE_SIZE: u64 = 256 << 20;
+/// Maximum number of payments in a file.
+pub const MAX_ROW_COUNT: usize = 500_000;
+/// Maximum number of non-empty rows above the header.
+pub(super) const MAX_TITLE_ROW_COUNT: usize = 50;
+/// Maximum number of characters of a cell that an error message quotes.
+const MAX_QUOTED_LENGTH: usize = 80;
+
+/// What is wrong with a row.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RowProblem {
+    /// A required cell is empty or absent.
+    #[error("{0} is missing")]
+    MissingCell(&'static str),
+    /// A cell's value is invalid.
+    #[error("{column} {value:?} {cause}")]
+    InvalidCell {
+        /// The column's name.
+        column: &'static str,
+        /// The start of the cell.
+        value: String,
+        /// Why it is invalid.
+        cause: String,
+    },
+    /// The row has more than one reference.
+    #[error("only one of reference, partner_address and refund can be set")]
+    MultipleReferences,
+    /// The row is longer than the header.
+    #[error(
+        "the row has {cell_count} cells, but the header has {column_count}; quote cells that contain the delimiter"
+    )]
+    TooManyCells {
+        /// Number of cells in the row.
+        cell_count: usize,
+        /// Number of cells in the header.
+        column_count: usize,
+    },
+    /// A quoted cell contains later rows.
+    #[error("a quotation mark is not closed, so a cell contains the following rows")]
+    UnclosedQuote,
+    /// The row's quotation marks do not follow RFC 4180.
+    #[error(
+        "a quotation mark is not closed, or is misplaced; put quotation marks directly around the whole cell, and \
+         double those inside it"
+    )]
+    MalformedQuote,
+    /// The amount and the next cell can be one number with a comma.
+    #[error("amount {0:?} and the next cell can be one number with a comma; put the amount in quotation marks")]
+    SplitAmount(String),
+    /// A row of totals disagrees with the payments.
+    #[error("the total is {stated} {asset_code}, but the payments add up to {sum} {asset_code}")]
+    WrongTotal {
+        /// The total in the file.
+        stated: String,
+        /// The sum of the payments.
+        sum: String,
+        /// Their asset.
+        asset_code: String,
+    },
+    /// A row above the header has a recipient and an amount.
+    #[error("a payment is above the header")]
+    PaymentAboveHeader,
+    /// A title names an asset, and rows without an asset cell would be paid in another.
+    #[error("the title names {title_code}, but rows without an asset would be paid in {default_code}")]
+    TitleAsset {
+        /// The asset in the title.
+        title_code: String,
+        /// The default asset.
+        default_code: String,
+    },
+}
+
+impl RowProblem {
+    pub(super) fn from_invalid_cell(column: &'static str, cell: &str, cause: impl fmt::Display) -> Self {
+        Self::InvalidCell { column, value: quote_cell(cell), cause: cause.to_string() }
+    }
+}
+
+/// Returns the part of `cell` that an error message quotes.
+pub(super) fn quote_cell(cell: &str) -> String {
+    cell.chars().take(MAX_QUOTED_LENGTH).collect()
+}
+
+/// The problems of a file's rows, each with its line number, in file order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowProblems(pub Vec<(u64, RowProblem)>);
+
+impl fmt::Display for RowProblems {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.iter().try_for_each(|(line_number, problem)| write!(formatter, "\n  line {line_number}: {problem}"))
+    }
+}
+
+/// A payment file is refused.
+#[derive(Debug, thiserror::Error)]
+pub enum PaymentFileError {
+    /// The file cannot be read.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    /// The CSV reader failed.
+    #[error(transparent)]
+    Csv(#[from] csv::Error),
+    /// The file exceeds a limit.
+    #[error("the file exceeds the limit of {MAX_ROW_COUNT} rows or {MAX_FILE_SIZE} bytes; split it")]
+    TooLarge,
+    /// No row names the required columns.
+    #[error(
+        "none of the first {MAX_TITLE_ROW_COUNT} rows is a header with the columns recipient and amount; \
+         the file must be CSV text in UTF-8, or in UTF-16 with a byte order mark"
+    )]
+    MissingHeader,
+    /// Two columns have the same meaning.
+    #[error("the columns {0:?} and {1:?} have the same meaning; rename or remove one")]
+    DuplicateColumn(String, String),
+    /// A column with data is neither part of a payment nor known to be descriptive.
+    #[error(
+        "column {column_number}, {name:?}, has the value {value:?} in line {line_number}, which may change a payment. \
+         Rename the column to recipient, amount, asset, lane, reference, partner_address or refund, remove it, or \
+         pass --ignore-column {name:?}"
+    )]
+    UnknownColumn {
+        /// The column's position, counted from 1.
+        column_number: usize,
+        /// Its header cell.
+        name: String,
+        /// The first line on which it has such a value.
+        line_number: u64,
+        /// The start of that value.
+        value: String,
+    },
+    /// The file has a header only.
+    #[error("the file has no payment below its header")]
+    NoRows,
+    /// Some rows are invalid.
+    #[error("the file has invalid rows, and nothing was sent:{0}")]
+    InvalidRows(RowProblems),
+}
