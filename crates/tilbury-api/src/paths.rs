@@ -8,6 +8,8 @@ pub const STATUS: &str = "/v1/status";
 pub const GENESIS: &str = "/v1/genesis";
 /// `GET`: JSON [`crate::ValidatorsView`].
 pub const VALIDATORS: &str = "/v1/validators";
+/// `GET`: binary [`tilbury_types::ValidatorSet`] of `term`. A header's set hashes authenticate it.
+pub const VALIDATOR_SET: &str = "/v1/validator-sets/{term}";
 /// `GET`: JSON [`crate::AccountView`].
 pub const ACCOUNT: &str = "/v1/accounts/{address}";
 /// `GET`: JSON [`crate::BlockView`] of a finalized block.
@@ -42,6 +44,15 @@ pub const RECEIPT_PROOFS: &str = "/v1/proofs/receipts";
 /// `GET`: binary `Proof::Account` at the latest finalized header.
 pub const ACCOUNT_PROOF: &str = "/v1/proofs/account/{address}";
 
+/// `GET` with a [`crate::StreamQuery`]: JSON [`crate::StreamRange`].
+pub const STREAM_RANGE: &str = "/v1/stream-range";
+/// `GET` with a [`crate::ExportQuery`]: binary `Vec<`[`crate::ExportedBlock`]`>`.
+pub const RECEIPT_EXPORT: &str = "/v1/receipts";
+/// `GET`: the newest binary `tilbury_light::CheckpointFile` that `operator` has signed. `POST` publishes one.
+pub const CHECKPOINT: &str = "/v1/checkpoints/{operator}";
+
+/// `GET`: status 200 if [`crate::Status::is_ready`], and a refusal otherwise.
+pub const READINESS: &str = "/ready";
 /// `GET`: the OpenAPI document.
 pub const OPENAPI: &str = "/v1/openapi.json";
 

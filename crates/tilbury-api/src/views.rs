@@ -7,7 +7,7 @@ use tilbury_types::{
 };
 use utoipa::ToSchema;
 
-use crate::format_amount;
+use crate::{HeightRange, format_amount};
 
 /// The state of a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -19,6 +19,9 @@ pub struct Status {
     pub network_name: String,
     /// Whether the gateway holds the latest finality proof that its peers could show. If not, it serves no chain data.
     pub is_caught_up: bool,
+    /// Whether the gateway is caught up and hears a seated validator. If not, it refuses submissions.
+    #[serde(default)]
+    pub is_ready: bool,
     /// The highest executed block.
     #[schema(value_type = u64)]
     pub head_height: Height,
@@ -40,9 +43,12 @@ pub struct Status {
     /// The term that votes on new blocks.
     #[schema(value_type = u64)]
     pub term: Term,
-    /// The lowest height whose receipts the gateway retains.
+    /// The height from which the gateway has the receipts of every final block.
     #[schema(value_type = u64)]
     pub first_receipt_height: Height,
+    /// The final blocks whose receipts the gateway has pruned or never had, in ascending order.
+    #[serde(default)]
+    pub missing_receipt_ranges: Vec<HeightRange>,
     /// Number of open subscriptions.
     pub subscriber_count: usize,
 }

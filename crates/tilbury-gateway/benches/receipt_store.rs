@@ -75,7 +75,10 @@ fn measure_lookups(store: &ReceiptStore, samples: &[Receipt]) {
 fn main() {
     let arguments: Vec<usize> = std::env::args().filter_map(|argument| argument.parse().ok()).collect();
     let [block_size, receipt_count] = arguments[..] else { return println!("arguments: RECEIPTS_PER_BLOCK N") };
-    let (directory, retention) = (tempfile::TempDir::new().unwrap(), GatewayConfig::default().get_retention());
+    let (directory, retention) = (
+        tempfile::TempDir::new().unwrap(),
+        GatewayConfig::default().get_retention(&tilbury_types::ChainParameters::new(0, 4)),
+    );
     let mut store = ReceiptStore::open(directory.path(), retention).unwrap();
     let mut generator = Generator { random: SmallRng::seed_from_u64(0), counters: vec![[0; 2]; ACCOUNT_COUNT] };
     // The store copies the tree's nodes without checking them, so one tree serves all blocks.

@@ -13,6 +13,8 @@ use tilbury_types::{Address, Evidence, FinalityProof, Height, Transaction, Trans
 pub struct NodeProgress {
     /// Whether the node holds the highest finality proof that its peers could show.
     pub is_caught_up: bool,
+    /// Whether the node hears a seated validator, to which it can pass transactions.
+    pub is_seat_reachable: bool,
     /// The highest justified block.
     pub justified_height: Height,
     /// The highest final block.
@@ -42,6 +44,7 @@ impl ChainNode for NodeHandle {
         let status = receiver.borrow();
         NodeProgress {
             is_caught_up: status.is_caught_up,
+            is_seat_reachable: status.is_seat_reachable,
             justified_height: status.justified.height,
             finalized_height: status.finalized.height,
         }

@@ -4,11 +4,15 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 
 use serde::{Deserialize, Serialize};
+use tilbury_types::{Address, ChainParameters};
 
 use crate::receipt_store::ReceiptRetention;
 
 /// Upper bound of the size at which a segment ends. With the largest block, a segment stays below 4 GiB.
 const MAX_SEGMENT_SIZE: u64 = 2 << 30;
+/// At 3,000 transfers per second, a run of this size covers about two days (`journal/receipt-retention.md`).
+const MAX_RUN_SIZE: u64 = 32 << 30;
+const MIN_DEFAULT_RETENTION_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 const MAX_DEFAULT_WORKER_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 
 /// The configuration of a gateway.
@@ -21,16 +25,23 @@ pub struct GatewayConfig {
     pub max_connections: NonZeroUsize,
     /// Maximum rate, and burst, of requests and WebSocket messages from one IP address.
     pub max_requests_per_second: NonZeroU32,
+    /// Limit of each of three kinds of memory: request bodies, unread responses and unread WebSocket messages.
+    pub max_buffered_bytes: NonZeroUsize,
     /// Number of threads that serve clients. The default is the number of cores, up to 4.
     pub worker_thread_count: Option<NonZeroUsize>,
     /// Whether to keep every receipt. This overrides the retention limits.
     pub archive: bool,
-    /// Age above which receipts are deleted.
-    pub receipt_retention_s: NonZeroU64,
+    /// Age above which receipts are deleted. The default is 1.5 trusting periods, and at least 7 days, so that every
+    /// client that can still catch up finds its receipts.
+    pub receipt_retention_s: Option<NonZeroU64>,
     /// Size of the receipt log above which the oldest receipts are deleted, whatever their age.
     pub max_receipt_bytes: Option<u64>,
     /// Size of one file of the receipt log, which is the unit of deletion. Values above 2 GiB count as 2 GiB.
     pub segment_bytes: u64,
+    /// URLs of gateways from which this one imports the receipts that it lacks.
+    pub receipt_sources: Vec<String>,
+    /// The accounts whose checkpoint files the gateway stores and serves, besides the chain's authority.
+    pub checkpoint_operators: Vec<Address>,
 }
 
 impl Default for GatewayConfig {
@@ -39,27 +50,51 @@ impl Default for GatewayConfig {
             listen_address: (Ipv4Addr::LOCALHOST, 7402).into(),
             max_connections: const { NonZeroUsize::new(65_536).unwrap() },
             max_requests_per_second: const { NonZeroU32::new(50_000).unwrap() },
+            max_buffered_bytes: const { NonZeroUsize::new(256 << 20).unwrap() },
             worker_thread_count: None,
             archive: false,
-            receipt_retention_s: const { NonZeroU64::new(7 * 24 * 60 * 60).unwrap() },
+            receipt_retention_s: None,
             max_receipt_bytes: None,
             segment_bytes: 256 << 20,
+            receipt_sources: Vec::new(),
+            checkpoint_operators: Vec::new(),
         }
     }
 }
 
 impl GatewayConfig {
-    /// Returns the retention limits of the receipt store.
-    pub fn get_retention(&self) -> ReceiptRetention {
+    /// Returns the retention limits of the receipt store on a chain with `parameters`.
+    pub fn get_retention(&self, parameters: &ChainParameters) -> ReceiptRetention {
+        let default_age_ms = (parameters.trusting_period_ms / 2).saturating_mul(3).max(MIN_DEFAULT_RETENTION_MS);
+        let age_ms = self.receipt_retention_s.map_or(default_age_ms, |age_s| age_s.get().saturating_mul(1000));
         ReceiptRetention {
-            max_age_ms: (!self.archive).then(|| self.receipt_retention_s.get().saturating_mul(1000)),
+            max_age_ms: (!self.archive).then_some(age_ms),
             max_total_size: self.max_receipt_bytes.filter(|_| !self.archive),
             segment_size: self.segment_bytes.min(MAX_SEGMENT_SIZE),
+            max_run_size: MAX_RUN_SIZE,
         }
     }
 
     pub(crate) fn get_worker_thread_count(&self) -> usize {
         let core_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
         self.worker_thread_count.unwrap_or(core_count.min(MAX_DEFAULT_WORKER_THREAD_COUNT)).get()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_retention_exceeds_the_trusting_period() {
+        let day_ms = 24 * 60 * 60 * 1000;
+        for (trusting_day_count, expected_day_count) in [(14, 21), (60, 90), (1, 7)] {
+            let parameters =
+                ChainParameters { trusting_period_ms: trusting_day_count * day_ms, ..ChainParameters::new(0, 4) };
+            assert_eq!(
+                GatewayConfig::default().get_retention(&parameters).max_age_ms,
+                Some(expected_day_count * day_ms)
+            );
+        }
     }
 }

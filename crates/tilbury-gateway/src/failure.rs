@@ -4,8 +4,7 @@ use std::fmt::Display;
 
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use tilbury_api::{ApiError, ErrorCode};
 use tilbury_light::PlanError;
@@ -40,7 +39,9 @@ impl Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let status = StatusCode::from_u16(self.0.code.get_http_status()).expect("every code has a valid status");
-        (status, Json(self.record_refusal())).into_response()
+        // A load balancer chooses a gateway per connection, so the client's retry needs a new one.
+        let closure = (self.0.code == ErrorCode::NotCaughtUp).then_some([(header::CONNECTION, "close")]);
+        (status, closure, Json(self.record_refusal())).into_response()
     }
 }
 
@@ -81,4 +82,4 @@ macro_rules! convert_to_malformed_request {
     )*};
 }
 
-convert_to_malformed_request!(DecodeError, PathRejection, QueryRejection, WebSocketUpgradeRejection, serde_json::Error);
+convert_to_malformed_request!(DecodeError, PathRejection, QueryRejection, serde_json::Error);

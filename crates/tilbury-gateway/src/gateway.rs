@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
+use tilbury_client::{GatewayConfigError, GatewayPool};
 use tilbury_node::ChainEvent;
 use tilbury_storage::StorageError;
 use tilbury_types::Genesis;
@@ -14,12 +15,16 @@ use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::chain_tips::{ChainTips, Tip};
+use crate::checkpoint_store::CheckpointStore;
+use crate::http::GatewayState;
+use crate::imported_stores::ImportedStores;
 use crate::limits::Limits;
-use crate::prover::ProofCaches;
+use crate::prover::{ProofCaches, Prover};
 use crate::push::{Dispatcher, SubscriberRegistry};
-use crate::receipt_store::{ReceiptSource, ReceiptStore};
+use crate::receipt_archive::ReceiptArchive;
+use crate::receipt_importer::ReceiptImporter;
+use crate::receipt_store::ReceiptStore;
 use crate::receipt_writer::{WRITER_QUEUE_CAPACITY, run_writer};
-use crate::state::GatewayState;
 use crate::{ChainNode, GatewayConfig, http};
 
 /// Maximum number of queued chain events.
@@ -34,6 +39,9 @@ pub enum GatewayError {
     /// The listening socket cannot be opened.
     #[error("cannot listen on gateway.listen_address {0}: {1}")]
     Listen(SocketAddr, io::Error),
+    /// A URL is unusable.
+    #[error("invalid gateway.receipt_sources: {0}")]
+    ReceiptSources(#[from] GatewayConfigError),
     /// The operating system refused a thread.
     #[error("cannot start a gateway thread: {0}")]
     Thread(io::Error),
@@ -48,10 +56,17 @@ pub struct Gateway {
     genesis: Arc<Genesis>,
     tips: Arc<ChainTips>,
     subscribers: Arc<SubscriberRegistry>,
-    receipts: ReceiptSource,
+    receipts: Arc<ReceiptArchive>,
+    checkpoints: Arc<CheckpointStore>,
+    /// The importer takes them when serving starts.
+    imported_stores: Option<ImportedStores>,
+    /// Dropping it stops the importer.
+    importer_guard: Option<oneshot::Sender<()>>,
     events: mpsc::Sender<ChainEvent>,
     is_stopping: Arc<AtomicBool>,
-    writer_result: mpsc::Receiver<Result<(), StorageError>>,
+    /// The results of the receipt writer and of the importer.
+    thread_results: mpsc::Receiver<Result<(), StorageError>>,
+    result_sender: Option<mpsc::Sender<Result<(), StorageError>>>,
     server: Option<ServerRuntime>,
 }
 
@@ -76,18 +91,27 @@ impl Gateway {
     /// # Errors
     /// Returns [`GatewayError`] if the store is locked or damaged.
     pub fn open(config: GatewayConfig, genesis: Arc<Genesis>, data_directory: &Path) -> Result<Self, GatewayError> {
-        let store = ReceiptStore::open(&data_directory.join("receipts"), config.get_retention())?;
-        let receipts = store.get_source().clone();
+        let (receipt_directory, retention) =
+            (data_directory.join("receipts"), config.get_retention(&genesis.parameters));
+        let store = ReceiptStore::open(&receipt_directory, retention)?;
+        let receipts = Arc::new(ReceiptArchive { executed: store.get_source().clone(), imported: Default::default() });
+        let imported_stores = Some(ImportedStores::open(&receipt_directory, retention, receipts.clone())?);
+        let operators = config.checkpoint_operators.iter().copied().chain([genesis.authority]);
+        let checkpoints = Arc::new(CheckpointStore::open(
+            &data_directory.join("checkpoints"),
+            genesis.compute_chain_id(),
+            operators,
+        )?);
         let tips = Arc::new(ChainTips::new(genesis.build_header()));
         let subscribers = Arc::new(SubscriberRegistry::default());
         let parameters = genesis.parameters;
 
         let (commands, command_receiver) = std::sync::mpsc::sync_channel(WRITER_QUEUE_CAPACITY);
-        let (result_sender, writer_result) = mpsc::channel(1);
-        let writer_tips = tips.clone();
+        let (result_sender, thread_results) = mpsc::channel(2);
+        let (writer_tips, writer_result) = (tips.clone(), result_sender.clone());
         spawn_thread("receipt-writer", move || {
             tilbury_node::lower_thread_priority();
-            let _ = result_sender.try_send(run_writer(store, command_receiver, &writer_tips, &parameters));
+            let _ = writer_result.try_send(run_writer(store, command_receiver, &writer_tips, &parameters));
         })?;
 
         let (events, event_receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
@@ -96,7 +120,21 @@ impl Gateway {
             Dispatcher::new(parameters, tips.clone(), subscribers.clone(), commands).map_err(GatewayError::Thread)?;
         let stop_flag = is_stopping.clone();
         spawn_thread("gateway-push", move || dispatcher.run(event_receiver, &stop_flag))?;
-        Ok(Self { config, genesis, tips, subscribers, receipts, events, is_stopping, writer_result, server: None })
+        Ok(Self {
+            config,
+            genesis,
+            tips,
+            subscribers,
+            receipts,
+            checkpoints,
+            imported_stores,
+            importer_guard: None,
+            events,
+            is_stopping,
+            thread_results,
+            result_sender: Some(result_sender),
+            server: None,
+        })
     }
 
     /// Returns the channel on which the node reports its blocks.
@@ -114,15 +152,25 @@ impl Gateway {
         if let Some(proof) = blocks.get_retained_range().map_or(Ok(None), |range| blocks.read_proof(*range.end()))? {
             self.tips.raise_finalized_tip(&Arc::new(Tip::new(Arc::new(proof), 0)));
         }
+        crate::telemetry::describe_metrics();
+        self.start_importer(&*node)?;
+        let (parameters, limits) =
+            (self.genesis.parameters, Arc::new(Limits::new(&self.config).map_err(GatewayError::Thread)?));
+        let prover = Prover {
+            parameters,
+            node,
+            tips: self.tips.clone(),
+            receipts: self.receipts.clone(),
+            limits: limits.clone(),
+            caches: ProofCaches::new(parameters),
+        };
         let state = Arc::new(GatewayState {
             genesis: self.genesis.clone(),
             chain_id: self.genesis.compute_chain_id(),
-            node,
-            tips: self.tips.clone(),
+            prover: Arc::new(prover),
             subscribers: self.subscribers.clone(),
-            receipts: self.receipts.clone(),
-            caches: ProofCaches::new(self.genesis.parameters),
-            limits: Limits::new(&self.config).map_err(GatewayError::Thread)?,
+            checkpoints: self.checkpoints.clone(),
+            limits,
         });
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(self.config.get_worker_thread_count())
@@ -137,9 +185,40 @@ impl Gateway {
         http::start_server(address, state).map_err(|error| GatewayError::Listen(address, error))
     }
 
+    fn start_importer(&mut self, node: &dyn ChainNode) -> Result<(), GatewayError> {
+        let (Some(stores), Some(result_sender)) = (self.imported_stores.take(), self.result_sender.take()) else {
+            return Ok(());
+        };
+        let urls = &self.config.receipt_sources;
+        let mut importer = ReceiptImporter {
+            sources: (!urls.is_empty()).then(|| GatewayPool::new(urls)).transpose()?,
+            stores,
+            archive: self.receipts.clone(),
+            tips: self.tips.clone(),
+            history: node.get_stores().history.clone(),
+            parameters: self.genesis.parameters,
+        };
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(GatewayError::Thread)?;
+        let (guard, stop_request) = oneshot::channel();
+        self.importer_guard = Some(guard);
+        spawn_thread("receipt-import", move || {
+            tilbury_node::lower_thread_priority();
+            let result = runtime.block_on(async {
+                tokio::select! {
+                    Err(error) = importer.import_continuously() => Err(error),
+                    _ = stop_request => importer.stores.sync_stores(),
+                }
+            });
+            drop(importer);
+            let _ = result_sender.try_send(result);
+        })
+        .map(drop)
+    }
+
     /// Resolves when the receipt store has failed. It is safe to cancel.
     pub async fn wait_for_failure(&mut self) -> GatewayError {
-        self.writer_result.recv().await.and_then(Result::err).map_or(GatewayError::Stopped, GatewayError::Storage)
+        self.thread_results.recv().await.and_then(Result::err).map_or(GatewayError::Stopped, GatewayError::Storage)
     }
 
     /// Closes all client connections, so that clients fail over without waiting for a timeout.
@@ -156,6 +235,11 @@ impl Gateway {
         self.is_stopping.store(true, Ordering::Relaxed);
         // The push thread stops at this event, after all earlier ones. It has stopped already if the send fails.
         let _ = self.events.send(ChainEvent::Flush(oneshot::channel().0)).await;
-        Ok(self.writer_result.recv().await.unwrap_or(Ok(()))?)
+        (self.importer_guard, self.result_sender) = (None, None);
+        self.checkpoints.release_directory();
+        while let Some(result) = self.thread_results.recv().await {
+            result?;
+        }
+        Ok(())
     }
 }

@@ -1,10 +1,11 @@
 //! The gateway: it accepts transactions, stores and indexes receipts, and serves and pushes proofs.
 //!
-//! A gateway holds no key that anyone trusts. It runs beside a node that has no vote key, and has four parts:
+//! A gateway holds no key that anyone trusts. It runs beside a node that has no vote key, and has five parts:
 //!
 //! - The `push` threads consume the node's events. They prepare each subscriber's receipts and Merkle paths when a
 //!   block is executed, so that finalization only costs the socket writes.
 //! - The writer thread appends finalized blocks to the [`receipt_store`]. No push waits for it.
+//! - The importer fetches the receipts of blocks that the node never executed from other gateways.
 //! - One task per subscription replays the backlog from the store, then forwards what the push thread queues.
 //! - The `http` handlers run on a runtime of their own, so that clients never delay the node's peer connections.
 //!
@@ -15,17 +16,22 @@
 mod buffer_pool;
 mod chain_node;
 mod chain_tips;
+mod checkpoint_store;
 mod config;
 mod failure;
 mod gateway;
 mod http;
+mod imported_stores;
 mod limits;
 mod prover;
 mod push;
 mod read_queue;
+mod receipt_archive;
+mod receipt_importer;
 pub mod receipt_store;
 mod receipt_writer;
-mod state;
+mod telemetry;
+mod websocket;
 
 pub use chain_node::{ChainNode, NodeProgress};
 pub use config::GatewayConfig;

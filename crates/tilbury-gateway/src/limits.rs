@@ -17,8 +17,6 @@ const RESERVED_FILE_COUNT: usize = 1024;
 /// Subscriptions leave one connection in this many to other requests.
 const REQUEST_CONNECTION_DIVISOR: usize = 32;
 const MAX_SUBMISSION_STREAM_COUNT: usize = 1024;
-/// Size of each [`BufferPool`].
-const MAX_BUFFERED_SIZE: usize = 256 << 20;
 
 /// A counted resource whose exhaustion is a refusal.
 pub(crate) struct Capacity {
@@ -39,6 +37,11 @@ impl Capacity {
         })
     }
 
+    /// Waits for one unit.
+    pub(crate) async fn wait_for_unit(&self) -> OwnedSemaphorePermit {
+        self.permits.clone().acquire_owned().await.expect("the semaphore is never closed")
+    }
+
     pub(crate) fn get_used_count(&self) -> usize {
         self.limit - self.permits.available_permits()
     }
@@ -50,14 +53,18 @@ pub(crate) struct Limits {
     pub(crate) submission_streams: Capacity,
     /// Request bodies, and submissions until they are answered.
     pub(crate) request_buffers: Arc<BufferPool>,
-    /// Block contents and waiting look-ups. They are separate because a request of a few bytes can fill megabytes.
+    /// Large responses and waiting look-ups. They are separate because a request of a few bytes can fill megabytes.
     pub(crate) read_buffers: Arc<BufferPool>,
+    /// WebSocket messages that the socket has not taken yet.
+    pub(crate) write_buffers: Arc<BufferPool>,
     /// Reads of receipts and blocks, and catch-up planning.
     pub(crate) bulk_reads: ReadQueue,
     /// Look-ups of transaction states. No payment waits for them, so their threads have a low priority.
     pub(crate) lookup_reads: ReadQueue,
     /// The small reads that a push can wait for. They never queue behind `bulk_reads`.
     pub(crate) header_reads: ReadQueue,
+    /// Exports of receipts and writes of checkpoints, on one low-priority thread.
+    pub(crate) background_jobs: ReadQueue,
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
     max_requests_per_second: u32,
 }
@@ -69,16 +76,18 @@ impl Limits {
         let connection_limit = config.max_connections.get().min(available_file_count).min(u32::MAX as usize);
         tracing::info!(connection_limit, file_limit, "client connection limit");
         let subscription_limit = connection_limit - connection_limit / REQUEST_CONNECTION_DIVISOR;
-        let thread_count = config.get_worker_thread_count();
+        let (thread_count, pool_size) = (config.get_worker_thread_count(), config.max_buffered_bytes.get());
         Ok(Self {
             connections: Capacity::new("connections", connection_limit),
             subscriptions: Capacity::new("subscriptions", subscription_limit),
             submission_streams: Capacity::new("submission streams", MAX_SUBMISSION_STREAM_COUNT),
-            request_buffers: BufferPool::new("request bodies", MAX_BUFFERED_SIZE),
-            read_buffers: BufferPool::new("block contents and look-ups", MAX_BUFFERED_SIZE),
+            request_buffers: BufferPool::new("request bodies", pool_size),
+            read_buffers: BufferPool::new("responses and look-ups", pool_size),
+            write_buffers: BufferPool::new("unsent messages", pool_size),
             bulk_reads: ReadQueue::start("gateway-read", thread_count, || {})?,
             lookup_reads: ReadQueue::start("gateway-lookup", thread_count, tilbury_node::lower_thread_priority)?,
             header_reads: ReadQueue::start("gateway-header", 1, || {})?,
+            background_jobs: ReadQueue::start("gateway-export", 1, tilbury_node::lower_thread_priority)?,
             request_rates: DefaultKeyedRateLimiter::keyed(Quota::per_second(config.max_requests_per_second)),
             max_requests_per_second: config.max_requests_per_second.get(),
         })

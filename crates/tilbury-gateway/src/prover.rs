@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use tilbury_api::{ErrorCode, FinalityMode, MAX_PAGE_RECEIPT_COUNT, ReceiptStream};
+use tilbury_api::{ErrorCode, FinalityMode, HeightRange, MAX_PAGE_RECEIPT_COUNT, ReceiptStream, StreamRange};
 use tilbury_light::{CatchUpPage, CatchUpPlanner, SignedRoot, TermSource};
 use tilbury_storage::{HistoryReader, StorageError, TermArchiveReader};
 use tilbury_types::{
@@ -12,12 +12,16 @@ use tilbury_types::{
     PaymentProof, Term, ValidatorSet,
 };
 
-use crate::chain_tips::Tip;
+use crate::chain_node::ChainNode;
+use crate::chain_tips::{ChainTips, Tip};
 use crate::failure::{Failure, Result};
+use crate::limits::Limits;
 use crate::read_queue::ReadQueue;
-use crate::receipt_store::{BlockReceiptProofs, ReceiptReader};
-use crate::state::GatewayState;
+use crate::receipt_archive::{ArchiveReader, ReceiptArchive};
+use crate::receipt_store::BlockReceiptProofs;
 
+/// Number of blocks by which the gateway may trail its node's finalized height and still answer as current.
+const MAX_EVENT_LAG: u64 = 8;
 const MAX_CACHED_ANCESTRY_PROOF_COUNT: usize = 8192;
 const MAX_CACHED_HANDOFF_COUNT: usize = 16;
 const MAX_CACHED_PAGE_COUNT: usize = 256;
@@ -124,7 +128,45 @@ pub(crate) fn check_stream_position(stream: &ReceiptStream, from_sequence: u64) 
     Err(Failure::new(ErrorCode::MalformedRequest, message))
 }
 
-impl GatewayState {
+/// Answers questions about the final chain.
+pub(crate) struct Prover {
+    pub(crate) parameters: ChainParameters,
+    pub(crate) node: Arc<dyn ChainNode>,
+    pub(crate) tips: Arc<ChainTips>,
+    pub(crate) receipts: Arc<ReceiptArchive>,
+    pub(crate) limits: Arc<Limits>,
+    pub(crate) caches: ProofCaches,
+}
+
+/// Consecutive receipts of a stream.
+pub(crate) struct StreamPage {
+    pub(crate) blocks: Vec<BlockReceiptProofs>,
+    /// The tip up to which the store was searched.
+    pub(crate) tip: Arc<Tip>,
+    /// Whether the page ends because the stream has no further final receipt, and not at its limit or at a gap.
+    pub(crate) is_last: bool,
+}
+
+impl Prover {
+    /// Refuses to answer as current while the node is syncing or its events are not processed.
+    pub(crate) fn check_caught_up(&self) -> Result<()> {
+        let (progress, height) = (self.node.get_progress(), self.tips.get_finalized_height());
+        if progress.is_caught_up && progress.finalized_height.0 <= height.0 + MAX_EVENT_LAG {
+            return Ok(());
+        }
+        Err(Failure::new(ErrorCode::NotCaughtUp, format!("gateway is syncing, at finalized height {height}")))
+    }
+
+    pub(crate) fn list_missing_ranges(&self) -> Vec<HeightRange> {
+        let stored_height = *self.tips.stored_height.borrow();
+        self.receipts.list_missing_ranges(stored_height)
+    }
+
+    /// Returns the height from which no receipt is missing.
+    pub(crate) fn get_first_receipt_height(&self) -> Height {
+        self.list_missing_ranges().last().map_or(Height(1), |range| range.last_height.next())
+    }
+
     pub(crate) fn get_history(&self) -> HistoryReader {
         self.node.get_stores().history.clone()
     }
@@ -156,6 +198,12 @@ impl GatewayState {
         self.caches.handoffs.get_or_insert_async(&term, self.limits.header_reads.run_read(read)).await
     }
 
+    pub(crate) async fn read_validator_set(&self, term: Term) -> Result<Arc<ValidatorSet>> {
+        let terms = ArchivedTerms(self.node.get_stores().terms.clone());
+        let set = self.limits.bulk_reads.run_read(move || Ok(terms.read_validator_set(term)?)).await?;
+        set.ok_or_else(|| Failure::new(ErrorCode::NotFinal, format!("election of term {term} is not final")))
+    }
+
     /// Returns the next page for a client whose newest set is that of `known_term`.
     pub(crate) async fn plan_catch_up_page(&self, known_term: Term) -> Result<Arc<CatchUpPage>> {
         let tip = self.tips.get_finalized_tip();
@@ -169,45 +217,65 @@ impl GatewayState {
     pub(crate) async fn read_receipts<T: Send + 'static>(
         &self,
         queue: &ReadQueue,
-        read: impl FnOnce(&mut ReceiptReader, Arc<Tip>) -> Result<T> + Send + 'static,
+        read: impl FnOnce(&mut ArchiveReader, Arc<Tip>) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let tip = self.tips.wait_for_stored_tip().await?;
         let source = self.receipts.clone();
         queue.run_read(move || read(&mut source.create_reader(tip.header.height), tip)).await
     }
 
-    /// Returns one page of the final receipts of `stream` from `from_sequence` to `to_sequence`, and the tip it covers.
-    pub(crate) async fn read_stream_page(
+    /// Returns the counter of `stream`, and the last block that it includes.
+    async fn read_counter(&self, stream: &ReceiptStream) -> Result<(u64, Height)> {
+        let (proof, path) = self.node.prove_account(stream.get_address()).await?;
+        let height = proof.get_proven_header().height.previous().unwrap_or_default();
+        Ok((stream.get_counter(path.get_record(&stream.get_address())), height))
+    }
+
+    /// Reads one page of the final receipts of `stream` from `from_sequence` to `to_sequence`. `encode_page` gets it on
+    /// the reading thread, so that no page waits in a queue, outside the memory limits.
+    pub(crate) async fn read_stream_page<T: Send + 'static>(
         &self,
         stream: ReceiptStream,
         from_sequence: u64,
         to_sequence: u64,
-    ) -> Result<(Vec<BlockReceiptProofs>, Arc<Tip>)> {
+        encode_page: impl FnOnce(StreamPage) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let last_sequence = to_sequence.min(from_sequence.saturating_add(MAX_PAGE_RECEIPT_COUNT as u64 - 1));
         // The account's counter shows whether the first receipt is in an old block. Most subscribers have missed none,
         // so they cost no disk read. It also distinguishes a deleted receipt from a future one.
-        let (counter, counted_height) = match self.node.prove_account(stream.get_address()).await {
-            Ok((proof, path)) => {
-                let height = proof.get_proven_header().height.previous().unwrap_or_default();
-                (stream.get_counter(path.get_record(&stream.get_address())), height)
+        let (counter, counted_height) = self.read_counter(&stream).await.unwrap_or_default();
+        let from_height = if from_sequence <= counter { Height(0) } else { counted_height.next() };
+        let read = move |reader: &mut ArchiveReader, tip: Arc<Tip>| {
+            let blocks = reader.prove_stream(&stream, from_sequence..=last_sequence, from_height)?;
+            let receipt_count = blocks.iter().map(|block| block.receipts.len()).sum::<usize>();
+            let is_next_counted =
+                from_sequence + receipt_count as u64 <= counter && counted_height <= tip.header.height;
+            if is_next_counted && receipt_count == 0 {
+                return Ok(None);
             }
-            Err(_) => (0, Height(0)),
+            let is_last = !is_next_counted && receipt_count < MAX_PAGE_RECEIPT_COUNT;
+            encode_page(StreamPage { blocks, tip, is_last }).map(Some)
         };
-        let is_counted = from_sequence <= counter;
-        let from_height = if is_counted { Height(0) } else { counted_height.next() };
-        let read = move |reader: &mut ReceiptReader, tip| {
-            Ok((reader.prove_stream(&stream, from_sequence..=last_sequence, from_height)?, tip))
+        self.read_receipts(&self.limits.bulk_reads, read)
+            .await?
+            .ok_or_else(|| self.report_pruned_receipt(from_sequence))
+    }
+
+    pub(crate) async fn find_stream_range(&self, stream: ReceiptStream) -> Result<StreamRange> {
+        let (last_sequence, counted_height) = self.read_counter(&stream).await?;
+        self.tips.wait_for_tip(FinalityMode::DirectChild, counted_height).await?;
+        self.tips.wait_for_stored_tip().await?;
+        let first_height = self.get_first_receipt_height();
+        let search = move |reader: &mut ArchiveReader, _| {
+            let first_sequence = reader.find_first_sequence(&stream, last_sequence, first_height)?;
+            Ok(StreamRange { first_sequence, last_sequence })
         };
-        let (blocks, tip) = self.read_receipts(&self.limits.bulk_reads, read).await?;
-        if blocks.is_empty() && is_counted && counted_height <= tip.header.height {
-            return Err(self.report_pruned_receipt(from_sequence));
-        }
-        Ok((blocks, tip))
+        self.read_receipts(&self.limits.lookup_reads, search).await
     }
 
     pub(crate) fn report_pruned_receipt(&self, sequence: u64) -> Failure {
-        let first_height = self.receipts.get_first_height();
-        let message = format!("receipt {sequence} is below height {first_height}, the first that this gateway retains");
+        let first_height = self.get_first_receipt_height();
+        let message = format!("receipt {sequence} is below height {first_height}, from which this gateway has all");
         Failure::new(ErrorCode::Pruned, message)
     }
 }

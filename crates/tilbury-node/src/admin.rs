@@ -92,6 +92,7 @@ async fn check_readiness(State(context): SharedContext) -> (StatusCode, &'static
     match &*context.status.borrow() {
         NodeStatus { is_caught_up: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "not caught up\n"),
         NodeStatus { is_fenced: true, .. } => (StatusCode::SERVICE_UNAVAILABLE, "fenced\n"),
+        NodeStatus { is_seat_reachable: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "no seat is reachable\n"),
         _ => (StatusCode::OK, "ready\n"),
     }
 }

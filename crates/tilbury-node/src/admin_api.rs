@@ -11,7 +11,7 @@ pub const STATUS_PATH: &str = "/status";
 pub const STAKING_PATH: &str = "/staking";
 /// `GET` returns 200 while the finalized block is recent, and 503 with the cause otherwise.
 pub const HEALTH_PATH: &str = "/health";
-/// `GET` returns 200 while the node is caught up and not fenced, and 503 with the cause otherwise.
+/// `GET` returns 200 while the node is caught up, hears a seat and is not fenced, and 503 with the cause otherwise.
 pub const READINESS_PATH: &str = "/ready";
 /// `GET` returns Prometheus metrics.
 pub const METRICS_PATH: &str = "/metrics";
@@ -45,6 +45,9 @@ pub struct NodeStatus {
     pub is_fenced: bool,
     /// Whether validators that hold a quorum were heard from recently.
     pub is_quorum_reachable: bool,
+    /// Whether any seated validator, which may be this node, was heard from recently.
+    #[serde(default)]
+    pub is_seat_reachable: bool,
     /// Number of connected peers.
     pub peer_count: usize,
 }

@@ -159,6 +159,7 @@ fn build_initial_status(
         is_caught_up: false,
         is_fenced: false,
         is_quorum_reachable: false,
+        is_seat_reachable: false,
         peer_count: 0,
     }
 }

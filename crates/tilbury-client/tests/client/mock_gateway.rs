@@ -146,7 +146,9 @@ async fn serve_status(State(server): SharedServer) -> Json<Status> {
         finalized_timestamp_ms: timestamp_ms,
         finality_latency_ms: 0,
         term: state.get_finalized_term(),
+        is_ready: true,
         first_receipt_height: Height(0),
+        missing_receipt_ranges: Vec::new(),
         subscriber_count: 0,
     })
 }

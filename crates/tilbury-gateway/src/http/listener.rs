@@ -6,23 +6,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use futures_util::FutureExt;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use tilbury_network::socket::{create_socket, has_spare_descriptors};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tower::ServiceExt;
 
-use super::{Connection, build_router};
-use crate::failure::Failure;
-use crate::state::GatewayState;
+use super::connection::{Connection, IdleConnections, IdleTracker};
+use super::router::build_router;
+use super::state::GatewayState;
+use crate::failure::{Failure, Result};
 
 /// Number of connections that wait for `accept`. The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
 /// Maximum time for which a connection may be idle, or take to send a request's headers.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
-/// Maximum size of a request's headers, and of a connection's read buffer.
-const MAX_HTTP_BUFFER_SIZE: usize = 64 << 10;
+/// Maximum size of a request's headers, and of each of a connection's two buffers.
+const MAX_HTTP_BUFFER_SIZE: usize = 16 << 10;
 /// Maximum number of connections above the limit that are kept open to be told so, and for how long.
 const MAX_REFUSAL_COUNT: usize = 64;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,13 +34,13 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Starts to serve `state` at `address` on the current runtime, and returns the bound address.
 pub(crate) fn start_server(address: SocketAddr, state: Arc<GatewayState>) -> io::Result<SocketAddr> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = create_socket(address)?;
     socket.set_reuseaddr(true)?;
     #[cfg(target_os = "linux")]
     {
         // Accepted sockets inherit both. They bound the kernel memory and the lifetime of a client that does not read.
         let options = socket2::SockRef::from(&socket);
-        options.set_tcp_notsent_lowat(256 << 10)?;
+        options.set_tcp_notsent_lowat(64 << 10)?;
         options.set_tcp_user_timeout(Some(Duration::from_secs(30)))?;
     }
     socket.bind(address)?;
@@ -49,14 +52,9 @@ pub(crate) fn start_server(address: SocketAddr, state: Arc<GatewayState>) -> io:
 }
 
 async fn run_maintenance(state: Arc<GatewayState>) {
-    let limits = &state.limits;
     loop {
-        limits.prune_request_rates();
-        metrics::gauge!("tilbury_gateway_connections").set(limits.connections.get_used_count() as f64);
-        metrics::gauge!("tilbury_gateway_subscriptions").set(limits.subscriptions.get_used_count() as f64);
-        let buffered_size = limits.request_buffers.get_used_size() + limits.read_buffers.get_used_size();
-        metrics::gauge!("tilbury_gateway_buffered_bytes").set(buffered_size as f64);
-        metrics::gauge!("tilbury_gateway_first_receipt_height").set(state.receipts.get_first_height().0 as f64);
+        state.limits.prune_request_rates();
+        crate::telemetry::sample_gauges(&state.prover, &state.limits, &state.checkpoints);
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
     }
 }
@@ -64,7 +62,8 @@ async fn run_maintenance(state: Arc<GatewayState>) {
 async fn accept_connections(listener: TcpListener, state: Arc<GatewayState>) {
     let router = build_router(state.clone());
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSAL_COUNT));
-    loop {
+    let idle_connections = Arc::new(IdleConnections::default());
+    for number in 0.. {
         let (stream, peer_address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -73,10 +72,15 @@ async fn accept_connections(listener: TcpListener, state: Arc<GatewayState>) {
                 continue;
             }
         };
-        match state.limits.connections.reserve(1) {
+        if !has_spare_descriptors(&stream) {
+            idle_connections.close_oldest();
+            continue;
+        }
+        match reserve_connection(&state, &idle_connections).await {
             Ok(permit) => {
                 let connection = Connection { client_address: peer_address.ip(), _permit: Arc::new(permit) };
-                tokio::spawn(serve_connection(stream, connection, router.clone()));
+                let tracker = Arc::new(IdleTracker::new(idle_connections.clone(), number));
+                tokio::spawn(serve_connection(stream, connection, tracker, router.clone()));
             }
             Err(failure) => {
                 let permit = refusal_permits.clone().acquire_owned().await;
@@ -89,13 +93,26 @@ async fn accept_connections(listener: TcpListener, state: Arc<GatewayState>) {
     }
 }
 
-async fn serve_connection(stream: TcpStream, connection: Connection, router: Router) {
+/// At the limit, a new connection replaces the one that has been idle longest, so leaked ones exclude no client.
+async fn reserve_connection(state: &GatewayState, idle_connections: &IdleConnections) -> Result<OwnedSemaphorePermit> {
+    match state.limits.connections.reserve(1) {
+        Err(failure) if idle_connections.close_oldest() => {
+            tokio::time::timeout(REFUSAL_TIMEOUT, state.limits.connections.wait_for_unit()).await.map_err(|_| failure)
+        }
+        result => result,
+    }
+}
+
+async fn serve_connection(stream: TcpStream, connection: Connection, tracker: Arc<IdleTracker>, router: Router) {
     if stream.set_nodelay(true).is_err() {
         return;
     }
+    let close_request = tracker.close_request.clone();
     let service = hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(connection.clone());
-        router.clone().oneshot(request)
+        tracker.set_idle(false);
+        let tracker = tracker.clone();
+        router.clone().oneshot(request).inspect(move |_| tracker.set_idle(true))
     });
     let served = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -103,8 +120,11 @@ async fn serve_connection(stream: TcpStream, connection: Connection, router: Rou
         .max_buf_size(MAX_HTTP_BUFFER_SIZE)
         .serve_connection(TokioIo::new(stream), service)
         .with_upgrades();
-    if let Err(error) = served.await {
-        tracing::debug!(%error, "client connection failed");
+    tokio::select! {
+        result = served => if let Err(error) = result {
+            tracing::debug!(%error, "client connection failed");
+        },
+        () = close_request.notified() => {}
     }
 }
 
@@ -113,7 +133,7 @@ async fn refuse_connection(mut stream: TcpStream, failure: Failure) -> io::Resul
     let body = serde_json::to_string(&failure.record_refusal())?;
     let response = format!(
         "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\ncontent-type: application/json\r\n\
-         content-length: {}\r\n\r\n{body}",
+         cache-control: no-store\r\naccess-control-allow-origin: *\r\ncontent-length: {}\r\n\r\n{body}",
         body.len()
     );
     stream.read_u8().await?;

@@ -5,15 +5,10 @@ use std::sync::LazyLock;
 use axum::http::header;
 use axum::response::IntoResponse;
 use tilbury_api::ApiError;
+use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
-use utoipa::{OpenApi, ToSchema};
 
-use super::{chain, proofs, submission, subscription, transactions};
-
-/// Bytes in the Borsh encoding.
-#[derive(ToSchema)]
-#[schema(value_type = String, format = Binary)]
-pub(super) struct BinaryBody(#[expect(dead_code, reason = "the type exists only as a schema")] Vec<u8>);
+use super::{chain, proofs, retention, submission, subscription, transactions};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -24,8 +19,10 @@ pub(super) struct BinaryBody(#[expect(dead_code, reason = "the type exists only 
     ),
     paths(
         chain::get_status,
+        chain::check_readiness,
         chain::get_genesis,
         chain::get_validators,
+        chain::get_validator_set,
         chain::get_account,
         chain::get_block,
         chain::get_block_contents,
@@ -41,6 +38,10 @@ pub(super) struct BinaryBody(#[expect(dead_code, reason = "the type exists only 
         proofs::get_payment_proof,
         proofs::get_receipt_proofs,
         proofs::get_account_proof,
+        retention::get_stream_range,
+        retention::export_receipts,
+        retention::get_checkpoint,
+        retention::publish_checkpoint,
     ),
     components(schemas(ApiError))
 )]

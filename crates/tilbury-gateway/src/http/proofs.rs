@@ -1,15 +1,17 @@
 //! The proof endpoints.
 
 use axum::extract::State;
+use axum::response::IntoResponse;
 use tilbury_api::{
     AnchorQuery, CatchUpQuery, ErrorCode, FinalityQuery, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
 };
 use tilbury_types::{AccountProof, Address, HeaderProof, Proof, Term, TransactionId};
 
-use super::openapi::BinaryBody;
-use super::{Binary, Path, Query, SharedState};
+use super::request::{Path, Query};
+use super::response::{Binary, BinaryBody, CACHEABLE};
+use super::state::SharedState;
 use crate::failure::{Failure, Result};
-use crate::prover::{build_finality_proof, build_payment_proof, check_stream_position};
+use crate::prover::{StreamPage, build_finality_proof, build_payment_proof, check_stream_position};
 
 /// Proves that a block is final.
 #[utoipa::path(get, path = paths::FINALITY_PROOF, tag = "proofs", params(FinalityQuery),
@@ -18,11 +20,11 @@ pub(super) async fn get_finality_proof(
     State(state): SharedState,
     Query(query): Query<FinalityQuery>,
 ) -> Result<Binary> {
-    let (tip, history) = (state.tips.get_finalized_tip(), state.get_history());
+    let (tip, history) = (state.prover.tips.get_finalized_tip(), state.prover.get_history());
     let proof = match query.height {
         None => (**tip.get_proof()?).clone(),
         Some(height) => {
-            let (stores, parameters) = (state.node.get_stores().clone(), state.genesis.parameters);
+            let (stores, parameters) = (state.prover.node.get_stores().clone(), state.genesis.parameters);
             let read_proof = move || {
                 let tip_proof = build_finality_proof(&history, &tip, height)?;
                 // A cross-check yields slashing evidence only with the block's own certificate. A client that follows
@@ -40,8 +42,8 @@ pub(super) async fn get_finality_proof(
 /// Proves the validator set of a term with the signatures of the previous set.
 #[utoipa::path(get, path = paths::HANDOFF_PROOF, tag = "proofs", params(("term" = u64, Path)),
     responses((status = 200, description = "Borsh `Proof::Handoff`", body = BinaryBody, content_type = "application/octet-stream")))]
-pub(super) async fn get_handoff_proof(State(state): SharedState, Path(term): Path<Term>) -> Result<Binary> {
-    Ok(Binary::encode(&Proof::Handoff((*state.prove_handoff(term).await?).clone())))
+pub(super) async fn get_handoff_proof(State(state): SharedState, Path(term): Path<Term>) -> Result<impl IntoResponse> {
+    Ok((CACHEABLE, Binary::encode(&Proof::Handoff((*state.prover.prove_handoff(term).await?).clone()))))
 }
 
 /// Returns the next steps from a client's validator set to the finalized head. Repeat until a page has a head.
@@ -49,8 +51,8 @@ pub(super) async fn get_handoff_proof(State(state): SharedState, Path(term): Pat
     responses((status = 200, description = "Borsh `CatchUpPage`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_catch_up_page(State(state): SharedState, Query(query): Query<CatchUpQuery>) -> Result<Binary> {
     // The head of the page must not be signed by a set that a slightly more recent client has dropped.
-    state.wait_for_anchor(query.height).await?;
-    Ok(Binary::encode(&*state.plan_catch_up_page(query.term).await?))
+    state.prover.wait_for_anchor(query.height).await?;
+    Ok(Binary::encode(&*state.prover.plan_catch_up_page(query.term).await?))
 }
 
 /// Proves the receipt of a transaction, whether it succeeded or failed.
@@ -61,15 +63,16 @@ pub(super) async fn get_payment_proof(
     Path(id): Path<TransactionId>,
     Query(AnchorQuery { anchor_height }): Query<AnchorQuery>,
 ) -> Result<Binary> {
-    state.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
-    let (history, first_height) = (state.get_history(), state.receipts.get_first_height());
-    let proof = state.read_receipts(&state.limits.bulk_reads, move |reader, tip| match reader.prove_receipt(&id)? {
-        Some(block) => build_payment_proof(&history, &tip, anchor_height, block),
-        None => {
-            let message = format!("heights {first_height} to {} have no receipt for {id}", tip.header.height);
-            Err(Failure::new(ErrorCode::NotFound, message))
-        }
-    });
+    state.prover.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
+    let (history, first_height) = (state.prover.get_history(), state.prover.get_first_receipt_height());
+    let proof =
+        state.prover.read_receipts(&state.limits.bulk_reads, move |reader, tip| match reader.prove_receipt(&id)? {
+            Some(block) => build_payment_proof(&history, &tip, anchor_height, block),
+            None => {
+                let message = format!("heights {first_height} to {} have no receipt for {id}", tip.header.height);
+                Err(Failure::new(ErrorCode::NotFound, message))
+            }
+        });
     Ok(Binary::encode(&Proof::Payment(proof.await?)))
 }
 
@@ -87,23 +90,22 @@ pub(super) async fn get_receipt_proofs(
         let message = format!("to_sequence {to_sequence} is below from_sequence {from_sequence}");
         return Err(Failure::new(ErrorCode::MalformedRequest, message));
     }
-    state.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
-    let (blocks, tip) = state.read_stream_page(stream, from_sequence, to_sequence).await?;
-    let history = state.get_history();
-    let build_page = move || {
+    state.prover.wait_for_anchor(anchor_height.unwrap_or_default()).await?;
+    let history = state.prover.get_history();
+    let encode_page = move |StreamPage { blocks, tip, .. }| {
         let proofs = blocks.into_iter().map(|block| build_payment_proof(&history, &tip, anchor_height, block));
         Ok(Binary::encode(&ReceiptPage { proofs: proofs.collect::<Result<_>>()?, finalized_height: tip.header.height }))
     };
-    state.limits.bulk_reads.run_read(build_page).await
+    state.prover.read_stream_page(stream, from_sequence, to_sequence, encode_page).await
 }
 
 /// Proves an account's record, or its absence, against the latest finalized header.
 #[utoipa::path(get, path = paths::ACCOUNT_PROOF, tag = "proofs", params(("address" = String, Path)),
     responses((status = 200, description = "Borsh `Proof::Account`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_account_proof(State(state): SharedState, Path(address): Path<Address>) -> Result<Binary> {
-    let (proof, path) = state.node.prove_account(address).await?;
+    let (proof, path) = state.prover.node.prove_account(address).await?;
     // Later requests must find every receipt that the record counts.
-    state.wait_for_anchor(proof.get_proven_header().height.next()).await?;
+    state.prover.wait_for_anchor(proof.get_proven_header().height.next()).await?;
     let header = HeaderProof::Finality((*proof).clone());
     Ok(Binary::encode(&Proof::Account(AccountProof { header, address, path })))
 }

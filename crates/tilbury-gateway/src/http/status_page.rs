@@ -26,6 +26,7 @@ pub(super) fn build_routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
         let headers = [
             (header::CONTENT_TYPE, media_type),
             (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
+            (header::CACHE_CONTROL, "no-cache"),
             (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         ];
         router.route(path, get((headers, content)))

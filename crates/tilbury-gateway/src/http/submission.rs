@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Bytes;
-use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{Message, WebSocket};
-use axum::extract::{State, WebSocketUpgrade};
+use axum::extract::{Request, State};
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
@@ -17,11 +15,15 @@ use tilbury_api::{
     MAX_SUBMIT_TRANSACTION_COUNT, Refusal, SubmitReply, SubmitRequest, SubmitResponse, SubmitResult, paths,
 };
 use tilbury_types::{Transaction, decode, encode};
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
-use super::openapi::BinaryBody;
-use super::{Binary, BufferedBody, Connection, SharedState, check_item_count};
+use super::connection::Connection;
+use super::request::{BufferedBody, check_item_count};
+use super::response::{Binary, BinaryBody};
+use super::state::{GatewayState, SharedState};
+use super::upgrade::upgrade_connection;
 use crate::failure::{Failure, Result};
-use crate::state::GatewayState;
+use crate::websocket::{Closure, Frames, ReadLimits, Socket};
 
 /// Time without a message after which a submission stream is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -29,7 +31,7 @@ const READ_BUFFER_SIZE: usize = 16 << 10;
 
 /// Passes `transactions` to the node, and returns the refused ones.
 async fn submit_to_node(state: &GatewayState, transactions: Vec<Transaction>) -> Vec<Refusal> {
-    let results = state.node.submit(transactions).await;
+    let results = state.prover.node.submit(transactions).await;
     let submitted_count = results.len();
     let to_refusal = |(index, result): (u32, std::result::Result<_, _>)| {
         Some(Refusal { index, error: Failure::from(result.err()?).0 })
@@ -87,10 +89,11 @@ pub(super) async fn submit_transactions(
     headers: HeaderMap,
     body: BufferedBody,
 ) -> Result<Response> {
-    if headers.get(header::CONTENT_TYPE).is_some_and(|media_type| media_type == BINARY_MEDIA_TYPE) {
-        return Ok(Binary::encode(&submit_binary(&state, &body.bytes).await?).into_response());
+    let media_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()?.split(';').next());
+    if media_type.is_some_and(|media_type| media_type.trim().eq_ignore_ascii_case(BINARY_MEDIA_TYPE)) {
+        return Ok(Binary::encode(&submit_binary(&state, body.get_bytes()).await?).into_response());
     }
-    Ok(Json(submit_json(&state, &body.bytes).await?).into_response())
+    Ok(Json(submit_json(&state, body.get_bytes()).await?).into_response())
 }
 
 /// Submits evidence of a slashable offense, such as the conflict that froze a light client.
@@ -98,7 +101,7 @@ pub(super) async fn submit_transactions(
     request_body(description = "Borsh `Evidence`", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "The gateway passed the evidence to its peers")))]
 pub(super) async fn submit_evidence(State(state): SharedState, body: BufferedBody) -> Result<()> {
-    Ok(state.node.submit_evidence(decode(&body.bytes)?).await?)
+    Ok(state.prover.node.submit_evidence(decode(body.get_bytes())?).await?)
 }
 
 /// Opens a WebSocket on which each binary `SubmitMessage` is answered by a binary `SubmitReply`.
@@ -107,52 +110,54 @@ pub(super) async fn submit_evidence(State(state): SharedState, body: BufferedBod
 pub(super) async fn open_submission_stream(
     State(state): SharedState,
     Extension(connection): Extension<Connection>,
-    upgrade: std::result::Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+    request: Request,
 ) -> Result<Response> {
-    let upgrade = upgrade?
-        .read_buffer_size(READ_BUFFER_SIZE)
-        .max_frame_size(MAX_SUBMIT_MESSAGE_SIZE)
-        .max_message_size(MAX_SUBMIT_MESSAGE_SIZE);
     let permit = state.limits.submission_streams.reserve(1)?;
-    Ok(upgrade.on_upgrade(async move |socket| {
-        serve_submission_stream(&state, &connection, socket).await;
+    let limits = ReadLimits { buffer_size: READ_BUFFER_SIZE, max_message_size: MAX_SUBMIT_MESSAGE_SIZE };
+    Ok(upgrade_connection(request, limits, state.limits.write_buffers.clone(), async move |mut socket| {
+        let Err(closure) = serve_submission_stream(&state, &connection, &mut socket).await;
+        socket.close_connection(closure).await;
         drop(permit);
     }))
 }
 
-async fn serve_submission_stream(state: &Arc<GatewayState>, connection: &Connection, mut socket: WebSocket) {
-    let mut replies = FuturesUnordered::new();
+async fn serve_submission_stream(
+    state: &Arc<GatewayState>,
+    connection: &Connection,
+    socket: &mut Socket,
+) -> std::result::Result<std::convert::Infallible, Closure> {
+    let mut replies = FuturesUnordered::<tokio::task::JoinHandle<SubmitReply>>::new();
+    // A gateway that is not ready answers what it has read, and then closes, so that the client reconnects elsewhere.
+    let mut is_ready = true;
     loop {
+        let can_read = is_ready && replies.len() < MAX_SUBMIT_PIPELINE_DEPTH;
         tokio::select! {
             biased;
             Some(reply) = replies.next() => {
-                let Ok(reply) = reply else { return };
-                if socket.send(Message::Binary(reply)).await.is_err() {
-                    return;
+                let reply = reply.map_err(|_| ErrorCode::Internal)?;
+                is_ready &= !matches!(reply.result, Err(ApiError { code: ErrorCode::NotCaughtUp, .. }));
+                socket.send_frames(Frames::from_parts(&[&encode(&reply)])).await?;
+            }
+            message = tokio::time::timeout(IDLE_TIMEOUT, socket.receive_message()), if can_read => {
+                if let Some(message) = message.map_err(|_| Closure::ByGateway(CloseCode::Normal))?? {
+                    // A task per message lets one connection's messages be decoded and verified on several cores.
+                    replies.push(tokio::spawn(answer_message(state.clone(), connection.clone(), message.into_data())));
                 }
             }
-            message = tokio::time::timeout(IDLE_TIMEOUT, socket.recv()), if replies.len() < MAX_SUBMIT_PIPELINE_DEPTH => {
-                let bytes = match message {
-                    Ok(Some(Ok(Message::Ping(_) | Message::Pong(_)))) => continue,
-                    Ok(Some(Ok(message @ (Message::Binary(_) | Message::Text(_))))) => message.into_data(),
-                    _ => return,
-                };
-                // A task per message lets one connection's messages be decoded and verified on several cores.
-                replies.push(tokio::spawn(answer_message(state.clone(), connection.clone(), bytes)));
-            }
+            else => return Err(ErrorCode::NotCaughtUp.into()),
         }
     }
 }
 
-/// Returns the encoded [`SubmitReply`] to the encoded `SubmitMessage` in `bytes`.
-async fn answer_message(state: Arc<GatewayState>, connection: Connection, bytes: Bytes) -> Bytes {
+/// Answers the encoded `SubmitMessage` in `bytes`.
+async fn answer_message(state: Arc<GatewayState>, connection: Connection, bytes: Bytes) -> SubmitReply {
     let (request_id, transactions) =
         bytes.split_first_chunk().map_or((0, &[][..]), |(prefix, rest)| (u64::from_le_bytes(*prefix), rest));
     let result = async {
         state.limits.check_request_rate(connection.client_address)?;
-        state.check_caught_up()?;
+        state.check_ready()?;
         let _reservation = state.limits.request_buffers.reserve_bytes(bytes.len())?;
         submit_binary(&state, transactions).await
     };
-    encode(&SubmitReply { request_id, result: result.await.map_err(Failure::record_refusal) }).into()
+    SubmitReply { request_id, result: result.await.map_err(Failure::record_refusal) }
 }

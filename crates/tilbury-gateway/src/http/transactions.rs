@@ -5,11 +5,11 @@ use axum::extract::State;
 use tilbury_api::{LookupRequest, MAX_LOOKUP_ID_COUNT, ReceiptView, TransactionState, TransactionStatus, paths};
 use tilbury_types::{Height, Receipt, TransactionId, decode};
 
-use super::openapi::BinaryBody;
-use super::{Binary, BufferedBody, Path, SharedState, check_item_count};
+use super::request::{BufferedBody, Path, check_item_count};
+use super::response::{Binary, BinaryBody};
+use super::state::{GatewayState, SharedState};
 use crate::failure::Result;
 use crate::prover::read_header;
-use crate::state::GatewayState;
 
 /// Number of IDs per turn on a reader thread, so that a large look-up delays other requests only briefly.
 const LOOKUP_CHUNK_SIZE: usize = 256;
@@ -22,8 +22,8 @@ enum Outcome {
 
 async fn find_transactions(state: &GatewayState, ids: Vec<TransactionId>, from_height: Height) -> Result<Vec<Outcome>> {
     // A block leaves this list only after it is final, so reading the list first cannot miss it.
-    let pending_blocks = state.tips.pending_blocks.lock().clone();
-    let outcomes = state.read_receipts(&state.limits.lookup_reads, move |reader, _| {
+    let pending_blocks = state.prover.tips.pending_blocks.lock().clone();
+    let outcomes = state.prover.read_receipts(&state.limits.lookup_reads, move |reader, _| {
         let find_outcome = |id| {
             Ok(match reader.find_receipt(id, from_height)? {
                 Some((height, receipt)) => Outcome::Final(height, Box::new(receipt)),
@@ -38,7 +38,7 @@ async fn find_transactions(state: &GatewayState, ids: Vec<TransactionId>, from_h
 
 /// Returns what the gateway knows about a transaction. Only its payment proof is verifiable.
 #[utoipa::path(get, path = paths::TRANSACTION, tag = "transactions", params(("id" = String, Path)),
-    responses((status = 200, body = TransactionStatus)))]
+    responses((status = 200, description = "The transaction's state", body = TransactionStatus)))]
 pub(super) async fn get_transaction(
     State(state): SharedState,
     Path(id): Path<TransactionId>,
@@ -47,7 +47,7 @@ pub(super) async fn get_transaction(
         Outcome::Unknown => TransactionStatus::Unknown,
         Outcome::Pending => TransactionStatus::Pending,
         Outcome::Final(height, receipt) => {
-            let history = state.get_history();
+            let history = state.prover.get_history();
             let header = state.limits.bulk_reads.run_read(move || read_header(&history, height)).await?;
             let timestamp_ms = state.genesis.parameters.get_slot_start_ms(header.slot);
             let receipt = Box::new(ReceiptView::new(&state.genesis.assets, &receipt));
@@ -61,10 +61,10 @@ pub(super) async fn get_transaction(
     request_body(description = "Borsh `LookupRequest`", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "Borsh `Vec<TransactionState>`", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn look_up_transactions(State(state): SharedState, body: BufferedBody) -> Result<Binary> {
-    let LookupRequest { from_height, ids } = decode(&body.bytes)?;
+    let LookupRequest { from_height, ids } = decode(body.get_bytes())?;
     check_item_count("IDs", ids.len(), MAX_LOOKUP_ID_COUNT)?;
     // Look-ups wait for low-priority threads, and must not hold the memory of submissions meanwhile.
-    let _reservation = state.limits.read_buffers.reserve_bytes(body.bytes.len())?;
+    let _reservation = state.limits.read_buffers.reserve_bytes(body.get_bytes().len())?;
     drop(body);
     let mut states = Vec::with_capacity(ids.len());
     for chunk in ids.chunks(LOOKUP_CHUNK_SIZE) {

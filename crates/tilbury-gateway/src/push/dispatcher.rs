@@ -13,8 +13,7 @@ use tilbury_node::ChainEvent;
 use tilbury_types::{BlockId, ChainParameters, FinalityProof};
 use tokio::sync::mpsc;
 
-use super::SubscriberRegistry;
-use super::registry::PreparedBlock;
+use super::registry::{PreparedBlock, SubscriberRegistry};
 use crate::chain_tips::{ChainTips, PendingBlock, Tip};
 use crate::receipt_writer::WriterCommand;
 

@@ -4,6 +4,7 @@
 //! block's deliveries, and a subscription registers before it replays the store up to the tip. So each block is replayed
 //! or queued, and sequence numbers remove the overlap. A full queue drops deliveries, which the subscription replays.
 
+mod backlog;
 mod client_state;
 mod dispatcher;
 mod registry;

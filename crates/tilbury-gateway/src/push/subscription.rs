@@ -6,25 +6,23 @@ use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use axum::extract::ws::{Message, WebSocket};
 use borsh::BorshSerialize;
-use futures_util::SinkExt;
 use tilbury_api::{
-    ClientMessage, ErrorCode, FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, MAX_PAGE_RECEIPT_COUNT, MIN_AUDIT_INTERVAL_MS,
-    ReceiptStream, ServerMessage, SubscriptionQuery,
+    ClientMessage, ErrorCode, FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, MIN_AUDIT_INTERVAL_MS, ReceiptStream,
+    ServerMessage, SubscriptionQuery,
 };
 use tilbury_types::{AccountProof, AncestryProof, Header, HeaderProof, Height, ReceiptProof, Term, decode, encode};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
+use tokio_tungstenite::tungstenite::Message;
 
+use super::backlog::encode_backlog_page;
 use super::client_state::ClientState;
-use super::registry::{Delivery, Registration};
+use super::registry::{Delivery, Registration, SubscriberRegistry};
 use crate::chain_tips::Tip;
 use crate::failure::Failure;
-use crate::prover::build_payment_proof;
-use crate::state::GatewayState;
+use crate::prover::Prover;
+use crate::websocket::{Closure, Frames, Socket};
 
-/// Maximum time for which a subscriber may leave its socket's buffer full.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The Borsh tags of [`ServerMessage::Payment`] and [`HeaderProof::Ancestry`].
 const PAYMENT_TAG: u8 = 1;
 const ANCESTRY_TAG: u8 = 1;
@@ -35,8 +33,7 @@ static SENT_BYTES: LazyLock<metrics::Counter> =
 
 /// Why a subscription ends.
 enum Ending {
-    /// The client closed the connection or does not read.
-    Disconnected,
+    Closed(Closure),
     Failed(Failure),
 }
 
@@ -49,8 +46,8 @@ impl<E: Into<Failure>> From<E> for Ending {
 type Result<T> = std::result::Result<T, Ending>;
 
 struct Subscription {
-    state: Arc<GatewayState>,
-    socket: WebSocket,
+    prover: Arc<Prover>,
+    socket: Socket,
     registration: Registration,
     client_address: IpAddr,
     stream: ReceiptStream,
@@ -67,17 +64,18 @@ struct Subscription {
 }
 
 /// Serves the subscription that `query` describes on `socket` until either side ends it.
-pub(crate) async fn run_subscription(
-    state: Arc<GatewayState>,
-    socket: WebSocket,
+pub(crate) fn run_subscription(
+    prover: Arc<Prover>,
+    subscribers: &Arc<SubscriberRegistry>,
+    socket: Socket,
     client_address: IpAddr,
     query: SubscriptionQuery,
     heartbeat_interval: Duration,
-) {
+) -> impl Future<Output = ()> + use<> {
     let mut subscription = Subscription {
-        registration: state.subscribers.register_subscriber(query.get_stream(), query.finality),
-        handoff_delay: rand::random_range(0..state.genesis.parameters.switch_delay),
-        state,
+        registration: subscribers.register_subscriber(query.get_stream(), query.finality),
+        handoff_delay: rand::random_range(0..prover.parameters.switch_delay),
+        prover,
         socket,
         client_address,
         stream: query.get_stream(),
@@ -89,14 +87,14 @@ pub(crate) async fn run_subscription(
         last_send_time: Instant::now(),
         next_audit_time: Instant::now(),
     };
-    if let Err(Ending::Failed(failure)) = subscription.serve_client().await {
-        let _ = subscription.send_message(&ServerMessage::Error(failure.record_refusal())).await;
+    async move {
+        let Err(ending) = subscription.serve_client().await;
+        Box::pin(subscription.end_subscription(ending)).await;
     }
-    let _ = timeout(WRITE_TIMEOUT, subscription.socket.close()).await;
 }
 
 impl Subscription {
-    async fn serve_client(&mut self) -> Result<()> {
+    async fn serve_client(&mut self) -> Result<std::convert::Infallible> {
         self.send_due_sets().await?;
         Box::pin(self.replay_backlog()).await?;
         self.send_heartbeat().await?;
@@ -115,43 +113,52 @@ impl Subscription {
                     }
                     timer.as_mut().reset(self.last_send_time + self.heartbeat_interval);
                 }
-                message = self.socket.recv() => match message {
-                    Some(Ok(Message::Close(_)) | Err(_)) | None => return Ok(()),
-                    Some(Ok(message)) => Box::pin(self.handle_message(message)).await?,
-                },
+                message = self.socket.receive_message() => {
+                    Box::pin(self.handle_message(message.map_err(Ending::Closed)?)).await?;
+                }
             }
             let dropped_height = self.registration.get_dropped_height();
-            if dropped_height > self.replayed_height && self.state.tips.get_finalized_height() >= dropped_height {
+            if dropped_height > self.replayed_height && self.prover.tips.get_finalized_height() >= dropped_height {
                 metrics::counter!("tilbury_gateway_slow_subscriber_replays_total").increment(1);
                 Box::pin(self.replay_backlog()).await?;
             }
         }
     }
 
-    async fn send_bytes(&mut self, bytes: Vec<u8>) -> Result<()> {
-        SENT_BYTES.increment(bytes.len() as u64);
-        let Ok(Ok(())) = timeout(WRITE_TIMEOUT, self.socket.send(Message::Binary(bytes.into()))).await else {
-            return Err(Ending::Disconnected);
+    async fn end_subscription(&mut self, ending: Ending) {
+        let closure = match ending {
+            Ending::Closed(closure) => closure,
+            Ending::Failed(failure) => {
+                let closure = failure.0.code.into();
+                let sent = self.send_message(&ServerMessage::Error(failure.record_refusal())).await;
+                sent.map_or(Closure::Aborted, |()| closure)
+            }
         };
+        self.socket.close_connection(closure).await;
+    }
+
+    async fn send_frames(&mut self, frames: Frames) -> Result<()> {
+        SENT_BYTES.increment(frames.get_size() as u64);
+        self.socket.send_frames(frames).await.map_err(Ending::Closed)?;
         self.last_send_time = Instant::now();
         Ok(())
     }
 
     fn send_message(&mut self, message: &ServerMessage) -> impl Future<Output = Result<()>> + use<'_> {
-        self.send_bytes(encode(message))
+        self.send_frames(Frames::from_parts(&[&encode(message)]))
     }
 
     async fn send_heartbeat(&mut self) -> Result<()> {
-        self.state.check_caught_up()?;
+        self.prover.check_caught_up()?;
         let sent =
-            self.send_message(&ServerMessage::Heartbeat { finalized_height: self.state.tips.get_finalized_height() });
+            self.send_message(&ServerMessage::Heartbeat { finalized_height: self.prover.tips.get_finalized_height() });
         sent.await
     }
 
     /// Sends the sets of the terms whose election is at least `handoff_delay` blocks old.
     async fn send_due_sets(&mut self) -> Result<()> {
-        let due_height = Height(self.state.tips.get_finalized_height().0.saturating_sub(self.handoff_delay));
-        let due_term = self.state.genesis.parameters.get_elected_term(due_height);
+        let due_height = Height(self.prover.tips.get_finalized_height().0.saturating_sub(self.handoff_delay));
+        let due_term = self.prover.parameters.get_elected_term(due_height);
         if self.client.known_term < due_term { Box::pin(self.send_sets(due_term)).await } else { Ok(()) }
     }
 
@@ -159,19 +166,21 @@ impl Subscription {
     async fn send_sets(&mut self, term: Term) -> Result<()> {
         while self.client.known_term < term {
             let message = if self.client.known_term.next() == term {
-                let proof = self.state.prove_handoff(term).await?;
-                self.client.apply_handoff(&self.state.genesis.parameters, &proof);
+                let proof = self.prover.prove_handoff(term).await?;
+                self.client.apply_handoff(&self.prover.parameters, &proof);
                 ServerMessage::Handoff((*proof).clone())
             } else {
                 let previous_term = self.client.known_term;
-                let page = self.state.plan_catch_up_page(previous_term).await?;
-                self.client.apply_page(&self.state.genesis.parameters, &page);
+                let page = self.prover.plan_catch_up_page(previous_term).await?;
+                self.client.apply_page(&self.prover.parameters, &page);
                 if self.client.known_term == previous_term {
                     return Err(Failure::new(ErrorCode::NotFinal, format!("set of term {term} is not stored")).into());
                 }
                 ServerMessage::CatchUp(encode(&*page))
             };
-            self.send_message(&message).await?;
+            let frames = Frames::from_parts(&[&encode(&message)]);
+            drop(message);
+            self.send_frames(frames).await?;
         }
         Ok(())
     }
@@ -184,8 +193,8 @@ impl Subscription {
         if height <= self.client.height {
             return Ok(None);
         }
-        let tip = self.state.tips.wait_for_tip(self.mode, height).await?;
-        let (proof, parameters) = (tip.get_proof()?, self.state.genesis.parameters);
+        let tip = self.prover.tips.wait_for_tip(self.mode, height).await?;
+        let (proof, parameters) = (tip.get_proof()?, self.prover.parameters);
         let signer_term = proof.get_signer_term(&parameters);
         if self.client.known_term < signer_term {
             Box::pin(self.send_sets(signer_term)).await?;
@@ -211,7 +220,7 @@ impl Subscription {
             None if header.height == self.client.height => {
                 encode_ancestry(&AncestryProof { header: header.clone(), path: Vec::new() })
             }
-            None => encode_ancestry(&*Box::pin(self.state.prove_ancestry(header.height, self.client.height)).await?),
+            None => encode_ancestry(&*Box::pin(self.prover.prove_ancestry(header.height, self.client.height)).await?),
         })
     }
 
@@ -227,14 +236,15 @@ impl Subscription {
                 continue;
             }
             let header_proof = self.encode_header_proof(&delivery.header).await?;
-            let bytes = match (self.next_sequence - first_sequence) as usize {
-                0 => [&[PAYMENT_TAG], &header_proof[..], encoded_part].concat(),
+            let frames = match (self.next_sequence - first_sequence) as usize {
+                0 => Frames::from_parts(&[&[PAYMENT_TAG], &header_proof, encoded_part]),
                 sent_count => {
                     let (receipt_count, receipts): (u32, Vec<ReceiptProof>) = decode(encoded_part)?;
-                    [vec![PAYMENT_TAG], header_proof, encode(&(receipt_count, &receipts[sent_count..]))].concat()
+                    let unsent_part = encode(&(receipt_count, &receipts[sent_count..]));
+                    Frames::from_parts(&[&[PAYMENT_TAG], &header_proof, &unsent_part])
                 }
             };
-            self.send_bytes(bytes).await?;
+            self.send_frames(frames).await?;
             self.next_sequence = end_sequence;
         }
         Ok(())
@@ -242,10 +252,10 @@ impl Subscription {
 
     /// Sends the stored receipts, which must include `last_sequence` once the block at `height` is final.
     async fn replay_through(&mut self, height: Height, last_sequence: u64) -> Result<()> {
-        self.state.tips.wait_for_tip(FinalityMode::DirectChild, height).await?;
+        self.prover.tips.wait_for_tip(FinalityMode::DirectChild, height).await?;
         self.replay_backlog().await?;
         if self.next_sequence <= last_sequence {
-            return Err(self.state.report_pruned_receipt(self.next_sequence).into());
+            return Err(self.prover.report_pruned_receipt(self.next_sequence).into());
         }
         Ok(())
     }
@@ -253,40 +263,33 @@ impl Subscription {
     /// Sends the stored receipts from `next_sequence` up to the finalized tip.
     async fn replay_backlog(&mut self) -> Result<()> {
         loop {
-            let (blocks, tip) = self.state.read_stream_page(self.stream, self.next_sequence, u64::MAX).await?;
-            let receipt_count: usize = blocks.iter().map(|block| block.receipts.len()).sum();
-            self.replayed_height = tip.header.height;
-            let Some(last_block) = blocks.last() else { return Ok(()) };
-            if let Some(tip) = self.advance_client(last_block.height).await? {
-                self.send_message(&ServerMessage::Finality((**tip.get_proof()?).clone())).await?;
+            let (history, anchor_height) = (self.prover.get_history(), self.client.height);
+            let encode_page = move |page| encode_backlog_page(&history, anchor_height, page);
+            let page = self.prover.read_stream_page(self.stream, self.next_sequence, u64::MAX, encode_page).await?;
+            self.replayed_height = page.finalized_height;
+            if page.receipt_count > 0 {
+                self.send_frames(page.frames).await?;
+                self.next_sequence += page.receipt_count;
             }
-            let (history, anchor_height) = (self.state.get_history(), self.client.height);
-            self.state.wait_for_anchor(anchor_height).await?;
-            let build_proofs = move || {
-                let build_proof = |block| build_payment_proof(&history, &tip, Some(anchor_height), block);
-                blocks.into_iter().map(build_proof).collect::<crate::failure::Result<Vec<_>>>()
-            };
-            for proof in self.state.limits.bulk_reads.run_read(build_proofs).await? {
-                for receipts in proof.receipts.chunks(MAX_MESSAGE_RECEIPT_COUNT) {
-                    self.send_bytes(encode(&(PAYMENT_TAG, &proof.header, proof.receipt_count, receipts))).await?;
-                    self.next_sequence += receipts.len() as u64;
+            if let Some(height) = page.unproven_height {
+                if let Some(tip) = self.advance_client(height).await? {
+                    self.send_message(&ServerMessage::Finality((**tip.get_proof()?).clone())).await?;
                 }
-            }
-            if receipt_count < MAX_PAGE_RECEIPT_COUNT {
+                self.prover.wait_for_anchor(self.client.height).await?;
+            } else if page.is_last {
                 return Ok(());
             }
         }
     }
 
-    async fn handle_message(&mut self, message: Message) -> Result<()> {
-        self.state.limits.check_request_rate(self.client_address)?;
+    async fn handle_message(&mut self, message: Option<Message>) -> Result<()> {
+        self.prover.limits.check_request_rate(self.client_address)?;
         match message {
-            Message::Binary(bytes) => match decode(&bytes)? {
+            Some(Message::Binary(bytes)) => match decode(&bytes)? {
                 ClientMessage::Audit => self.send_account_proof().await,
             },
-            Message::Text(_) => Err(Failure::new(ErrorCode::MalformedRequest, "messages must be binary").into()),
-            // The WebSocket library answers pings.
-            _ => Ok(()),
+            Some(_) => Err(Failure::new(ErrorCode::MalformedRequest, "messages must be binary").into()),
+            None => Ok(()),
         }
     }
 
@@ -294,11 +297,13 @@ impl Subscription {
         if self.next_audit_time > Instant::now() {
             sleep_until(self.next_audit_time).await;
         }
-        self.state.check_caught_up()?;
+        self.prover.check_caught_up()?;
         let address = self.stream.get_address();
-        // Before the first finalization there is no state to prove.
-        self.state.tips.wait_for_tip(FinalityMode::DirectChild, Height(1)).await?;
-        let (proof, path) = self.state.node.prove_account(address).await?;
+        if self.prover.tips.get_finalized_height() == Height(0) {
+            // There is no state to prove yet, and no other gateway would do better.
+            return self.send_heartbeat().await;
+        }
+        let (proof, path) = self.prover.node.prove_account(address).await?;
         let header = proof.get_proven_header();
         let counter = self.stream.get_counter(path.get_record(&address));
         if counter >= self.next_sequence {

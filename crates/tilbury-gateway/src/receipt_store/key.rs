@@ -7,7 +7,7 @@ use siphasher::sip::SipHasher13;
 use tilbury_api::ReceiptStream;
 use tilbury_types::TransactionId;
 
-use super::log::{CHUNK_RECEIPT_COUNT, Position};
+use super::segment::{CHUNK_RECEIPT_COUNT, Position};
 
 /// Number of consecutive sequence numbers of a stream whose keys are adjacent, so that one search finds them all.
 pub(super) const BUCKET_SIZE: u64 = 64;

@@ -1,118 +1,32 @@
-//! The append-only log of receipts, in numbered segment files.
-//!
-//! A block is one block record, then its group records, then its chunk records. A chunk holds 16 receipts, a group the
-//! top nodes of 64 chunks, and the block record the top nodes of its groups. A Merkle path therefore costs three small
-//! reads and about 100 hashes, and the tree takes 2 bytes per receipt.
+//! The writer of the append-only log of receipts, and its retention.
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_storage::{
-    FIRST_RECORD_OFFSET, FileFormat, IoContext, RecordFile, RecordReader, StorageError, get_numbered_path,
-    ignore_not_found, list_file_numbers, remove_file,
+    FIRST_RECORD_OFFSET, IoContext, RecordFile, RecordReader, StorageError, list_file_numbers, remove_file,
 };
 use tilbury_types::merkle::MerkleTree;
-use tilbury_types::{Hash, Height, Receipt, encode, encode_into};
+use tilbury_types::{Height, Receipt, encode, encode_into};
 
-use super::{ReceiptRetention, Result, SYNC_INTERVAL_SIZE};
+use super::segment::*;
 
-const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRCPT", version: 1 };
-const EXTENSION: &str = "log";
-const BLOCK_KIND: u8 = 0;
-const GROUP_KIND: u8 = 1;
-const CHUNK_KIND: u8 = 2;
-const CHUNK_LEVEL: usize = 4;
-const GROUP_LEVEL: usize = 10;
-/// Number of receipts in a full chunk.
-pub(super) const CHUNK_RECEIPT_COUNT: usize = 1 << CHUNK_LEVEL;
-/// Number of chunks in a full group.
-pub(super) const GROUP_CHUNK_COUNT: usize = 1 << (GROUP_LEVEL - CHUNK_LEVEL);
 /// A segment spans at most the retention period divided by this, so that a quiet chain is pruned too.
 const MIN_SEGMENTS_PER_RETENTION: u64 = 8;
 
-/// The position of a record: the segment number in the high half, and the offset in the low half.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(super) struct Position(pub(super) u64);
-
-impl Position {
-    pub(super) fn new(segment_number: u64, offset: u64) -> Self {
-        Self(segment_number << 32 | u64::from(u32::try_from(offset).expect("a segment is smaller than 4 GiB")))
-    }
-
-    pub(super) fn get_segment_number(self) -> u64 {
-        self.0 >> 32
-    }
-
-    pub(super) fn get_offset(self) -> u64 {
-        self.0 & u64::from(u32::MAX)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct BlockSummary {
-    pub(super) height: Height,
-    pub(super) timestamp_ms: u64,
-    /// The first height after the latest gap, which a snapshot sync leaves.
-    pub(super) contiguous_height: Height,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct BlockRecord {
-    pub(super) summary: BlockSummary,
-    pub(super) receipt_count: u32,
-    pub(super) group_nodes: Vec<Hash>,
-}
-
-/// The start of a chunk record. The chunk's `Vec<Receipt>` follows.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct ChunkHeader {
-    pub(super) height: Height,
-    pub(super) block_offset: u32,
-    pub(super) group_offset: u32,
-    /// The chunk's index in its block.
-    pub(super) chunk_index: u32,
-}
-
-/// Where a block is in the log.
-pub(super) struct Placement {
-    pub(super) chunk_positions: Vec<Position>,
-    pub(super) end_position: Position,
-}
-
-pub(super) struct RecoveredBlock {
-    pub(super) summary: BlockSummary,
-    pub(super) receipts: Vec<Receipt>,
-    pub(super) placement: Placement,
-}
-
-/// The segments as readers see them.
-#[derive(Clone)]
-pub(super) struct LogView {
-    directory: Arc<Path>,
-    active_number: u64,
-    active_file: RecordReader,
-}
-
-impl LogView {
-    /// Opens segment `number`, or returns `None` if it was pruned.
-    pub(super) fn open_segment(&self, number: u64) -> Result<Option<RecordReader>> {
-        if number == self.active_number {
-            return Ok(Some(self.active_file.clone()));
-        }
-        ignore_not_found(RecordReader::open(&get_segment_path(&self.directory, number), FORMAT))
-    }
-}
-
-fn get_segment_path(directory: &Path, number: u64) -> PathBuf {
-    get_numbered_path(directory, number, EXTENSION)
-}
-
-fn read_first_block(file: &RecordReader) -> Result<Option<BlockSummary>> {
-    let is_empty = file.get_length() == FIRST_RECORD_OFFSET;
-    Ok(if is_empty { None } else { Some(file.read_value::<BlockRecord>(FIRST_RECORD_OFFSET)?.summary) })
+/// How much history a store keeps, and the sizes of its files. It deletes whole segments, oldest first.
+#[derive(Clone, Copy, Debug)]
+pub struct ReceiptRetention {
+    /// Age, relative to the newest block, above which receipts are deleted.
+    pub max_age_ms: Option<u64>,
+    /// Size of the log above which the oldest receipts are deleted.
+    pub max_total_size: Option<u64>,
+    /// Size from which a new segment starts.
+    pub segment_size: u64,
+    /// Size of an index file that no merge exceeds. It bounds a merge's duration and its temporary disk space.
+    pub max_run_size: u64,
 }
 
 struct SealedSegment {
@@ -182,7 +96,12 @@ impl ReceiptLog {
 
     pub(super) fn get_view(&self) -> LogView {
         let active_file = self.active_file.get_reader().clone();
-        LogView { directory: self.directory.clone(), active_number: self.active_number, active_file }
+        let first_number = self.get_position_range().start.get_segment_number();
+        LogView { directory: self.directory.clone(), first_number, active_number: self.active_number, active_file }
+    }
+
+    pub(super) fn get_total_size(&self) -> u64 {
+        self.sealed_size + self.active_file.get_reader().get_length()
     }
 
     /// Returns the positions of the retained records.
@@ -262,11 +181,12 @@ impl ReceiptLog {
         Ok(())
     }
 
-    /// Deletes the oldest sealed segments while they exceed a retention limit at `timestamp_ms`.
-    pub(super) fn prune_segments(&mut self, timestamp_ms: u64) -> Result<()> {
+    /// Deletes the oldest sealed segments while they exceed a retention limit at `timestamp_ms`. The
+    /// `other_size` bytes of other logs count against the size limit.
+    pub(super) fn prune_segments(&mut self, timestamp_ms: u64, other_size: u64) -> Result<()> {
         let oldest_timestamp_ms = self.retention.max_age_ms.map_or(0, |age_ms| timestamp_ms.saturating_sub(age_ms));
         while let Some(&SealedSegment { number, size, .. }) = self.sealed_segments.front() {
-            let total_size = self.sealed_size + self.active_file.get_reader().get_length();
+            let total_size = self.get_total_size() + other_size;
             let is_too_large = self.retention.max_total_size.is_some_and(|limit| total_size > limit);
             let is_too_old = self.load_first_block(1)?.is_some_and(|next| next.timestamp_ms <= oldest_timestamp_ms);
             if !(is_too_large || is_too_old) {
@@ -282,23 +202,4 @@ impl ReceiptLog {
     pub(super) fn sync(&mut self) -> Result<()> {
         self.active_file.sync()
     }
-}
-
-/// Reads the block at `offset` of segment `number`, or returns `None` if the file ends within it.
-fn read_block(file: &RecordReader, number: u64, offset: u64) -> Result<Option<RecoveredBlock>> {
-    let mut record = file.read(offset)?;
-    let BlockRecord { summary, receipt_count, .. } = file.decode(&record)?;
-    let (mut receipts, mut chunk_positions) = (Vec::new(), Vec::new());
-    while receipts.len() < receipt_count as usize {
-        if record.get_end_offset() == file.get_length() {
-            return Ok(None);
-        }
-        record = file.read(record.get_end_offset())?;
-        if record.kind == CHUNK_KIND {
-            receipts.append(&mut file.decode::<(ChunkHeader, Vec<Receipt>)>(&record)?.1);
-            chunk_positions.push(Position::new(number, record.offset));
-        }
-    }
-    let placement = Placement { chunk_positions, end_position: Position::new(number, record.get_end_offset()) };
-    Ok(Some(RecoveredBlock { summary, receipts, placement }))
 }

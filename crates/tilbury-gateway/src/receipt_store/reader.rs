@@ -8,11 +8,10 @@ use tilbury_storage::RecordReader;
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{Height, Receipt, ReceiptProof, TransactionId};
 
-use super::Result;
 use super::index::IndexView;
 use super::key::{BUCKET_SIZE, Entry};
-use super::log::{BlockRecord, CHUNK_RECEIPT_COUNT, ChunkHeader, GROUP_CHUNK_COUNT, LogView, Position};
 use super::run::select_entries;
+use super::segment::{BlockRecord, CHUNK_RECEIPT_COUNT, ChunkHeader, GROUP_CHUNK_COUNT, LogView, Position, Result};
 
 /// Receipts of one block with their paths, in ascending order of index.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -130,7 +129,7 @@ impl ReceiptReader {
                 return Ok(Some(located));
             }
         }
-        for run in index.memory_runs.iter().skip_while(|run| run.height < from_height) {
+        for run in index.memory_runs.iter().skip_while(|run| run.block.height < from_height) {
             if let Some(located) = self.locate_match(run.find_entries(&(key..=key)), is_match)? {
                 return Ok(Some(located));
             }
@@ -148,7 +147,7 @@ impl ReceiptReader {
         entries: &mut Vec<Entry>,
     ) -> Result<Option<LocatedReceipt>> {
         let index = self.index.clone();
-        let mut memory_runs = index.memory_runs.iter().rev().take_while(|run| run.height >= from_height);
+        let mut memory_runs = index.memory_runs.iter().rev().take_while(|run| run.block.height >= from_height);
         let mut runs = index.runs.iter().rev().take_while(|run| run.summary.last_block.height >= from_height);
         entries.clear();
         loop {

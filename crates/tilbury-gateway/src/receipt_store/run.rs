@@ -2,6 +2,8 @@
 
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::SyncSender;
 use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,11 +12,10 @@ use tilbury_storage::{FIRST_RECORD_OFFSET, FileFormat, RECORD_HEADER_SIZE, Recor
 use tilbury_types::encode;
 
 use super::key::Entry;
-use super::log::{BlockSummary, Position};
-use super::{Result, SYNC_INTERVAL_SIZE};
+use super::segment::{BlockSummary, Position, Result, SYNC_INTERVAL_SIZE};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRIDX", version: 1 };
-const ENTRY_SIZE: usize = size_of::<u128>();
+pub(super) const ENTRY_SIZE: usize = size_of::<u128>();
 const PAGE_ENTRY_COUNT: usize = 256;
 const PAGE_SIZE: usize = PAGE_ENTRY_COUNT * ENTRY_SIZE;
 /// Number of pages per write.
@@ -36,21 +37,25 @@ pub(super) struct Run {
     pub(super) summary: RunSummary,
     file: RecordReader,
     first_page_offset: u64,
+    is_damaged: AtomicBool,
+    /// Wakes the thread that rebuilds damaged runs.
+    maintenance_requests: SyncSender<()>,
 }
 
 impl Run {
-    pub(super) fn open(path: &Path) -> Result<Self> {
+    pub(super) fn open(path: &Path, maintenance_requests: SyncSender<()>) -> Result<Self> {
         let file = RecordReader::open(path, FORMAT)?;
         let record = file.read(FIRST_RECORD_OFFSET)?;
-        Ok(Self { summary: file.decode(&record)?, first_page_offset: record.get_end_offset(), file })
+        let (summary, first_page_offset) = (file.decode(&record)?, record.get_end_offset());
+        Ok(Self { summary, file, first_page_offset, is_damaged: AtomicBool::new(false), maintenance_requests })
     }
 
-    /// Writes the sorted `entries` to `path` atomically. Returns `None` if they end before `summary.entry_count`.
+    /// Writes the sorted `entries` to `path` atomically. Returns `false` if they end before `summary.entry_count`.
     pub(super) fn write(
         path: &Path,
         summary: RunSummary,
         mut entries: impl Iterator<Item = std::result::Result<Entry, Box<StorageError>>>,
-    ) -> Result<Option<Self>> {
+    ) -> Result<bool> {
         let mut file = RecordFile::create_unpublished(path, FORMAT)?;
         file.append(0, &encode(&summary))?;
         let (mut buffer, mut written_size) = (Vec::with_capacity(WRITE_PAGE_COUNT * PAGE_SIZE), 0);
@@ -60,7 +65,7 @@ impl Run {
                 buffer.extend_from_slice(&entry.map_err(|error| *error)?.0.to_le_bytes());
             }
             if buffer.is_empty() {
-                return Ok(None);
+                return Ok(false);
             }
             file.append_all(0, &buffer.chunks(PAGE_SIZE).collect_vec())?;
             written_size += buffer.len();
@@ -73,8 +78,12 @@ impl Run {
                 }
             }
         }
-        file.publish()?;
-        Self::open(path).map(Some)
+        file.publish().map(|()| true)
+    }
+
+    /// Returns whether the read of a page has failed.
+    pub(super) fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::Relaxed)
     }
 
     pub(super) fn get_path(&self) -> &Path {
@@ -87,7 +96,14 @@ impl Run {
 
     /// Returns the entries of page `index`, of which there is at least one.
     fn read_page(&self, index: u64) -> Result<Vec<Entry>> {
-        let record = self.file.read(self.first_page_offset + index * (RECORD_HEADER_SIZE + PAGE_SIZE as u64))?;
+        let record = self.file.read(self.first_page_offset + index * (RECORD_HEADER_SIZE + PAGE_SIZE as u64));
+        let record = record.inspect_err(|error| {
+            if !self.is_damaged.swap(true, Ordering::Relaxed) {
+                tracing::warn!(%error, "rebuilding a damaged part of the receipt index");
+                // A full channel already holds a request.
+                let _ = self.maintenance_requests.try_send(());
+            }
+        })?;
         Ok(record.payload.as_chunks().0.iter().map(|bytes| Entry(u128::from_le_bytes(*bytes))).collect())
     }
 

@@ -1,18 +1,22 @@
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
-use tilbury_api::ReceiptStream;
+use tilbury_api::{HeightRange, ReceiptStream};
+use tilbury_storage::StorageError;
+use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{
-    Address, Amount, AssetId, Domain, Lane, ReceiptDetail, ReceiptProof, Reference, ResultCode, TransactionId,
-    Transfer, hash_value,
+    Address, Amount, AssetId, Domain, Height, Lane, Receipt, ReceiptDetail, ReceiptProof, Reference, ResultCode,
+    TransactionId, Transfer, hash_value,
 };
 
-use super::index::{MAX_MEMORY_BLOCK_COUNT, MERGE_RUN_COUNT};
+use super::memory_run::MAX_MEMORY_BLOCK_COUNT;
+use super::run_builder::MERGE_RUN_COUNT;
 use super::*;
 
-const ARCHIVE: ReceiptRetention = ReceiptRetention { max_age_ms: None, max_total_size: None, segment_size: 1 << 16 };
+const ARCHIVE: ReceiptRetention =
+    ReceiptRetention { max_age_ms: None, max_total_size: None, segment_size: 1 << 16, max_run_size: u64::MAX };
 const SENDER_COUNT: u8 = 3;
 const LANE_STREAM: ReceiptStream = ReceiptStream::Incoming { address: Address([0; 32]), lane: Lane(0) };
 
@@ -120,6 +124,17 @@ fn wait_until(condition: impl Fn() -> bool) {
     }
 }
 
+fn list_ranges(store: &ReceiptStore) -> Vec<(u64, u64)> {
+    store.get_source().list_ranges().iter().map(|range| (range.first_height.0, range.last_height.0)).collect()
+}
+
+fn flip_bit(path: &Path, get_offset: impl Fn(usize) -> usize) {
+    let mut bytes = std::fs::read(path).unwrap();
+    let offset = get_offset(bytes.len());
+    bytes[offset] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+}
+
 fn create_store(retention: ReceiptRetention) -> (TempDir, ReceiptStore, History) {
     let directory = TempDir::new().unwrap();
     let store = ReceiptStore::open(directory.path(), retention).unwrap();
@@ -191,7 +206,9 @@ fn rebuilds_a_missing_or_damaged_index() {
     let (directory, mut store, mut history) = create_store(ARCHIVE);
     history.append_blocks(&mut store, [9; 3 * MAX_MEMORY_BLOCK_COUNT + 1]);
     let index_directory = directory.path().join("index");
-    let damages: [&dyn Fn(); 4] = [
+    let damages: [&dyn Fn(); 5] = [
+        // This is the first byte of the format version.
+        &|| flip_bit(&list_files(&index_directory, "run")[1], |_| 8),
         &|| std::fs::remove_file(&list_files(&index_directory, "run")[1]).unwrap(),
         &|| std::fs::write(&list_files(&index_directory, "run")[0], b"TLBY").unwrap(),
         &|| std::fs::write(index_directory.join("secret"), b"").unwrap(),
@@ -209,10 +226,7 @@ fn rebuilds_a_missing_or_damaged_index() {
 fn reports_a_damaged_receipt() {
     let (directory, mut store, mut history) = create_store(ARCHIVE);
     history.append_blocks(&mut store, [1]);
-    let path = &list_files(directory.path(), "log")[0];
-    let mut bytes = std::fs::read(path).unwrap();
-    *bytes.last_mut().unwrap() ^= 1;
-    std::fs::write(path, bytes).unwrap();
+    flip_bit(&list_files(directory.path(), "log")[0], |size| size - 1);
     let result = store.get_source().create_reader(Height(1)).prove_stream(&LANE_STREAM, 1..=1, Height(0));
     assert!(matches!(result, Err(StorageError::Corrupt { reason, .. }) if reason == "checksum mismatch"));
 }
@@ -226,7 +240,7 @@ fn retains_the_configured_age_and_deletes_older_segments_and_runs() {
     drop(store);
     let store = ReceiptStore::open(directory.path(), retention).unwrap();
     // A segment spans 11 blocks, and the one from height 166 holds height 176, which is 80 s old.
-    assert_eq!(store.get_source().get_first_height(), Height(166));
+    assert_eq!(list_ranges(&store), [(166, 256)]);
     let mut reader = store.get_source().create_reader(Height(256));
     assert_eq!(reader.prove_stream(&LANE_STREAM, 165..=256, Height(0)).unwrap(), []);
     assert_eq!(reader.prove_stream(&LANE_STREAM, 166..=256, Height(0)).unwrap().len(), 91);
@@ -242,17 +256,87 @@ fn stays_within_the_configured_size() {
 }
 
 #[test]
-fn gap_raises_the_first_height_across_restarts() {
+fn gap_separates_ranges_across_restarts() {
     let (directory, mut store, mut history) = create_store(ARCHIVE);
     history.append_blocks(&mut store, [1, 1]);
-    assert_eq!(store.get_source().get_first_height(), Height(1));
+    assert_eq!(list_ranges(&store), [(1, 2)]);
     history.generate_block(1);
     history.append_blocks(&mut store, [1; MAX_MEMORY_BLOCK_COUNT - 2]);
     drop(store);
     let store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
-    assert_eq!(store.get_source().get_first_height(), Height(4));
+    assert_eq!(list_ranges(&store), [(1, 2), (4, 65)]);
     assert_eq!(
         store.get_source().create_reader(Height(99)).prove_stream(&LANE_STREAM, 1..=99, Height(0)).unwrap().len(),
         2
     );
+}
+
+#[test]
+fn merge_rebuilds_a_run_with_a_damaged_page() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    let index_directory = directory.path().join("index");
+    history.append_blocks(&mut store, [9; MAX_MEMORY_BLOCK_COUNT]);
+    flip_bit(&list_files(&index_directory, "run")[0], |size| size / 2);
+    history.append_blocks(&mut store, [9; MERGE_RUN_COUNT * MAX_MEMORY_BLOCK_COUNT]);
+    wait_until(|| list_files(&index_directory, "run").len() == 2);
+    history.append_blocks(&mut store, [9; MAX_MEMORY_BLOCK_COUNT]);
+    history.assert_stored(&store);
+}
+
+#[test]
+fn read_of_a_damaged_page_starts_the_rebuild_without_further_blocks() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    let index_directory = directory.path().join("index");
+    history.append_blocks(&mut store, [3; MERGE_RUN_COUNT * MAX_MEMORY_BLOCK_COUNT]);
+    wait_until(|| list_files(&index_directory, "run").len() == 1);
+    let damaged_path = &list_files(&index_directory, "run")[0];
+    flip_bit(damaged_path, |size| size / 2);
+    let mut reader = store.get_source().create_reader(Height(u64::MAX));
+    let mut receipts = history.blocks.iter().flat_map(|(receipts, _)| receipts);
+    assert!(receipts.any(|receipt| reader.prove_receipt(&receipt.id).is_err()));
+    wait_until(|| !damaged_path.exists());
+    assert_eq!(list_files(&index_directory, "run").len(), 1);
+    history.assert_stored(&store);
+}
+
+#[test]
+fn merges_stop_at_the_size_limit() {
+    // A block of one receipt has three entries, so the limit admits one level of merges.
+    let max_run_size = (MERGE_RUN_COUNT * MAX_MEMORY_BLOCK_COUNT * 3 * run::ENTRY_SIZE) as u64;
+    let (directory, mut store, mut history) = create_store(ReceiptRetention { max_run_size, ..ARCHIVE });
+    history.append_blocks(&mut store, [1; (MERGE_RUN_COUNT + 1) * MERGE_RUN_COUNT * MAX_MEMORY_BLOCK_COUNT]);
+    let list_sizes = || {
+        let paths = list_files(&directory.path().join("index"), "run");
+        Vec::from_iter(paths.iter().filter_map(|path| Some(path.metadata().ok()?.len())))
+    };
+    wait_until(|| list_sizes().len() <= MERGE_RUN_COUNT + 1);
+    assert!(list_sizes().iter().all(|size| *size < 2 * max_run_size), "{:?}", list_sizes());
+}
+
+#[test]
+fn exported_pages_hold_every_receipt_once_from_any_position() {
+    let (_directory, mut store, mut history) = create_store(ReceiptRetention { segment_size: 3 << 20, ..ARCHIVE });
+    history.append_blocks(&mut store, [0, 5, 20_000, 0, 0, 4080, 16, 0, 9000, 1, 7]);
+    for (first_height, first_index) in [(1, 0), (3, 19_999), (3, 9001), (4, 0), (9, 16)] {
+        let (mut height, mut index, mut exported) = (Height(first_height), first_index, Vec::new());
+        while height <= Height(10) {
+            let range = HeightRange { first_height: height, last_height: Height(10) };
+            let page = store.get_source().export_page(range, index).unwrap();
+            let item_count = page.iter().map(|block| 1 + block.receipts.len()).sum();
+            assert!((1..=tilbury_api::MAX_EXPORT_ITEM_COUNT).contains(&item_count));
+            for block in page {
+                assert_eq!(
+                    (block.height, block.receipt_count as usize),
+                    (height, history.get_block(height).receipts.len())
+                );
+                index += block.receipts.len() as u32;
+                exported.extend(block.receipts);
+                if index == block.receipt_count {
+                    (height, index) = (height.next(), 0);
+                }
+            }
+        }
+        let expected = (first_height..=10).flat_map(|height| history.get_block(Height(height)).receipts);
+        assert!(exported.iter().eq(expected.skip(first_index as usize)), "from {first_height}, {first_index}");
+    }
 }

@@ -2,7 +2,10 @@
 //! and a real light client verifies every proof.
 
 mod bad_input;
+mod checkpoints;
+mod load_balancers;
 mod proofs;
+mod retention;
 mod scripted_chain;
 mod slow_clients;
 mod status_page;
@@ -10,3 +13,4 @@ mod submission;
 mod subscriber;
 mod subscriptions;
 mod views;
+mod websocket;

@@ -40,6 +40,7 @@ pub(crate) struct ScriptedNode {
     stores: ChainStores,
     state: Mutex<(FinalizedState, Option<Arc<FinalityProof>>)>,
     pub(crate) is_caught_up: AtomicBool,
+    pub(crate) is_seat_reachable: AtomicBool,
     pub(crate) accepted_transactions: Mutex<Vec<Transaction>>,
 }
 
@@ -47,7 +48,8 @@ impl ChainNode for ScriptedNode {
     fn get_progress(&self) -> NodeProgress {
         let finalized_height = self.state.lock().0.get_header().height;
         let is_caught_up = self.is_caught_up.load(Ordering::Relaxed);
-        NodeProgress { is_caught_up, justified_height: finalized_height.next(), finalized_height }
+        let is_seat_reachable = self.is_seat_reachable.load(Ordering::Relaxed);
+        NodeProgress { is_caught_up, is_seat_reachable, justified_height: finalized_height.next(), finalized_height }
     }
 
     fn get_stores(&self) -> &ChainStores {
@@ -85,7 +87,8 @@ pub(crate) struct ScriptedChain {
     pub(crate) address: String,
     /// Whether the gateway gets events. Without them it sees a gap, as after a snapshot sync.
     pub(crate) sends_events: bool,
-    config: GatewayConfig,
+    /// The configuration of the next start.
+    pub(crate) config: GatewayConfig,
     gateway: Option<Gateway>,
     ledger: Ledger,
     writer: ChainWriter,
@@ -97,7 +100,7 @@ pub(crate) struct ScriptedChain {
     pub(crate) last_finalization_time: Instant,
     next_salt: u64,
     http: reqwest::Client,
-    directory: TempDir,
+    pub(crate) directory: TempDir,
 }
 
 impl ScriptedChain {
@@ -119,6 +122,7 @@ impl ScriptedChain {
             stores: writer.stores.clone(),
             state: Mutex::new((ledger.get_finalized_state(), None)),
             is_caught_up: AtomicBool::new(true),
+            is_seat_reachable: AtomicBool::new(true),
             accepted_transactions: Mutex::default(),
         });
         let mut chain = Self {
@@ -281,6 +285,13 @@ impl ScriptedChain {
         }
     }
 
+    /// As [`Self::produce_blocks`], but the gateway misses them, as it does in a snapshot sync.
+    pub(crate) async fn skip_blocks(&mut self, block_count: u64, payment_count: usize) {
+        self.sends_events = false;
+        self.produce_blocks(block_count, payment_count).await;
+        self.sends_events = true;
+    }
+
     pub(crate) fn build_get(&self, path: &str) -> reqwest::RequestBuilder {
         self.http.get(format!("http://{}{path}", self.address))
     }
@@ -306,9 +317,17 @@ impl ScriptedChain {
     }
 
     pub(crate) async fn wait_for_subscriber_count(&self, count: usize) {
+        self.wait_for_status(|status| status.subscriber_count == count).await;
+    }
+
+    pub(crate) async fn wait_for_status(&self, condition: impl Fn(&Status) -> bool) {
         let deadline = Instant::now() + TIMEOUT;
-        while self.get_json::<Status>(paths::STATUS).await.subscriber_count != count {
-            assert!(Instant::now() < deadline, "subscriber_count is not {count}");
+        loop {
+            let status: Status = self.get_json(paths::STATUS).await;
+            if condition(&status) {
+                return;
+            }
+            assert!(Instant::now() < deadline, "{status:?}");
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }

@@ -1,12 +1,16 @@
-//! Clients that hold a gateway's memory by sending or reading a body slowly.
+//! Clients that hold a gateway's memory or connections by sending or reading slowly.
+
+use std::num::NonZeroUsize;
 
 use futures_util::future::select_all;
 use tilbury_api::{BlockContents, MAX_REQUEST_BODY_SIZE, SubmitResponse, paths};
+use tilbury_gateway::GatewayConfig;
 use tilbury_types::{Transaction, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::scripted_chain::{ScriptedChain, send_request};
+use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
+use crate::subscriber::Subscriber;
 
 /// The limit of `docs/gateway.md` on request bodies, and on block contents.
 const MAX_BUFFERED_SIZE: usize = 256 << 20;
@@ -15,6 +19,12 @@ async fn read_status_line(connection: &mut TcpStream) -> String {
     let mut status_line = [0; 12];
     connection.read_exact(&mut status_line).await.unwrap();
     String::from_utf8_lossy(&status_line).into()
+}
+
+async fn connect_with_small_buffer(chain: &ScriptedChain) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(16 << 10).unwrap();
+    socket.connect(chain.address.parse().unwrap()).await.unwrap()
 }
 
 /// Submits `transaction` in a body of the maximum size, and asserts that it is accepted.
@@ -52,9 +62,7 @@ async fn unread_block_contents_block_no_submission_and_no_download() {
     let expected_bytes = encode(&chain.get_binary::<BlockContents>(&path).await);
     let mut connections = Vec::new();
     for _ in 0..MAX_BUFFERED_SIZE / expected_bytes.len() {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.set_recv_buffer_size(16 << 10).unwrap();
-        let mut connection = socket.connect(chain.address.parse().unwrap()).await.unwrap();
+        let mut connection = connect_with_small_buffer(&chain).await;
         connection.write_all(format!("GET {path} HTTP/1.1\r\nconnection: close\r\n\r\n").as_bytes()).await.unwrap();
         assert_eq!(read_status_line(&mut connection).await, "HTTP/1.1 200");
         connections.push(connection);
@@ -70,4 +78,52 @@ async fn unread_block_contents_block_no_submission_and_no_download() {
         assert!(String::from_utf8_lossy(&response).contains(&format!("content-length: {}\r\n", expected_bytes.len())));
         assert_eq!(response.ends_with(&expected_bytes), is_complete);
     }
+}
+
+#[tokio::test]
+async fn unread_backlogs_stay_within_the_shared_limit() {
+    let max_buffered_bytes = NonZeroUsize::new(256 << 10).unwrap();
+    let mut chain = ScriptedChain::start_with(GatewayConfig { max_buffered_bytes, ..GatewayConfig::default() });
+    chain.produce_blocks(1, 4000).await;
+    let query = format!("address={}&lane=0&from_sequence=1&term=0&height=0", get_address(1));
+    let url = format!("ws://{}{}?{query}", chain.address, paths::SUBSCRIPTION);
+    let mut sockets = Vec::new();
+    for _ in 0..64 {
+        sockets.push(tokio_tungstenite::client_async(&url, connect_with_small_buffer(&chain).await).await.unwrap().0);
+    }
+    chain.wait_for_status(|status| status.subscriber_count <= 32).await;
+    // The write timeout would end all of them. Eviction spares the newest ones, which can still read their backlog.
+    let mut complete_count = 0;
+    for mut socket in sockets {
+        let mut size = 0;
+        while let Some(Ok(message)) = futures_util::StreamExt::next(&mut socket).await {
+            size += message.len();
+            if size > 1 << 20 {
+                complete_count += 1;
+                break;
+            }
+        }
+    }
+    assert!((1..=32).contains(&complete_count), "{complete_count} subscribers were kept");
+    Subscriber::connect(&chain, get_lane_stream(1), 1).await.verify_through(4000).await;
+}
+
+#[tokio::test]
+async fn leaked_idle_connections_exclude_no_client_and_end_no_subscription() {
+    let max_connections = NonZeroUsize::new(8).unwrap();
+    let mut chain = ScriptedChain::start_with(GatewayConfig { max_connections, ..GatewayConfig::default() });
+    let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
+    let mut connections = Vec::new();
+    for _ in 1..max_connections.get() {
+        let mut connection = TcpStream::connect(&chain.address).await.unwrap();
+        connection.write_all(format!("GET {} HTTP/1.1\r\n\r\n", paths::STATUS).as_bytes()).await.unwrap();
+        assert_eq!(read_status_line(&mut connection).await, "HTTP/1.1 200");
+        connections.push(connection);
+    }
+    // The idle timeout is twice `TIMEOUT`.
+    let request_status = async { while send_request(chain.build_get(paths::STATUS)).await.is_err() {} };
+    tokio::time::timeout(TIMEOUT, request_status).await.unwrap();
+    connections[0].read_to_end(&mut Vec::new()).await.unwrap();
+    chain.produce_blocks(1, 1).await;
+    subscriber.verify_through(1).await;
 }

@@ -130,6 +130,18 @@ async fn audit_follows_every_receipt_that_it_counts() {
 }
 
 #[tokio::test]
+async fn audit_before_the_first_final_block_keeps_the_subscription_open() {
+    let mut chain = ScriptedChain::start();
+    let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
+    subscriber.request_audit().await;
+    for _ in 0..4 {
+        assert_eq!(subscriber.verify_message().await, "heartbeat");
+    }
+    chain.produce_blocks(1, 1).await;
+    subscriber.verify_through(1).await;
+}
+
+#[tokio::test]
 async fn subscriber_that_does_not_read_delays_no_other_and_loses_nothing() {
     let mut chain = ScriptedChain::start();
     let mut stalled = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
@@ -193,9 +205,7 @@ async fn receipts_in_a_gap_are_reported_as_pruned() {
     let mut chain = ScriptedChain::start();
     let mut connected = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
     connected.assert_backlog(&[]).await;
-    chain.sends_events = false;
-    chain.produce_blocks(2, 1).await;
-    chain.sends_events = true;
+    chain.skip_blocks(2, 1).await;
     chain.produce_blocks(1, 1).await;
     connected.assert_messages(&["error pruned"]).await;
     Subscriber::connect(&chain, get_lane_stream(1), 2).await.assert_messages(&["error pruned"]).await;

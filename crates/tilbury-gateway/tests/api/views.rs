@@ -75,6 +75,11 @@ async fn validators_show_the_elected_set_before_its_term() {
     let SeatIndex(seat) = newcomer.elected_seat.unwrap();
     assert_eq!(view.elected_seats[usize::from(seat)].vote_key, newcomer.vote_key);
     assert_eq!(newcomer.bonded_stake, "1000001");
+    let header = chain.finalizations.last().unwrap().1.header.clone();
+    for (term, expected_hash) in [(0, header.validator_set_hash), (1, header.elected_set_hash)] {
+        let set: tilbury_types::ValidatorSet = chain.get_binary(&paths::fill_path(paths::VALIDATOR_SET, term)).await;
+        assert_eq!(set.get_hash(), expected_hash);
+    }
 }
 
 fn collect_references(value: &Value, references: &mut Vec<String>) {
@@ -97,7 +102,7 @@ async fn openapi_document_has_only_served_paths_and_defined_schemas() {
     collect_references(&document, &mut references);
     references.iter().for_each(|reference| assert!(document.pointer(&reference[1..]).is_some(), "{reference}"));
     let documented_paths = document["paths"].as_object().unwrap();
-    assert_eq!(documented_paths.len(), 18);
+    assert_eq!(documented_paths.len(), 23);
     for (path, item) in documented_paths {
         let path = paths::fill_path(path, TransactionId::ZERO);
         let request = if item.get("post").is_some() { chain.build_post(&path, "") } else { chain.build_get(&path) };

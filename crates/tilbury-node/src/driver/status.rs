@@ -17,6 +17,10 @@ impl Driver {
         if previous.is_none_or(|it| (it.is_caught_up, it.signing) != (status.is_caught_up, status.signing)) {
             log_state(&status);
         }
+        let is_seat_reachable = status.reachable_stake.0 > 0;
+        self.context.status.send_if_modified(|published| {
+            std::mem::replace(&mut published.is_seat_reachable, is_seat_reachable) != is_seat_reachable
+        });
         let event = to_trace_event(&status);
         if previous.is_some_and(|previous| previous.head == status.head && to_trace_event(&previous) == event) {
             return;

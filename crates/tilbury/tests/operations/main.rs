@@ -4,6 +4,7 @@ mod deployment;
 mod faulty_peers;
 mod fencing;
 mod frozen_bridge;
+mod gateways;
 mod host_conditions;
 mod network;
 mod new_network;

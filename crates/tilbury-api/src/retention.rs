@@ -1,0 +1,63 @@
+//! Which receipts a gateway has, and their transfer to another gateway.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tilbury_types::{Address, Height, Lane, Receipt};
+use utoipa::{IntoParams, ToSchema};
+
+/// One or more consecutive blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct HeightRange {
+    /// The lowest block.
+    #[schema(value_type = u64)]
+    pub first_height: Height,
+    /// The highest block.
+    #[schema(value_type = u64)]
+    pub last_height: Height,
+}
+
+/// Selects a stream of receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct StreamQuery {
+    /// The account.
+    #[param(value_type = String)]
+    pub address: Address,
+    /// The lane whose incoming payments are selected. Without it, the account's outgoing receipts are selected.
+    #[param(value_type = Option<u16>)]
+    pub lane: Option<Lane>,
+}
+
+/// The newest part of a stream that a gateway can serve without a gap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StreamRange {
+    /// The gateway has every final receipt from this one on. It is `last_sequence + 1` if it lacks that receipt.
+    pub first_sequence: u64,
+    /// The stream's counter in the state that the finalized header commits to.
+    pub last_sequence: u64,
+}
+
+/// Selects where a page of exported receipts starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ExportQuery {
+    /// The first block. If the gateway lacks it, the page starts with the next block that the gateway has.
+    #[param(value_type = u64)]
+    pub from_height: Height,
+    /// The number of receipts of that block that earlier pages held.
+    #[serde(default)]
+    pub from_index: u32,
+}
+
+/// Consecutive receipts of a final block. All of a block's receipts hash to the `receipts_root` of its header.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExportedBlock {
+    /// The block's height.
+    pub height: Height,
+    /// Number of receipts in the block.
+    pub receipt_count: u32,
+    /// The receipts in execution order. Only the first and the last block of a page can be incomplete.
+    pub receipts: Vec<Receipt>,
+}

@@ -1,0 +1,100 @@
+//! Extractors of a request's parts, which refuse with an `ApiError`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use futures_util::TryStreamExt;
+use serde::de::DeserializeOwned;
+use tilbury_api::{ErrorCode, MAX_REQUEST_BODY_SIZE};
+
+use super::state::GatewayState;
+use crate::buffer_pool::Reservation;
+use crate::failure::{Failure, Result};
+
+/// Maximum time for which a client may send nothing of a request body.
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A path parameter. Unlike axum's extractor, it is refused with an `ApiError`.
+pub(super) struct Path<T>(pub(super) T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        Ok(Self(axum::extract::Path::from_request_parts(parts, state).await?.0))
+    }
+}
+
+/// The query parameters. Unlike axum's extractor, they are refused with an `ApiError`.
+pub(super) struct Query<T>(pub(super) T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        Ok(Self(axum::extract::Query::try_from_uri(&parts.uri)?.0))
+    }
+}
+
+/// A complete request body that counts against the limit of `request_buffers`.
+pub(super) struct BufferedBody {
+    bytes: Vec<u8>,
+    _reservation: Reservation,
+}
+
+impl BufferedBody {
+    pub(super) fn get_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl FromRequest<Arc<GatewayState>> for BufferedBody {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &Arc<GatewayState>) -> Result<Self> {
+        read_body(request, state).await
+    }
+}
+
+/// Counts bytes as they arrive. Counting the declared size would let idle connections evict other bodies.
+async fn read_body(request: Request, state: &GatewayState) -> Result<BufferedBody> {
+    let mut chunks = request.into_body().into_data_stream();
+    let (mut buffer, mut size) = (state.limits.request_buffers.insert_buffer(Vec::new())?, 0);
+    loop {
+        let chunk = tokio::select! {
+            biased;
+            chunk = tokio::time::timeout(BODY_TIMEOUT, chunks.try_next()) => match chunk {
+                Ok(chunk) => chunk.map_err(|error| Failure::new(ErrorCode::MalformedRequest, error))?,
+                Err(_) => {
+                    let message = format!("no part of the body arrived for {} s", BODY_TIMEOUT.as_secs());
+                    return Err(Failure::new(ErrorCode::MalformedRequest, message));
+                }
+            },
+            failure = buffer.wait_for_eviction() => return Err(failure),
+        };
+        let Some(chunk) = chunk else { break };
+        size += chunk.len();
+        if size > MAX_REQUEST_BODY_SIZE {
+            return Err(Failure::new(
+                ErrorCode::RequestTooLarge,
+                format!("body exceeds {MAX_REQUEST_BODY_SIZE} bytes"),
+            ));
+        }
+        buffer.append_chunk(&chunk)?;
+    }
+    let (bytes, reservation) = buffer.take_bytes()?;
+    Ok(BufferedBody { bytes, _reservation: reservation })
+}
+
+/// Refuses a list of `count` items above `limit`.
+pub(super) fn check_item_count(item_name: &str, count: usize, limit: usize) -> Result<()> {
+    if count <= limit {
+        return Ok(());
+    }
+    Err(Failure::new(
+        ErrorCode::RequestTooLarge,
+        format!("request has {count} {item_name}, above the limit of {limit}"),
+    ))
+}

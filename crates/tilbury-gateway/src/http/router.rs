@@ -1,0 +1,93 @@
+//! The routes of the API, and the steps that precede and follow every handler.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::{Method, Uri, header};
+use axum::middleware::{self, Next};
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Extension, Router};
+use tilbury_api::{ErrorCode, paths};
+use tower_http::cors::CorsLayer;
+use tower_http::set_header::SetResponseHeaderLayer;
+
+use super::connection::Connection;
+use super::response::{NO_STORE, buffer_response};
+use super::state::{GatewayState, SharedState};
+use super::{chain, openapi, proofs, retention, status_page, submission, subscription, transactions};
+use crate::failure::{Failure, Result};
+
+pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
+    let submission_routes = Router::new()
+        .route(paths::TRANSACTIONS, post(submission::submit_transactions))
+        .route(paths::SUBMISSION_STREAM, get(submission::open_submission_stream))
+        .route(paths::EVIDENCE, post(submission::submit_evidence))
+        .route_layer(middleware::from_fn_with_state(state.clone(), require_ready));
+    let chain_routes = Router::new()
+        .route(paths::VALIDATORS, get(chain::get_validators))
+        .route(paths::ACCOUNT, get(chain::get_account))
+        .route(paths::BLOCK, get(chain::get_block))
+        .route(paths::BLOCK_CONTENTS, get(chain::get_block_contents))
+        .route(paths::TRANSACTION, get(transactions::get_transaction))
+        .route(paths::TRANSACTION_LOOKUP, post(transactions::look_up_transactions))
+        .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
+        .route(paths::FINALITY_PROOF, get(proofs::get_finality_proof))
+        .route(paths::PAYMENT_PROOF, get(proofs::get_payment_proof))
+        .route(paths::RECEIPT_PROOFS, get(proofs::get_receipt_proofs))
+        .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
+        .route(paths::STREAM_RANGE, get(retention::get_stream_range))
+        .route_layer(middleware::from_fn_with_state(state.clone(), require_caught_up));
+    Router::new()
+        .route(paths::STATUS, get(chain::get_status))
+        .route(paths::READINESS, get(chain::check_readiness))
+        .route(paths::GENESIS, get(chain::get_genesis))
+        .route(paths::OPENAPI, get(openapi::get_document))
+        // A set change is valid at any age, and a client checks the timestamp of a page's head.
+        .route(paths::HANDOFF_PROOF, get(proofs::get_handoff_proof))
+        .route(paths::VALIDATOR_SET, get(chain::get_validator_set))
+        .route(paths::CATCH_UP, get(proofs::get_catch_up_page))
+        .route(paths::RECEIPT_EXPORT, get(retention::export_receipts))
+        .route(paths::CHECKPOINT, get(retention::get_checkpoint).post(retention::publish_checkpoint))
+        .merge(submission_routes)
+        .merge(chain_routes)
+        .merge(status_page::build_routes())
+        .fallback(async |uri: Uri| Failure::new(ErrorCode::NotFound, format!("no such path: {}", uri.path())))
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            Failure::new(ErrorCode::MalformedRequest, format!("{} does not support {method}", uri.path()))
+        })
+        .layer(middleware::from_fn_with_state(state.clone(), admit_request))
+        // The API is public and uses no credentials, so any web page may call it.
+        .layer(CorsLayer::permissive())
+        .layer(SetResponseHeaderLayer::if_not_present(header::CACHE_CONTROL, NO_STORE))
+        .with_state(state)
+}
+
+/// Applies the client's rate limit, measures the request, and counts a large response against the shared limit.
+async fn admit_request(
+    State(state): SharedState,
+    Extension(connection): Extension<Connection>,
+    path: Option<MatchedPath>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    state.limits.check_request_rate(connection.client_address)?;
+    let start_time = Instant::now();
+    let response = next.run(request).await;
+    if let Some(path) = path {
+        metrics::histogram!("tilbury_gateway_request_seconds", "path" => path.as_str().to_owned())
+            .record(start_time.elapsed());
+    }
+    buffer_response(response, &state.limits.read_buffers).await
+}
+
+async fn require_caught_up(State(state): SharedState, request: Request, next: Next) -> Result<Response> {
+    state.prover.check_caught_up()?;
+    Ok(next.run(request).await)
+}
+
+async fn require_ready(State(state): SharedState, request: Request, next: Next) -> Result<Response> {
+    state.check_ready()?;
+    Ok(next.run(request).await)
+}

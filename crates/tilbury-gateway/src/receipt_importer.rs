@@ -1,0 +1,160 @@
+//! The task that fills the gaps of the receipt archive from other gateways, and prunes what it has imported.
+//!
+//! The sources are untrusted: a block is stored only if its receipts hash to the `receipts_root` of this node's header.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tilbury_api::{ExportedBlock, HeightRange, paths};
+use tilbury_client::{Gateway, GatewayError, GatewayPool, limit_response_time};
+use tilbury_storage::{HistoryReader, StorageError};
+use tilbury_types::merkle::MerkleTree;
+use tilbury_types::{ChainParameters, Height, Receipt};
+
+use crate::chain_tips::ChainTips;
+use crate::imported_stores::ImportedStores;
+use crate::receipt_archive::ReceiptArchive;
+use crate::receipt_store::BlockReceipts;
+
+/// Time after which the sources are asked again for blocks that none of them had.
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The highest value that a chain's block limit can have.
+const MAX_BLOCK_RECEIPT_COUNT: u32 = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+enum ImportError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Source(#[from] GatewayError),
+    #[error("the receipts of block {0} do not match its header")]
+    InvalidBlock(Height),
+}
+
+pub(crate) struct ReceiptImporter {
+    pub(crate) sources: Option<GatewayPool>,
+    pub(crate) stores: ImportedStores,
+    pub(crate) archive: Arc<ReceiptArchive>,
+    pub(crate) tips: Arc<ChainTips>,
+    pub(crate) history: HistoryReader,
+    pub(crate) parameters: ChainParameters,
+}
+
+impl ReceiptImporter {
+    /// Runs until a local write fails. It blocks its thread during disk I/O, and is safe to cancel.
+    pub(crate) async fn import_continuously(&mut self) -> Result<std::convert::Infallible, StorageError> {
+        let mut stored_height = self.tips.stored_height.subscribe();
+        loop {
+            self.prune_stores()?;
+            let (sources, ranges) = (self.sources.clone(), self.list_required_ranges()?);
+            let required_count: u64 = ranges.iter().map(|range| range.last_height.0 - range.first_height.0 + 1).sum();
+            metrics::gauge!("tilbury_gateway_missing_receipt_blocks").set(required_count as f64);
+            let Some(sources) = sources.filter(|_| !ranges.is_empty()) else {
+                let _ = stored_height.changed().await;
+                continue;
+            };
+            if !self.import_next_range(&sources, &ranges).await? {
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    fn get_finalized_time_ms(&self) -> u64 {
+        self.parameters.get_slot_start_ms(self.tips.get_finalized_tip().header.slot)
+    }
+
+    fn prune_stores(&mut self) -> Result<(), StorageError> {
+        self.stores.prune_stores(self.get_finalized_time_ms())
+    }
+
+    /// Returns the missing heights that are within the retention period, newest first.
+    fn list_required_ranges(&self) -> Result<Vec<HeightRange>, StorageError> {
+        let max_age_ms = self.stores.retention.max_age_ms.unwrap_or(u64::MAX);
+        let oldest_time_ms = self.get_finalized_time_ms().saturating_sub(max_age_ms);
+        let is_retained = |height| -> Result<bool, StorageError> {
+            let header = self.history.read_header(Height(height))?;
+            Ok(header.is_some_and(|header| self.parameters.get_slot_start_ms(header.slot) >= oldest_time_ms))
+        };
+        let (stored_height, mut ranges) = (*self.tips.stored_height.borrow(), Vec::new());
+        for range in self.archive.list_missing_ranges(stored_height).into_iter().rev() {
+            let (mut low, mut high) = (range.first_height.0, range.last_height.0);
+            if !is_retained(high)? {
+                continue;
+            }
+            while low < high {
+                let height = low.midpoint(high);
+                if is_retained(height)? { high = height } else { low = height + 1 }
+            }
+            ranges.push(HeightRange { first_height: Height(low), ..range });
+        }
+        Ok(ranges)
+    }
+
+    /// Imports from the first source that has a part of one of `ranges`. Returns whether that stored any block.
+    async fn import_next_range(&mut self, sources: &GatewayPool, ranges: &[HeightRange]) -> Result<bool, StorageError> {
+        for (range, source) in itertools::iproduct!(ranges, sources.get_gateways()) {
+            let mut next_height = range.first_height;
+            match self.import_range(source, &mut next_height, range.last_height).await {
+                Ok(()) => {}
+                Err(ImportError::Storage(error)) => return Err(error),
+                Err(error) => tracing::warn!(%source, %error, height = next_height.0, "cannot import receipts"),
+            }
+            if next_height > range.first_height {
+                self.stores.sync_stores()?;
+                tracing::info!(%source, last_height = next_height.0 - 1, "imported receipts");
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Imports the blocks that `source` has from `next_height` to `last_height`, and advances `next_height` past them.
+    async fn import_range(
+        &mut self,
+        source: &Gateway,
+        next_height: &mut Height,
+        last_height: Height,
+    ) -> Result<(), ImportError> {
+        let mut incomplete_block: Option<ExportedBlock> = None;
+        while *next_height <= last_height && self.stores.can_append(*next_height) {
+            let (height, index) =
+                incomplete_block.as_ref().map_or((*next_height, 0), |it| (it.height, it.receipts.len()));
+            let path = format!("{}?from_height={height}&from_index={index}", paths::RECEIPT_EXPORT);
+            let page: Vec<ExportedBlock> = limit_response_time(RESPONSE_TIMEOUT, source.fetch_binary(&path)).await?;
+            if page.first().is_none_or(|part| part.receipts.is_empty() && part.receipt_count > 0) {
+                return Ok(());
+            }
+            for part in page {
+                if part.height > last_height || !self.stores.can_append(part.height) {
+                    return Ok(());
+                }
+                let block = match incomplete_block.take() {
+                    None if part.height >= *next_height && part.receipt_count <= MAX_BLOCK_RECEIPT_COUNT => part,
+                    Some(mut block) if (block.height, block.receipt_count) == (part.height, part.receipt_count) => {
+                        block.receipts.extend(part.receipts);
+                        block
+                    }
+                    _ => return Err(ImportError::InvalidBlock(part.height)),
+                };
+                if block.receipts.len() < block.receipt_count as usize {
+                    incomplete_block = Some(block);
+                } else {
+                    self.store_block(&block)?;
+                    *next_height = block.height.next();
+                }
+            }
+            self.prune_stores()?;
+        }
+        Ok(())
+    }
+
+    fn store_block(&mut self, ExportedBlock { height, receipts, .. }: &ExportedBlock) -> Result<(), ImportError> {
+        let tree = MerkleTree::new(receipts.iter().map(Receipt::compute_leaf).collect());
+        let header = self.history.read_header(*height)?.filter(|header| header.receipts_root == tree.compute_root());
+        let timestamp_ms = self.parameters.get_slot_start_ms(header.ok_or(ImportError::InvalidBlock(*height))?.slot);
+        self.stores.append_block(BlockReceipts { height: *height, timestamp_ms, receipts, tree: &tree })?;
+        metrics::counter!("tilbury_gateway_imported_blocks_total").increment(1);
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! The index entries of recent blocks, which are in no file yet.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tilbury_api::ReceiptStream;
+use tilbury_types::Receipt;
+
+use super::key::{Entry, KeyHasher};
+use super::run::select_entries;
+use super::segment::{BlockSummary, CHUNK_RECEIPT_COUNT, Placement, Position};
+
+/// Number of blocks from which the entries in memory become a run. A restart reads at most this many blocks.
+pub(super) const MAX_MEMORY_BLOCK_COUNT: usize = 64;
+/// Number of entries, of 16 bytes each, from which the entries in memory become a run.
+const MAX_MEMORY_ENTRY_COUNT: usize = 1 << 21;
+/// Each step reduces the distance to the searched key to about its square root.
+const INTERPOLATION_STEP_COUNT: usize = 4;
+
+/// The sorted entries of one block.
+pub(super) struct MemoryRun {
+    pub(super) block: BlockSummary,
+    /// The position after the block.
+    pub(super) end_position: Position,
+    pub(super) entries: Vec<Entry>,
+}
+
+impl MemoryRun {
+    pub(super) fn new(hasher: KeyHasher, block: BlockSummary, receipts: &[Receipt], placement: &Placement) -> Self {
+        let mut entries = Vec::with_capacity(3 * receipts.len());
+        for (chunk, position) in receipts.chunks(CHUNK_RECEIPT_COUNT).zip(&placement.chunk_positions) {
+            for (index, receipt) in chunk.iter().enumerate() {
+                entries.push(Entry::new(hasher.compute_id_key(&receipt.id), *position, index));
+                ReceiptStream::list_positions(receipt).for_each(|(stream, sequence)| {
+                    entries.push(Entry::new(hasher.compute_stream_key(&stream, sequence), *position, index));
+                });
+            }
+        }
+        entries.sort_unstable();
+        Self { block, end_position: placement.end_position, entries }
+    }
+
+    /// Returns the entries whose key is in `keys`. Interpolation touches about 4 cache lines, and bisection about 16.
+    pub(super) fn find_entries(&self, keys: &RangeInclusive<u64>) -> &[Entry] {
+        let (entries, key) = (&self.entries[..], *keys.start());
+        let Some(last_index) = entries.len().checked_sub(1) else { return entries };
+        let mut guess: usize = 0;
+        for _ in 0..INTERPOLATION_STEP_COUNT {
+            let key_distance = i128::from(key) - i128::from(entries[guess].get_key());
+            guess =
+                guess.saturating_add_signed(((key_distance * entries.len() as i128) >> 64) as isize).min(last_index);
+        }
+        let mut radius = 4;
+        loop {
+            let (start, end) = (guess.saturating_sub(radius), (guess + radius).min(last_index));
+            let is_start_below = start == 0 || entries[start].get_key() < key;
+            if is_start_below && (end == last_index || entries[end].get_key() > *keys.end()) {
+                return select_entries(&entries[start..=end], keys);
+            }
+            radius *= 4;
+        }
+    }
+}
+
+pub(super) fn count_entries(memory_runs: &[Arc<MemoryRun>]) -> usize {
+    memory_runs.iter().map(|run| run.entries.len()).sum()
+}
+
+/// Returns whether `memory_runs` must be written to a file.
+pub(super) fn is_memory_full(memory_runs: &[Arc<MemoryRun>]) -> bool {
+    memory_runs.len() >= MAX_MEMORY_BLOCK_COUNT || count_entries(memory_runs) >= MAX_MEMORY_ENTRY_COUNT
+}

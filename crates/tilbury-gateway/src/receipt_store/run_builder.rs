@@ -1,0 +1,184 @@
+//! Creates the files of the index: from entries in memory, by merging, and by reading the log again.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::mpsc::SyncSender;
+
+use itertools::Itertools;
+use tilbury_storage::{
+    FIRST_RECORD_OFFSET, FileFormat, StorageError, get_numbered_path, list_file_numbers, read_atomic_file, remove_file,
+    write_atomic_file,
+};
+
+use super::key::KeyHasher;
+use super::memory_run::{MemoryRun, count_entries, is_memory_full};
+use super::run::{ENTRY_SIZE, Run, RunSummary};
+use super::segment::{Position, RecoveredBlock, Result, open_synced_segment, read_block};
+
+const SECRET_FORMAT: FileFormat = FileFormat { magic: *b"TLBYRKEY", version: 1 };
+const RUN_EXTENSION: &str = "run";
+/// Number of runs of one level that are merged into a run of the next level.
+pub(super) const MERGE_RUN_COUNT: usize = 8;
+
+pub(super) struct RunBuilder {
+    log_directory: PathBuf,
+    directory: PathBuf,
+    pub(super) hasher: KeyHasher,
+    max_run_size: u64,
+    next_run_number: AtomicU64,
+    /// Makes a merge or a rebuild end early.
+    pub(super) is_closing: AtomicBool,
+    pub(super) maintenance_requests: SyncSender<()>,
+}
+
+impl RunBuilder {
+    /// Opens the index in `directory` of the log in `log_directory`. Returns its readable runs and deletes the others.
+    pub(super) fn open(
+        log_directory: &Path,
+        directory: &Path,
+        max_run_size: u64,
+        maintenance_requests: SyncSender<()>,
+    ) -> Result<(Self, Vec<Run>)> {
+        let hasher = KeyHasher::new(&load_secret(directory)?);
+        let (numbers, mut runs) = (list_file_numbers(directory, RUN_EXTENSION)?, Vec::new());
+        for path in numbers.iter().map(|number| get_numbered_path(directory, *number, RUN_EXTENSION)) {
+            match Run::open(&path, maintenance_requests.clone()) {
+                Ok(run) => runs.push(run),
+                Err(error) if is_damage(&error) => {
+                    tracing::warn!(%error, "rebuilding a damaged part of the receipt index");
+                    remove_file(&path)?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let builder = Self {
+            log_directory: log_directory.into(),
+            directory: directory.into(),
+            hasher,
+            max_run_size,
+            next_run_number: AtomicU64::new(numbers.last().map_or(0, |number| number + 1)),
+            is_closing: AtomicBool::new(false),
+            maintenance_requests,
+        };
+        Ok((builder, runs))
+    }
+
+    fn allocate_run_path(&self) -> PathBuf {
+        get_numbered_path(&self.directory, self.next_run_number.fetch_add(1, Ordering::Relaxed), RUN_EXTENSION)
+    }
+
+    fn open_run(&self, path: &Path) -> Result<Arc<Run>> {
+        Run::open(path, self.maintenance_requests.clone()).map(Arc::new)
+    }
+
+    /// Writes the run of the blocks in `memory_runs`, which are at least one, durable, and start at `start_position`.
+    pub(super) fn write_run(&self, start_position: Position, memory_runs: &[Arc<MemoryRun>]) -> Result<Arc<Run>> {
+        let MemoryRun { block: last_block, end_position, .. } = *memory_runs[memory_runs.len() - 1];
+        let entry_count = count_entries(memory_runs) as u64;
+        let summary = RunSummary { start_position, end_position, last_block, level: 0, entry_count };
+        let path = self.allocate_run_path();
+        Run::write(&path, summary, memory_runs.iter().map(|run| run.entries.iter().copied()).kmerge().map(Ok))?;
+        self.open_run(&path)
+    }
+
+    /// Returns whether the consecutive runs `inputs` are due to be merged.
+    pub(super) fn can_merge(&self, inputs: &[Arc<Run>]) -> bool {
+        inputs.iter().map(|run| run.summary.level).all_equal()
+            && sum_entry_counts(inputs) * ENTRY_SIZE as u64 <= self.max_run_size
+    }
+
+    /// Writes the union of the consecutive runs `inputs`. Returns `None` if the index closes or an input is damaged.
+    pub(super) fn merge_runs(&self, inputs: &[Arc<Run>]) -> Result<Option<Arc<Run>>> {
+        let summary = RunSummary {
+            start_position: inputs[0].summary.start_position,
+            level: inputs[0].summary.level + 1,
+            entry_count: sum_entry_counts(inputs),
+            ..inputs[inputs.len() - 1].summary
+        };
+        let entries = (inputs.iter().map(|run| run.iterate_entries()))
+            .kmerge_by(|first, second| first.as_ref().ok() < second.as_ref().ok())
+            .take_while(|entry| entry.is_ok() && !self.is_closing.load(Ordering::Relaxed));
+        let path = self.allocate_run_path();
+        Run::write(&path, summary, entries)?.then(|| self.open_run(&path)).transpose()
+    }
+
+    /// Indexes the retained blocks in `range` of the log again. Returns `None` if the index closes meanwhile.
+    pub(super) fn rebuild_runs(&self, range: Range<Position>) -> Result<Option<Vec<Arc<Run>>>> {
+        let (mut runs, mut memory_runs): (Vec<Arc<Run>>, _) = (Vec::new(), Vec::new());
+        let segment_numbers = range.start.get_segment_number()..=range.end.get_segment_number();
+        let mut blocks = segment_numbers.flat_map(|number| self.iterate_blocks(number, &range)).peekable();
+        while let Some(block) = blocks.next() {
+            if self.is_closing.load(Ordering::Relaxed) {
+                return Ok(None);
+            }
+            let RecoveredBlock { summary, receipts, placement } = block?;
+            memory_runs.push(Arc::new(MemoryRun::new(self.hasher, summary, &receipts, &placement)));
+            if is_memory_full(&memory_runs) || blocks.peek().is_none() {
+                let start_position = runs.last().map_or(range.start, |run| run.summary.end_position);
+                runs.push(self.write_run(start_position, &std::mem::take(&mut memory_runs))?);
+            }
+            // Each run is an open file, so a long range must be merged while it is read.
+            while let Some(inputs) = runs.last_chunk::<MERGE_RUN_COUNT>().filter(|inputs| self.can_merge(*inputs)) {
+                let Some(merged_run) = self.merge_runs(inputs)? else { break };
+                runs.drain(runs.len() - MERGE_RUN_COUNT..).try_for_each(|run| remove_file(run.get_path()))?;
+                runs.push(merged_run);
+            }
+        }
+        Ok(Some(runs))
+    }
+
+    /// Iterates over the blocks of segment `number` that start in `range`. A damaged record ends the segment.
+    fn iterate_blocks(&self, number: u64, range: &Range<Position>) -> impl Iterator<Item = Result<RecoveredBlock>> {
+        let mut position = range.start.max(Position::new(number, FIRST_RECORD_OFFSET));
+        let mut segment = open_synced_segment(&self.log_directory, number).transpose();
+        let read_next_block = move || {
+            let file = match segment.take()? {
+                Ok(file) if position < range.end && position.get_offset() < file.get_length() => file,
+                result => return result.err().map(Err),
+            };
+            let block = read_block(&file, number, position.get_offset()).transpose()?;
+            if let Ok(block) = &block {
+                (position, segment) = (block.placement.end_position, Some(Ok(file)));
+            }
+            Some(block)
+        };
+        std::iter::from_fn(read_next_block).filter(|block| match block {
+            Err(error) if is_damage(error) => {
+                tracing::error!(%error, "the rest of a receipt segment cannot be indexed");
+                false
+            }
+            _ => true,
+        })
+    }
+}
+
+fn sum_entry_counts(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.summary.entry_count).sum()
+}
+
+/// Returns whether `error` concerns the content of a file, and not the process's access to it.
+fn is_damage(error: &StorageError) -> bool {
+    matches!(
+        error,
+        StorageError::Corrupt { .. }
+            | StorageError::UnsupportedVersion { .. }
+            | StorageError::Io { operation: "read", .. }
+    )
+}
+
+/// Returns the secret of the key hash. If it is missing or damaged, deletes the runs and creates another.
+fn load_secret(directory: &Path) -> Result<[u8; 16]> {
+    let path = directory.join("secret");
+    match read_atomic_file(&path, SECRET_FORMAT).map(|payload| payload?.try_into().ok()) {
+        Ok(Some(secret)) => return Ok(secret),
+        Err(error) if !is_damage(&error) => return Err(error),
+        _ => {}
+    }
+    for number in list_file_numbers(directory, RUN_EXTENSION)? {
+        remove_file(&get_numbered_path(directory, number, RUN_EXTENSION))?;
+    }
+    let secret: [u8; 16] = rand::random();
+    write_atomic_file(&path, SECRET_FORMAT, &secret).map(|()| secret)
+}

@@ -1,0 +1,180 @@
+//! The writer of a store, and the state that it shares with readers.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use tilbury_api::{ExportedBlock, HeightRange};
+use tilbury_storage::{FileLock, lock_directory};
+use tilbury_types::merkle::MerkleTree;
+use tilbury_types::{Height, Receipt};
+
+use super::export::Exporter;
+use super::index::{Index, IndexView};
+use super::log::{ReceiptLog, ReceiptRetention};
+use super::reader::ReceiptReader;
+use super::segment::{BlockSummary, LogView, Result};
+
+/// The receipts of one finalized block.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockReceipts<'a> {
+    /// The block's height.
+    pub height: Height,
+    /// Unix time of the block's slot.
+    pub timestamp_ms: u64,
+    /// The receipts in execution order.
+    pub receipts: &'a [Receipt],
+    /// The tree of their leaves.
+    pub tree: &'a MerkleTree,
+}
+
+/// The writer of the receipts. A crash loses only blocks that were appended after the last [`ReceiptStore::sync`].
+pub struct ReceiptStore {
+    log: ReceiptLog,
+    index: Index,
+    /// The last block of each contiguous range of heights, in ascending order.
+    range_ends: Vec<BlockSummary>,
+    source: ReceiptSource,
+    _lock: FileLock,
+}
+
+struct PublishedLog {
+    view: LogView,
+    ranges: Vec<HeightRange>,
+    total_size: u64,
+}
+
+/// Creates readers of a [`ReceiptStore`], concurrently with its writer.
+#[derive(Clone)]
+pub struct ReceiptSource {
+    log: Arc<RwLock<PublishedLog>>,
+    index: Arc<RwLock<Arc<IndexView>>>,
+    exporter: Arc<Exporter>,
+}
+
+impl ReceiptSource {
+    /// Returns a reader of the blocks up to `max_height` that have been appended so far.
+    pub fn create_reader(&self, max_height: Height) -> ReceiptReader {
+        // The writer publishes the log first, so this order yields a log that holds every indexed location.
+        let index = self.index.read().clone();
+        ReceiptReader::new(self.log.read().view.clone(), index, max_height)
+    }
+
+    /// Returns the stored heights in ascending order.
+    pub fn list_ranges(&self) -> Vec<HeightRange> {
+        self.log.read().ranges.clone()
+    }
+
+    /// Returns the size of the log in bytes.
+    pub fn get_log_size(&self) -> u64 {
+        self.log.read().total_size
+    }
+
+    /// Returns one page of the receipts in `range`, which must be stored, from index `first_index` of its first block.
+    ///
+    /// # Errors
+    /// Returns [`tilbury_storage::StorageError`] if the log is unreadable.
+    pub fn export_page(&self, range: HeightRange, first_index: u32) -> Result<Vec<ExportedBlock>> {
+        let view = self.log.read().view.clone();
+        self.exporter.read_page(&view, (range.first_height, first_index), range.last_height)
+    }
+}
+
+impl ReceiptStore {
+    /// Opens or creates the store in `directory`, and removes an incomplete last block.
+    ///
+    /// # Errors
+    /// Returns [`tilbury_storage::StorageError`] if the directory is locked, or a synced part of the log that the index
+    /// does not cover is damaged.
+    pub fn open(directory: &Path, retention: ReceiptRetention) -> Result<Self> {
+        let lock = lock_directory(directory)?;
+        let mut log = ReceiptLog::open(directory, retention)?;
+        let (mut index, mut last_block) = Index::open(directory, log.get_position_range(), retention.max_run_size)?;
+        log.recover_blocks(index.get_end_position(), |block| {
+            last_block = Some(block.summary);
+            index.insert_block(block.summary, &block.receipts, &block.placement);
+            if index.is_memory_full() { index.write_run() } else { Ok(()) }
+        })?;
+        let view = log.get_view();
+        let find_previous_end = |end: &BlockSummary| {
+            let result = view.find_previous_block(end.contiguous_height);
+            result.inspect_err(|error| tracing::error!(%error, "receipts before a gap count as missing")).ok()?
+        };
+        let mut range_ends: Vec<_> = std::iter::successors(last_block, find_previous_end).collect();
+        range_ends.reverse();
+        let source = ReceiptSource {
+            log: Arc::new(RwLock::new(PublishedLog { view, ranges: Vec::new(), total_size: 0 })),
+            index: index.get_shared_view(),
+            exporter: Arc::new(Exporter::new()),
+        };
+        let mut store = Self { log, index, range_ends, source, _lock: lock };
+        store.publish_log();
+        Ok(store)
+    }
+
+    /// Returns the source of readers.
+    pub fn get_source(&self) -> &ReceiptSource {
+        &self.source
+    }
+
+    /// Returns the height and the timestamp of the last block.
+    pub fn get_last_block(&self) -> Option<(Height, u64)> {
+        self.range_ends.last().map(|block| (block.height, block.timestamp_ms))
+    }
+
+    /// Appends `block` and applies the retention limits. A height that is not above the last one has no effect.
+    ///
+    /// # Errors
+    /// Returns the failure of this write or of a background merge.
+    pub fn append_block(&mut self, block: BlockReceipts<'_>) -> Result<()> {
+        let contiguous_height = match self.range_ends.last() {
+            Some(last) if block.height <= last.height => return Ok(()),
+            Some(last) if block.height == last.height.next() => last.contiguous_height,
+            _ => block.height,
+        };
+        let summary = BlockSummary { height: block.height, timestamp_ms: block.timestamp_ms, contiguous_height };
+        let placement = self.log.append_block(summary, block.receipts, block.tree)?;
+        self.range_ends.pop_if(|last| last.contiguous_height == contiguous_height);
+        self.range_ends.push(summary);
+        self.prune_blocks(block.timestamp_ms, 0)?;
+        self.index.insert_block(summary, block.receipts, &placement);
+        if self.index.is_memory_full() {
+            // A run must not refer to receipts that a crash can remove.
+            self.log.sync()?;
+            self.index.write_run()?;
+        }
+        Ok(())
+    }
+
+    /// Applies the retention limits at `timestamp_ms`, as if the log were `other_size` bytes larger. It keeps the
+    /// newest segment.
+    ///
+    /// # Errors
+    /// Returns [`tilbury_storage::StorageError`] if a segment cannot be deleted.
+    pub fn prune_blocks(&mut self, timestamp_ms: u64, other_size: u64) -> Result<()> {
+        self.log.prune_segments(timestamp_ms, other_size)?;
+        self.publish_log();
+        self.index.prune_runs(self.log.get_position_range().start);
+        Ok(())
+    }
+
+    /// Makes all appended blocks durable.
+    ///
+    /// # Errors
+    /// Returns [`tilbury_storage::StorageError`] if the fsync fails.
+    pub fn sync(&mut self) -> Result<()> {
+        self.log.sync()
+    }
+
+    fn publish_log(&mut self) {
+        let first_height = self.log.get_first_height().unwrap_or_default();
+        self.range_ends.retain(|end| end.height >= first_height);
+        let to_range = |end: &BlockSummary| HeightRange {
+            first_height: end.contiguous_height.max(first_height),
+            last_height: end.height,
+        };
+        let ranges = self.range_ends.iter().map(to_range).collect();
+        *self.source.log.write() =
+            PublishedLog { view: self.log.get_view(), ranges, total_size: self.log.get_total_size() };
+    }
+}

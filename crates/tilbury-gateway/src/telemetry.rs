@@ -1,0 +1,53 @@
+//! The descriptions of the gateway's metrics, and the gauges that are sampled. `docs/gateway.md` lists them.
+
+use metrics::{describe_counter, describe_gauge, describe_histogram, gauge};
+
+use crate::checkpoint_store::CheckpointStore;
+use crate::limits::Limits;
+use crate::prover::Prover;
+
+/// Registers the help texts. The node must have installed its recorder.
+pub(crate) fn describe_metrics() {
+    for (name, help) in [
+        ("push_seconds", "Time from a certificate's arrival to the end of a subscriber's write."),
+        ("prepare_block_seconds", "Time to encode a block's receipts for its subscribers."),
+        ("store_block_seconds", "Time to append a block to the receipt store."),
+        ("request_seconds", "Time to answer an HTTP request."),
+    ] {
+        describe_histogram!(format!("tilbury_gateway_{name}"), help);
+    }
+    for (name, help) in [
+        ("refusals_total", "Refused requests and ended subscriptions."),
+        ("accepted_transactions_total", "Submitted transactions that were passed to peers."),
+        ("refused_transactions_total", "Submitted transactions that were refused."),
+        ("pushed_bytes_total", "Bytes sent to subscribers."),
+        ("slow_subscriber_replays_total", "Overflows of a subscriber's queue."),
+        ("imported_blocks_total", "Blocks whose receipts were imported from another gateway."),
+    ] {
+        describe_counter!(format!("tilbury_gateway_{name}"), help);
+    }
+    for (name, help) in [
+        ("connections", "Open client connections."),
+        ("subscriptions", "Open subscriptions."),
+        ("buffered_bytes", "Memory held by request bodies, and by answers that clients have not read."),
+        ("finalized_height", "The highest block that the gateway can prove final."),
+        ("first_receipt_height", "The height from which the gateway has the receipts of every block."),
+        ("missing_receipt_blocks", "Blocks within the retention period whose receipts the gateway lacks."),
+        ("checkpoint_age_ratio", "Age of the newest published checkpoint, as a fraction of the trusting period."),
+    ] {
+        describe_gauge!(format!("tilbury_gateway_{name}"), help);
+    }
+}
+
+pub(crate) fn sample_gauges(prover: &Prover, limits: &Limits, checkpoints: &CheckpointStore) {
+    gauge!("tilbury_gateway_connections").set(limits.connections.get_used_count() as f64);
+    gauge!("tilbury_gateway_subscriptions").set(limits.subscriptions.get_used_count() as f64);
+    let pools = [&limits.request_buffers, &limits.read_buffers, &limits.write_buffers];
+    gauge!("tilbury_gateway_buffered_bytes").set(pools.iter().map(|pool| pool.get_used_size() as f64).sum::<f64>());
+    gauge!("tilbury_gateway_first_receipt_height").set(prover.get_first_receipt_height().0 as f64);
+    let parameters = &prover.parameters;
+    // Until an operator publishes, new clients start from the genesis block.
+    let times_ms = checkpoints.list_files().map(|file| parameters.get_slot_start_ms(file.get_header().slot));
+    let age_ms = tilbury_node::get_time_ms().saturating_sub(times_ms.max().unwrap_or(parameters.genesis_time_ms));
+    gauge!("tilbury_gateway_checkpoint_age_ratio").set(age_ms as f64 / parameters.trusting_period_ms as f64);
+}

@@ -1,0 +1,43 @@
+use tilbury_api::{ErrorCode, paths};
+use tilbury_gateway::GatewayConfig;
+use tilbury_ledger::fixture::derive_account_key;
+
+use crate::scripted_chain::{NOW_MS, ScriptedChain, get_address, send_request};
+
+/// Returns a checkpoint file of the finalized block, signed by account `signer_index`.
+fn sign_checkpoint(chain: &ScriptedChain, signer_index: usize) -> Vec<u8> {
+    let mut light_client = chain.create_light_client();
+    light_client.verify_finality(&chain.finalizations.last().unwrap().1, NOW_MS).unwrap();
+    light_client.export_checkpoint(&derive_account_key(signer_index), NOW_MS).unwrap().to_bytes()
+}
+
+async fn publish_checkpoint(chain: &ScriptedChain, operator_index: usize, file: &[u8]) -> Result<(), ErrorCode> {
+    let request =
+        chain.build_binary_post(&paths::fill_path(paths::CHECKPOINT, get_address(operator_index)), file.into());
+    send_request(request).await.map(drop).map_err(|error| error.code)
+}
+
+#[tokio::test]
+async fn gateway_serves_the_newest_checkpoint_that_the_operator_signed() {
+    let config = GatewayConfig { checkpoint_operators: vec![get_address(2)], ..GatewayConfig::default() };
+    let (mut chain, path) = (ScriptedChain::start_with(config), paths::fill_path(paths::CHECKPOINT, get_address(2)));
+    assert_eq!(chain.get_error_code(&path).await, ErrorCode::NotFound);
+    chain.produce_blocks(1, 0).await;
+    let older_file = sign_checkpoint(&chain, 2);
+    chain.produce_blocks(1, 0).await;
+    let newer_file = sign_checkpoint(&chain, 2);
+    for file in [&older_file, &newer_file, &older_file] {
+        assert_eq!(publish_checkpoint(&chain, 2, file).await, Ok(()));
+    }
+    chain.produce_blocks(1, 0).await;
+    let foreign_file = sign_checkpoint(&chain, 3);
+    assert_eq!(publish_checkpoint(&chain, 2, &foreign_file).await, Err(ErrorCode::InvalidSignature));
+    assert_eq!(publish_checkpoint(&chain, 3, &foreign_file).await, Err(ErrorCode::NotFound));
+    assert_eq!(publish_checkpoint(&chain, 2, b"text").await, Err(ErrorCode::MalformedRequest));
+    chain.restart_gateway().await;
+    assert_eq!(send_request(chain.build_get(&path)).await.unwrap(), newer_file);
+
+    std::fs::write(chain.directory.path().join(format!("checkpoints/{}", get_address(2))), b"damaged").unwrap();
+    chain.restart_gateway().await;
+    assert_eq!(chain.get_error_code(&path).await, ErrorCode::NotFound);
+}

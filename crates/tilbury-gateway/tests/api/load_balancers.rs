@@ -1,0 +1,59 @@
+//! What load balancers and caching proxies rely on.
+
+use std::sync::atomic::Ordering;
+
+use futures_util::SinkExt;
+use tilbury_api::{ErrorCode, Status, SubmitMessage, SubmitReply, paths};
+use tilbury_types::{decode, encode};
+use tokio_tungstenite::tungstenite::Message;
+
+use crate::scripted_chain::{EPOCH_LENGTH, ScriptedChain, get_address, get_lane_stream, send_request};
+use crate::subscriber::{Subscriber, open_socket, receive_bytes};
+use crate::websocket::receive_close_code;
+
+#[tokio::test]
+async fn gateway_that_reaches_no_seat_refuses_submissions_and_keeps_its_subscribers() {
+    let mut chain = ScriptedChain::start();
+    let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
+    let mut stream = open_socket(&chain, paths::SUBMISSION_STREAM).await.unwrap();
+    send_request(chain.build_get(paths::READINESS)).await.unwrap();
+    chain.node.is_seat_reachable.store(false, Ordering::Relaxed);
+
+    assert_eq!(chain.get_error_code(paths::READINESS).await, ErrorCode::NotCaughtUp);
+    assert!(!chain.get_json::<Status>(paths::STATUS).await.is_ready);
+    let transactions = chain.sign_payments(1);
+    let response = chain.build_binary_post(paths::TRANSACTIONS, encode(&transactions)).send().await.unwrap();
+    assert_eq!((response.status().as_u16(), response.headers()["connection"].to_str().unwrap()), (503, "close"));
+    stream.send(Message::binary(encode(&SubmitMessage { request_id: 7, transactions }))).await.unwrap();
+    let reply: SubmitReply = decode(&receive_bytes(&mut stream).await).unwrap();
+    assert_eq!(reply.result.unwrap_err().code, ErrorCode::NotCaughtUp);
+    assert_eq!(receive_close_code(&mut stream).await, 1013);
+    assert_eq!(chain.node.accepted_transactions.lock().len(), 0);
+
+    chain.produce_blocks(1, 1).await;
+    subscriber.verify_through(1).await;
+}
+
+#[tokio::test]
+async fn only_answers_that_never_change_may_be_cached() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(EPOCH_LENGTH, 1).await;
+    let [account, account_proof] =
+        [paths::ACCOUNT, paths::ACCOUNT_PROOF].map(|it| paths::fill_path(it, get_address(1)));
+    let changing = [paths::STATUS, paths::FINALITY_PROOF, &account, &account_proof, "/v1/proofs/catch-up?term=0"];
+    for (expected, paths) in [
+        ("no-store", &changing[..]),
+        ("no-store", &["/v1/blocks/99", "/v1/proofs/handoff/9", "/v1/blocks/x", "/absent", paths::TRANSACTIONS]),
+        ("no-cache", &["/", "/verifier/verifier.wasm"]),
+        ("max-age=3600", &["/v1/blocks/1", "/v1/blocks/1/contents", "/v1/proofs/handoff/1"]),
+    ] {
+        for path in paths {
+            let response = chain.build_get(path).send().await.unwrap();
+            assert_eq!(
+                response.headers().get("cache-control").map(|it| it.to_str().unwrap()),
+                Some(expected),
+                "{path}"
+            );
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Gaps in the receipts: how a gateway reports them, and fills them from another.
+
+use std::num::NonZeroU64;
+
+use axum::routing::get;
+use tilbury_api::{ErrorCode, ExportedBlock, ReceiptPage, Status, StreamRange, paths};
+use tilbury_gateway::GatewayConfig;
+use tilbury_types::{Amount, Height, encode};
+
+use crate::scripted_chain::{ScriptedChain, get_address, get_lane_stream};
+use crate::subscriber::Subscriber;
+
+fn list_missing_ranges(status: &Status) -> Vec<(u64, u64)> {
+    status.missing_receipt_ranges.iter().map(|range| (range.first_height.0, range.last_height.0)).collect()
+}
+
+async fn wait_for_missing_ranges(chain: &ScriptedChain, expected: &[(u64, u64)]) {
+    chain.wait_for_status(|status| list_missing_ranges(status) == expected).await;
+}
+
+async fn fetch_lane_range(chain: &ScriptedChain) -> (u64, u64) {
+    let range: StreamRange =
+        chain.get_json(&format!("{}?address={}&lane=0", paths::STREAM_RANGE, get_address(1))).await;
+    (range.first_sequence, range.last_sequence)
+}
+
+fn configure_sources(addresses: &[&str]) -> GatewayConfig {
+    let receipt_sources = addresses.iter().map(|address| format!("http://{address}")).collect();
+    GatewayConfig { receipt_sources, listen_address: ([127, 0, 0, 1], 0).into(), ..GatewayConfig::default() }
+}
+
+#[tokio::test]
+async fn backlog_that_reaches_a_gap_ends_with_an_error() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(1, 1).await;
+    chain.skip_blocks(2, 1).await;
+    chain.produce_blocks(1, 1).await;
+    let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
+    for expected in ["finality of 4", "receipts 1..=1 at 1 by ancestry", "error pruned"] {
+        assert_eq!(subscriber.verify_message().await, expected);
+    }
+}
+
+#[tokio::test]
+async fn gateway_names_the_heights_and_the_receipts_that_it_lacks() {
+    let mut chain = ScriptedChain::start();
+    chain.skip_blocks(2, 3).await;
+    chain.produce_blocks(2, 3).await;
+    chain.skip_blocks(1, 3).await;
+    chain.produce_blocks(1, 0).await;
+    assert_eq!(fetch_lane_range(&chain).await, (16, 15));
+    chain.produce_blocks(3, 3).await;
+    chain.restart_gateway().await;
+    chain.produce_blocks(1, 0).await;
+    let status: Status = chain.get_json(paths::STATUS).await;
+    assert_eq!((list_missing_ranges(&status), status.first_receipt_height), (vec![(1, 2), (5, 5)], Height(6)));
+    assert_eq!(fetch_lane_range(&chain).await, (16, 24));
+    let build_path = |from| format!("{}?address={}&lane=0&from_sequence={from}", paths::RECEIPT_PROOFS, get_address(1));
+    assert_eq!(chain.get_binary::<ReceiptPage>(&build_path(7)).await.proofs.len(), 2);
+    assert_eq!(chain.get_error_code(&build_path(13)).await, ErrorCode::Pruned);
+}
+
+#[tokio::test]
+async fn gateway_fills_its_gaps_from_sources_that_each_have_a_part() {
+    let (mut newer, mut older, mut importer) = (ScriptedChain::start(), ScriptedChain::start(), ScriptedChain::start());
+    // The blocks of 5,000 payments need two pages each.
+    for (height, payment_count) in (1..).zip([2, 0, 5000, 2, 2, 5000, 2, 2]) {
+        for (chain, is_stored) in
+            [(&mut newer, height > 3), (&mut older, height <= 3), (&mut importer, height % 4 == 1)]
+        {
+            chain.sends_events = is_stored;
+            chain.produce_blocks(1, payment_count).await;
+        }
+    }
+    importer.sends_events = true;
+    importer.config = configure_sources(&[&newer.address, &older.address]);
+    importer.restart_gateway().await;
+    importer.produce_blocks(1, 2).await;
+    wait_for_missing_ranges(&importer, &[]).await;
+
+    importer.config = configure_sources(&[]);
+    importer.restart_gateway().await;
+    importer.produce_blocks(1, 0).await;
+    assert_eq!(fetch_lane_range(&importer).await, (1, 10_012));
+    Subscriber::connect(&importer, get_lane_stream(1), 1).await.verify_through(10_012).await;
+    let id = importer.finalizations[2].0[0].receipts[4999].id;
+    assert_eq!(importer.get_json::<serde_json::Value>(&paths::fill_path(paths::TRANSACTION, id)).await["height"], 3);
+}
+
+#[tokio::test]
+async fn altered_receipts_of_a_source_are_not_stored() {
+    let mut honest = ScriptedChain::start();
+    honest.produce_blocks(3, 2).await;
+    let export_path = format!("{}?from_height=1", paths::RECEIPT_EXPORT);
+    let expected: Vec<ExportedBlock> = honest.get_binary(&export_path).await;
+    let mut altered = expected.clone();
+    altered[0].receipts[1].fee = Amount(0);
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(
+        axum::serve(listener, axum::Router::new().route(paths::RECEIPT_EXPORT, get(encode(&altered)))).into_future(),
+    );
+
+    let mut importer = ScriptedChain::start_with(configure_sources(&[&address, &honest.address]));
+    importer.skip_blocks(3, 2).await;
+    importer.produce_blocks(1, 0).await;
+    wait_for_missing_ranges(&importer, &[]).await;
+    assert_eq!(importer.get_binary::<Vec<ExportedBlock>>(&export_path).await, expected);
+}
+
+#[tokio::test]
+async fn gateway_imports_only_what_it_retains_and_prunes_it_later() {
+    let mut source = ScriptedChain::start();
+    source.produce_blocks(10, 1).await;
+    // Three seconds are four slots.
+    let config = GatewayConfig { receipt_retention_s: NonZeroU64::new(3), ..configure_sources(&[&source.address]) };
+    let mut importer = ScriptedChain::start_with(config);
+    importer.skip_blocks(10, 1).await;
+    importer.produce_blocks(1, 1).await;
+    wait_for_missing_ranges(&importer, &[(1, 6)]).await;
+    let imported_directory = importer.directory.path().join("receipts/000000000007.imported");
+    assert!(imported_directory.exists());
+    importer.produce_blocks(5, 1).await;
+    wait_for_missing_ranges(&importer, &[(1, 11)]).await;
+    importer.wait_for_status(|_| !imported_directory.exists()).await;
+}

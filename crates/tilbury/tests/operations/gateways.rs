@@ -1,0 +1,58 @@
+//! Gateways that lose their peers, or that join a chain whose old blocks are pruned.
+
+use serde_json::Value;
+
+use crate::network::{Network, SHORT_RETENTION, select_ports};
+use crate::node::{GATEWAY_CONFIG, Node, parse_file_number, send_request};
+use crate::workspace::{Workspace, wait_until};
+
+fn fetch_json(node: &Node, path: &str) -> Value {
+    let response = send_request(&format!("{}{path}", node.get_gateway_url()), None);
+    response.map_or(Value::Null, |(_, body)| serde_json::from_slice(&body).unwrap())
+}
+
+#[test]
+fn gateway_without_peers_is_not_ready_and_refuses_submissions() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let submission_url = format!("{}/v1/transactions", network.gateway.get_gateway_url());
+    let wait_for_status_code = |gateway: &Node, expected: u16| {
+        wait_until(&format!("/ready answers {expected}"), || gateway.fetch_admin_page("/ready").unwrap().0 == expected);
+        let body = br#"{"transactions": []}"#.to_vec();
+        assert_eq!(send_request(&submission_url, Some(body)).unwrap().0 == 503, expected == 503);
+    };
+    network.validators.iter_mut().for_each(Node::kill_process);
+    wait_for_status_code(&network.gateway, 503);
+    network.validators.iter_mut().for_each(Node::start_process);
+    network.gateway.wait_for_blocks(2);
+    wait_for_status_code(&network.gateway, 200);
+}
+
+#[test]
+fn gateway_that_starts_from_a_snapshot_imports_the_earlier_receipts() {
+    let workspace = Workspace::create();
+    let network = Network::start_traced(&workspace, "", SHORT_RETENTION);
+    let payment = network.pay_merchant("1");
+    let list_segments = |node: &Node| node.list_data_files("blocks", "log");
+    let nodes = || network.validators.iter().chain([&network.gateway]);
+    let last_number = nodes().map(|node| parse_file_number(list_segments(node).last().unwrap())).max().unwrap();
+    wait_until("the payment's block is pruned", || {
+        nodes().all(|node| parse_file_number(&list_segments(node)[0]) > last_number)
+    });
+
+    let mut newcomer = Node::create(&workspace, "newcomer", GATEWAY_CONFIG, select_ports(&network.port_lease, 6));
+    newcomer.generate_key("network", "network.key");
+    newcomer.start_process();
+    newcomer.wait_for_blocks(2);
+    let path = format!("/v1/transactions/{}", payment["id"].as_str().unwrap());
+    wait_until("the gateway reports its gap", || {
+        fetch_json(&newcomer, "/v1/status")["missing_receipt_ranges"][0]["first_height"] == 1
+    });
+    assert_eq!(fetch_json(&newcomer, &path)["state"], "unknown");
+
+    newcomer.stop_process();
+    newcomer.set_config(&format!("gateway.receipt_sources = ['{}']", network.gateway.get_gateway_url()));
+    newcomer.start_process();
+    wait_until("the gateway has the receipt", || fetch_json(&newcomer, &path)["state"] == "final");
+    wait_until("the gap is closed", || fetch_json(&newcomer, "/v1/status")["first_receipt_height"] == 1);
+}
