@@ -1,0 +1,172 @@
+//! The state machine, which routes inputs to the server and to the running sync.
+
+use tilbury_types::{Header, Height, NetworkKey, Time, decode};
+
+use crate::download::{Event, Run, Session};
+use crate::interface::{SyncConfig, SyncEffect, SyncInput};
+use crate::jobs::Outcome;
+use crate::protocol::SyncMessage;
+use crate::server::Server;
+use crate::trust::Trust;
+
+/// Time between the syncs that a node starts by itself.
+const RETRY_INTERVAL_US: u64 = 250_000;
+
+/// Downloads the finalized chain from peers, and serves it to them.
+///
+/// Consensus asks for a sync with [`SyncInput::Start`]. A node that cannot run consensus yet, because it lacks a ledger
+/// or has not reached its trusted block, syncs by itself.
+#[derive(Debug)]
+pub struct ChainSync {
+    session: Session,
+    server: Server,
+    /// Whether the node started as [`Trust::Expired`]. Only a restart with a trusted block changes that.
+    is_expired: bool,
+    run: Option<Run>,
+    /// The peers and the target of a [`SyncInput::Start`] that waits for the end of `run`.
+    waiting_start: Option<(Vec<NetworkKey>, Height)>,
+    /// Whether `run` answers a [`SyncInput::Start`].
+    is_run_requested: bool,
+    next_retry_us: u64,
+}
+
+impl ChainSync {
+    /// Creates the sync of a node whose ledger is at the final header `finalized`.
+    pub fn new(config: SyncConfig, finalized: &Header, time: Time) -> Self {
+        let trust = Trust::assess_state(&config.parameters, finalized, config.trusted_block, time.slot_clock_ms);
+        Self {
+            session: Session::new(config, finalized.clone(), time),
+            server: Server::default(),
+            is_expired: trust == Trust::Expired,
+            run: None,
+            waiting_start: None,
+            is_run_requested: false,
+            next_retry_us: 0,
+        }
+    }
+
+    /// Creates the sync of a node that has no ledger. It ends with one [`crate::Import::Snapshot`] at or above
+    /// `min_snapshot_height`. `finalized` is the block log's highest final header.
+    pub fn without_ledger(config: SyncConfig, finalized: &Header, min_snapshot_height: Height, time: Time) -> Self {
+        let mut sync = Self::new(config, finalized, time);
+        sync.session.min_snapshot_height = Some(min_snapshot_height);
+        sync
+    }
+
+    /// Returns the node's trust as of the latest input.
+    pub fn get_trust(&self) -> Trust {
+        if self.is_expired { Trust::Expired } else { self.session.assess_trust() }
+    }
+
+    /// Returns whether consensus may hear peers. Without their statuses it is not caught up, and so signs nothing.
+    pub fn is_consensus_allowed(&self) -> bool {
+        self.get_trust().allows_participation()
+    }
+
+    /// Returns whether the node cannot catch up until its operator names a recent [`SyncConfig::trusted_block`].
+    pub fn needs_trusted_block(&self) -> bool {
+        self.is_expired || self.session.is_beyond_trust
+    }
+
+    /// Returns the [`Time::monotonic_us`] at which to submit [`SyncInput::Timer`].
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        self.session.deadline_us
+    }
+
+    /// Applies `input` and returns the effects, in order.
+    pub fn handle(&mut self, time: Time, input: SyncInput) -> Vec<SyncEffect> {
+        self.session.time = time;
+        let event = self.apply_input(input);
+        if let Some((run, event)) = self.run.as_mut().zip(event) {
+            run.handle_event(&mut self.session, event);
+        }
+        self.server.start_jobs(|job| self.session.start_job(job));
+        while self.advance_run() {}
+        std::mem::take(&mut self.session.effects)
+    }
+
+    fn apply_input(&mut self, input: SyncInput) -> Option<Event> {
+        let session = &mut self.session;
+        match input {
+            SyncInput::Timer => {}
+            SyncInput::PeerConnected(peer) if session.connected_peers.contains(&peer) => {}
+            SyncInput::PeerConnected(peer) => session.connected_peers.push(peer),
+            SyncInput::PeerDisconnected(peer) => {
+                session.connected_peers.retain(|other| *other != peer);
+                session.requests.abandon_peer(peer, "the peer has disconnected");
+                self.server.remove_peer(peer);
+            }
+            SyncInput::Start { peers, target_height } => self.waiting_start = Some((peers, target_height)),
+            SyncInput::Received(peer, payload) => self.receive_payload(peer, &payload),
+            SyncInput::Done(id, result) => match result.0 {
+                Outcome::Served(messages) => {
+                    self.server.complete_job(id);
+                    session.effects.extend(messages.into_iter().map(SyncEffect::Send));
+                }
+                Outcome::Checked(result) => return session.complete_check(id, result),
+                Outcome::Written(written) => return session.complete_write(id, written),
+            },
+            SyncInput::Finalized(header) if header.height > session.finalized.height => {
+                (session.finalized, session.is_beyond_trust) = (*header, false);
+            }
+            SyncInput::Finalized(_) => {}
+            SyncInput::Imported => session.is_importing = false,
+        }
+        None
+    }
+
+    fn receive_payload(&mut self, peer: NetworkKey, payload: &[u8]) {
+        match decode(payload) {
+            Ok(SyncMessage::Request { id, request }) if self.is_consensus_allowed() => {
+                self.server.add_request(peer, id, request);
+            }
+            Ok(SyncMessage::Request { id, .. }) => {
+                self.session.effects.push(SyncEffect::Send(SyncMessage::Unavailable { id }.to_outbound(peer)));
+            }
+            Ok(message) => self.session.receive_message(peer, message),
+            Err(error) => tracing::debug!(%peer, %error, "dropping a malformed sync message"),
+        }
+    }
+
+    /// Does the work that is due. Returns whether more may have become due.
+    fn advance_run(&mut self) -> bool {
+        self.session.deadline_us = None;
+        let Some(run) = &mut self.run else { return self.start_run() };
+        if run.advance(&mut self.session) {
+            let failed_peers = self.run.take().map(|run| run.finish(&mut self.session)).unwrap_or_default();
+            self.session.effects.extend(self.is_run_requested.then_some(SyncEffect::Finished { failed_peers }));
+            self.next_retry_us = self.session.time.monotonic_us + RETRY_INTERVAL_US;
+            return true;
+        }
+        self.session.send_requests();
+        let Some(target) = self.session.requests.take_loss() else { return false };
+        run.handle_event(&mut self.session, Event::Loss(target));
+        true
+    }
+
+    /// Returns whether it has started a sync.
+    fn start_run(&mut self) -> bool {
+        let trust = self.get_trust();
+        let session = &mut self.session;
+        self.is_run_requested = self.waiting_start.is_some();
+        let (claimants, target_height) = match self.waiting_start.take() {
+            Some((peers, target_height)) if self.is_expired || target_height > session.get_height_limit() => {
+                session.is_beyond_trust = true;
+                let failed_peers = peers.into_iter().take(1).collect();
+                session.effects.push(SyncEffect::Finished { failed_peers });
+                return true;
+            }
+            Some(start) => start,
+            None => {
+                let target_height = trust.get_anchor().map(|block| block.height).or(session.min_snapshot_height);
+                let is_possible = !self.is_expired && !session.connected_peers.is_empty();
+                match target_height {
+                    Some(height) if is_possible && session.wait_until(self.next_retry_us) => (Vec::new(), height),
+                    _ => return false,
+                }
+            }
+        };
+        self.run = Some(Run::start(session, claimants, target_height));
+        true
+    }
+}

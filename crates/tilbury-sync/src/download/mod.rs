@@ -1,0 +1,13 @@
+//! One sync, as a sequence of stages.
+
+mod blocks;
+mod bodies;
+mod plan;
+mod run;
+mod session;
+mod snapshot;
+mod survey;
+mod transfer;
+
+pub(crate) use self::run::Run;
+pub(crate) use self::session::{Event, Session};

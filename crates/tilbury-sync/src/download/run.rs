@@ -1,0 +1,141 @@
+//! The order of a sync's stages.
+
+use std::collections::VecDeque;
+
+use tilbury_types::{Height, NetworkKey};
+
+use super::blocks::BlockDownload;
+use super::plan::{Plan, SNAPSHOT_COST};
+use super::session::{Ending, Event, Session};
+use super::snapshot::SnapshotDownload;
+use super::survey::Survey;
+use crate::jobs::Write;
+
+/// Maximum number of peers that one stage asks for blocks or headers.
+const MAX_SOURCE_COUNT: usize = 12;
+
+#[derive(Debug)]
+enum Stage {
+    Survey(Survey),
+    Snapshot(SnapshotDownload),
+    Blocks(Box<BlockDownload>),
+}
+
+#[derive(Debug)]
+pub(crate) struct Run {
+    /// The peers that claim to be ahead, in order of preference.
+    claimants: Vec<NetworkKey>,
+    target_height: Height,
+    start_height: Height,
+    /// The plans that have not been tried. `None` before the survey has ended.
+    plans: Option<VecDeque<Plan>>,
+    stage: Stage,
+}
+
+impl Run {
+    pub(crate) fn start(session: &mut Session, claimants: Vec<NetworkKey>, target_height: Height) -> Self {
+        let (start_height, start_slot) = (session.finalized.height, session.finalized.slot);
+        // The clock, unlike a peer's claim, cannot understate the distance.
+        let slot_count = session.config.parameters.get_slot(session.time.slot_clock_ms).0.saturating_sub(start_slot.0);
+        let stage = if claimants.is_empty() || slot_count > 2 * SNAPSHOT_COST {
+            Stage::Survey(Survey::start(session, &claimants))
+        } else {
+            let sources = select_sources(session, claimants.iter().copied());
+            Stage::Blocks(Box::new(BlockDownload::start(session, sources)))
+        };
+        Self { claimants, target_height, start_height, plans: None, stage }
+    }
+
+    pub(crate) fn handle_event(&mut self, session: &mut Session, event: Event) {
+        match &mut self.stage {
+            Stage::Survey(survey) => survey.handle_event(event),
+            Stage::Snapshot(download) => download.handle_event(session, event),
+            Stage::Blocks(download) => download.handle_event(session, event),
+        }
+    }
+
+    /// Returns whether the sync is over.
+    pub(crate) fn advance(&mut self, session: &mut Session) -> bool {
+        loop {
+            let next_stage = match &mut self.stage {
+                Stage::Survey(survey) => {
+                    let Some(plans) = survey.advance(session) else { return false };
+                    self.plans = Some(plans.into());
+                    self.start_next_plan(session)
+                }
+                Stage::Snapshot(download) => {
+                    let Some(ending) = download.advance(session) else { return false };
+                    let peer = download.get_peer();
+                    self.follow_snapshot(session, peer, ending)
+                }
+                Stage::Blocks(download) => match download.advance(session, self.target_height) {
+                    None => return false,
+                    Some(Ending::Abandoned) if session.finalized.height == self.start_height => match self.plans {
+                        None => Some(Stage::Survey(Survey::start(session, &self.claimants))),
+                        Some(_) => self.start_next_plan(session),
+                    },
+                    Some(_) => None,
+                },
+            };
+            match next_stage {
+                Some(stage) => self.stage = stage,
+                None => return true,
+            }
+        }
+    }
+
+    fn follow_snapshot(&mut self, session: &mut Session, peer: NetworkKey, ending: Ending) -> Option<Stage> {
+        let sources = self.select_sources(session, peer);
+        session.change_stage(Vec::new());
+        session.queue_write(Write::DiscardSnapshot);
+        let plans = self.plans.get_or_insert_default();
+        match ending {
+            Ending::Complete if session.min_snapshot_height.is_some() => return None,
+            Ending::Complete => return Some(Stage::Blocks(Box::new(BlockDownload::start(session, sources)))),
+            Ending::Overtaken(faster_peer) => plans.make_contiguous().sort_by_key(|plan| plan.peer != faster_peer),
+            Ending::Abandoned => {}
+        }
+        session.requests.fail_peer(peer, &"its snapshot is unavailable, invalid or much slower than another peer's");
+        self.start_next_plan(session)
+    }
+
+    fn start_next_plan(&mut self, session: &mut Session) -> Option<Stage> {
+        let plans = self.plans.as_mut()?;
+        plans.retain(|plan| !session.requests.has_failed(&plan.peer));
+        let plan = plans.pop_front()?;
+        let alternatives = plans.iter().filter_map(|plan| Some((plan.peer, plan.snapshot_height?))).collect();
+        let sources = self.select_sources(session, plan.peer);
+        Some(match plan.snapshot_height {
+            Some(height) => {
+                Stage::Snapshot(SnapshotDownload::start(session, (plan.peer, height), alternatives, sources))
+            }
+            None => Stage::Blocks(Box::new(BlockDownload::start(session, sources))),
+        })
+    }
+
+    fn select_sources(&self, session: &Session, first_peer: NetworkKey) -> Vec<NetworkKey> {
+        select_sources(session, [first_peer].into_iter().chain(self.plans.iter().flatten().map(|plan| plan.peer)))
+    }
+
+    /// Ends the sync, and returns the peers that did not serve what they claimed.
+    pub(crate) fn finish(self, session: &mut Session) -> Vec<NetworkKey> {
+        session.change_stage(Vec::new());
+        let mut failed_peers = session.requests.reset();
+        if session.finalized.height == self.start_height {
+            failed_peers.extend(self.claimants);
+        }
+        session.connected_peers.sort_by_key(|peer| failed_peers.contains(peer));
+        failed_peers.into_iter().collect()
+    }
+}
+
+/// Returns `preferred_peers` followed by other connected peers, so that no claimant is ever the only source.
+fn select_sources(session: &Session, preferred_peers: impl Iterator<Item = NetworkKey>) -> Vec<NetworkKey> {
+    let mut sources = Vec::with_capacity(MAX_SOURCE_COUNT);
+    for peer in preferred_peers.chain(session.connected_peers.iter().copied()) {
+        if sources.len() < MAX_SOURCE_COUNT && !sources.contains(&peer) && !session.requests.has_failed(&peer) {
+            sources.push(peer);
+        }
+    }
+    sources
+}

@@ -1,0 +1,162 @@
+//! What the stages of a sync share: the node's state, the requests and the jobs.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tilbury_types::{Header, Height, NetworkKey, Time};
+
+use crate::interface::{Import, SyncConfig, SyncEffect};
+use crate::jobs::{InvalidResponse, SyncJob, SyncJobId, Task, Write, Written};
+use crate::protocol::SyncMessage;
+use crate::query::{Query, Response};
+use crate::requests::{Answer, Requests, Target};
+use crate::trust::Trust;
+
+/// What a stage reacts to. A stage receives no event that an earlier stage caused.
+#[derive(Debug)]
+pub(crate) enum Event {
+    Response(Query, NetworkKey, Response),
+    Loss(Target),
+    Written(Written),
+}
+
+/// How a stage ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Ending {
+    Complete,
+    Abandoned,
+    /// The snapshot is abandoned for that of a faster peer.
+    Overtaken(NetworkKey),
+}
+
+#[derive(Debug)]
+pub(crate) struct Session {
+    pub(crate) config: SyncConfig,
+    pub(crate) time: Time,
+    pub(crate) finalized: Header,
+    /// For a node without a ledger: the lowest height of a snapshot that it can start from.
+    pub(crate) min_snapshot_height: Option<Height>,
+    /// Those that have failed a sync come last.
+    pub(crate) connected_peers: Vec<NetworkKey>,
+    pub(crate) requests: Requests,
+    pub(crate) is_importing: bool,
+    /// Whether peers show a chain that [`Trust::get_height_limit`] forbids.
+    pub(crate) is_beyond_trust: bool,
+    pub(crate) effects: Vec<SyncEffect>,
+    /// The earliest time at which a stage or the requests have work.
+    pub(crate) deadline_us: Option<u64>,
+    last_job_id: SyncJobId,
+    /// The query and the sender of each response that a job checks.
+    checks: BTreeMap<SyncJobId, (u64, NetworkKey)>,
+    waiting_writes: VecDeque<Write>,
+    running_write: Option<SyncJobId>,
+    /// Writes up to this one belong to an earlier stage.
+    last_cancelled_id: SyncJobId,
+}
+
+impl Session {
+    pub(crate) fn new(config: SyncConfig, finalized: Header, time: Time) -> Self {
+        Self {
+            config,
+            time,
+            finalized,
+            min_snapshot_height: None,
+            connected_peers: Vec::new(),
+            requests: Requests::new(time.slot_clock_ms << 16),
+            is_importing: false,
+            is_beyond_trust: false,
+            effects: Vec::new(),
+            deadline_us: None,
+            last_job_id: SyncJobId::default(),
+            checks: BTreeMap::new(),
+            waiting_writes: VecDeque::new(),
+            running_write: None,
+            last_cancelled_id: SyncJobId::default(),
+        }
+    }
+
+    /// A node that started on a current genesis has seen the chain stay there, so it is never [`Trust::Expired`].
+    pub(crate) fn assess_trust(&self) -> Trust {
+        let SyncConfig { parameters, trusted_block, .. } = &self.config;
+        match Trust::assess_state(parameters, &self.finalized, *trusted_block, self.time.slot_clock_ms) {
+            Trust::Expired => Trust::Stale,
+            trust => trust,
+        }
+    }
+
+    pub(crate) fn get_height_limit(&self) -> Height {
+        self.assess_trust().get_height_limit(&self.config.parameters, self.finalized.height)
+    }
+
+    /// Returns whether `time_us` has come, and otherwise makes it a deadline.
+    pub(crate) fn wait_until(&mut self, time_us: u64) -> bool {
+        let is_due = time_us <= self.time.monotonic_us;
+        if !is_due {
+            self.deadline_us = Some(self.deadline_us.map_or(time_us, |deadline_us| deadline_us.min(time_us)));
+        }
+        is_due
+    }
+
+    pub(crate) fn start_job(&mut self, job: SyncJob) -> SyncJobId {
+        self.last_job_id.0 += 1;
+        self.effects.push(SyncEffect::Run(self.last_job_id, job));
+        self.last_job_id
+    }
+
+    pub(super) fn start_import(&mut self, import: Import) {
+        assert!(!std::mem::replace(&mut self.is_importing, true), "an import is outstanding");
+        self.effects.push(SyncEffect::Import(import));
+    }
+
+    pub(crate) fn receive_message(&mut self, peer: NetworkKey, message: SyncMessage) {
+        let answer = self.requests.receive_message(self.time.monotonic_us, peer, message);
+        if let Some(Answer { query_id, query, fragments }) = answer {
+            let id = self.start_job(SyncJob(Task::Check { query, fragments }));
+            self.checks.insert(id, (query_id, peer));
+        }
+    }
+
+    pub(crate) fn complete_check(
+        &mut self,
+        id: SyncJobId,
+        result: Result<Response, Box<InvalidResponse>>,
+    ) -> Option<Event> {
+        let (query_id, peer) = self.checks.remove(&id)?;
+        let response = result.map_err(|reason| self.requests.reject_response(query_id, peer, &reason)).ok()?;
+        Some(Event::Response(self.requests.accept_response(query_id)?, peer, response))
+    }
+
+    /// Writes run one at a time, in order.
+    pub(super) fn queue_write(&mut self, write: Write) {
+        self.waiting_writes.push_back(write);
+        self.start_write();
+    }
+
+    fn start_write(&mut self) {
+        if self.running_write.is_none()
+            && let Some(write) = self.waiting_writes.pop_front()
+        {
+            self.running_write = Some(self.start_job(SyncJob(Task::Write(write))));
+        }
+    }
+
+    pub(crate) fn complete_write(&mut self, id: SyncJobId, written: Written) -> Option<Event> {
+        self.running_write.take_if(|running_id| *running_id == id)?;
+        self.start_write();
+        (id > self.last_cancelled_id).then_some(Event::Written(written))
+    }
+
+    /// Cancels the work of the current stage, and names the sources of the next.
+    pub(super) fn change_stage(&mut self, sources: Vec<NetworkKey>) {
+        self.requests.replace_sources(sources);
+        self.waiting_writes.retain(|write| matches!(write, Write::DiscardSnapshot));
+        self.last_cancelled_id = self.last_job_id;
+    }
+
+    pub(crate) fn send_requests(&mut self) {
+        let mut messages = Vec::new();
+        if let Some(time_us) = self.requests.send_requests(self.time.monotonic_us, &mut messages) {
+            self.wait_until(time_us);
+        }
+        self.effects.extend(messages.into_iter().map(SyncEffect::Send));
+    }
+}

@@ -1,0 +1,103 @@
+//! Asks every peer what it retains, until a good plan is known.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tilbury_types::{Height, NetworkKey};
+
+use super::plan::{Needs, Plan, rank_plans};
+use super::session::{Event, Session};
+use crate::protocol::Inventory;
+use crate::query::{Query, Response};
+use crate::requests::{HEDGE_DELAY_US, Target};
+
+/// Time for further peers to connect and answer, before a node skips blocks that it wants to execute.
+const PEER_CONNECTION_TIME_US: u64 = 2_000_000;
+/// Number of blocks by which a snapshot must lead. Consensus obtains nearer blocks itself, and loses no receipt.
+const MIN_SNAPSHOT_LEAD: u64 = 4;
+
+#[derive(Debug)]
+pub(super) struct Survey {
+    start_us: u64,
+    /// The peers that were asked, in order of preference.
+    peers: Vec<NetworkKey>,
+    awaited_peers: BTreeSet<NetworkKey>,
+    inventories: BTreeMap<NetworkKey, Inventory>,
+}
+
+/// Returns the lowest height of a snapshot that would help the node.
+pub(super) fn get_min_snapshot_height(session: &Session) -> Height {
+    session.min_snapshot_height.unwrap_or(Height(session.finalized.height.0 + MIN_SNAPSHOT_LEAD))
+}
+
+impl Survey {
+    pub(super) fn start(session: &mut Session, preferred_peers: &[NetworkKey]) -> Self {
+        session.change_stage(Vec::new());
+        let mut survey = Self {
+            start_us: session.time.monotonic_us,
+            peers: Vec::new(),
+            awaited_peers: BTreeSet::new(),
+            inventories: BTreeMap::new(),
+        };
+        survey.ask_peers(session, preferred_peers);
+        survey
+    }
+
+    fn ask_peers(&mut self, session: &mut Session, peers: &[NetworkKey]) {
+        for peer in peers {
+            if !self.peers.contains(peer) && !session.requests.has_failed(peer) {
+                self.peers.push(*peer);
+                self.awaited_peers.insert(*peer);
+                session.requests.add_query(Query::Inventory, Target::Peer(*peer));
+            }
+        }
+    }
+
+    pub(super) fn handle_event(&mut self, event: Event) {
+        if let Event::Response(_, peer, _) | Event::Loss(Target::Peer(peer)) = &event {
+            self.awaited_peers.remove(peer);
+        }
+        if let Event::Response(_, peer, Response::Inventory(inventory)) = event {
+            self.inventories.insert(peer, inventory);
+        }
+    }
+
+    /// Returns the plans, the best first, once the survey is over.
+    pub(super) fn advance(&mut self, session: &mut Session) -> Option<Vec<Plan>> {
+        let is_open = !session.wait_until(self.start_us + PEER_CONNECTION_TIME_US);
+        if is_open {
+            self.ask_peers(session, &session.connected_peers.clone());
+        }
+        let is_complete = self.awaited_peers.is_empty();
+        if !is_complete && !session.wait_until(self.start_us + HEDGE_DELAY_US) {
+            return None;
+        }
+        let (needs, limit) = (describe_needs(session), session.get_height_limit());
+        let answers = self.peers.iter().filter_map(|peer| Some((*peer, self.inventories.get(peer)?.clone())));
+        let (trusted, untrusted): (Vec<_>, Vec<_>) = answers.partition(|(_, it)| it.finalized_height <= limit);
+        let plans = rank_plans(&needs, &trusted);
+        if !plans.first().map_or(is_complete, |plan| plan.skipped_count == 0 || !is_open) {
+            return None;
+        }
+        session.is_beyond_trust = plans.is_empty() && !untrusted.is_empty();
+        if plans.is_empty() && needs.max_snapshot_height < needs.min_snapshot_height && session.config.is_archive {
+            let lacks_block = |inventory: &Inventory| inventory.first_height > session.finalized.height.next();
+            if self.inventories.values().any(lacks_block) {
+                tracing::warn!("the peers lack the next block, and a snapshot would delete this archive's blocks");
+            }
+        }
+        Some(plans)
+    }
+}
+
+fn describe_needs(session: &Session) -> Needs {
+    let config = &session.config;
+    let ledger_height = session.min_snapshot_height.is_none().then_some(session.finalized.height);
+    let keeps_blocks = config.is_archive && ledger_height > Some(Height(0));
+    let replay_window_ms = if config.is_archive { u64::MAX } else { config.replay_window_ms };
+    Needs {
+        ledger_height,
+        min_snapshot_height: get_min_snapshot_height(session),
+        max_snapshot_height: if keeps_blocks { Height(0) } else { session.get_height_limit() },
+        replay_block_count: replay_window_ms / config.parameters.slot_duration_ms,
+    }
+}

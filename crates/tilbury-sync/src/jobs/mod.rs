@@ -1,0 +1,119 @@
+//! The work that needs a disk or much CPU time.
+
+mod chain_checks;
+mod history_check;
+mod response_check;
+mod serve;
+
+use tilbury_ledger::{Ledger, SnapshotError};
+use tilbury_storage::TermRecord;
+use tilbury_types::{ChainParameters, Header, NetworkKey, Outbound, Term};
+
+pub(crate) use self::chain_checks::InvalidResponse;
+use self::chain_checks::{CheckError, Checker};
+use crate::protocol::{Request, SyncMessage};
+use crate::query::{Query, Response};
+use crate::store::{StoreResult, SyncStore};
+use crate::verifier::ProofVerifier;
+
+/// Identifies an outstanding [`SyncJob`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SyncJobId(pub u64);
+
+/// A piece of work for [`SyncJob::run`].
+#[derive(Debug)]
+pub struct SyncJob(pub(crate) Task);
+
+/// What a [`SyncJob`] produced.
+#[derive(Debug)]
+pub struct SyncJobResult(pub(crate) Outcome);
+
+#[derive(Debug)]
+pub(crate) enum Task {
+    Serve { peer: NetworkKey, id: u64, request: Request },
+    Check { query: Query, fragments: Vec<Vec<u8>> },
+    Write(Write),
+}
+
+/// See the methods of [`SyncStore`] with the same names.
+#[derive(Debug)]
+pub(crate) enum Write {
+    AppendHistory { headers: Vec<Header>, terms: Vec<(Term, TermRecord)> },
+    BeginSnapshot(Box<Header>),
+    AppendSnapshot(Vec<u8>),
+    FinishSnapshot,
+    DiscardSnapshot,
+}
+
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    Served(Vec<Outbound>),
+    Checked(Result<Response, Box<InvalidResponse>>),
+    Written(Written),
+}
+
+#[derive(Debug)]
+pub(crate) enum Written {
+    /// The extent of the store after [`Write::AppendHistory`].
+    History {
+        header_count: u64,
+        root_count: u64,
+    },
+    Chunk,
+    Snapshot(Box<Ledger>),
+    InvalidSnapshot(SnapshotError),
+    Nothing,
+}
+
+impl SyncJob {
+    /// Does the work. It blocks on `store`.
+    ///
+    /// # Errors
+    /// Returns the failure of `store`, after which the node must stop. A failed read for a peer is only logged.
+    pub fn run(
+        self,
+        parameters: &ChainParameters,
+        store: &dyn SyncStore,
+        verifier: &dyn ProofVerifier,
+    ) -> StoreResult<SyncJobResult> {
+        Ok(SyncJobResult(match self.0 {
+            Task::Serve { peer, id, request } => {
+                let response = serve::read_response(store, request).unwrap_or_else(|error| {
+                    tracing::error!(%error, ?request, "cannot read the data that a peer requested");
+                    None
+                });
+                let messages = SyncMessage::split_response(id, response.as_deref());
+                Outcome::Served(messages.iter().map(|message| message.to_outbound(peer)).collect())
+            }
+            Task::Check { query, fragments } => {
+                let checker = Checker { parameters, store, verifier };
+                Outcome::Checked(match response_check::check_response(&checker, &query, fragments.concat()) {
+                    Ok(response) => Ok(response),
+                    Err(CheckError::Invalid(reason)) => Err(reason),
+                    Err(CheckError::Storage(error)) => return Err(error),
+                })
+            }
+            Task::Write(write) => Outcome::Written(run_write(store, write)?),
+        }))
+    }
+}
+
+fn run_write(store: &dyn SyncStore, write: Write) -> StoreResult<Written> {
+    Ok(match write {
+        Write::AppendHistory { headers, terms } => {
+            store.append_history(&headers, &terms)?;
+            Written::History { header_count: store.get_header_count(), root_count: store.get_root_count() }
+        }
+        Write::BeginSnapshot(trusted) => store.begin_snapshot(&trusted).map(|()| Written::Nothing)?,
+        Write::AppendSnapshot(bytes) => {
+            store.append_snapshot(bytes)?.map_or_else(Written::InvalidSnapshot, |()| Written::Chunk)
+        }
+        Write::FinishSnapshot => {
+            store.finish_snapshot()?.map_or_else(Written::InvalidSnapshot, |ledger| Written::Snapshot(Box::new(ledger)))
+        }
+        Write::DiscardSnapshot => {
+            store.discard_snapshot();
+            Written::Nothing
+        }
+    })
+}

@@ -1,0 +1,79 @@
+//! Decodes a response and checks it against its query.
+
+use std::sync::Arc;
+
+use tilbury_types::{Batch, BlockId, Hash, Header};
+
+use super::chain_checks::{CheckResult, Checker, InvalidResponse, check_connection, check_count, decode_response};
+use super::history_check::check_history;
+use crate::protocol::{
+    BatchPage, BlockRange, Inventory, MAX_RANGE_LENGTH, MAX_SNAPSHOT_COUNT, MIN_BATCH_PAGE_SIZE, SnapshotOffer,
+};
+use crate::query::{Query, Response};
+
+pub(super) fn check_response(checker: &Checker, query: &Query, bytes: Vec<u8>) -> CheckResult<Response> {
+    match query {
+        Query::Inventory => {
+            let inventory: Inventory = decode_response(&bytes)?;
+            let count = inventory.snapshot_heights.len();
+            check_count("snapshots", count, count <= MAX_SNAPSHOT_COUNT)?;
+            Ok(Response::Inventory(inventory))
+        }
+        Query::Range { parent, anchor, .. } => check_range(checker, parent, *anchor, decode_response(&bytes)?),
+        Query::Block(header) => {
+            let BatchPage { block, batches } = decode_response(&bytes)?;
+            let block = block.filter(|block| block.header == **header).ok_or(InvalidResponse::WrongItem("block"))?;
+            block.check_structure()?;
+            let batches = check_batches(checker, &block.body.batch_digests, batches)?;
+            Ok(Response::Batches { block: Some(Box::new(block)), batches })
+        }
+        Query::Batches { digests, .. } => {
+            let page: BatchPage = decode_response(&bytes)?;
+            Ok(Response::Batches { block: None, batches: check_batches(checker, digests, page.batches)? })
+        }
+        Query::Offer(height) => {
+            let offer: SnapshotOffer = decode_response(&bytes)?;
+            if offer.proof.get_proven_header().height != *height {
+                return Err(InvalidResponse::WrongItem("snapshot").into());
+            }
+            Ok(Response::Offer(Box::new(offer)))
+        }
+        Query::History(query) => check_history(checker, query, decode_response(&bytes)?),
+        Query::Chunk { size, .. } => {
+            check_count("bytes", bytes.len(), bytes.len() == *size)?;
+            Ok(Response::Chunk(bytes))
+        }
+    }
+}
+
+fn check_range(
+    checker: &Checker,
+    parent: &Header,
+    anchor: Option<BlockId>,
+    BlockRange { headers, proof, anchor_link }: BlockRange,
+) -> CheckResult<Response> {
+    check_count("headers", headers.len(), (1..=MAX_RANGE_LENGTH).contains(&(headers.len() as u64)))?;
+    checker.check_continuation(parent, &headers)?;
+    if headers.last() != Some(proof.get_proven_header()) {
+        return Err(InvalidResponse::Unconnected(proof.get_proven_header().compute_id()).into());
+    }
+    anchor.into_iter().try_for_each(|anchor| check_connection(&headers, anchor, anchor_link.as_ref()))?;
+    let term = checker.read_term_root(checker.parameters.get_open_term(parent.height))?;
+    checker.verifier.verify_proofs(&term, &[], Some(&proof))?;
+    Ok(Response::Range { headers, proof: Arc::new(proof) })
+}
+
+/// Decodes `encodings`, a prefix of the batches with `digests`. A peer cannot slow a download with small pages.
+fn check_batches(checker: &Checker, digests: &[Hash], encodings: Vec<Vec<u8>>) -> CheckResult<Vec<Arc<Batch>>> {
+    let (count, size) = (encodings.len(), encodings.iter().map(Vec::len).sum::<usize>());
+    check_count("batches", count, count == digests.len() || (count < digests.len() && size >= MIN_BATCH_PAGE_SIZE))?;
+    let chain_id = checker.verifier.get_chain_id();
+    let decode_batch = |(bytes, digest): (Vec<u8>, &Hash)| {
+        let batch = Batch::decode(&chain_id, bytes)?;
+        if batch.get_digest() != *digest {
+            return Err(InvalidResponse::WrongItem("batch").into());
+        }
+        Ok(Arc::new(batch))
+    };
+    encodings.into_iter().zip(digests).map(decode_batch).collect()
+}

@@ -1,0 +1,110 @@
+//! Reads the response to a peer's request. Every function returns `None` if the store lacks a part of it.
+
+use tilbury_types::{Header, Height, MAX_BATCH_SIZE, Slot, Term, encode};
+
+use crate::protocol::{
+    BatchPage, BlockRange, HISTORY_PAGE_LENGTH, HistoryPage, Inventory, Link, MAX_HANDOFF_COUNT, MAX_RANGE_LENGTH,
+    MAX_SIGNATURE_COUNT, MAX_SNAPSHOT_COUNT, MIN_BATCH_PAGE_SIZE, Request, SnapshotOffer,
+};
+use crate::store::{StoreResult, SyncStore};
+
+/// Unwraps an option, or returns `Ok(None)`.
+macro_rules! require {
+    ($option:expr) => {
+        match $option {
+            Some(value) => value,
+            None => return Ok(None),
+        }
+    };
+}
+
+pub(super) fn read_response(store: &dyn SyncStore, request: Request) -> StoreResult<Option<Vec<u8>>> {
+    Ok(Some(match request {
+        Request::Inventory => {
+            let (first_height, finalized_height) = require!(store.get_retained_range()).into_inner();
+            let snapshot_heights = store.list_snapshots()?.into_iter().rev().take(MAX_SNAPSHOT_COUNT).collect();
+            encode(&Inventory { first_height, finalized_height, snapshot_heights })
+        }
+        Request::Range { first_height, last_height, anchor_height } => {
+            encode(&require!(read_range(store, first_height, last_height, anchor_height)?))
+        }
+        Request::Batches { height, first_index, batch_count } => {
+            let block = if first_index == 0 { Some(require!(store.read_block(height)?)) } else { None };
+            let max_size = MIN_BATCH_PAGE_SIZE + MAX_BATCH_SIZE;
+            let mut batches = require!(store.read_batch_bytes(height, first_index as usize, max_size)?);
+            batches.truncate(batch_count as usize);
+            encode(&BatchPage { block, batches })
+        }
+        Request::Offer { height } => {
+            let proof = require!(store.read_proof(height)?.filter(|proof| proof.get_proven_header().height == height));
+            encode(&SnapshotOffer { proof, size: require!(store.get_snapshot_size(height)?) })
+        }
+        Request::History { first_term, last_term, min_signed_slot, first_height, last_height, anchor_height } => {
+            let mut page = require!(read_terms(store, first_term, last_term, min_signed_slot)?);
+            let handoff_height = page.handoffs.last().map(|handoff| handoff.finality.get_proven_header().height);
+            let end_height = require!(last_height.or(handoff_height));
+            let page_end = Height(first_height.0.saturating_add(HISTORY_PAGE_LENGTH - 1)).min(end_height);
+            page.headers = require!(read_headers(store, first_height, page_end)?);
+            page.end_link = require!(read_link(store, page_end, Some(end_height))?);
+            page.anchor_link = require!(read_link(store, page_end, anchor_height)?);
+            encode(&page)
+        }
+        Request::Chunk { height, index } => require!(store.read_snapshot_chunk(height, index)?),
+    }))
+}
+
+fn read_range(
+    store: &dyn SyncStore,
+    first_height: Height,
+    last_height: Height,
+    anchor_height: Option<Height>,
+) -> StoreResult<Option<BlockRange>> {
+    let retained = require!(store.get_retained_range().filter(|range| range.contains(&first_height)));
+    let proof = require!(store.read_proof(last_height.clamp(first_height, *retained.end()))?);
+    let proven_height = proof.get_proven_header().height;
+    require!((proven_height.0 - first_height.0 < MAX_RANGE_LENGTH).then_some(()));
+    let headers = require!(read_headers(store, first_height, proven_height)?);
+    Ok(Some(BlockRange { headers, proof, anchor_link: require!(read_link(store, proven_height, anchor_height)?) }))
+}
+
+/// Returns a page without headers.
+fn read_terms(
+    store: &dyn SyncStore,
+    first_term: Term,
+    last_term: Term,
+    min_signed_slot: Slot,
+) -> StoreResult<Option<HistoryPage>> {
+    require!(last_term.0.checked_sub(first_term.0).filter(|handoff_count| *handoff_count <= MAX_HANDOFF_COUNT));
+    let (mut handoffs, mut signatures) = (Vec::new(), Vec::new());
+    for term in (first_term.0..=last_term.0).map(Term) {
+        let mut record = require!(store.read_term(term)?);
+        if term > first_term {
+            handoffs.push(require!(record.election.handoff));
+        }
+        let is_requested = record.root.is_some_and(|root| root.slot >= min_signed_slot);
+        record.signatures.truncate(if is_requested { MAX_SIGNATURE_COUNT } else { 0 });
+        signatures.push(record.signatures);
+    }
+    Ok(Some(HistoryPage { handoffs, signatures, headers: Vec::new(), end_link: None, anchor_link: None }))
+}
+
+/// The block log shows a block a moment before the history does.
+fn read_headers(store: &dyn SyncStore, first_height: Height, last_height: Height) -> StoreResult<Option<Vec<Header>>> {
+    let read_header = |height| match store.read_header(height)? {
+        Some(header) => Ok(Some(header)),
+        None => Ok(store.read_block(height)?.map(|block| block.header)),
+    };
+    (first_height.0..=last_height.0).map(Height).map(read_header).collect()
+}
+
+/// Returns `Some(None)` if `descendant_height` is absent or not above `height`, so that no link is needed.
+fn read_link(
+    store: &dyn SyncStore,
+    height: Height,
+    descendant_height: Option<Height>,
+) -> StoreResult<Option<Option<Link>>> {
+    let Some(descendant_height) = descendant_height.filter(|it| *it > height) else { return Ok(Some(None)) };
+    let descendant = require!(store.read_header(descendant_height)?);
+    let path = require!(store.build_ancestry_proof(height, descendant_height)?).path;
+    Ok(Some(Some(Link { descendant, path })))
+}

@@ -1,0 +1,160 @@
+//! The messages between syncing and serving nodes. Enum variants are kind tags: append new ones and never reorder them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::{
+    Block, BlsPublicKey, BlsSignature, FinalityProof, HandoffProof, Hash, Header, Height, MAX_SEAT_COUNT, NetworkKey,
+    Outbound, Priority, Slot, Term, encode,
+};
+
+/// Size of every fragment of a response except the last. Each fragment shows that its sender is not silent.
+pub(crate) const FRAGMENT_SIZE: usize = 64 << 10;
+/// Size that a [`BatchPage`] must reach unless it holds all requested batches.
+pub(crate) const MIN_BATCH_PAGE_SIZE: usize = 1 << 20;
+/// Maximum number of headers in a [`BlockRange`], which extends to the next stored proof.
+pub(crate) const MAX_RANGE_LENGTH: u64 = 512;
+/// Number of headers in a [`HistoryPage`] that does not reach its last proof.
+pub(crate) const HISTORY_PAGE_LENGTH: u64 = 8192;
+/// Maximum number of handoffs in a [`HistoryPage`].
+pub(crate) const MAX_HANDOFF_COUNT: u64 = 16;
+/// Maximum number of checkpoint signatures of one term.
+pub(crate) const MAX_SIGNATURE_COUNT: usize = 4 * MAX_SEAT_COUNT as usize;
+/// Maximum number of snapshots in an [`Inventory`].
+pub(crate) const MAX_SNAPSHOT_COUNT: usize = 64;
+/// Maximum number of unanswered requests to one peer.
+pub(crate) const MAX_OPEN_REQUEST_COUNT: usize = 8;
+
+/// A payload of [`Priority::Sync`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SyncMessage {
+    /// Asks for data.
+    Request {
+        /// The requester's identifier, which the answer repeats.
+        id: u64,
+        /// The data.
+        request: Request,
+    },
+    /// A part of a response.
+    Fragment {
+        /// The request's ID.
+        id: u64,
+        /// Position of this part.
+        index: u16,
+        /// Number of parts.
+        count: u16,
+        /// The part of the response's encoding.
+        bytes: Vec<u8>,
+    },
+    /// The sender lacks the requested data.
+    Unavailable {
+        /// The request's ID.
+        id: u64,
+    },
+}
+
+impl SyncMessage {
+    /// Returns the messages that answer request `id` with the encoded `response`.
+    pub fn split_response(id: u64, response: Option<&[u8]>) -> Vec<Self> {
+        let Some(response) = response else { return vec![Self::Unavailable { id }] };
+        let count = response.len().div_ceil(FRAGMENT_SIZE) as u16;
+        let parts = (0..).zip(response.chunks(FRAGMENT_SIZE));
+        parts.map(|(index, bytes)| Self::Fragment { id, index, count, bytes: bytes.to_vec() }).collect()
+    }
+
+    /// A queued fragment stays useful however slow the link is, so the message never expires.
+    pub(crate) fn to_outbound(&self, peer: NetworkKey) -> Outbound {
+        Outbound { to: vec![peer], priority: Priority::Sync, expiry_us: u64::MAX, payload: encode(self).into() }
+    }
+}
+
+/// The data that a node asks for. With an `anchor_height`, the response links its last header to the header there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "each variant documents its fields")]
+pub enum Request {
+    /// An [`Inventory`].
+    Inventory,
+    /// The headers from `first_height` to the first stored proof at or above `last_height`, or to the peer's tip.
+    Range { first_height: Height, last_height: Height, anchor_height: Option<Height> },
+    /// Up to `batch_count` batches of the block at `height`, and the block itself if `first_index` is 0.
+    Batches { height: Height, first_index: u32, batch_count: u32 },
+    /// The [`SnapshotOffer`] of the snapshot at `height`.
+    Offer { height: Height },
+    /// The handoffs of the terms after `first_term` up to `last_term`, the checkpoint signatures of those terms and of
+    /// `first_term` whose root is not below `min_signed_slot`, and the headers from `first_height` towards
+    /// `last_height`, which defaults to the block that the last handoff proves.
+    History {
+        first_term: Term,
+        last_term: Term,
+        min_signed_slot: Slot,
+        first_height: Height,
+        last_height: Option<Height>,
+        anchor_height: Option<Height>,
+    },
+    /// The bytes of chunk `index` of the snapshot at `height`, without a length prefix.
+    Chunk { height: Height, index: u64 },
+}
+
+impl Request {
+    /// Returns the number of fragments that the largest valid response needs.
+    pub(crate) fn get_max_fragment_count(&self) -> u16 {
+        let max_size = match self {
+            Self::Inventory | Self::Offer { .. } => FRAGMENT_SIZE,
+            Self::Range { .. } => 3 * FRAGMENT_SIZE,
+            Self::Chunk { .. } => tilbury_storage::SNAPSHOT_CHUNK_SIZE,
+            Self::Batches { .. } => 4 << 20,
+            Self::History { .. } => 9 << 20,
+        };
+        (max_size / FRAGMENT_SIZE) as u16
+    }
+}
+
+/// What a peer claims to hold.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Inventory {
+    /// The lowest retained block.
+    pub first_height: Height,
+    /// The highest finalized block.
+    pub finalized_height: Height,
+    /// The heights of its snapshots.
+    pub snapshot_heights: Vec<Height>,
+}
+
+/// A peer's description of one snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotOffer {
+    /// The proof of the header that commits to the snapshot.
+    pub proof: FinalityProof,
+    /// The snapshot's size in bytes.
+    pub size: u64,
+}
+
+/// Shows that a header is an ancestor of `descendant`.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Link {
+    pub(crate) descendant: Header,
+    pub(crate) path: Vec<Hash>,
+}
+
+/// Consecutive headers of one term, and the proof of the last.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BlockRange {
+    pub(crate) headers: Vec<Header>,
+    pub(crate) proof: FinalityProof,
+    pub(crate) anchor_link: Option<Link>,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BatchPage {
+    pub(crate) block: Option<Block>,
+    pub(crate) batches: Vec<Vec<u8>>,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HistoryPage {
+    pub(crate) handoffs: Vec<HandoffProof>,
+    /// One list for each term.
+    pub(crate) signatures: Vec<Vec<(BlsPublicKey, BlsSignature)>>,
+    pub(crate) headers: Vec<Header>,
+    /// From the last of `headers` to the requested last height, if they end below it.
+    pub(crate) end_link: Option<Link>,
+    pub(crate) anchor_link: Option<Link>,
+}

@@ -1,0 +1,74 @@
+//! The storage on which jobs run.
+
+use std::ops::RangeInclusive;
+
+use tilbury_ledger::{Ledger, SnapshotError};
+use tilbury_storage::{StorageError, TermRecord};
+use tilbury_types::{AncestryProof, Block, FinalityProof, Header, Height, Term};
+
+/// The result of a [`SyncStore`] method. An error is a failure of the local disk, never a peer's fault.
+pub type StoreResult<T> = Result<T, StorageError>;
+
+/// A node's finalized chain. Reads return `None` for data that the node lacks, and may run concurrently with anything.
+/// At most one of the writing methods runs at a time.
+///
+/// The headers, the terms and the blocks may each end at a different height.
+pub trait SyncStore {
+    /// Returns the heights of the readable blocks.
+    fn get_retained_range(&self) -> Option<RangeInclusive<Height>>;
+
+    /// Returns the block at `height` without its batches.
+    fn read_block(&self, height: Height) -> StoreResult<Option<Block>>;
+
+    /// Returns the encoded batches of the block at `height` from `first_index` on, while their total size is at most
+    /// `max_size`. The first batch is returned even if it is larger.
+    fn read_batch_bytes(
+        &self,
+        height: Height,
+        first_index: usize,
+        max_size: usize,
+    ) -> StoreResult<Option<Vec<Vec<u8>>>>;
+
+    /// Returns the proof of the lowest block at or above the retained `height` that has a proof.
+    fn read_proof(&self, height: Height) -> StoreResult<Option<FinalityProof>>;
+
+    /// Returns the height after the last stored header.
+    fn get_header_count(&self) -> u64;
+
+    /// Returns the header at `height`.
+    fn read_header(&self, height: Height) -> StoreResult<Option<Header>>;
+
+    /// Proves the header at `height` against the `history_root` of the header at `descendant_height`.
+    fn build_ancestry_proof(&self, height: Height, descendant_height: Height) -> StoreResult<Option<AncestryProof>>;
+
+    /// Returns the term after the last one whose root is stored.
+    fn get_root_count(&self) -> u64;
+
+    /// Returns what is stored about `term`.
+    fn read_term(&self, term: Term) -> StoreResult<Option<TermRecord>>;
+
+    /// Returns the heights of the snapshots in ascending order.
+    fn list_snapshots(&self) -> StoreResult<Vec<Height>>;
+
+    /// Returns the size in bytes of the snapshot at `height`.
+    fn get_snapshot_size(&self, height: Height) -> StoreResult<Option<u64>>;
+
+    /// Returns chunk `index` of the snapshot at `height`. All chunks but the last have
+    /// [`tilbury_storage::SNAPSHOT_CHUNK_SIZE`] bytes. A snapshot should stay readable for as long as it is being read.
+    fn read_snapshot_chunk(&self, height: Height, index: u64) -> StoreResult<Option<Vec<u8>>>;
+
+    /// Durably appends verified `headers`, then `terms`. Items that are stored already have no effect.
+    fn append_history(&self, headers: &[Header], terms: &[(Term, TermRecord)]) -> StoreResult<()>;
+
+    /// Starts the download of the snapshot for the final header `trusted`, and discards any earlier download.
+    fn begin_snapshot(&self, trusted: &Header) -> StoreResult<()>;
+
+    /// Appends unverified `bytes` to the download. The inner error may come before the end of an invalid snapshot.
+    fn append_snapshot(&self, bytes: Vec<u8>) -> StoreResult<Result<(), SnapshotError>>;
+
+    /// Ends the download. If it is valid, publishes the snapshot and returns [`Ledger::from_snapshot`] of it.
+    fn finish_snapshot(&self) -> StoreResult<Result<Ledger, SnapshotError>>;
+
+    /// Discards the download, if there is one.
+    fn discard_snapshot(&self);
+}

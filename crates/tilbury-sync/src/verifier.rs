@@ -1,0 +1,94 @@
+//! Signature verification, which a simulation replaces.
+
+use std::sync::Arc;
+
+use tilbury_light::{LightClient, VerifyError};
+use tilbury_types::bls::verify_each_signature;
+use tilbury_types::{
+    BlsPublicKey, BlsSignature, ChainId, ChainParameters, Checkpoint, FinalityProof, HandoffProof, Header, Statement,
+    ValidatorSet,
+};
+
+/// The verified root and set of a term.
+#[derive(Clone, Debug)]
+pub struct TermRoot {
+    /// The last header of the previous term, or the genesis header.
+    pub root: Header,
+    /// The set that `root` names.
+    pub set: Arc<ValidatorSet>,
+}
+
+/// Checks proofs of any age. [`crate::Trust`] decides which chains a node may follow.
+pub trait ProofVerifier {
+    /// Returns the chain's ID.
+    fn get_chain_id(&self) -> ChainId;
+
+    /// Verifies the consecutive `handoffs`, of which the set of `term` has signed the first, and then `proof` with the
+    /// last set. Returns the set that each handoff proves.
+    fn verify_proofs(
+        &self,
+        term: &TermRoot,
+        handoffs: &[HandoffProof],
+        proof: Option<&FinalityProof>,
+    ) -> Result<Vec<Arc<ValidatorSet>>, VerifyError>;
+
+    /// Returns whether each of the non-empty `signatures` is its key's signature of `checkpoint`.
+    fn verify_checkpoint_signatures(&self, checkpoint: Checkpoint, signatures: &[(BlsPublicKey, BlsSignature)])
+    -> bool;
+}
+
+/// Verifies with the light client.
+#[derive(Clone, Copy, Debug)]
+pub struct BlsVerifier {
+    chain_id: ChainId,
+    parameters: ChainParameters,
+}
+
+impl BlsVerifier {
+    /// A time at which no header is from the future. A quorum's signature does not depend on the local clock.
+    const END_OF_TIME_MS: u64 = u64::MAX;
+
+    /// Creates the verifier of a chain.
+    pub fn new(chain_id: ChainId, parameters: ChainParameters) -> Self {
+        Self { chain_id, parameters: ChainParameters { trusting_period_ms: u64::MAX, ..parameters } }
+    }
+
+    /// Returns a light client at the root of `term` that never expires.
+    ///
+    /// # Panics
+    /// Panics if the root of `term` does not name its set.
+    pub fn create_client(&self, term: &TermRoot) -> LightClient {
+        LightClient::from_trusted_root(self.chain_id, self.parameters, term.root.clone(), term.set.clone())
+            .expect("a verified root names its verified set")
+    }
+}
+
+impl ProofVerifier for BlsVerifier {
+    fn get_chain_id(&self) -> ChainId {
+        self.chain_id
+    }
+
+    fn verify_proofs(
+        &self,
+        term: &TermRoot,
+        handoffs: &[HandoffProof],
+        proof: Option<&FinalityProof>,
+    ) -> Result<Vec<Arc<ValidatorSet>>, VerifyError> {
+        let mut client = self.create_client(term);
+        let mut sets = Vec::with_capacity(handoffs.len());
+        for handoff in handoffs {
+            client.verify_handoff(handoff, Self::END_OF_TIME_MS)?;
+            sets.extend(client.get_validator_set(client.get_known_term()).cloned());
+        }
+        proof.map(|proof| client.verify_finality(proof, Self::END_OF_TIME_MS)).transpose()?;
+        Ok(sets)
+    }
+
+    fn verify_checkpoint_signatures(
+        &self,
+        checkpoint: Checkpoint,
+        signatures: &[(BlsPublicKey, BlsSignature)],
+    ) -> bool {
+        verify_each_signature(&Statement::Checkpoint(checkpoint).to_message(&self.chain_id), signatures).is_ok()
+    }
+}
