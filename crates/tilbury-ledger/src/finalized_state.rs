@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::StatePath;
 use tilbury_types::{
-    AccountRecord, Address, Amount, Endpoint, FinalityProof, FinalizedTip, Header, LagState, Operation, STAKING_ASSET,
-    ValidatorSet,
+    AccountRecord, Address, Amount, BatchEntry, Endpoint, FinalityProof, FinalizedTip, Header, LagState, Operation,
+    STAKING_ASSET, ValidatorSet,
 };
 
 use crate::account::Account;
+use crate::replay::{ReplayKey, ReplaySet};
 use crate::state::State;
 use crate::{OperationRejection, StakingView};
 
@@ -20,13 +22,15 @@ pub(crate) struct ProvableState {
     pub(crate) state: Arc<State>,
 }
 
-/// An immutable view of the state after a finalized block. Cloning is O(1).
+/// A view of the state after a finalized block. Cloning is O(1). Only [`FinalizedState::is_executed`] can change.
 ///
 /// It retains the versions of all records that later blocks replace, so holders should refresh it.
 #[derive(Clone, Debug)]
 pub struct FinalizedState {
     pub(crate) state: Arc<State>,
     pub(crate) provable: Option<Arc<ProvableState>>,
+    /// The transactions of the ledger's latest final block and its ancestors, back to the provable state's replay window.
+    pub(crate) executed_ids: Arc<RwLock<ReplaySet>>,
 }
 
 impl FinalizedState {
@@ -82,6 +86,13 @@ impl FinalizedState {
     /// Returns the record of `address` after the finalized block. It is one block newer than the provable record.
     pub fn get_account(&self, address: &Address) -> Option<AccountRecord> {
         self.state.accounts.get(address).map(Account::to_record)
+    }
+
+    /// Returns whether a final block has executed the transaction of `entry`. That block can be above this view's.
+    ///
+    /// The result can be false for a transaction that expired before the ledger's latest final block.
+    pub fn is_executed(&self, entry: &BatchEntry) -> bool {
+        self.executed_ids.read().contains(&ReplayKey::from_entry(entry))
     }
 
     /// Returns a final header and the path from `address` to its `state_root`, or `None` if only the genesis block is

@@ -4,18 +4,20 @@ use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::Arc;
 
+use parking_lot::RwLock;
 use tilbury_types::merkle::MerkleFrontier;
+use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::state::StatePath;
 use tilbury_types::{
-    AccountRecord, Address, Allocation, Batch, Block, BlockTemplate, BlsSignature, Body, Genesis, Hash, Header,
-    LagState, MAX_BLOCK_OPERATION_COUNT, Operation, ValidatorSet, compute_attestations_root,
+    AccountRecord, Address, Allocation, Batch, BatchEntry, Block, BlockTemplate, BlsSignature, Body, Genesis, Hash,
+    Header, LagState, MAX_BLOCK_OPERATION_COUNT, Operation, ValidatorSet, compute_attestations_root,
 };
 
 use crate::account::Account;
 use crate::execution::{BlockChanges, execute_block};
 use crate::finalized_state::ProvableState;
 use crate::genesis::build_genesis_state;
-use crate::replay::ReplaySet;
+use crate::replay::{ReplayKey, ReplaySet};
 use crate::snapshot::read_snapshot;
 use crate::state::{State, StateCache};
 use crate::tree::Located;
@@ -52,14 +54,20 @@ impl UnfinalizedBlock {
 /// The finalized state and the executed descendants of the finalized block.
 ///
 /// A clone shares all accounts and staking records, and copies the index of the replay window.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Ledger {
     finalized: FinalizedState,
     /// `None` for the genesis block and for the block that a snapshot follows.
     finalized_block: Option<Arc<ExecutedBlock>>,
-    /// The transactions of the finalized block and its ancestors, back to the provable state's replay window.
-    finalized_ids: ReplaySet,
     blocks: BTreeMap<Hash, UnfinalizedBlock>,
+}
+
+impl Clone for Ledger {
+    fn clone(&self) -> Self {
+        let executed_ids = Arc::new(RwLock::new(self.finalized.executed_ids.read().clone()));
+        let finalized = FinalizedState { executed_ids, ..self.finalized.clone() };
+        Self { finalized, finalized_block: self.finalized_block.clone(), blocks: self.blocks.clone() }
+    }
 }
 
 impl Ledger {
@@ -96,8 +104,8 @@ impl Ledger {
     }
 
     fn new(state: Arc<State>, provable: Option<Arc<ProvableState>>, finalized_ids: ReplaySet) -> Self {
-        let finalized = FinalizedState { state, provable };
-        Self { finalized, finalized_block: None, finalized_ids, blocks: BTreeMap::new() }
+        let finalized = FinalizedState { state, provable, executed_ids: Arc::new(RwLock::new(finalized_ids)) };
+        Self { finalized, finalized_block: None, blocks: BTreeMap::new() }
     }
 
     /// Builds and executes a child of `template.parent`. The block's `proposer_signature` is zero.
@@ -157,7 +165,8 @@ impl Ledger {
         check_chosen_fields(parent, &block.header, batches)?;
         let lag_state = check_version_rules(parent, block)?;
         let ancestor_ids = self.iterate_ancestors(&parent.id.hash).map(|ancestor| &ancestor.executed_ids);
-        let replay_sets: Vec<_> = ancestor_ids.chain([&self.finalized_ids]).filter(|set| !set.is_empty()).collect();
+        let finalized_ids = self.finalized.executed_ids.read();
+        let replay_sets: Vec<_> = ancestor_ids.chain([&*finalized_ids]).filter(|set| !set.is_empty()).collect();
         let Block { header, attestations, body, .. } = block;
         let (executed, BlockChanges { accounts, executed_ids, fee_pools, staking }) =
             execute_block(parent, &replay_sets, header.clone(), attestations, &body.operations, batches);
@@ -217,10 +226,11 @@ impl Ledger {
 
     fn finalize_child(&mut self, block: UnfinalizedBlock) {
         let parent = Arc::clone(&self.finalized.state);
-        self.finalized_ids.remove_expired(parent.get_time_ms());
-        self.finalized_ids.append(&block.executed_ids);
+        let mut finalized_ids = self.finalized.executed_ids.write();
+        finalized_ids.remove_expired(parent.get_time_ms());
+        finalized_ids.append(&block.executed_ids);
         let provable = Some(Arc::new(ProvableState { header: block.state.header.clone(), state: parent }));
-        self.finalized = FinalizedState { state: block.state, provable };
+        (self.finalized.state, self.finalized.provable) = (block.state, provable);
         self.finalized_block = Some(block.executed);
     }
 
@@ -276,6 +286,19 @@ impl Ledger {
         check_operation_keys(parent, &block.body.operations)
     }
 
+    /// Returns the `candidates` that have a transaction which the branch of `parent_hash` has not executed.
+    pub fn filter_batches(&self, parent_hash: &Hash, mut candidates: Vec<Arc<Batch>>) -> Vec<Arc<Batch>> {
+        let is_executed = |entry: &BatchEntry| {
+            let key = ReplayKey::from_entry(entry);
+            self.iterate_ancestors(parent_hash).any(|ancestor| ancestor.executed_ids.contains(&key))
+                || self.finalized.is_executed(entry)
+        };
+        if !mutation::is_enabled(Mutation::SettleByDigestOnly) {
+            candidates.retain(|batch| !batch.get_entries().iter().all(is_executed));
+        }
+        candidates
+    }
+
     /// Returns the `candidates` that would each have an effect in one child of `parent_hash`, at most
     /// [`MAX_BLOCK_OPERATION_COUNT`] with [`MAX_OPERATION_KEY_COUNT`] keys, the most urgent first. An unknown parent yields none.
     pub fn filter_operations(
@@ -302,7 +325,7 @@ impl Ledger {
     ///
     /// It copies no account and no ID. Another thread can write the snapshot while the ledger continues.
     pub fn take_snapshot(&self) -> Option<Snapshot> {
-        Some(Snapshot::new(Arc::clone(self.finalized.provable.as_ref()?), &self.finalized_ids))
+        Some(Snapshot::new(Arc::clone(self.finalized.provable.as_ref()?), &self.finalized.executed_ids.read()))
     }
 
     /// Returns a view of the finalized state that other threads can read.

@@ -12,7 +12,9 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashTable;
-use tilbury_types::{Address, Domain, Hash, Hasher, SINGLE_USE_SALT_LIFETIME_MS, TransactionId, hash_value};
+use tilbury_types::{
+    Address, BatchEntry, Domain, Hash, Hasher, SINGLE_USE_SALT_LIFETIME_MS, TransactionId, hash_value,
+};
 
 /// The expiry of a single-use salt is a multiple of this many seconds.
 const SALT_BUCKET_INTERVAL_S: u64 = 300;
@@ -40,6 +42,10 @@ pub(crate) struct ReplayKey {
 }
 
 impl ReplayKey {
+    pub(crate) fn from_entry(entry: &BatchEntry) -> Self {
+        Self::new(entry.get_id(), entry.get_transaction().body.valid_until_ms)
+    }
+
     pub(crate) fn new(id: &TransactionId, valid_until_ms: u64) -> Self {
         let prefix = *id.0.first_chunk().expect("an ID is longer than its prefix");
         Self { expiry_second: get_second(valid_until_ms), prefix, table_hash: hash_prefix(&prefix) }

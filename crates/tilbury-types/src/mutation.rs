@@ -23,6 +23,10 @@ pub enum Mutation {
     QuorumAtTwoThirds,
     /// A vote is sent before its watermark is on disk.
     SendVoteBeforeSync,
+    /// A node stops serving a batch of a held block when a second copy of it arrives.
+    LoseBatchOnSecondCopy,
+    /// A batch stays proposable until the node sees its digest in a final block, even if its transactions are final.
+    SettleByDigestOnly,
 }
 
 /// Returns whether `mutation` is enabled on the current thread.

@@ -12,7 +12,6 @@ mod gossip;
 mod operations;
 mod pool;
 mod request_quota;
-mod signatures;
 mod submission;
 mod unsettled;
 mod verification_pacer;

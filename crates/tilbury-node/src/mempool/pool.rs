@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use tilbury_types::{Batch, Hash, MAX_BLOCK_BATCH_COUNT, MAX_VALIDITY_MS, NetworkKey};
 
-use super::signatures::are_signatures_valid;
+use tilbury_mempool::are_signatures_valid;
 
 /// Maximum number of final blocks whose batches stay available to peers that are slightly behind.
 const MAX_RECENT_BLOCK_COUNT: usize = 32;
@@ -63,7 +63,7 @@ impl PooledBatch {
 
     /// Verifies the signatures, unless they are verified already or another thread is verifying them.
     pub(crate) fn verify_signatures(&self) -> bool {
-        *self.has_valid_signatures.get_or_init(|| are_signatures_valid(self.batch.get_entries()))
+        *self.has_valid_signatures.get_or_init(|| are_signatures_valid(&Vec::from_iter(self.batch.get_entries())))
     }
 
     /// Records that the caller has verified all signatures.

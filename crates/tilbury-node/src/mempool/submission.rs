@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering;
 use tilbury_ledger::FinalizedState;
 use tilbury_types::{BatchEntry, Transaction, TransactionBody, TransactionError, TransactionId};
 
-use super::signatures::are_signatures_valid;
 use crate::SubmitError;
 use crate::clock::get_time_ms;
 use crate::context::Context;
+use tilbury_mempool::are_signatures_valid;
 
 /// Number of transactions up to which verification is quicker than a switch to another thread is worth.
 const MAX_INLINE_COUNT: usize = 16;
@@ -75,7 +75,7 @@ fn verify_transactions(context: &Context, transactions: Vec<Transaction>) -> Vec
         entry.get_transaction().body.check_window(now_ms).map(|()| entry)
     };
     let entries: Vec<_> = transactions.into_iter().map(check_transaction).collect();
-    if entries.len() > 1 && are_signatures_valid(entries.iter().flatten()) {
+    if entries.len() > 1 && are_signatures_valid(&Vec::from_iter(entries.iter().flatten())) {
         return entries;
     }
     entries.into_iter().map(|entry| entry.and_then(|entry| entry.verify_signature().map(|()| entry))).collect()

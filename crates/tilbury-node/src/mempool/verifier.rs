@@ -10,11 +10,11 @@ use tilbury_consensus::rank_proposers;
 
 use super::gossip::relay_batch;
 use super::pool::{count_unverified, take_group};
-use super::signatures::are_signatures_valid;
 use super::{Batches, Mempool, PooledBatch};
 use crate::clock::get_time_ms;
 use crate::context::Context;
 use crate::{NodeError, telemetry};
+use tilbury_mempool::are_signatures_valid;
 
 /// Number of signatures from which a larger group is little cheaper per signature.
 const VERIFICATION_GROUP_SIZE: usize = 512;
@@ -125,7 +125,7 @@ fn handle_result(context: &Context, pooled: &PooledBatch) {
 fn verify_group(group: &[Arc<PooledBatch>]) -> bool {
     let unverified: Vec<_> = group.iter().filter(|pooled| pooled.get_validity().is_none()).collect();
     let entries = unverified.iter().flat_map(|pooled| pooled.batch.get_entries());
-    if unverified.len() > 1 && are_signatures_valid(entries) {
+    if unverified.len() > 1 && are_signatures_valid(&Vec::from_iter(entries)) {
         unverified.iter().for_each(|pooled| pooled.mark_valid());
     }
     group.iter().filter(|pooled| !pooled.verify_signatures()).count() == 0

@@ -15,13 +15,16 @@ const MIN_VECTOR_COUNT: usize = 12;
 const NAMESPACE_LENGTH: usize = Domain::Authorization as usize;
 
 /// Returns whether the signatures of all `entries` are valid.
-pub(super) fn are_signatures_valid<'a>(entries: impl IntoIterator<Item = &'a BatchEntry>) -> bool {
-    let entries: Vec<&BatchEntry> = entries.into_iter().collect();
-    if entries.len() >= MIN_VECTOR_COUNT && has_vector_unit() {
-        verify_with_vector_library(&entries)
-    } else {
-        verify_signatures(entries, rand::rng()).is_ok()
-    }
+///
+/// Only the reference library rejects, so a defect of the vector library cannot make a valid block invalid on some CPUs.
+pub fn are_signatures_valid(entries: &[&BatchEntry]) -> bool {
+    let is_vectorized = entries.len() >= MIN_VECTOR_COUNT && has_vector_unit();
+    verify_or_confirm(entries, |entries| is_vectorized && verify_with_vector_library(entries))
+}
+
+/// Returns true if `verify_quickly` does, and otherwise the verdict of the reference library.
+fn verify_or_confirm(entries: &[&BatchEntry], verify_quickly: impl FnOnce(&[&BatchEntry]) -> bool) -> bool {
+    verify_quickly(entries) || verify_signatures(entries.iter().copied(), rand::rng()).is_ok()
 }
 
 fn has_vector_unit() -> bool {
@@ -31,8 +34,11 @@ fn has_vector_unit() -> bool {
     false
 }
 
-/// Decompresses eight points at once, which is most of the cost of a signature. `entries` must not be empty.
-fn verify_with_vector_library(entries: &[&BatchEntry]) -> bool {
+/// Returns the unconfirmed verdict of the vector library on `entries`, which must not be empty. It is public for
+/// differential tests.
+///
+/// The library decompresses eight points at once, which is most of the cost of a signature.
+pub fn verify_with_vector_library(entries: &[&BatchEntry]) -> bool {
     let decode_entry = |entry: &&BatchEntry| {
         let transaction = entry.get_transaction();
         let Authorization::Ed25519(signature) = &transaction.authorization;
@@ -53,12 +59,54 @@ fn verify_with_vector_library(entries: &[&BatchEntry]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tilbury_types::{Address, ChainId, Ed25519Signature};
+    use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
+    use curve25519_dalek::scalar::Scalar;
+    use sha2::{Digest, Sha512};
+    use tilbury_types::fixtures::derive_account_key;
+    use tilbury_types::{Action, Address, ChainId, Ed25519Signature, StakingAction, Transaction};
 
     use super::*;
-    use crate::mempool::fixtures::build_entries;
 
-    /// Returns the verdict on one transaction with `sender` and `signature` among `valid` ones, after asserting that both libraries give it.
+    /// Returns one valid transaction for each of `sender_count` senders.
+    fn build_entries(sender_count: usize) -> Vec<BatchEntry> {
+        let action = Action::Staking(StakingAction::Withdraw);
+        let sign_transaction =
+            |index| Transaction::sign(&ChainId::ZERO, &derive_account_key(index), 0, 0, action.clone());
+        (0..sender_count).map(|index| BatchEntry::new(&ChainId::ZERO, sign_transaction(index)).unwrap()).collect()
+    }
+
+    #[test]
+    fn reference_library_overrules_a_false_rejection() {
+        let entries = build_entries(2);
+        assert!(verify_or_confirm(&[&entries[0], &entries[1]], |_| false));
+        let mut transaction = entries[0].get_transaction().clone();
+        transaction.body.salt += 1;
+        assert!(!verify_or_confirm(&[&BatchEntry::new(&ChainId::ZERO, transaction).unwrap()], |_| false));
+    }
+
+    #[test]
+    fn libraries_agree_on_keys_and_commitments_with_a_torsion_component() {
+        let valid = build_entries(13);
+        let scalars = [Scalar::ZERO, -Scalar::ONE, Scalar::from_bytes_mod_order([7; 32])];
+        for (index, (secret, nonce)) in
+            (0..64 * 9).map(|index| (scalars[index % 3], scalars[index / 3 % 3])).enumerate()
+        {
+            let sender = (ED25519_BASEPOINT_POINT * secret + EIGHT_TORSION[index / 9 % 8]).compress().0;
+            let commitment = (ED25519_BASEPOINT_POINT * nonce + EIGHT_TORSION[index / 72]).compress().0;
+            let mut body = valid[0].get_transaction().body.clone();
+            body.sender = Address(sender);
+            let message = body.compute_id(&ChainId::ZERO).to_message();
+            let digest: [u8; 64] = Sha512::digest([&commitment[..], &sender, &message].concat()).into();
+            let scalar = nonce + Scalar::from_bytes_mod_order_wide(&digest) * secret;
+            let verify_with_scalar = |scalar: Scalar| {
+                verify_among_valid(&valid, sender, [commitment, scalar.to_bytes()].concat().try_into().unwrap())
+            };
+            assert_eq!([scalar, scalar + Scalar::ONE].map(verify_with_scalar), [true, false], "case {index}");
+        }
+    }
+
+    /// Returns the verdict on one transaction with `sender` and `signature` among `valid` ones, after asserting that
+    /// both libraries give it.
     fn verify_among_valid(valid: &[BatchEntry], sender: [u8; 32], signature: [u8; 64]) -> bool {
         let mut transaction = valid[0].get_transaction().clone();
         (transaction.body.sender, transaction.authorization) =
@@ -68,12 +116,13 @@ mod tests {
         let mut entries: Vec<_> = valid.iter().collect();
         entries[usize::from(signature[1]) % valid.len()] = &replacement;
         assert_eq!(verify_with_vector_library(&entries), is_valid, "sender {sender:?}, signature {signature:?}");
+        assert_eq!(verify_signatures(entries, rand::rng()).is_ok(), is_valid);
         is_valid
     }
 
     #[test]
     fn libraries_agree_on_every_changed_byte() {
-        let valid: Vec<_> = (0..17).flat_map(|sender_index| build_entries(sender_index, 0..1)).collect();
+        let valid = build_entries(17);
         let sender = valid[0].get_transaction().body.sender.0;
         let Authorization::Ed25519(Ed25519Signature(signature)) = valid[0].get_transaction().authorization;
         assert!(verify_among_valid(&valid, sender, signature));
@@ -86,7 +135,7 @@ mod tests {
 
     #[test]
     fn libraries_agree_on_small_order_and_non_canonical_points() {
-        let valid = build_entries(0, 0..13);
+        let valid = build_entries(13);
         let encode_point = |first: u8, middle: u8, last: u8| [&[first][..], &[middle; 30], &[last]].concat();
         // y = 0, 1, p - 1, p and p + 1, each with both signs.
         let points: Vec<_> = [(0, 0, 0), (1, 0, 0), (0xec, 0xff, 0x7f), (0xed, 0xff, 0x7f), (0xee, 0xff, 0x7f)]

@@ -1,0 +1,164 @@
+//! The state machine: timeouts and the limits on open requests.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tilbury_types::{Hash, NetworkKey, Time};
+
+use crate::peer_order::PeerOrder;
+use crate::{FetchEffect, FetchInput, Item, PeerInfo};
+
+/// Maximum number of open batch requests for one block.
+const MAX_OPEN_REQUEST_COUNT: usize = 3;
+/// Time beyond the round trip without a response, after which the next attempt starts.
+const RESPONSE_MARGIN_US: u64 = 60_000;
+/// Time beyond the round trip after which a request without an end marker no longer counts as open.
+const REQUEST_LIFETIME_US: u64 = 800_000;
+/// Round trip that is assumed until it is measured.
+const DEFAULT_ROUND_TRIP_US: u64 = 100_000;
+/// Growth of the minimum time between attempts with each attempt that brings nothing.
+const BACKOFF_STEP_US: u64 = 10_000;
+/// Highest value of that minimum.
+const MAX_BACKOFF_US: u64 = 200_000;
+
+/// What a fetch obtains of the block with this hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    Block(Hash),
+    Batches(Hash),
+}
+
+#[derive(Debug, Default)]
+struct Fetch {
+    missing_digests: BTreeSet<Hash>,
+    order: PeerOrder,
+    /// Number of attempts since a batch last arrived.
+    failed_attempt_count: u64,
+    /// The time of the next attempt.
+    due_us: u64,
+    /// The bounds of `due_us`. The upper one keeps a peer from stalling the block by sending its batches slowly.
+    due_range_us: (u64, u64),
+}
+
+#[derive(Debug)]
+struct OpenRequest {
+    target: Target,
+    expiry_us: u64,
+}
+
+/// Requests missing blocks and batches until they arrive or are cancelled.
+#[derive(Debug)]
+pub struct Fetcher {
+    peers: Arc<[PeerInfo]>,
+    fetches: BTreeMap<Target, Fetch>,
+    open_requests: BTreeMap<NetworkKey, OpenRequest>,
+    tie_breaker: u8,
+    now_us: u64,
+}
+
+impl Fetcher {
+    /// Creates a fetcher without peers. Nodes with different values of `random_seed` prefer different peers.
+    pub fn new(random_seed: u64) -> Self {
+        let (peers, fetches, open_requests) = Default::default();
+        Self { peers, fetches, open_requests, tie_breaker: random_seed as u8, now_us: 0 }
+    }
+
+    /// Applies `input`, and returns the requests that are due at `time`.
+    pub fn handle(&mut self, time: Time, input: FetchInput) -> Vec<FetchEffect> {
+        self.now_us = time.monotonic_us;
+        match input {
+            FetchInput::Timer => {}
+            FetchInput::Peers(peers) => {
+                self.open_requests.retain(|key, _| peers.iter().any(|peer| peer.key == *key));
+                self.fetches.values_mut().for_each(|fetch| fetch.order.retain_peers(&peers));
+                self.peers = peers;
+            }
+            FetchInput::BlockNeeded { hash, holders } => self.start_fetch(Target::Block(hash), Vec::new(), holders),
+            FetchInput::BatchesNeeded { hash, digests, .. } if digests.is_empty() => {
+                self.fetches.remove(&Target::Batches(hash));
+            }
+            FetchInput::BatchesNeeded { hash, digests, holders } => {
+                self.start_fetch(Target::Batches(hash), digests, holders);
+            }
+            FetchInput::Received(Item::Block(hash)) => drop(self.fetches.remove(&Target::Block(hash))),
+            FetchInput::Received(Item::Batch(digest)) => self.receive_batch(&digest),
+            FetchInput::ResponseEnded(peer) => self.close_request(&peer),
+            FetchInput::Cancelled(hash) => {
+                self.fetches.remove(&Target::Block(hash));
+                self.fetches.remove(&Target::Batches(hash));
+            }
+        }
+        self.start_due_attempts()
+    }
+
+    /// Returns the [`Time::monotonic_us`] at which [`FetchInput::Timer`] is due, or `None` if nothing is missing.
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        // A fetch that is overdue waits for a peer or for the end of an open request.
+        let first_expiry_us = self.open_requests.values().map(|request| request.expiry_us).min();
+        let get_deadline_us = |fetch: &Fetch| Some(fetch.due_us).filter(|due_us| *due_us > self.now_us);
+        self.fetches.values().filter_map(|fetch| get_deadline_us(fetch).or(first_expiry_us)).min()
+    }
+
+    fn start_fetch(&mut self, target: Target, digests: Vec<Hash>, holders: Vec<NetworkKey>) {
+        let fetch = self.fetches.entry(target).or_insert_with(|| Fetch { due_us: self.now_us, ..Fetch::default() });
+        fetch.missing_digests = digests.into_iter().collect();
+        fetch.order.add_holders(holders);
+    }
+
+    fn receive_batch(&mut self, digest: &Hash) {
+        self.fetches.retain(|_, fetch| {
+            if !fetch.missing_digests.remove(digest) {
+                return true;
+            }
+            // While batches keep arriving, another request would only transfer them twice.
+            fetch.due_us = fetch.due_us.max(self.now_us + RESPONSE_MARGIN_US).min(fetch.due_range_us.1);
+            fetch.failed_attempt_count = 0;
+            !fetch.missing_digests.is_empty()
+        });
+    }
+
+    fn count_open_requests(&self, target: Target) -> usize {
+        self.open_requests.values().filter(|request| request.target == target).count()
+    }
+
+    fn close_request(&mut self, peer: &NetworkKey) {
+        if let Some(OpenRequest { target, .. }) = self.open_requests.remove(peer)
+            && self.count_open_requests(target) == 0
+            && let Some(fetch) = self.fetches.get_mut(&target)
+        {
+            fetch.due_us = fetch.due_range_us.0;
+        }
+    }
+
+    fn start_due_attempts(&mut self) -> Vec<FetchEffect> {
+        self.open_requests.retain(|_, request| request.expiry_us > self.now_us);
+        let due_fetches = self.fetches.iter().filter(|(_, fetch)| fetch.due_us <= self.now_us);
+        // The fetch that has waited longest gets a peer first.
+        let due_targets: BTreeSet<_> = due_fetches.map(|(target, fetch)| (fetch.due_us, *target)).collect();
+        due_targets.into_iter().flat_map(|(_, target)| self.start_attempt(target)).collect()
+    }
+
+    fn start_attempt(&mut self, target: Target) -> Vec<FetchEffect> {
+        let is_available =
+            |peer: &&PeerInfo| matches!(target, Target::Block(_)) || !self.open_requests.contains_key(&peer.key);
+        let candidates: Vec<_> = self.peers.iter().filter(is_available).copied().collect();
+        let max_count = MAX_OPEN_REQUEST_COUNT - self.count_open_requests(target);
+        let fetch = self.fetches.get_mut(&target).expect("the target is that of a fetch");
+        let peers = fetch.order.take_peers(&candidates, max_count, self.tie_breaker);
+        let get_response_time_us = |peer: &PeerInfo| self.now_us + peer.round_trip_us.unwrap_or(DEFAULT_ROUND_TRIP_US);
+        let Some(response_time_us) = peers.iter().map(get_response_time_us).max() else { return Vec::new() };
+        fetch.failed_attempt_count += 1;
+        let backoff_us = (fetch.failed_attempt_count * BACKOFF_STEP_US).min(MAX_BACKOFF_US);
+        fetch.due_range_us = (self.now_us + backoff_us, response_time_us + REQUEST_LIFETIME_US);
+        fetch.due_us = fetch.due_range_us.0.max(response_time_us + RESPONSE_MARGIN_US);
+        let open_request = |peer: &PeerInfo| match target {
+            Target::Block(hash) => FetchEffect::RequestBlock(peer.key, hash),
+            Target::Batches(_) => {
+                let expiry_us = get_response_time_us(peer) + REQUEST_LIFETIME_US;
+                self.open_requests.insert(peer.key, OpenRequest { target, expiry_us });
+                FetchEffect::RequestBatches(peer.key, fetch.missing_digests.iter().copied().collect())
+            }
+        };
+        peers.iter().map(open_request).collect()
+    }
+}

@@ -1,0 +1,152 @@
+//! The fetcher against scripted peers. Peer `i` has a round trip of `10 i` ms.
+
+use std::collections::BTreeSet;
+
+use tilbury_fetch::{FetchEffect, FetchInput, Fetcher, Item, PeerInfo};
+use tilbury_types::{Hash, NetworkKey, Time};
+
+const BLOCK_HASH: Hash = Hash([0xb0; 32]);
+
+struct Harness {
+    fetcher: Fetcher,
+    now_us: u64,
+}
+
+impl Harness {
+    fn new(peer_count: u8) -> Self {
+        let build_peer = |index: u8| PeerInfo {
+            key: NetworkKey([index; 32]),
+            is_seated: true,
+            round_trip_us: Some(u64::from(index) * 10_000),
+        };
+        let mut harness = Self { fetcher: Fetcher::new(7), now_us: 0 };
+        harness.submit_input(FetchInput::Peers((0..peer_count).map(build_peer).collect()));
+        harness
+    }
+
+    fn collect_effects(&mut self, input: FetchInput) -> Vec<FetchEffect> {
+        self.fetcher.handle(Time { monotonic_us: self.now_us, slot_clock_ms: 0 }, input)
+    }
+
+    /// Returns the indices of the peers that `input` makes the fetcher ask.
+    fn submit_input(&mut self, input: FetchInput) -> Vec<u8> {
+        let get_index = |(FetchEffect::RequestBlock(peer, _) | FetchEffect::RequestBatches(peer, _))| peer.0[0];
+        self.collect_effects(input).into_iter().map(get_index).collect()
+    }
+
+    fn run_timer(&mut self) -> Vec<u8> {
+        let deadline_us = self.fetcher.get_next_deadline_us().unwrap();
+        assert!(deadline_us > self.now_us);
+        self.now_us = deadline_us;
+        self.submit_input(FetchInput::Timer)
+    }
+
+    fn end_response(&mut self, peer_index: u8) -> Vec<u8> {
+        self.submit_input(FetchInput::ResponseEnded(NetworkKey([peer_index; 32])))
+    }
+}
+
+fn build_batch_input(hash: Hash, digest_bytes: &[u8], holder_index: u8) -> FetchInput {
+    let digests = digest_bytes.iter().map(|byte| Hash([*byte; 32])).collect();
+    FetchInput::BatchesNeeded { hash, digests, holders: vec![NetworkKey([holder_index; 32])] }
+}
+
+fn build_block_input(holder_index: u8) -> FetchInput {
+    FetchInput::BlockNeeded { hash: BLOCK_HASH, holders: vec![NetworkKey([holder_index; 32])] }
+}
+
+#[test]
+fn retries_reach_every_silent_peer_for_every_peer_count() {
+    for peer_count in 1..=60 {
+        for input in [build_batch_input(BLOCK_HASH, &[1], 0), build_block_input(0)] {
+            let mut harness = Harness::new(peer_count);
+            let mut asked_indices = BTreeSet::from_iter(harness.submit_input(input));
+            (0..3 * usize::from(peer_count)).for_each(|_| asked_indices.extend(harness.run_timer()));
+            assert_eq!(asked_indices, (0..peer_count).collect(), "peer_count {peer_count}");
+        }
+    }
+}
+
+#[test]
+fn first_attempt_asks_the_holder_and_the_nearest_peer_and_a_repetition_asks_nobody() {
+    for input in [build_batch_input(BLOCK_HASH, &[1], 5), build_block_input(5)] {
+        let mut harness = Harness::new(8);
+        assert_eq!(harness.submit_input(input.clone()), [5, 0]);
+        assert_eq!(harness.submit_input(input), []);
+        assert_eq!(harness.fetcher.get_next_deadline_us(), Some(110_000));
+    }
+}
+
+#[test]
+fn block_has_at_most_three_open_batch_requests() {
+    let mut harness = Harness::new(8);
+    assert_eq!(harness.submit_input(build_batch_input(BLOCK_HASH, &[1], 5)), [5, 0]);
+    assert_eq!(harness.run_timer(), [1]);
+    assert_eq!(harness.run_timer(), []);
+    assert_eq!(harness.end_response(0), [2]);
+}
+
+#[test]
+fn peer_has_one_open_request_and_one_block_does_not_use_up_the_limit_of_another() {
+    let mut harness = Harness::new(8);
+    harness.submit_input(build_batch_input(BLOCK_HASH, &[1], 5));
+    harness.run_timer();
+    assert_eq!(harness.submit_input(build_batch_input(Hash::ZERO, &[2], 5)), [2, 3]);
+}
+
+#[test]
+fn end_markers_start_the_next_attempt_for_the_remaining_digests() {
+    let mut harness = Harness::new(2);
+    harness.submit_input(build_batch_input(BLOCK_HASH, &[1, 2], 1));
+    harness.now_us = 10_000;
+    harness.submit_input(FetchInput::Received(Item::Batch(Hash([1; 32]))));
+    assert_eq!(harness.end_response(0), []);
+    let expected = [1, 0].map(|index| FetchEffect::RequestBatches(NetworkKey([index; 32]), vec![Hash([2; 32])]));
+    assert_eq!(harness.collect_effects(FetchInput::ResponseEnded(NetworkKey([1; 32]))), expected);
+}
+
+#[test]
+fn immediate_empty_responses_are_retried_with_backoff() {
+    let mut harness = Harness::new(1);
+    harness.submit_input(build_batch_input(BLOCK_HASH, &[1], 0));
+    for attempt_count in 1..=25 {
+        let start_us = harness.now_us;
+        assert_eq!((harness.end_response(0), harness.run_timer()), (vec![], vec![0]));
+        assert_eq!(harness.now_us - start_us, 10_000 * attempt_count.min(20));
+    }
+}
+
+#[test]
+fn slowly_arriving_batches_postpone_the_next_attempt_by_a_bounded_time() {
+    let mut harness = Harness::new(8);
+    harness.submit_input(build_batch_input(BLOCK_HASH, &Vec::from_iter(0..100), 1));
+    let is_followed_by_attempt = |byte: &u8| {
+        harness.now_us += 50_000;
+        !harness.submit_input(FetchInput::Received(Item::Batch(Hash([*byte; 32])))).is_empty()
+    };
+    assert_eq!((0..100).find(is_followed_by_attempt), Some(16));
+}
+
+#[test]
+fn arrival_or_cancellation_ends_a_fetch() {
+    for (start_input, end_input) in [
+        (build_block_input(0), FetchInput::Received(Item::Block(BLOCK_HASH))),
+        (build_block_input(0), FetchInput::Cancelled(BLOCK_HASH)),
+        (build_batch_input(BLOCK_HASH, &[1], 0), FetchInput::Received(Item::Batch(Hash([1; 32])))),
+        (build_batch_input(BLOCK_HASH, &[1], 0), FetchInput::Cancelled(BLOCK_HASH)),
+    ] {
+        let mut harness = Harness::new(3);
+        harness.submit_input(start_input);
+        harness.submit_input(end_input);
+        assert_eq!(harness.fetcher.get_next_deadline_us(), None);
+    }
+}
+
+#[test]
+fn fetch_without_peers_starts_when_one_connects() {
+    let mut harness = Harness::new(0);
+    assert_eq!(harness.submit_input(build_block_input(0)), []);
+    assert_eq!(harness.fetcher.get_next_deadline_us(), None);
+    let peer = PeerInfo { key: NetworkKey([9; 32]), is_seated: false, round_trip_us: None };
+    assert_eq!(harness.submit_input(FetchInput::Peers([peer].into())), [9]);
+}

@@ -1,0 +1,95 @@
+//! The messages that mempools exchange.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tilbury_types::{
+    Batch, BatchError, ChainId, DecodeError, Hash, MAX_BLOCK_BATCH_COUNT, MAX_SEAT_COUNT, Operation, decode, encode,
+};
+
+/// Maximum number of vote keys in an operation: evidence with two statements of a whole set.
+const MAX_KEY_COUNT: usize = 2 * MAX_SEAT_COUNT as usize;
+
+/// A well-formed message whose signatures are not verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Gossip {
+    /// A batch for the next blocks. The sender has verified it.
+    Batch(Arc<Batch>),
+    /// Asks for the batches with these digests.
+    BatchRequest(Vec<Hash>),
+    /// An operation for the next blocks.
+    Operation(Box<Operation>),
+    /// A batch that the recipient verifies and then sends to all its peers, the sender included.
+    RelayRequest(Arc<Batch>),
+    /// One requested batch. The sender may not have verified it.
+    BatchResponse(Arc<Batch>),
+    /// Follows the last [`Gossip::BatchResponse`] to a request, or stands alone.
+    ResponseEnd,
+}
+
+/// The encoding of [`Gossip`]. Variants are kind tags: append new ones and never reorder them.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum WireMessage<'a> {
+    Batch(Cow<'a, [u8]>),
+    BatchRequest(Cow<'a, [Hash]>),
+    Operation(Box<Operation>),
+    RelayRequest(Cow<'a, [u8]>),
+    BatchResponse(Cow<'a, [u8]>),
+    ResponseEnd,
+}
+
+/// Bytes are not a [`Gossip`] message.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GossipError {
+    /// The encoding is malformed.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    /// The batch is malformed.
+    #[error(transparent)]
+    Batch(#[from] BatchError),
+    /// A request names more batches than a block can.
+    #[error("request for {0} batches, above the limit of {MAX_BLOCK_BATCH_COUNT}")]
+    TooManyDigests(usize),
+    /// An operation names more keys than a valid one can.
+    #[error("operation names {0} vote keys, above the limit of {MAX_KEY_COUNT}")]
+    TooManyKeys(usize),
+}
+
+impl Gossip {
+    /// Decodes `bytes`. This hashes every transaction, so a driver calls it outside the replica's thread.
+    ///
+    /// # Errors
+    /// Returns [`GossipError`] if the message is malformed or exceeds a limit.
+    pub fn decode(chain_id: &ChainId, bytes: &[u8]) -> Result<Self, GossipError> {
+        let decode_batch = |bytes: Cow<[u8]>| Batch::decode(chain_id, bytes.into_owned()).map(Arc::new);
+        Ok(match decode(bytes)? {
+            WireMessage::Batch(bytes) => Self::Batch(decode_batch(bytes)?),
+            WireMessage::RelayRequest(bytes) => Self::RelayRequest(decode_batch(bytes)?),
+            WireMessage::BatchResponse(bytes) => Self::BatchResponse(decode_batch(bytes)?),
+            WireMessage::BatchRequest(digests) => match digests.len() {
+                0..=MAX_BLOCK_BATCH_COUNT => Self::BatchRequest(digests.into_owned()),
+                digest_count => return Err(GossipError::TooManyDigests(digest_count)),
+            },
+            WireMessage::Operation(operation) => match operation.iterate_vote_keys().count() {
+                0..=MAX_KEY_COUNT => Self::Operation(operation),
+                key_count => return Err(GossipError::TooManyKeys(key_count)),
+            },
+            WireMessage::ResponseEnd => Self::ResponseEnd,
+        })
+    }
+
+    /// Returns the encoding.
+    pub fn encode(&self) -> Bytes {
+        let message = match self {
+            Self::Batch(batch) => WireMessage::Batch(batch.as_bytes().into()),
+            Self::BatchRequest(digests) => WireMessage::BatchRequest(digests.into()),
+            Self::Operation(operation) => WireMessage::Operation(operation.clone()),
+            Self::RelayRequest(batch) => WireMessage::RelayRequest(batch.as_bytes().into()),
+            Self::BatchResponse(batch) => WireMessage::BatchResponse(batch.as_bytes().into()),
+            Self::ResponseEnd => WireMessage::ResponseEnd,
+        };
+        encode(&message).into()
+    }
+}

@@ -1,0 +1,188 @@
+//! Routes inputs to the components, each of which owns its state.
+
+use std::sync::Arc;
+
+use tilbury_fetch::FetchInput;
+use tilbury_ledger::FinalizedState;
+use tilbury_types::{Batch, Hash, NetworkKey, Time};
+
+use crate::capacity::Capacity;
+use crate::environment::Environment;
+use crate::gossip::Gossip;
+use crate::interface::{BlockWithResult, MempoolConfig, MempoolEffect, MempoolInput, MempoolMetrics};
+use crate::operations::{self, OperationPool};
+use crate::origin::Origin;
+use crate::pins::PinnedBlocks;
+use crate::pool::BatchPool;
+use crate::scheduler::Scheduler;
+use crate::server::BatchServer;
+use crate::verification::{OperationSource, Outcome};
+
+/// The mempool of one node.
+#[derive(Debug)]
+pub struct Mempool {
+    environment: Environment,
+    capacity: Capacity,
+    pool: BatchPool,
+    pins: PinnedBlocks,
+    scheduler: Scheduler,
+    server: BatchServer,
+    operations: OperationPool,
+    origin: Origin,
+}
+
+impl Mempool {
+    /// Creates an empty mempool for a ledger whose finalized state is `state`.
+    pub fn new(config: MempoolConfig, state: FinalizedState) -> Self {
+        Self {
+            capacity: Capacity::new(&config.genesis.parameters),
+            pool: BatchPool::new(&config),
+            pins: PinnedBlocks::default(),
+            scheduler: Scheduler::default(),
+            server: BatchServer::default(),
+            operations: OperationPool::default(),
+            origin: Origin::default(),
+            environment: Environment::new(config, state),
+        }
+    }
+
+    /// Applies `input` at `time`, and returns the effects in the order in which they must be executed.
+    pub fn handle(&mut self, time: Time, input: MempoolInput) -> Vec<MempoolEffect> {
+        self.environment.time = time;
+        self.capacity.set_stalled(self.environment.is_stalled());
+        self.apply_input(input);
+        self.perform_due_work();
+        std::mem::take(&mut self.environment.effects)
+    }
+
+    /// Returns the [`Time::monotonic_us`] at which [`MempoolInput::Timer`] is due, or `None` if nothing waits for one.
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        let deadlines_us = [
+            self.origin.get_next_deadline_us(),
+            self.scheduler.get_next_deadline_us(),
+            self.operations.get_next_deadline_us(),
+        ];
+        deadlines_us.into_iter().flatten().min()
+    }
+
+    /// Returns the batches of the pinned block `hash` in execution order, or `None` unless all are held.
+    pub fn list_block_batches(&self, hash: &Hash) -> Option<Vec<Arc<Batch>>> {
+        self.pins.list_batches(&self.pool, hash)
+    }
+
+    /// Returns the pinned block `hash` with its batches and its result, or `None` before [`MempoolInput::Executed`].
+    pub fn get_executed_block(&self, hash: &Hash) -> Option<BlockWithResult> {
+        let (block, executed) = self.pins.get_executed_block(hash)?;
+        Some((block, self.list_block_batches(hash)?, executed))
+    }
+
+    /// Returns the counters and gauges.
+    pub fn get_metrics(&self) -> MempoolMetrics {
+        MempoolMetrics {
+            backlog_count: self.pool.count_backlog() as u64,
+            block_limit: self.capacity.get_block_limit() as u64,
+            evicted_count: self.pool.get_evicted_count(),
+            ..self.environment.metrics
+        }
+    }
+
+    fn apply_input(&mut self, input: MempoolInput) {
+        let Self { environment, capacity, pool, pins, scheduler, operations, origin, .. } = self;
+        match input {
+            MempoolInput::Timer => {}
+            MempoolInput::Peers(peers) => {
+                environment.peers = peers;
+                operations.remove_disconnected(environment);
+            }
+            MempoolInput::NextProposers(proposers) => environment.next_proposers = proposers,
+            MempoolInput::CaughtUp(is_caught_up) => environment.is_caught_up = is_caught_up,
+            MempoolInput::Submit(id, entries) => origin.submit_entries(environment, pool, capacity, id, entries),
+            MempoolInput::SubmitEvidence(id, evidence) => operations::submit_evidence(environment, id, evidence),
+            MempoolInput::SubmitOperation(operation) => operations.submit_own_operation(environment, operation),
+            MempoolInput::Received(peer, message) => self.receive_message(peer, message),
+            MempoolInput::RequestBatches(peer, digests) => {
+                environment.metrics.requested_batch_count += digests.len() as u64;
+                environment.send_message(vec![peer], &Gossip::BatchRequest(digests));
+            }
+            MempoolInput::Verified(result) => self.record_outcome(result.0),
+            MempoolInput::Pin { hash, block, batches, holders } => {
+                pins.pin_block(environment, pool, (hash, block), batches, holders);
+                origin.invalidate_backlog();
+            }
+            MempoolInput::Unpin(hash) => {
+                pins.unpin_block(environment, pool, hash);
+                origin.invalidate_backlog();
+            }
+            MempoolInput::Executed { executed, busy_us } => {
+                let count = pins.record_execution(environment, executed, |operation| operations.is_verified(operation));
+                count.into_iter().for_each(|transaction_count| capacity.record_execution(transaction_count, busy_us));
+            }
+            MempoolInput::Select(template) => scheduler.prepare_proposal(environment, pool, template),
+            MempoolInput::Finalized(state) => {
+                operations.remove_obsolete(&state);
+                environment.set_finalized_state(state);
+                pins.finalize_blocks(environment, pool);
+                pool.settle_batches(environment.get_view(), environment.time.monotonic_us);
+                capacity.set_stalled(environment.is_stalled());
+                capacity.record_finalization(pool.count_backlog());
+                origin.record_finalization(environment, pool, capacity);
+            }
+        }
+    }
+
+    fn receive_message(&mut self, peer: NetworkKey, message: Gossip) {
+        let Self { environment, pool, pins, server, operations, origin, .. } = self;
+        let is_penalized = environment.is_penalized(&peer);
+        let batch = match message {
+            Gossip::BatchRequest(digests) => return server.serve_batches(environment, pool, peer, &digests),
+            Gossip::ResponseEnd => {
+                return environment.effects.push(MempoolEffect::Fetch(FetchInput::ResponseEnded(peer)));
+            }
+            Gossip::Operation(operation) => return operations.receive_operation(environment, peer, *operation),
+            Gossip::RelayRequest(batch) if !is_penalized && environment.config.is_validator => {
+                server.relay_batch(environment, pool, peer, &batch);
+                batch
+            }
+            Gossip::Batch(batch) | Gossip::RelayRequest(batch) if !is_penalized => {
+                origin.record_echo(&peer, &batch.get_digest());
+                pool.add_pending(&batch, peer, environment.time.monotonic_us, |_| {});
+                batch
+            }
+            // Its sender does not vouch for it, or is not trusted to, so it matters only to a block that lacks it.
+            Gossip::BatchResponse(batch) | Gossip::Batch(batch) | Gossip::RelayRequest(batch) => batch,
+        };
+        pins.receive_batch(environment, pool, &batch);
+    }
+
+    fn record_outcome(&mut self, outcome: Outcome) {
+        let Self { environment, capacity, pool, pins, scheduler, operations, origin, .. } = self;
+        match outcome {
+            Outcome::Batches { job_id, verdicts } => scheduler.finish_job(environment, pool, job_id, verdicts),
+            Outcome::Submission(id, verified) => origin.finish_submission(environment, capacity, id, verified),
+            Outcome::Operations(OperationSource::Peer(peer), result) => {
+                operations.record_peer_result(environment, peer, result);
+            }
+            Outcome::Operations(OperationSource::Client(id), result) => {
+                operations.record_client_result(environment, id, result);
+            }
+            Outcome::Operations(OperationSource::Block(hash), result) => {
+                pins.record_operation_result(environment, pool, hash, result.map(drop));
+            }
+        }
+    }
+
+    fn perform_due_work(&mut self) {
+        let Self { environment, capacity, pool, pins, scheduler, operations, origin, .. } = self;
+        origin.send_due(environment, pool, capacity);
+        operations.broadcast_due(environment);
+        pins.report_verdicts(environment, pool);
+        for template in scheduler.take_ready_proposals() {
+            let excluded_digests = pins.collect_branch_digests(&template.parent.hash);
+            let batches = pool.select_batches(&excluded_digests, capacity.get_block_limit());
+            environment.effects.push(MempoolEffect::Selected(template, batches, operations.list_operations()));
+        }
+        if environment.config.is_validator {
+            scheduler.start_jobs(environment, pool, pins, capacity);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The queue of accepted transactions that this gateway has not yet put in a batch.
+//!
+//! Each sender has a rate limit. Its excess waits in a queue of its own, so a burst delays no other sender. All senders
+//! together have a limit too, of which one sender gets at most half.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use tilbury_types::{Address, BatchEntry};
+
+use crate::rate_limit::{RateLimit, TokenBucket};
+
+/// The rate at which one sender's transactions enter batches.
+const SENDER_LIMIT: RateLimit = RateLimit { tokens_per_second: 20_000, burst_count: 2000 };
+/// Maximum number of delayed transactions of one sender.
+const MAX_SENDER_DELAYED_COUNT: usize = 100_000;
+/// Maximum number of delayed transactions of all senders.
+const MAX_DELAYED_COUNT: usize = 400_000;
+
+fn compute_sender_limit(total_limit: RateLimit) -> RateLimit {
+    let tokens_per_second = SENDER_LIMIT.tokens_per_second.min(total_limit.tokens_per_second.div_ceil(2));
+    RateLimit { tokens_per_second, ..SENDER_LIMIT }
+}
+
+/// Accepted transactions, in the order in which they enter batches.
+#[derive(Debug, Default)]
+pub(super) struct SendQueue {
+    /// The transactions that only the limit of all senders delays.
+    ready: VecDeque<BatchEntry>,
+    delayed: BTreeMap<Address, VecDeque<BatchEntry>>,
+    delayed_count: usize,
+    sender_buckets: HashMap<Address, TokenBucket>,
+    total_bucket: TokenBucket,
+}
+
+impl SendQueue {
+    pub(super) fn is_empty(&self) -> bool {
+        self.ready.is_empty() && self.delayed.is_empty()
+    }
+
+    pub(super) fn count_ready(&self) -> usize {
+        self.ready.len()
+    }
+
+    /// Returns whether there is room for another transaction of `sender`. There always is unless that sender is delayed.
+    pub(super) fn has_capacity(&self, sender: &Address) -> bool {
+        let is_below_limits = |queue: &VecDeque<BatchEntry>| {
+            queue.len() < MAX_SENDER_DELAYED_COUNT && self.delayed_count < MAX_DELAYED_COUNT
+        };
+        self.delayed.get(sender).is_none_or(is_below_limits)
+    }
+
+    pub(super) fn push_entry(&mut self, entry: BatchEntry, total_limit: RateLimit, now_us: u64) {
+        let (sender, limit) = (entry.get_transaction().body.sender, compute_sender_limit(total_limit));
+        let bucket = self.sender_buckets.entry(sender).or_default();
+        if bucket.count_available(limit, now_us) > 0 && !self.delayed.contains_key(&sender) {
+            bucket.take_tokens(limit, now_us, 1);
+            self.ready.push_back(entry);
+        } else {
+            self.delayed.entry(sender).or_default().push_back(entry);
+            self.delayed_count += 1;
+        }
+    }
+
+    /// Removes the transactions that the rate limits allow at `now_us`.
+    pub(super) fn take_ready(&mut self, total_limit: RateLimit, now_us: u64) -> Vec<BatchEntry> {
+        let limit = compute_sender_limit(total_limit);
+        self.delayed.retain(|sender, queue| {
+            let bucket = self.sender_buckets.entry(*sender).or_default();
+            let released_count = queue.len().min(bucket.count_available(limit, now_us));
+            bucket.take_tokens(limit, now_us, released_count);
+            self.ready.extend(queue.drain(..released_count));
+            self.delayed_count -= released_count;
+            !queue.is_empty()
+        });
+        self.sender_buckets.retain(|_, bucket| !bucket.is_full(limit, now_us));
+        let taken_count = self.ready.len().min(self.total_bucket.count_available(total_limit, now_us));
+        self.total_bucket.take_tokens(total_limit, now_us, taken_count);
+        self.ready.drain(..taken_count).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::fixtures::derive_account_key;
+    use tilbury_types::{Action, ChainId, StakingAction, Transaction};
+
+    use super::*;
+
+    const HIGH_LIMIT: RateLimit = RateLimit { tokens_per_second: 200_000, burst_count: 150_000 };
+    const LOW_LIMIT: RateLimit = RateLimit { tokens_per_second: 6000, burst_count: 600 };
+
+    /// Queues `count` copies of a transaction of the account `sender_index`, and returns it.
+    fn push_copies(
+        queue: &mut SendQueue,
+        sender_index: usize,
+        count: usize,
+        limit: RateLimit,
+        now_us: u64,
+    ) -> BatchEntry {
+        let action = Action::Staking(StakingAction::Withdraw);
+        let transaction = Transaction::sign(&ChainId::ZERO, &derive_account_key(sender_index), 0, 0, action);
+        let entry = BatchEntry::new(&ChainId::ZERO, transaction).unwrap();
+        (0..count).for_each(|_| queue.push_entry(entry.clone(), limit, now_us));
+        entry
+    }
+
+    #[test]
+    fn burst_is_paced_and_delays_no_other_sender() {
+        let mut queue = SendQueue::default();
+        push_copies(&mut queue, 0, 2300, HIGH_LIMIT, 0);
+        let other = push_copies(&mut queue, 1, 1, HIGH_LIMIT, 0);
+        assert_eq!(queue.take_ready(HIGH_LIMIT, 0)[2000..], [other]);
+        assert_eq!([10_000, 20_000, 30_000].map(|now_us| queue.take_ready(HIGH_LIMIT, now_us).len()), [200, 100, 0]);
+        assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn total_rate_limits_all_senders_and_a_higher_one_releases_the_rest() {
+        let mut queue = SendQueue::default();
+        (0..2).for_each(|sender_index| _ = push_copies(&mut queue, sender_index, 500, LOW_LIMIT, 0));
+        assert_eq!([0, 10_000].map(|now_us| queue.take_ready(LOW_LIMIT, now_us).len()), [600, 60]);
+        assert_eq!((queue.count_ready(), queue.take_ready(HIGH_LIMIT, 10_000).len()), (340, 340));
+    }
+
+    #[test]
+    fn burst_delays_no_other_sender_under_a_low_total_rate() {
+        let mut queue = SendQueue::default();
+        push_copies(&mut queue, 0, 50_000, LOW_LIMIT, 0);
+        (1..=100).for_each(|step| _ = queue.take_ready(LOW_LIMIT, step * 10_000));
+        let other = push_copies(&mut queue, 1, 1, LOW_LIMIT, 1_000_000);
+        assert_eq!(queue.take_ready(LOW_LIMIT, 1_010_000)[0], other);
+    }
+
+    #[test]
+    fn only_the_sender_whose_queue_is_full_lacks_capacity() {
+        let mut queue = SendQueue::default();
+        let sender = push_copies(&mut queue, 0, 101_999, HIGH_LIMIT, 0).get_transaction().body.sender;
+        assert!(queue.has_capacity(&sender));
+        push_copies(&mut queue, 0, 1, HIGH_LIMIT, 0);
+        assert_eq!([sender, Address([1; 32])].map(|sender| queue.has_capacity(&sender)), [false, true]);
+    }
+}

@@ -1,0 +1,130 @@
+//! This gateway's batches, from their first transmission until all their transactions are settled.
+//!
+//! Acceptance obliges the gateway to offer a transaction to the validators for as long as it can execute. Any pool can
+//! evict a batch, and a block that names it can be discarded, so only this list keeps it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tilbury_types::{Batch, BatchEntry, MAX_BATCH_TRANSACTION_COUNT};
+
+use super::accepted::AcceptedTransactions;
+use super::relays::Relays;
+use crate::environment::Environment;
+use crate::gossip::Gossip;
+use crate::pool::{BatchPool, FeeStatus};
+use crate::rate_limit::{RateLimit, TokenBucket};
+
+/// Size from which a batch goes through a relay, which adds a nearby hop and a verification.
+const MIN_RELAYED_COUNT: usize = 192;
+/// Number of slots from a batch's transmission to the final block whose lack of it causes another transmission.
+const REPEAT_SLOT_COUNT: u64 = 2;
+/// The rate of repeated broadcasts. Under overload a batch waits without being lost, and repeating all would add load.
+const REPEAT_LIMIT: RateLimit = RateLimit { tokens_per_second: 2000, burst_count: MAX_BATCH_TRANSACTION_COUNT };
+
+#[derive(Debug)]
+struct UnsettledBatch {
+    batch: Arc<Batch>,
+    /// The slot clock at its last transmission, or at its creation if it is a reserve.
+    sent_ms: u64,
+    /// Number of its leading transactions that are settled.
+    settled_count: usize,
+    /// Whether it has not been sent, because peers' batches contain its transactions.
+    is_reserve: bool,
+}
+
+/// Admission counts these batches as backlog, which bounds their number.
+#[derive(Debug, Default)]
+pub(super) struct UnsettledBatches {
+    /// In the order of their last transmission.
+    batches: VecDeque<UnsettledBatch>,
+    repeat_bucket: TokenBucket,
+    pub(super) relays: Relays,
+}
+
+fn build_batch(entries: Vec<BatchEntry>) -> Arc<Batch> {
+    Arc::new(Batch::new(entries).expect("the caller passes 1 to MAX_BATCH_TRANSACTION_COUNT entries"))
+}
+
+impl UnsettledBatches {
+    /// Sends the verified `entries`, except those that a peer's batch contains.
+    ///
+    /// That peer may have failed or lied, so the copies are kept, and sent if no final block has them in time.
+    pub(super) fn send_entries(
+        &mut self,
+        environment: &mut Environment,
+        pool: &mut BatchPool,
+        entries: Vec<BatchEntry>,
+    ) {
+        let (copies, originals): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|entry| pool.contains_transaction(entry.get_id()));
+        for chunk in originals.chunks(MAX_BATCH_TRANSACTION_COUNT) {
+            self.send_batch(environment, pool, build_batch(chunk.to_vec()), chunk.len() >= MIN_RELAYED_COUNT);
+        }
+        for chunk in copies.chunks(MAX_BATCH_TRANSACTION_COUNT) {
+            let (batch, sent_ms) = (build_batch(chunk.to_vec()), environment.time.slot_clock_ms);
+            self.batches.push_back(UnsettledBatch { batch, sent_ms, settled_count: 0, is_reserve: true });
+        }
+    }
+
+    fn send_batch(&mut self, environment: &mut Environment, pool: &mut BatchPool, batch: Arc<Batch>, uses_relay: bool) {
+        if uses_relay {
+            self.relays.send_batch(environment, &batch);
+        } else {
+            environment.broadcast_message(&Gossip::Batch(batch.clone()));
+        }
+        pool.add_pending(&batch, environment.config.own_key, environment.time.monotonic_us, |pooled| {
+            pooled.has_valid_signatures = Some(true);
+            pooled.pending.iter_mut().for_each(|pending| pending.fee_status = FeeStatus::Passed);
+        });
+        let sent_ms = environment.time.slot_clock_ms;
+        self.batches.push_back(UnsettledBatch { batch, sent_ms, settled_count: 0, is_reserve: false });
+    }
+
+    /// Returns the number of sent transactions that no block names.
+    pub(super) fn count_backlog(&self, pool: &BatchPool) -> usize {
+        let waiting = self.batches.iter().filter(|it| !it.is_reserve && !pool.is_pinned(&it.batch.get_digest()));
+        waiting.map(|unsettled| unsettled.batch.get_entries().len() - unsettled.settled_count).sum()
+    }
+
+    /// Forgets the settled transactions at the start of each batch, and the batches that have no others.
+    pub(super) fn settle_batches(&mut self, environment: &Environment, accepted: &mut AcceptedTransactions) {
+        self.batches.retain_mut(|UnsettledBatch { batch, settled_count, .. }| {
+            let previous_count = *settled_count;
+            *settled_count = environment.get_view().skip_settled(batch, previous_count);
+            batch.get_entries()[previous_count..*settled_count].iter().for_each(|entry| accepted.remove_entry(entry));
+            *settled_count < batch.get_entries().len()
+        });
+    }
+
+    /// Sends again what is unsettled and funded of the batches that no block names although later blocks are final.
+    ///
+    /// Large batches above the rate limit go to a relay. That costs two messages unless the batch is really lost.
+    pub(super) fn repeat_batches(
+        &mut self,
+        environment: &mut Environment,
+        pool: &mut BatchPool,
+        accepted: &mut AcceptedTransactions,
+    ) {
+        let repeat_delay_ms = REPEAT_SLOT_COUNT * environment.get_parameters().slot_duration_ms;
+        let (view, now_us) = (environment.get_view(), environment.time.monotonic_us);
+        let mut repetitions = Vec::new();
+        self.batches.retain(|unsettled| {
+            let entries = &unsettled.batch.get_entries()[unsettled.settled_count..];
+            let may_broadcast = self.repeat_bucket.count_available(REPEAT_LIMIT, now_us) > 0;
+            let is_due = unsettled.sent_ms + repeat_delay_ms < view.get_time_ms()
+                && !pool.is_pinned(&unsettled.batch.get_digest())
+                && (may_broadcast || entries.len() >= MIN_RELAYED_COUNT);
+            if is_due {
+                let funded = accepted.renew_reservations(view, entries);
+                self.repeat_bucket.take_tokens(REPEAT_LIMIT, now_us, if may_broadcast { funded.len() } else { 0 });
+                repetitions.extend((!funded.is_empty()).then(|| (build_batch(funded), !may_broadcast)));
+            }
+            !is_due
+        });
+        for (batch, uses_relay) in repetitions {
+            environment.metrics.repeated_count += batch.get_entries().len() as u64;
+            self.send_batch(environment, pool, batch, uses_relay);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! The batches that a node holds.
+//!
+//! There is one entry per digest, which lives while it is pending, pinned, in a recent final block or in a verification
+//! job. Eviction and settling end only the first of these, so they cannot remove a batch that a block needs.
+
+mod entry;
+mod queues;
+mod selection;
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+
+use tilbury_types::mutation::{self, Mutation};
+use tilbury_types::{Batch, Hash, MAX_BLOCK_BATCH_COUNT, MAX_VALIDITY_MS, NetworkKey, TransactionId};
+
+pub(crate) use self::entry::{FeeStatus, Pending, PooledBatch, RelayStatus};
+use self::queues::OriginQueues;
+use crate::fees::FinalView;
+use crate::interface::MempoolConfig;
+
+/// Number of full blocks that the pool can hold in addition to the pinned blocks.
+const POOL_BLOCK_COUNT: usize = 5;
+/// Maximum number of pending batches.
+const MAX_PENDING_BATCH_COUNT: usize = 16 * MAX_BLOCK_BATCH_COUNT;
+/// Maximum number of final blocks whose batches stay available to peers that are slightly behind.
+const MAX_RECENT_BLOCK_COUNT: usize = 32;
+/// Maximum number of transactions in those blocks.
+const MAX_RECENT_TRANSACTION_COUNT: usize = 300_000;
+/// Number of failed fee checks after which a batch is dropped.
+const MAX_FAILED_CHECK_COUNT: u8 = 3;
+
+#[derive(Debug)]
+pub(crate) struct BatchPool {
+    batches: HashMap<Hash, PooledBatch>,
+    queues: OriginQueues,
+    /// The transaction count and the digests of each recent final block.
+    recent_blocks: VecDeque<(usize, Vec<Hash>)>,
+    /// For each transaction, the number of held batches that contain it. Only a gateway keeps it.
+    copy_counts: Option<HashMap<TransactionId, u32>>,
+    max_backlog_count: usize,
+    next_sequence: u64,
+    evicted_count: u64,
+}
+
+impl BatchPool {
+    pub(crate) fn new(config: &MempoolConfig) -> Self {
+        Self {
+            batches: HashMap::new(),
+            queues: OriginQueues::default(),
+            recent_blocks: VecDeque::new(),
+            copy_counts: config.is_gateway.then(HashMap::new),
+            max_backlog_count: POOL_BLOCK_COUNT * config.genesis.parameters.max_block_transaction_count as usize,
+            next_sequence: 0,
+            evicted_count: 0,
+        }
+    }
+
+    pub(crate) fn get_batch(&self, digest: &Hash) -> Option<&PooledBatch> {
+        self.batches.get(digest)
+    }
+
+    pub(crate) fn find_servable_batch(&self, digest: &Hash) -> Option<&Arc<Batch>> {
+        self.get_batch(digest).filter(|pooled| !pooled.is_lost).map(|pooled| &pooled.batch)
+    }
+
+    pub(crate) fn is_pinned(&self, digest: &Hash) -> bool {
+        self.get_batch(digest).is_some_and(|pooled| pooled.pin_count > 0)
+    }
+
+    /// Returns whether a held batch contains the transaction `id`. It is always false unless the node is a gateway.
+    pub(crate) fn contains_transaction(&self, id: &TransactionId) -> bool {
+        self.copy_counts.as_ref().is_some_and(|counts| counts.contains_key(id))
+    }
+
+    /// Applies `change` to the batch `digest`, if it is held, and drops the batch if nothing refers to it afterwards.
+    pub(crate) fn update_batch(&mut self, digest: &Hash, change: impl FnOnce(&mut PooledBatch)) {
+        let Entry::Occupied(mut entry) = self.batches.entry(*digest) else { return };
+        self.queues.remove_batch(entry.get());
+        change(entry.get_mut());
+        self.queues.add_batch(entry.get());
+        if !entry.get().is_referenced()
+            && let (removed, Some(counts)) = (entry.remove(), &mut self.copy_counts)
+        {
+            for id in removed.batch.get_entries().iter().map(|entry| entry.get_id()) {
+                match counts.get_mut(id) {
+                    Some(count @ 2..) => *count -= 1,
+                    _ => drop(counts.remove(id)),
+                }
+            }
+        }
+    }
+
+    /// As [`Self::update_batch`], but first adds `batch` if it is not held.
+    pub(crate) fn insert_batch(&mut self, batch: &Arc<Batch>, change: impl FnOnce(&mut PooledBatch)) {
+        self.batches.entry(batch.get_digest()).or_insert_with(|| {
+            if let Some(counts) = &mut self.copy_counts {
+                batch.get_entries().iter().for_each(|entry| *counts.entry(*entry.get_id()).or_default() += 1);
+            }
+            PooledBatch::new(batch.clone())
+        });
+        self.update_batch(&batch.get_digest(), change);
+    }
+
+    /// Makes `batch` pending, unless it is pending, final or invalid already, and then applies `change`. A full pool
+    /// drops the newest batches of its largest origin.
+    pub(crate) fn add_pending(
+        &mut self,
+        batch: &Arc<Batch>,
+        origin: NetworkKey,
+        now_us: u64,
+        change: impl FnOnce(&mut PooledBatch),
+    ) {
+        self.next_sequence += 1;
+        let pending = Pending {
+            origin,
+            sequence: self.next_sequence,
+            arrival_us: now_us,
+            fee_status: FeeStatus::Unchecked,
+            failed_check_count: 0,
+            settled_count: 0,
+            relay_status: RelayStatus::NotRequested,
+        };
+        self.insert_batch(batch, |pooled| {
+            pooled.is_lost |= mutation::is_enabled(Mutation::LoseBatchOnSecondCopy) && pooled.pin_count > 0;
+            if pooled.final_count == 0 && pooled.has_valid_signatures != Some(false) {
+                pooled.pending.get_or_insert(pending);
+            }
+            change(pooled);
+        });
+        while let Some(digest) = (self.queues.find_excess(|queue| queue.backlog_count, self.max_backlog_count))
+            .or_else(|| self.queues.find_excess(|queue| queue.pending.len(), MAX_PENDING_BATCH_COUNT))
+        {
+            self.evicted_count += self.batches[&digest].get_transaction_count() as u64;
+            self.update_batch(&digest, |pooled| pooled.pending = None);
+        }
+    }
+
+    /// Settles the held batches `digests` of a final block, and keeps serving them for some time.
+    pub(crate) fn record_final_block(&mut self, digests: Vec<Hash>) {
+        let mut transaction_count = 0;
+        for digest in &digests {
+            self.update_batch(digest, |pooled| {
+                (pooled.pending, pooled.final_count) = (None, pooled.final_count + 1);
+                transaction_count += pooled.get_transaction_count();
+            });
+        }
+        self.recent_blocks.push_back((transaction_count, digests));
+        while (self.recent_blocks.len() > MAX_RECENT_BLOCK_COUNT
+            || self.recent_blocks.iter().map(|(count, _)| count).sum::<usize>() > MAX_RECENT_TRANSACTION_COUNT)
+            && let Some((_, digests)) = self.recent_blocks.pop_front()
+        {
+            digests.iter().for_each(|digest| self.update_batch(digest, |pooled| pooled.final_count -= 1));
+        }
+    }
+
+    /// Drops the pending batches that `view` shows to be settled, and queues the fee checks that may now differ.
+    pub(crate) fn settle_batches(&mut self, view: &FinalView, now_us: u64) {
+        let digests: Vec<Hash> = self.queues.iter().flat_map(|queue| queue.pending.values().copied()).collect();
+        for digest in &digests {
+            self.update_batch(digest, |PooledBatch { batch, pending, .. }| {
+                pending.take_if(|pending| {
+                    let previous_count = pending.settled_count;
+                    if !mutation::is_enabled(Mutation::SettleByDigestOnly) {
+                        pending.settled_count = view.skip_settled(batch, previous_count);
+                    }
+                    if pending.fee_status == FeeStatus::Failed || pending.settled_count > previous_count {
+                        pending.fee_status = FeeStatus::Unchecked;
+                    }
+                    pending.settled_count == batch.get_entries().len()
+                        || pending.failed_check_count >= MAX_FAILED_CHECK_COUNT
+                        || pending.arrival_us + MAX_VALIDITY_MS * 1000 < now_us
+                });
+            });
+        }
+    }
+
+    /// See [`OriginQueues::find_unchecked`].
+    pub(crate) fn find_unchecked(&self) -> Option<(Hash, bool)> {
+        self.queues.find_unchecked()
+    }
+
+    /// Returns the number of transactions that wait for a verification job.
+    pub(crate) fn count_unchecked(&self) -> usize {
+        self.queues.sum_sizes(|queue| queue.unchecked_count)
+    }
+
+    /// Returns proposable batches outside `excluded`, with at most `max_transaction_count` transactions.
+    pub(crate) fn select_batches(&self, excluded: &HashSet<Hash>, max_transaction_count: usize) -> Vec<Arc<Batch>> {
+        let queues = self.queues.iter().map(|queue| {
+            let digests = queue.pending.values().filter(|digest| !excluded.contains(digest));
+            digests.map(|digest| &self.batches[digest]).filter(|pooled| pooled.is_proposable())
+        });
+        selection::select_batches(queues, max_transaction_count)
+    }
+
+    /// Returns the number of pending transactions that no block names.
+    pub(crate) fn count_backlog(&self) -> usize {
+        self.queues.sum_sizes(|queue| queue.backlog_count)
+    }
+
+    /// Returns the number of transactions that turns between the origins take up to the last one of `origin`.
+    ///
+    /// No other origin counts for more than `origin` itself, so unverified floods cannot make a gateway refuse clients.
+    pub(crate) fn count_backlog_of(&self, origin: &NetworkKey) -> usize {
+        let origin_count = self.queues.get_queue(origin).map_or(0, |queue| queue.backlog_count);
+        self.queues.sum_sizes(|queue| queue.backlog_count.min(origin_count))
+    }
+
+    pub(crate) fn get_evicted_count(&self) -> u64 {
+        self.evicted_count
+    }
+}

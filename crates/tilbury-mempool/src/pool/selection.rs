@@ -1,0 +1,40 @@
+//! The choice of batches for a block: the oldest for half of it, then from the origins in turn.
+//!
+//! Turns alone would starve a batch that is larger than its origin's share, or whose relay has a long queue, for as long
+//! as blocks are full. Age alone would let one peer's flood delay everyone.
+
+use std::sync::Arc;
+
+use tilbury_types::{Batch, MAX_BLOCK_BATCH_COUNT};
+
+use super::entry::PooledBatch;
+
+/// Chooses from `queues`, which list each origin's eligible batches in the order of their arrival.
+pub(super) fn select_batches<'a>(
+    queues: impl Iterator<Item = impl Iterator<Item = &'a PooledBatch>>,
+    max_transaction_count: usize,
+) -> Vec<Arc<Batch>> {
+    let mut candidates: Vec<(usize, &PooledBatch)> = Vec::new();
+    for queue in queues {
+        // A batch's turn is the number of transactions that its origin has up to and including it.
+        candidates.extend(queue.scan(0, |turn, pooled| {
+            *turn += pooled.get_transaction_count();
+            Some((*turn, pooled))
+        }));
+    }
+    candidates.sort_by_key(|(_, pooled)| pooled.pending.map(|pending| pending.sequence));
+    let mut preceding_count = 0;
+    let is_among_oldest = |(_, pooled): &&(usize, &PooledBatch)| {
+        let is_first = preceding_count == 0;
+        preceding_count += pooled.get_transaction_count();
+        is_first || preceding_count <= max_transaction_count / 2
+    };
+    let oldest_count = candidates.iter().take(MAX_BLOCK_BATCH_COUNT / 2).take_while(is_among_oldest).count();
+    candidates[oldest_count..].sort_by_key(|(turn, _)| *turn);
+    let mut remaining_count = max_transaction_count;
+    let selected = candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT).map_while(|(_, pooled)| {
+        remaining_count = remaining_count.checked_sub(pooled.get_transaction_count())?;
+        Some(pooled.batch.clone())
+    });
+    selected.collect()
+}

@@ -1,0 +1,178 @@
+//! Decides when a validator verifies which batches.
+//!
+//! What remains of a pinned block goes first. Otherwise batches accumulate, because a signature is cheaper in a large
+//! group. Only the next proposer and a relay verify each on arrival.
+
+use std::collections::BTreeMap;
+
+use tilbury_types::{BlockTemplate, Hash, MAX_BATCH_TRANSACTION_COUNT};
+
+use crate::capacity::Capacity;
+use crate::environment::Environment;
+use crate::gossip::Gossip;
+use crate::pins::PinnedBlocks;
+use crate::pool::{BatchPool, FeeStatus, RelayStatus};
+use crate::rate_limit::{RateLimit, TokenBucket};
+use crate::verification::{BatchTask, BatchVerdict, Task};
+
+/// Number of signatures from which a larger group is little cheaper per signature.
+const GROUP_SIZE: usize = 512;
+/// Number of signatures from which a group takes no further batch, so that the other threads share a backlog.
+const MAX_GROUP_SIZE: usize = 2048;
+/// Number of blocks whose signatures a validator verifies ahead in one slot of a recovery. Verifying the whole backlog
+/// at once would take the CPU time that consensus needs to resume.
+const RECOVERY_BLOCKS_PER_SLOT: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Purpose {
+    Block,
+    Ahead,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Scheduler {
+    running_jobs: BTreeMap<u64, Purpose>,
+    next_job_id: u64,
+    /// Each requested proposal, with the job ID below which it waits for verification ahead.
+    proposals: Vec<(BlockTemplate, u64)>,
+    recovery_bucket: TokenBucket,
+    deadline_us: Option<u64>,
+}
+
+impl Scheduler {
+    pub(crate) fn get_next_deadline_us(&self) -> Option<u64> {
+        self.deadline_us
+    }
+
+    /// Starts the jobs that are due.
+    pub(crate) fn start_jobs(
+        &mut self,
+        environment: &mut Environment,
+        pool: &mut BatchPool,
+        pins: &PinnedBlocks,
+        capacity: &Capacity,
+    ) {
+        let verifier_count = environment.config.verifier_count;
+        for digests in pins.list_unverified() {
+            // Verification ahead works from the oldest batch, so this starts from the newest.
+            let mut digests = digests.iter().rev().copied();
+            let mut find_next = |pool: &BatchPool| {
+                digests.find(|digest| pool.get_batch(digest).is_some_and(|pooled| !pooled.is_verifying))
+            };
+            while self.running_jobs.values().filter(|purpose| **purpose == Purpose::Block).count() < verifier_count
+                && self.start_job(environment, pool, Purpose::Block, GROUP_SIZE, &mut find_next) > 0
+            {}
+        }
+        self.deadline_us = None;
+        while self.running_jobs.len() < verifier_count && self.start_job_ahead(environment, pool, capacity) {}
+    }
+
+    fn start_job_ahead(&mut self, environment: &mut Environment, pool: &mut BatchPool, capacity: &Capacity) -> bool {
+        let Some((_, has_relay_request)) = pool.find_unchecked() else { return false };
+        let is_urgent = has_relay_request || is_next_proposer(environment);
+        if !is_urgent && pool.count_unchecked() < GROUP_SIZE {
+            return false;
+        }
+        if !capacity.is_recovering() {
+            return self.start_job(environment, pool, Purpose::Ahead, MAX_GROUP_SIZE, find_unchecked) > 0;
+        }
+        let (now_us, slot_duration_ms) = (environment.time.monotonic_us, environment.get_parameters().slot_duration_ms);
+        let tokens_per_second =
+            RECOVERY_BLOCKS_PER_SLOT * capacity.get_block_limit() * 1000 / slot_duration_ms as usize;
+        let limit = RateLimit { tokens_per_second, burst_count: MAX_BATCH_TRANSACTION_COUNT };
+        if !is_urgent && !self.recovery_bucket.is_full(limit, now_us) {
+            self.deadline_us = Some(self.recovery_bucket.get_refill_time_us(limit));
+            return false;
+        }
+        let transaction_count = self.start_job(environment, pool, Purpose::Ahead, GROUP_SIZE, find_unchecked);
+        self.recovery_bucket.take_tokens(limit, now_us, transaction_count);
+        true
+    }
+
+    /// Starts a job for the results of `find_next` until they hold `group_size` transactions, and returns their number.
+    fn start_job(
+        &mut self,
+        environment: &mut Environment,
+        pool: &mut BatchPool,
+        purpose: Purpose,
+        group_size: usize,
+        mut find_next: impl FnMut(&BatchPool) -> Option<Hash>,
+    ) -> usize {
+        let (mut tasks, mut transaction_count) = (Vec::new(), 0);
+        while transaction_count < group_size
+            && let Some(digest) = find_next(pool)
+        {
+            pool.update_batch(&digest, |pooled| {
+                pooled.is_verifying = true;
+                transaction_count += pooled.get_transaction_count();
+                tasks.push(BatchTask {
+                    batch: pooled.batch.clone(),
+                    needs_fee_check: pooled.has_fee_status(FeeStatus::Unchecked),
+                    is_pinned: pooled.pin_count > 0,
+                    has_valid_signatures: pooled.has_valid_signatures,
+                });
+            });
+        }
+        if !tasks.is_empty() {
+            let (job_id, fee_check) = (self.next_job_id, Box::new(environment.build_fee_check()));
+            environment.start_task(Task::Batches { job_id, tasks, fee_check });
+            self.running_jobs.insert(job_id, purpose);
+            self.next_job_id += 1;
+        }
+        transaction_count
+    }
+
+    /// Records the `verdicts` of the job `job_id`. It relays the valid batches that await that, and penalizes the
+    /// origins of invalid ones.
+    pub(crate) fn finish_job(
+        &mut self,
+        environment: &mut Environment,
+        pool: &mut BatchPool,
+        job_id: u64,
+        verdicts: Vec<BatchVerdict>,
+    ) {
+        self.running_jobs.remove(&job_id);
+        for BatchVerdict { digest, pays_fees, has_valid_signatures } in verdicts {
+            pool.update_batch(&digest, |pooled| {
+                pooled.is_verifying = false;
+                pooled.has_valid_signatures = pooled.has_valid_signatures.or(has_valid_signatures);
+                if let Some(pending) = pooled.pending.take_if(|_| has_valid_signatures == Some(false)) {
+                    environment.penalize_peer(pending.origin);
+                }
+                let (Some(pending), Some(pays_fees)) = (&mut pooled.pending, pays_fees) else { return };
+                pending.fee_status = if pays_fees { FeeStatus::Passed } else { FeeStatus::Failed };
+                pending.failed_check_count += u8::from(!pays_fees);
+                if pays_fees && pending.relay_status == RelayStatus::Requested {
+                    pending.relay_status = RelayStatus::Relayed;
+                    environment.broadcast_message(&Gossip::Batch(pooled.batch.clone()));
+                }
+            });
+        }
+    }
+
+    /// Verifies the batches that wait for their group to fill, so that the proposal of `template` can name them.
+    pub(crate) fn prepare_proposal(
+        &mut self,
+        environment: &mut Environment,
+        pool: &mut BatchPool,
+        template: BlockTemplate,
+    ) {
+        self.start_job(environment, pool, Purpose::Ahead, GROUP_SIZE, find_unchecked);
+        self.proposals.push((template, self.next_job_id));
+    }
+
+    /// Removes the proposals that wait for no job.
+    pub(crate) fn take_ready_proposals(&mut self) -> Vec<BlockTemplate> {
+        let oldest_job = self.running_jobs.iter().find(|(_, purpose)| **purpose == Purpose::Ahead);
+        let is_ready = |(_, end_id): &mut (BlockTemplate, u64)| oldest_job.is_none_or(|(job_id, _)| job_id >= end_id);
+        self.proposals.extract_if(.., is_ready).map(|(template, _)| template).collect()
+    }
+}
+
+fn find_unchecked(pool: &BatchPool) -> Option<Hash> {
+    pool.find_unchecked().map(|(digest, _)| digest)
+}
+
+fn is_next_proposer(environment: &Environment) -> bool {
+    environment.next_proposers.contains(&(environment.get_slot().next(), environment.config.own_key))
+}
