@@ -54,7 +54,7 @@ fn submit_input(consensus: &mut Consensus, now_ms: u64, input: Input) {
             }
             Effect::Send { to, message: Message::SignatureRequest { request_id } } => Some(Input::Message {
                 from: to,
-                message: Message::SignatureResponse { request_id, statements: Vec::new() },
+                message: Message::SignatureResponse { request_id, statements: Vec::new(), has_duplicate: false },
             }),
             _ => None,
         }));

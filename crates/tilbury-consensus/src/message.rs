@@ -118,6 +118,8 @@ pub enum Message {
         request_id: Hash,
         /// The latest vote, commit vote and proposal of the requester's vote key that the sender holds.
         statements: Vec<StatementSignature>,
+        /// Whether another of the sender's peers has the requester's vote key.
+        has_duplicate: bool,
     },
     /// The previous slot ended without a fast decision of the sender.
     SlotTimeout(SlotTimeout),

@@ -16,8 +16,10 @@ pub(crate) struct Peer {
     /// Number of requests answered in the current status interval.
     pub(crate) response_count: usize,
     pub(crate) sync_failed_at: Option<InstantMs>,
-    /// Whether the peer has answered the current signature request.
+    /// Whether the peer has answered the current signature request, and sees no other process with this node's key.
     pub(crate) has_sent_signatures: bool,
+    /// Whether its latest answer named such a process.
+    pub(crate) has_reported_duplicate: bool,
 }
 
 impl Peer {
@@ -43,6 +45,7 @@ impl Peers {
             response_count: 0,
             sync_failed_at: None,
             has_sent_signatures: false,
+            has_reported_duplicate: false,
         };
         self.0.insert(key, peer);
     }

@@ -54,19 +54,20 @@ impl VoteWatermark {
                 && self.target_height >= other.target_height)
     }
 
-    /// Returns the lowest watermark that covers both.
+    /// Returns the lowest watermark that covers both. Different statements with one target height leave no vote that
+    /// may be repeated.
     fn merge(self, other: Self) -> Self {
-        match (self.covers(&other), other.covers(&self)) {
-            (true, false) => self,
-            (false, true) => other,
-            _ if self == other => self,
-            _ => Self {
-                term: self.term,
-                source_height: self.source_height.max(other.source_height),
-                target_height: self.target_height.max(other.target_height),
-                message_hash: Hash::ZERO,
-            },
+        if self.term != other.term || self == other {
+            return self.max(other);
         }
+        let merged = Self {
+            term: self.term,
+            source_height: self.source_height.max(other.source_height),
+            target_height: self.target_height.max(other.target_height),
+            message_hash: Hash::ZERO,
+        };
+        let is_last = |last: &Self, earlier: &Self| last.covers(earlier) && last.target_height > earlier.target_height;
+        [(self, other), (other, self)].iter().find(|(last, earlier)| is_last(last, earlier)).map_or(merged, |it| it.0)
     }
 }
 
@@ -140,7 +141,8 @@ impl SignerState {
         match self.vote_watermark {
             Some(current) if (current.term, current.target_height) > (commit.term, height) => {
                 let position = (current.term, current.source_height, current.target_height);
-                if position != (commit.term, height, height.next()) {
+                // Without a hash, a vote from a lower source may have that target too.
+                if position != (commit.term, height, height.next()) || current.message_hash == Hash::ZERO {
                     return Err(SignerError::BelowVoteWatermark(current));
                 }
             }
@@ -166,7 +168,7 @@ impl SignerState {
     /// Returns whether the watermarks are at or above `statement`. If the key signed a statement that is not covered,
     /// this state is old or another process uses the key.
     pub fn covers(&self, statement: &Statement) -> bool {
-        let covers_watermark = |other| self.vote_watermark.is_some_and(|current| current.covers(&other));
+        let covers_watermark = |other| self.vote_watermark.is_some_and(|current| current.merge(other) == current);
         match statement {
             Statement::Vote(vote) => covers_watermark(VoteWatermark::from_vote(vote)),
             Statement::Commit(commit) => {

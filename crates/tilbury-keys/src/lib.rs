@@ -4,9 +4,9 @@
 //! digits: an Ed25519 seed for account and network keys, and a big-endian scalar for vote keys. No error message
 //! contains any part of a file.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -98,7 +98,7 @@ impl SecretKey {
         }
     }
 
-    /// Creates the file `path` with mode 0600 and syncs it.
+    /// Creates the file `path` with mode 0600, atomically and durably.
     ///
     /// # Errors
     /// Returns [`KeyFileError`] if `path` exists or cannot be written.
@@ -109,9 +109,8 @@ impl SecretKey {
         };
         let document = KeyDocument { format_version: FORMAT_VERSION, kind: self.get_kind(), secret };
         let write_document = || -> io::Result<()> {
-            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-            file.write_all(format!("{}\n", serde_json::to_string(&document)?).as_bytes())?;
-            file.sync_all()
+            let text = format!("{}\n", serde_json::to_string(&document)?);
+            tilbury_files::create_file(path, text.as_bytes(), tilbury_files::PRIVATE_MODE)
         };
         write_document().map_err(|error| KeyFileError { path: path.into(), cause: error.into() })
     }

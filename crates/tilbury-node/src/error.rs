@@ -50,7 +50,7 @@ pub enum NodeError {
     /// A disk operation failed.
     #[error("storage failure, so the node has stopped signing: {0}")]
     Storage(StorageError),
-    /// A file is locked, exists already, or has another format version. Nothing was changed.
+    /// A file is locked, exists already, or has another format version, chain or vote key. Nothing was changed.
     #[error(transparent)]
     StorageRefusal(StorageError),
     /// The data directory lacks something that it must contain.
@@ -74,9 +74,11 @@ pub enum NodeError {
 
 impl From<StorageError> for NodeError {
     fn from(error: StorageError) -> Self {
-        use StorageError::{AlreadyExists, Locked, UnsupportedVersion};
+        use StorageError::{AlreadyExists, ForeignFile, Locked, Migration, UnsupportedVersion};
         match error {
-            Locked(_) | AlreadyExists(_) | UnsupportedVersion { .. } => Self::StorageRefusal(error),
+            Locked(_) | AlreadyExists(_) | UnsupportedVersion { .. } | Migration { .. } | ForeignFile { .. } => {
+                Self::StorageRefusal(error)
+            }
             _ => Self::Storage(error),
         }
     }

@@ -1,17 +1,18 @@
 //! The signer file of a data directory.
 
-use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tilbury_consensus::{Fence, SignerState};
-use tilbury_storage::{SignerContent, SignerFile};
-use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, decode, encode};
+use tilbury_storage::{SignerContent, SignerFile, SignerIdentity};
+use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
 
+use crate::clock::get_time_ms;
 use crate::{NodeConfig, NodeError, read_genesis_file};
 
 const EXPORT_FORMAT_VERSION: u16 = 1;
+/// The largest error of the local clock at which a version 1 signer file of this chain is still adopted.
+const MAX_CLOCK_ERROR_MS: u64 = 60_000;
 
 /// The JSON document in which watermarks move between machines.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,8 +26,7 @@ pub struct SignerExport {
 
 impl SignerExport {
     fn new(config: &NodeConfig, state: SignerState) -> Result<Self, NodeError> {
-        let chain_id = read_genesis_file(&config.genesis_file)?.compute_chain_id();
-        let vote_key = read_vote_key(config)?.get_public_key();
+        let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
         Ok(Self { format_version: EXPORT_FORMAT_VERSION, chain_id, vote_key, state })
     }
 }
@@ -41,8 +41,7 @@ pub fn get_signer_path(config: &NodeConfig) -> PathBuf {
 /// # Errors
 /// Returns [`NodeError::Storage`] if the file exists or cannot be written.
 pub fn init_signer(config: &NodeConfig) -> Result<(), NodeError> {
-    read_vote_key(config)?;
-    SignerFile::create_new(&get_signer_path(config), &encode(&SignerState::default()))?;
+    SignerFile::create_new(&get_signer_path(config), read_identity(config)?, &encode(&SignerState::default()))?;
     Ok(())
 }
 
@@ -54,14 +53,15 @@ pub fn export_signer(config: &NodeConfig, path: &Path) -> Result<SignerExport, N
     let (mut file, state) = open_signer(config)?;
     let state = state.ok_or_else(|| NodeError::SignerRecovery("the signer file is missing or corrupt".into()))?;
     let export = SignerExport::new(config, state)?;
-    let mut export_file = File::create_new(path).map_err(|error| NodeError::from_file(path, error))?;
-    // The fence is durable first, so that no crash leaves two usable copies of the watermarks.
+    // The fence is durable first, so that no crash leaves two usable copies of the watermarks. A failed export ends it.
     file.write(&encode(&SignerState { fence: Some(Fence::AwaitingNonce), ..state }))?;
-    let mut write_export = || {
-        export_file.write_all(&serde_json::to_vec_pretty(&export)?)?;
-        export_file.sync_all()
-    };
-    write_export().map_err(|error| NodeError::from_file(path, error))?;
+    let text = serde_json::to_vec_pretty(&export).map_err(|error| NodeError::from_file(path, error))?;
+    if let Err(error) = tilbury_files::create_file(path, &text, tilbury_files::DEFAULT_MODE) {
+        if error.kind() == std::io::ErrorKind::AlreadyExists || !path.exists() {
+            file.write(&encode(&state))?;
+        }
+        return Err(NodeError::from_file(path, error));
+    }
     Ok(export)
 }
 
@@ -79,7 +79,7 @@ pub fn import_signer(config: &NodeConfig, export: &SignerExport) -> Result<Signe
     }
     let (mut file, state) = open_signer(config)?;
     // The watermarks of a corrupt file are unknown, and can be above those of `export`.
-    let fence = (file.read()? != SignerContent::Missing).then_some(Fence::AwaitingNonce);
+    let fence = get_signer_path(config).exists().then_some(Fence::AwaitingNonce);
     let mut state = state.unwrap_or(SignerState { fence, ..SignerState::default() });
     state.import(&export.state);
     file.write(&encode(&state))?;
@@ -91,11 +91,29 @@ pub(crate) fn read_vote_key(config: &NodeConfig) -> Result<BlsSecretKey, NodeErr
     Ok(tilbury_keys::read_vote_key(config.vote_key_file.as_ref().ok_or_else(missing_key)?)?)
 }
 
+fn read_identity(config: &NodeConfig) -> Result<SignerIdentity, NodeError> {
+    let chain_id = read_genesis_file(&config.genesis_file)?.compute_chain_id();
+    Ok(SignerIdentity { chain_id, vote_key: read_vote_key(config)?.get_public_key() })
+}
+
+/// Checks the state of a version 1 file, which names no chain. No height of a chain exceeds its current slot.
+fn migrate_state(bytes: &[u8], parameters: &ChainParameters) -> Result<Vec<u8>, String> {
+    let state: SignerState = decode(bytes).map_err(|error| error.to_string())?;
+    let max_height = parameters.get_slot(get_time_ms() + MAX_CLOCK_ERROR_MS).0;
+    match state.vote_watermark.map(|watermark| watermark.target_height) {
+        Some(height) if height.0 > max_height => Err(format!(
+            "this chain cannot have reached its target_height {height}, so the file belongs to another chain or the \
+             clock is wrong"
+        )),
+        _ => Ok(bytes.to_vec()),
+    }
+}
+
 /// Locks and reads the signer file. The state is `None` if the file is missing or corrupt.
 pub(crate) fn open_signer(config: &NodeConfig) -> Result<(SignerFile, Option<SignerState>), NodeError> {
-    let path = get_signer_path(config);
-    let file = SignerFile::open(&path)?;
-    let state = match file.read()? {
+    let (path, parameters) = (get_signer_path(config), read_genesis_file(&config.genesis_file)?.parameters);
+    let mut file = SignerFile::open(&path, read_identity(config)?)?;
+    let state = match file.load(&|bytes| migrate_state(bytes, &parameters))? {
         SignerContent::Valid(bytes) => decode(&bytes).map_err(|error| error.to_string()),
         SignerContent::Corrupt(reason) => Err(reason),
         SignerContent::Missing => Err("the file does not exist".to_string()),

@@ -12,6 +12,7 @@ use fixtures::{CHAIN_ID, build_batch, build_child, build_header, build_proof};
 use tilbury_storage::*;
 use tilbury_types::*;
 
+const SIGNER_IDENTITY: SignerIdentity = SignerIdentity { chain_id: ChainId::ZERO, vote_key: BlsPublicKey::ZERO };
 const SEGMENT_SIZE: u64 = 128 << 20;
 
 /// Prints the median and the maximum duration of `run(prepare(index))` for each index below `count`.
@@ -95,7 +96,7 @@ fn measure_term_archive(directory: &Path, term_count: u64) {
 fn main() {
     let create_directory = || tempfile::tempdir().unwrap();
     let directory = create_directory();
-    let mut signer_file = SignerFile::open(&directory.path().join("signer")).unwrap();
+    let mut signer_file = SignerFile::open(&directory.path().join("signer/state"), SIGNER_IDENTITY).unwrap();
     measure_duration("signer file write", 200, drop, |()| signer_file.write(&[0; 128]).unwrap());
     measure_block_log(create_directory().path(), 35, 200);
     measure_block_log(create_directory().path(), 1700, 48);

@@ -1,17 +1,18 @@
 //! Files that are replaced as a whole: format prefix, payload, CRC-32 of both.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::Path;
 
-use crate::directory::{get_temporary_path, publish_file};
 use crate::error::{IoContext, Result, ignore_not_found};
 use crate::format::FORMAT_PREFIX_SIZE;
 use crate::{FileFormat, StorageError};
 
+/// Converts the payload of one format version to that of the next, or returns the reason why it cannot.
+pub type Migration<'a> = &'a dyn Fn(&[u8]) -> std::result::Result<Vec<u8>, String>;
+
 /// Replaces the file at `path` with `payload` durably. After a crash the file has the old or the new payload.
 ///
-/// The directory must exist, and the caller must exclude concurrent writers of `path`.
+/// The directory must exist.
 ///
 /// # Errors
 /// Returns [`StorageError::DiskFull`] or [`StorageError::Io`].
@@ -19,10 +20,7 @@ pub fn write_atomic_file(path: &Path, format: FileFormat, payload: &[u8]) -> Res
     let mut bytes = format.to_prefix();
     bytes.extend_from_slice(payload);
     bytes.extend_from_slice(&crc32fast::hash(&bytes).to_le_bytes());
-    let temporary_path = get_temporary_path(path);
-    let mut file = File::create(&temporary_path).add_context("create", &temporary_path)?;
-    file.write_all(&bytes).add_context("write", &temporary_path)?;
-    publish_file(&file, path)
+    tilbury_files::replace_file(path, &bytes).add_context("write", path)
 }
 
 /// Returns the payload that [`write_atomic_file`] stored at `path`, or `None` if the file does not exist.
@@ -30,10 +28,25 @@ pub fn write_atomic_file(path: &Path, format: FileFormat, payload: &[u8]) -> Res
 /// # Errors
 /// Returns [`StorageError::Corrupt`], [`StorageError::UnsupportedVersion`] or [`StorageError::Io`].
 pub fn read_atomic_file(path: &Path, format: FileFormat) -> Result<Option<Vec<u8>>> {
+    read_migrated_file(path, format, &[])
+}
+
+/// As [`read_atomic_file`], for a file that may have an earlier version. It does not modify the file.
+///
+/// `migrations` are in ascending order of version, and the last one yields `format.version`.
+///
+/// # Errors
+/// Also returns [`StorageError::Migration`].
+pub fn read_migrated_file(path: &Path, format: FileFormat, migrations: &[Migration<'_>]) -> Result<Option<Vec<u8>>> {
     let Some(bytes) = ignore_not_found(fs::read(path).add_context("read", path))? else { return Ok(None) };
     let (content, _) = (bytes.split_last_chunk())
         .filter(|(content, checksum)| crc32fast::hash(content).to_le_bytes() == **checksum)
         .ok_or_else(|| StorageError::new_corrupt(path, 0, "checksum mismatch"))?;
-    format.check_prefix(path, content)?;
-    Ok(Some(content[FORMAT_PREFIX_SIZE..].to_vec()))
+    let version = format.read_version(path, content, migrations.len() as u32)?;
+    let pending_migrations = &migrations[migrations.len() - (format.version - version) as usize..];
+    let mut payload = content[FORMAT_PREFIX_SIZE..].to_vec();
+    for (version, migrate) in (version..).zip(pending_migrations) {
+        payload = migrate(&payload).map_err(|reason| StorageError::Migration { path: path.into(), version, reason })?;
+    }
+    Ok(Some(payload))
 }

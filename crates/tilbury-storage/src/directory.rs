@@ -1,58 +1,37 @@
 //! Locks, durable renames and numbered files.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+
+use tilbury_files::{FileLock, TEMPORARY_EXTENSION};
 
 use crate::StorageError;
 use crate::error::{IoContext, Result};
 
-const TEMPORARY_EXTENSION: &str = "tmp";
-
-/// An exclusive advisory lock. The operating system releases it when the value is dropped or the process ends.
-#[derive(Debug)]
-pub struct FileLock {
-    _file: File,
-}
-
-impl FileLock {
-    /// Locks the file at `path`, creating it and its directory if necessary.
-    ///
-    /// # Errors
-    /// Returns [`StorageError::Locked`] if the lock is held.
-    pub fn acquire(path: &Path) -> Result<Self> {
-        create_directory(get_parent(path))?;
-        let file = File::options().create(true).append(true).open(path).add_context("open", path)?;
-        match file.try_lock() {
-            Ok(()) => Ok(Self { _file: file }),
-            Err(TryLockError::WouldBlock) => Err(StorageError::Locked(path.into())),
-            Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", path),
-        }
-    }
-}
-
 /// Creates and locks a store's `directory`, and removes the temporary files of an earlier process.
+///
+/// The directory's entries are durable on return, even if that process ended between a rename and its fsync.
+///
+/// # Errors
+/// Returns [`StorageError::Locked`] if the lock is held.
 pub fn lock_directory(directory: &Path) -> Result<FileLock> {
-    let lock = FileLock::acquire(&directory.join("lock"))?;
+    lock_parent_directory(&directory.join("lock"))
+}
+
+/// As [`lock_directory`], for the directory of the lock file `lock_path`.
+pub(crate) fn lock_parent_directory(lock_path: &Path) -> Result<FileLock> {
+    let directory = lock_path.parent().expect("lock_path names a file in a directory");
+    tilbury_files::create_directory(directory).add_context("create", directory)?;
+    let lock = FileLock::try_acquire(lock_path).add_context("lock", lock_path)?;
+    let lock = lock.ok_or_else(|| StorageError::Locked(lock_path.into()))?;
     list_files(directory, TEMPORARY_EXTENSION)?.iter().try_for_each(|path| remove_file(path))?;
+    [lock_path, directory].into_iter().try_for_each(sync_parent)?;
     Ok(lock)
-}
-
-/// Creates `directory` and its missing ancestors durably.
-fn create_directory(directory: &Path) -> Result<()> {
-    let missing_directories: Vec<_> =
-        directory.ancestors().take_while(|path| !path.as_os_str().is_empty() && !path.exists()).collect();
-    fs::create_dir_all(directory).add_context("create", directory)?;
-    missing_directories.into_iter().try_for_each(sync_parent)
-}
-
-fn get_parent(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// Makes the directory entry of `path`, or its removal, durable.
 pub(crate) fn sync_parent(path: &Path) -> Result<()> {
-    let directory = get_parent(path);
-    File::open(directory).and_then(|file| file.sync_all()).add_context("fsync", directory)
+    tilbury_files::sync_parent(path).add_context("fsync the directory of", path)
 }
 
 /// Returns the path at which the file `path` is written before [`publish_file`].

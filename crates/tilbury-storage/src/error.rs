@@ -48,6 +48,28 @@ pub enum StorageError {
         /// The version that this build reads.
         expected: u32,
     },
+    /// A file of an earlier version is intact, but cannot be converted. It is unchanged.
+    #[error("cannot upgrade {} from format version {version}: {reason}", path.display())]
+    Migration {
+        /// The file.
+        path: PathBuf,
+        /// The version whose migration failed.
+        version: u32,
+        /// The migration's message.
+        reason: String,
+    },
+    /// A signer file belongs to another chain or vote key. It is unchanged.
+    #[error("{} has {field_name} {found}, expected {expected}", path.display())]
+    ForeignFile {
+        /// The file.
+        path: PathBuf,
+        /// The field that differs.
+        field_name: &'static str,
+        /// Its value in the file.
+        found: String,
+        /// Its value in the node's configuration.
+        expected: String,
+    },
     /// An append would leave a gap in a contiguous sequence.
     #[error("cannot append {item_name} {found}: the next one is {expected}")]
     Gap {

@@ -22,14 +22,15 @@ impl FileFormat {
         [&self.magic[..], &self.version.to_le_bytes()].concat()
     }
 
-    /// Checks that `bytes`, the start of the file at `path`, has this format.
-    pub(crate) fn check_prefix(self, path: &Path, bytes: &[u8]) -> Result<()> {
+    /// Returns the version of `bytes`, the start of the file at `path`. It may be up to `migration_count` below this
+    /// format's version.
+    pub(crate) fn read_version(self, path: &Path, bytes: &[u8], migration_count: u32) -> Result<u32> {
         let Some(version) = bytes.strip_prefix(&self.magic).and_then(<[u8]>::first_chunk) else {
             let reason = format!("file does not start with \"{}\" and a version", self.magic.escape_ascii());
             return Err(StorageError::new_corrupt(path, 0, reason));
         };
         match u32::from_le_bytes(*version) {
-            found if found == self.version => Ok(()),
+            found if self.version.checked_sub(found).is_some_and(|distance| distance <= migration_count) => Ok(found),
             found => Err(StorageError::UnsupportedVersion { path: path.into(), found, expected: self.version }),
         }
     }

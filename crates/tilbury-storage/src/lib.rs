@@ -18,13 +18,14 @@ mod signer_file;
 mod snapshot;
 mod term_archive;
 
-pub use atomic_file::{read_atomic_file, write_atomic_file};
+pub use atomic_file::{Migration, read_atomic_file, read_migrated_file, write_atomic_file};
 pub use block_log::{BlockLog, BlockLogReader, FinalizedTip, RecoveredLog, RetentionPolicy, StoredBlock};
-pub use directory::{FileLock, get_numbered_path, list_file_numbers, lock_directory, remove_file};
+pub use directory::{get_numbered_path, list_file_numbers, lock_directory, remove_file};
 pub use error::{IoContext, StorageError, ignore_not_found};
 pub use format::FileFormat;
 pub use history::{HistoryReader, HistoryStore};
 pub use record_file::{FIRST_RECORD_OFFSET, MAX_RECORD_SIZE, RECORD_HEADER_SIZE, Record, RecordFile, RecordReader};
-pub use signer_file::{SignerContent, SignerFile};
+pub use signer_file::{SignerContent, SignerFile, SignerIdentity};
 pub use snapshot::{SNAPSHOT_CHUNK_SIZE, SnapshotReader, SnapshotStore, SnapshotWriter};
 pub use term_archive::{TermArchive, TermArchiveReader, TermElection, TermRecord};
+pub use tilbury_files::FileLock;

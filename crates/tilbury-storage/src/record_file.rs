@@ -2,7 +2,7 @@
 //!
 //! The file header holds `synced_length`, which is overwritten after each fsync and is therefore a lower bound of the
 //! durable length. An invalid record below it is corruption. An invalid record at or above it is an incomplete write:
-//! opening truncates the file there, and reads nothing below `synced_length`.
+//! opening truncates the file there. It reads nothing below `synced_length`, and writes everything above it again.
 
 use std::fs::File;
 use std::io::{self, IoSlice, Seek, SeekFrom, Write};
@@ -86,7 +86,7 @@ impl RecordReader {
         let reader = Self(Arc::new(SharedFile { file, path: path.into(), length: AtomicU64::new(0) }));
         let mut header = [0; FIRST_RECORD_OFFSET as usize];
         reader.read_exact(&mut header, 0)?;
-        format.check_prefix(path, &header)?;
+        format.read_version(path, &header, 0)?;
         let field = &header[FORMAT_PREFIX_SIZE..];
         let synced_length = u64::from_le_bytes(*field.first_chunk().expect("field has 12 bytes"));
         if field != encode_synced_length(synced_length) {
@@ -201,6 +201,10 @@ impl RecordFile {
         let reader = RecordReader::from_file(file, path, format)?;
         let synced_length = reader.get_length();
         reader.set_length(reader.read_file_size()?);
+        // After a failed fsync, only the page cache holds these bytes, and it may drop them. So they are written again,
+        // and only then verified.
+        tilbury_files::rewrite_range(&reader.0.file, synced_length..reader.get_length())
+            .add_context("rewrite", path)?;
         let mut valid_length = synced_length;
         for record in reader.iterate_records(synced_length) {
             match record {

@@ -1,11 +1,25 @@
-//! The file that holds a validator's watermarks.
+//! The file that holds a validator's watermarks, with the chain and the vote key to which they belong.
 
 use std::path::{Path, PathBuf};
 
-use crate::error::{FailureLatch, IoContext, Result};
-use crate::{FileFormat, FileLock, StorageError, read_atomic_file, write_atomic_file};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::{BlsPublicKey, ChainId, encode};
 
-const FORMAT: FileFormat = FileFormat { magic: *b"TLBYSIGN", version: 1 };
+use crate::directory::lock_parent_directory;
+use crate::error::{FailureLatch, IoContext, Result};
+use crate::{FileFormat, FileLock, Migration, StorageError, read_migrated_file, write_atomic_file};
+
+/// Version 1 holds only the state. Version 2 precedes it with a [`SignerIdentity`].
+const FORMAT: FileFormat = FileFormat { magic: *b"TLBYSIGN", version: 2 };
+
+/// The owner of a signer file. Watermarks mean nothing on another chain or for another key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignerIdentity {
+    /// The chain ID.
+    pub chain_id: ChainId,
+    /// The public vote key.
+    pub vote_key: BlsPublicKey,
+}
 
 /// The result of reading a signer file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,30 +32,31 @@ pub enum SignerContent {
     Valid(Vec<u8>),
 }
 
-/// Exclusive access to a signer file, whether or not the file exists.
+/// Exclusive access to a signer file, whether or not the file exists. The file has a directory of its own.
 #[derive(Debug)]
 pub struct SignerFile {
     path: PathBuf,
+    identity: SignerIdentity,
     failure: FailureLatch,
     _lock: FileLock,
 }
 
 impl SignerFile {
-    /// Locks the signer file at `path`. It does not create the file.
+    /// Locks the signer file of `identity` at `path`. It does not create the file.
     ///
     /// # Errors
     /// Returns [`StorageError::Locked`] if another process has opened it.
-    pub fn open(path: &Path) -> Result<Self> {
-        let lock = FileLock::acquire(&path.with_added_extension("lock"))?;
-        Ok(Self { path: path.into(), failure: FailureLatch::default(), _lock: lock })
+    pub fn open(path: &Path, identity: SignerIdentity) -> Result<Self> {
+        let lock = lock_parent_directory(&path.with_added_extension("lock"))?;
+        Ok(Self { path: path.into(), identity, failure: FailureLatch::default(), _lock: lock })
     }
 
     /// Creates and locks a signer file that holds `state`.
     ///
     /// # Errors
     /// Returns [`StorageError::AlreadyExists`] if the file exists, even if it is corrupt.
-    pub fn create_new(path: &Path, state: &[u8]) -> Result<Self> {
-        let mut signer_file = Self::open(path)?;
+    pub fn create_new(path: &Path, identity: SignerIdentity, state: &[u8]) -> Result<Self> {
+        let mut signer_file = Self::open(path, identity)?;
         if path.try_exists().add_context("inspect", path)? {
             return Err(StorageError::AlreadyExists(path.into()));
         }
@@ -49,16 +64,44 @@ impl SignerFile {
         Ok(signer_file)
     }
 
-    /// Reads the file.
+    /// Reads the file, and writes a valid one again: the process that wrote it may have failed to make it durable.
+    ///
+    /// A version 1 file is adopted, with the state that `migrate_state` returns for its content.
     ///
     /// # Errors
-    /// Returns [`StorageError::UnsupportedVersion`] or [`StorageError::Io`].
-    pub fn read(&self) -> Result<SignerContent> {
-        match read_atomic_file(&self.path, FORMAT) {
-            Ok(state) => Ok(state.map_or(SignerContent::Missing, SignerContent::Valid)),
-            Err(error @ StorageError::Corrupt { .. }) => Ok(SignerContent::Corrupt(error.to_string())),
-            Err(error) => Err(error),
+    /// Returns [`StorageError::ForeignFile`], [`StorageError::Migration`], [`StorageError::UnsupportedVersion`] or the
+    /// failure of the read or the write.
+    pub fn load(&mut self, migrate_state: Migration<'_>) -> Result<SignerContent> {
+        let add_identity = |state: &[u8]| Ok(self.encode_payload(&migrate_state(state)?));
+        let payload = match read_migrated_file(&self.path, FORMAT, &[&add_identity]) {
+            Ok(Some(payload)) => payload,
+            Ok(None) => return Ok(SignerContent::Missing),
+            Err(error @ StorageError::Corrupt { .. }) => return Ok(SignerContent::Corrupt(error.to_string())),
+            Err(error) => return Err(error),
+        };
+        let mut state = &payload[..];
+        let SignerIdentity { chain_id, vote_key } = match SignerIdentity::deserialize(&mut state) {
+            Ok(identity) => identity,
+            Err(cause) => {
+                return Ok(SignerContent::Corrupt(StorageError::new_corrupt(&self.path, 0, cause).to_string()));
+            }
+        };
+        self.check_field("chain_id", chain_id, self.identity.chain_id)?;
+        self.check_field("vote_key", vote_key, self.identity.vote_key)?;
+        self.write(state)?;
+        Ok(SignerContent::Valid(state.to_vec()))
+    }
+
+    fn check_field<T: PartialEq + ToString>(&self, field_name: &'static str, found: T, expected: T) -> Result<()> {
+        if found == expected {
+            return Ok(());
         }
+        let (found, expected) = (found.to_string(), expected.to_string());
+        Err(StorageError::ForeignFile { path: self.path.clone(), field_name, found, expected })
+    }
+
+    fn encode_payload(&self, state: &[u8]) -> Vec<u8> {
+        [&encode(&self.identity), state].concat()
     }
 
     /// Replaces the content with `state`. The content and the directory entry are durable on return.
@@ -67,6 +110,7 @@ impl SignerFile {
     /// Returns the write failure, and [`StorageError::WriterFailed`] for every later call.
     pub fn write(&mut self, state: &[u8]) -> Result<()> {
         self.failure.check_unset(&self.path)?;
-        self.failure.record_result(write_atomic_file(&self.path, FORMAT, state))
+        let result = write_atomic_file(&self.path, FORMAT, &self.encode_payload(state));
+        self.failure.record_result(result)
     }
 }

@@ -4,6 +4,9 @@
 //! again. The timeout ends 3 s after the start. If a quorum first connects later than that, the node also gives the
 //! other seats one reachability interval to answer. At any time, a signature of its key that its watermarks do not cover
 //! fences it. If that signature is on a block from after the node's start, another process made it.
+//!
+//! An answer counts only if its sender sees no other process with the key. Two quorums share an honest seat, so of two
+//! processes that start together, at most one ends its wait.
 
 use tilbury_types::{
     Attestation, BlsPublicKey, Domain, Hash, Height, NetworkKey, Operation, Slot, Stake, Statement, Term, hash_value,
@@ -44,6 +47,8 @@ pub(super) struct FencingState {
     /// The last slot in which an earlier run of this node can have signed. Known once a quorum confirms the clock.
     last_earlier_slot: Option<Slot>,
     is_duplicate: bool,
+    /// Whether the seats that see another process with this key prevent the end of the wait.
+    is_duplicate_reported: bool,
 }
 
 impl FencingState {
@@ -60,6 +65,7 @@ impl FencingState {
             nonce_timer: RetryTimer::default(),
             last_earlier_slot: None,
             is_duplicate: false,
+            is_duplicate_reported: false,
         }
     }
 
@@ -84,7 +90,7 @@ impl Consensus {
     pub(super) fn get_signing_status(&self) -> SigningStatus {
         match self.own_key {
             None => SigningStatus::NoVoteKey,
-            Some(_) if self.fencing.is_duplicate => SigningStatus::DuplicateKey,
+            Some(_) if self.fencing.is_duplicate || self.fencing.is_duplicate_reported => SigningStatus::DuplicateKey,
             Some(_) if self.signer.fence.is_some() => SigningStatus::Fenced,
             Some(_) if self.fencing.phase != StartupPhase::Complete => SigningStatus::Starting,
             Some(_) => SigningStatus::Active,
@@ -166,7 +172,8 @@ impl Consensus {
     pub(super) fn serve_signatures(&mut self, sender: Sender, request_id: Hash) {
         if let Some(vote_key) = sender.vote_key {
             let statements = self.get_latest_signatures(&vote_key);
-            self.send_response(sender, Message::SignatureResponse { request_id, statements });
+            let has_duplicate = self.peers.select_vote_keys(|_| true).filter(|key| *key == vote_key).count() > 1;
+            self.send_response(sender, Message::SignatureResponse { request_id, statements, has_duplicate });
         }
     }
 
@@ -175,6 +182,7 @@ impl Consensus {
         sender: Sender,
         request_id: Hash,
         statements: &[StatementSignature],
+        has_duplicate: bool,
     ) {
         let Some(vote_key) = self.own_key.filter(|_| self.fencing.request_id == Some(request_id)) else { return };
         let Ok(point) = vote_key.decompress() else { return };
@@ -190,7 +198,8 @@ impl Consensus {
             self.check_own_statement(statement);
         }
         if let Some(peer) = self.peers.get_peer_mut(&sender.peer) {
-            self.is_dirty |= !std::mem::replace(&mut peer.has_sent_signatures, true);
+            self.is_dirty |= (peer.has_sent_signatures, peer.has_reported_duplicate) != (!has_duplicate, has_duplicate);
+            (peer.has_sent_signatures, peer.has_reported_duplicate) = (!has_duplicate, has_duplicate);
         }
     }
 
@@ -202,6 +211,7 @@ impl Consensus {
         }
         if self.fencing.phase != StartupPhase::Complete {
             self.update_connected_since();
+            self.update_duplicate_report();
         }
         while let Some(phase) = self.poll_startup_phase() {
             (self.fencing.phase, self.fencing.request_id) = (phase, None);
@@ -259,6 +269,17 @@ impl Consensus {
             self.effects.extend(pending_peers.map(to_request));
         }
         self.sync.is_caught_up && self.get_open_term_state().set.is_quorum(self.sum_answered_stake())
+    }
+
+    fn update_duplicate_report(&mut self) {
+        let state = self.get_open_term_state();
+        let stake = state.sum_stake(self.peers.select_vote_keys(|peer| peer.has_reported_duplicate));
+        let is_reported = state.is_blocking_stake(stake);
+        if !std::mem::replace(&mut self.fencing.is_duplicate_reported, is_reported) && is_reported {
+            tracing::error!(
+                "another process has this vote key: this process signs nothing until the other has stopped"
+            );
+        }
     }
 
     fn update_connected_since(&mut self) {

@@ -206,8 +206,8 @@ impl Consensus {
             Message::Block(block) => self.receive_block(sender, block),
             Message::Attestation(attestation) => self.receive_attestation(sender, attestation),
             Message::SignatureRequest { request_id } => self.serve_signatures(sender, request_id),
-            Message::SignatureResponse { request_id, statements } => {
-                self.receive_own_signatures(sender, request_id, &statements);
+            Message::SignatureResponse { request_id, statements, has_duplicate } => {
+                self.receive_own_signatures(sender, request_id, &statements, has_duplicate);
             }
         }
     }

@@ -133,6 +133,26 @@ fn second_process_stops_and_the_first_keeps_voting() {
     }
 }
 
+#[test]
+fn processes_that_start_together_sign_nothing_until_one_stops() {
+    let mut cluster = Cluster::start(Setup::without_swaps(4));
+    cluster.run_for_slots(5);
+    cluster.stop_node(1);
+    let statements = cluster.statements[1].clone();
+    cluster.start_node(1);
+    let second = cluster.add_node(cluster.nodes[1].vote_key.clone(), cluster.nodes[1].disk.clone());
+    cluster.link = Box::new(move |from, to, _| (![[1, second], [second, 1]].contains(&[from, to])).then_some(40));
+    cluster.run_for_slots(30);
+    assert_eq!((&cluster.statements[1], cluster.statements[second].len()), (&statements, 0));
+    assert_eq!([1, second].map(|index| cluster.get_status(index).signing), [SigningStatus::DuplicateKey; 2]);
+    cluster.stop_node(second);
+    for index in 0..4 {
+        let consensus = &mut cluster.nodes[index].process.as_mut().unwrap().consensus;
+        consensus.handle(cluster.now_ms, Input::PeerDisconnected(to_network_key(second)));
+    }
+    cluster.wait_until(4 * SLOT_MS, |cluster| cluster.get_status(1).counters.vote_count > 0);
+}
+
 /// Restarts seats `0..running_count` of 4 in a partition without a quorum, which heals after the wait at start.
 fn restart_during_partition(running_count: usize, heal_offset_ms: u64) -> Cluster {
     let mut cluster = Cluster::start(Setup::without_swaps(4));

@@ -66,11 +66,31 @@ proptest! {
         let history = [first, second].concat();
         for mut signer in [imported, recovered] {
             prop_assert!(history.iter().all(|statement| signer.covers(statement)));
-            let mut signed = sign_statements(&mut signer, later.clone());
-            signed.retain(|statement| matches!(statement, Statement::Vote(_)) && !history.contains(statement));
+            let signed = sign_statements(&mut signer, later.clone());
             prop_assert!(!have_conflict(&history, &signed));
         }
     }
+}
+
+/// Peers show the key's own vote for a recovery block, and the attestation of that block's rival.
+#[test]
+fn recovered_signer_refuses_statements_that_conflict_with_a_shown_vote() {
+    let (own_vote, attested_vote) = (build_vote(0, 6, 8, 1), build_vote(0, 7, 8, 2));
+    for shown_votes in [[own_vote, attested_vote], [attested_vote, own_vote]] {
+        let mut signer = SignerState::default();
+        signer.recover(&shown_votes.map(Statement::Vote), Slot(0));
+        let refusal = Err(SignerError::BelowVoteWatermark(signer.vote_watermark.unwrap()));
+        assert_eq!([signer.record_vote(&attested_vote), signer.record_commit(&build_commit(0, 7))], [refusal; 2]);
+        assert_eq!(signer.record_vote(&build_vote(0, 8, 9, 0)), Ok(()));
+    }
+}
+
+#[test]
+fn watermark_does_not_cover_a_rival_of_its_vote() {
+    let mut signer = SignerState::default();
+    signer.record_vote(&build_vote(0, 7, 8, 1)).unwrap();
+    let votes = [build_vote(0, 7, 8, 1), build_vote(0, 6, 7, 0), build_vote(0, 7, 8, 2), build_vote(0, 6, 8, 1)];
+    assert_eq!(votes.map(|vote| signer.covers(&Statement::Vote(vote))), [true, true, false, false]);
 }
 
 #[test]

@@ -107,7 +107,11 @@ impl Simulation<'_, '_> {
         match (self.find_strategy(node), message) {
             (Some(Strategy::Twins), _) if !self.is_twin_connected(node, sender) => None,
             (_, Message::SignatureResponse { request_id, .. }) if self.was_node_controlled(node) => {
-                Some(Message::SignatureResponse { request_id: *request_id, statements: Vec::new() })
+                Some(Message::SignatureResponse {
+                    request_id: *request_id,
+                    statements: Vec::new(),
+                    has_duplicate: false,
+                })
             }
             _ => Some(message.clone()),
         }

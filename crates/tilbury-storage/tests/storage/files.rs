@@ -1,4 +1,4 @@
-//! Atomic files, the signer file and record files.
+//! Atomic files and record files.
 
 use std::fs;
 use std::path::Path;
@@ -61,45 +61,44 @@ fn refuses_other_version_and_other_kind() {
 }
 
 #[test]
-fn signer_file_is_created_once_and_locked() {
+fn applies_the_migrations_after_the_stored_version_in_order() {
     let directory = tempdir().unwrap();
-    let path = directory.path().join("validator/signer");
-    assert_eq!(SignerFile::open(&path).unwrap().read().unwrap(), SignerContent::Missing);
-    let mut signer_file = SignerFile::create_new(&path, b"first").unwrap();
-    assert!(matches!(SignerFile::open(&path), Err(StorageError::Locked(_))));
-    signer_file.write(b"second").unwrap();
-    drop(signer_file);
-    assert!(matches!(SignerFile::create_new(&path, b""), Err(StorageError::AlreadyExists(_))));
-    fs::write(path.with_added_extension("tmp"), b"incomplete write").unwrap();
-    assert_eq!(SignerFile::open(&path).unwrap().read().unwrap(), SignerContent::Valid(b"second".into()));
-}
-
-#[test]
-fn signer_file_reports_any_changed_or_missing_byte() {
-    let directory = tempdir().unwrap();
-    let path = directory.path().join("signer");
-    let signer_file = SignerFile::create_new(&path, b"watermark").unwrap();
-    let original = fs::read(&path).unwrap();
-    for index in 0..original.len() {
-        let mut changed = original.clone();
-        changed[index] ^= 1;
-        for bytes in [&changed[..], &original[..index]] {
-            fs::write(&path, bytes).unwrap();
-            assert!(matches!(signer_file.read(), Ok(SignerContent::Corrupt(_))), "index {index}");
-        }
+    let path = directory.path().join("file");
+    let migrations: [Migration<'_>; 2] =
+        [&|payload| Ok([payload, b"3"].concat()), &|payload| Ok([payload, b"4"].concat())];
+    let read_version = |version, migrations| {
+        write_atomic_file(&path, FileFormat { version, ..FORMAT }, version.to_string().as_bytes()).unwrap();
+        read_migrated_file(&path, FileFormat { version: 4, ..FORMAT }, migrations)
+    };
+    for (version, expected) in [(2, "234"), (3, "34"), (4, "4")] {
+        assert_eq!(read_version(version, &migrations).unwrap(), Some(expected.into()));
     }
+    for version in [1, 5] {
+        assert!(matches!(read_version(version, &migrations), Err(StorageError::UnsupportedVersion { .. })));
+    }
+    let failing_migrations: [Migration<'_>; 2] = [migrations[0], &|_| Err("refused".into())];
+    assert!(matches!(read_version(2, &failing_migrations), Err(StorageError::Migration { version: 3, .. })));
 }
 
+/// Returns the number of bytes that this thread has passed to write system calls.
+#[cfg(target_os = "linux")]
+fn read_written_size() -> usize {
+    let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+    counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap()
+}
+
+/// After a failed fsync the unsynced records are clean pages, which a second fsync does not write.
+#[cfg(target_os = "linux")]
 #[test]
-fn signer_file_stays_failed() {
+fn record_file_writes_unsynced_records_again_when_it_opens() {
     let directory = tempdir().unwrap();
-    let path = directory.path().join("signer");
-    let mut signer_file = SignerFile::create_new(&path, b"first").unwrap();
-    fs::create_dir(path.with_added_extension("tmp")).unwrap();
-    assert!(matches!(signer_file.write(b"second"), Err(StorageError::Io { operation: "create", .. })));
-    fs::remove_dir(path.with_added_extension("tmp")).unwrap();
-    assert!(matches!(signer_file.write(b"third"), Err(StorageError::WriterFailed(_))));
-    assert_eq!(signer_file.read().unwrap(), SignerContent::Valid(b"first".into()));
+    let path = directory.path().join("file");
+    let payloads = [vec![1; 50_000], vec![2; 9000], vec![3; 700]];
+    let end_offsets = write_records(&path, &payloads);
+    let initial_size = read_written_size();
+    assert_eq!(read_payloads(&path).unwrap(), payloads);
+    let written_size = read_written_size() - initial_size;
+    assert!((end_offsets[2] - end_offsets[0]..end_offsets[0]).contains(&written_size), "{written_size} bytes");
 }
 
 #[test]

@@ -4,5 +4,6 @@ mod block_log;
 mod files;
 mod fixtures;
 mod history;
+mod signer_file;
 mod snapshot;
 mod term_archive;

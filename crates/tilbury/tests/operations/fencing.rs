@@ -1,6 +1,8 @@
 //! Lost, old, moved and duplicated signer files.
 
 use serde_json::Value;
+use tilbury_storage::{FileFormat, write_atomic_file};
+use tilbury_types::{Hash, Height, Slot, Term, encode};
 
 use crate::network::Network;
 use crate::node::Node;
@@ -86,6 +88,9 @@ fn moved_validator_is_not_fenced_and_import_never_lowers_a_watermark() {
     node.wait_for_vote();
     assert!(node.run_failing_command("signer export --output first.json").ends_with("is locked by another process"));
     node.stop_process();
+    for path in ["genesis.json", "missing/first.json"] {
+        assert!(node.run_failing_command(&format!("signer export --output {path}")).starts_with(path));
+    }
     let first_state = node.run_command("signer export --output first.json")["state"].clone();
     assert_eq!(first_state["fence"], Value::Null);
     assert_eq!(node.run_command("signer import --input first.json")["fence"], "awaiting_nonce");
@@ -124,7 +129,7 @@ fn second_process_with_the_same_directory_or_vote_key_signs_nothing() {
     twin.set_config("vote_key_file = '../validator-0/vote.key'");
     twin.run_command("node --init");
     twin.start_process();
-    wait_until("the twin has stopped signing", || !twin.find_log_entries("another process signs").is_empty());
+    wait_until("the twin has stopped signing", || !twin.find_log_entries("another process").is_empty());
     let term = twin.fetch_status().term;
     twin.wait_for_status("has passed two handoffs", |status| status.term.0 >= term.0 + 2);
     assert_eq!(twin.read_votes(), []);
@@ -132,4 +137,24 @@ fn second_process_with_the_same_directory_or_vote_key_signs_nothing() {
     assert_eq!(twin.fetch_admin_page("/ready"), Some((503, "fenced\n".into())));
     network.validators[0].wait_for_vote();
     network.assert_nobody_is_slashed();
+}
+
+#[test]
+fn signer_file_of_another_chain_is_refused() {
+    let workspaces = [Workspace::create(), Workspace::create()];
+    let [rehearsal, network] = workspaces.each_ref().map(|workspace| Network::assemble_traced(workspace, "", ""));
+    let node = &network.validators[0];
+    let signer_path = node.get_path(SIGNER_FILE);
+    std::fs::copy(rehearsal.validators[0].get_path(SIGNER_FILE), &signer_path).unwrap();
+    for command in ["node", "signer export --output export.json", "signer recover"] {
+        let error = node.run_failing_command(command);
+        assert!(error.starts_with("validator-0/data/signer/state has chain_id "), "{error}");
+    }
+
+    // A version 1 file names no chain. This one has a vote for a height that the new chain cannot have reached.
+    let watermark = (Term(6000), Height(99_999), Height(100_000), Hash::ZERO);
+    let state = encode(&(Some(watermark), Slot(100_000), None::<u8>));
+    write_atomic_file(&signer_path, FileFormat { magic: *b"TLBYSIGN", version: 1 }, &state).unwrap();
+    let error = node.run_failing_command("node");
+    assert!(error.contains("this chain cannot have reached its target_height 100000"), "{error}");
 }

@@ -16,10 +16,12 @@ fn start_fails_with_the_cause_of_a_bad_configuration() {
     let (registered, other) = (node.show_key("vote.key"), network.spare.show_key("vote.key"));
     let original_config = std::fs::read(node.get_path("node.toml")).unwrap();
     let wrong_key_error = format!("vote key {other} differs from {registered}, which the chain records");
+    let foreign_signer_error = format!("validator-0/data/signer/state has vote_key {registered}, expected {other}");
     for (overrides, expected_error) in [
         ("vote_key_file = 'absent.key'", "key file validator-0/absent.key: No such file or directory"),
         ("vote_key_file = 'owner.key'", "key file validator-0/owner.key: kind is Account, expected Vote"),
-        ("vote_key_file = '../spare/vote.key'", &wrong_key_error),
+        ("vote_key_file = '../spare/vote.key'", &foreign_signer_error),
+        ("vote_key_file = '../spare/vote.key'\ndata_directory = 'empty'", &wrong_key_error),
         ("testing = {}", "the [testing] section requires a genesis with is_test_network = true"),
         ("storage.retention = 1", "unknown field `retention`"),
         ("storage.segment_bytes = 0", "snapshot_interval_blocks and segment_bytes must be positive"),
@@ -51,6 +53,7 @@ fn wrong_vote_key_stops_a_node_of_a_running_chain() {
     let (node, other) = (&mut network.validators[0], network.spare.show_key("vote.key"));
     node.stop_process();
     node.set_config("vote_key_file = '../spare/vote.key'");
+    std::fs::remove_file(node.get_path("data/signer/state")).unwrap();
     node.start_process();
     let registered = node.show_key("vote.key");
     let expected_error =
