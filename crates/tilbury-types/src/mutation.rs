@@ -27,6 +27,22 @@ pub enum Mutation {
     LoseBatchOnSecondCopy,
     /// A batch stays proposable until the node sees its digest in a final block, even if its transactions are final.
     SettleByDigestOnly,
+    /// The signer allows any source and target at the height of its vote watermark.
+    AnySourceAtWatermark,
+    /// The signer allows a lock after an ack of another block in that round.
+    LockAfterOtherAck,
+    /// The signer allows an ack in a round other than that of its watermark.
+    AckOutsideRound,
+    /// The signer allows a proposal and a lock in a round whose watermark an earlier process raised.
+    SignInRestoredRound,
+    /// The signer ignores its fence.
+    SignWhileFenced,
+    /// The signer allows a vote from a source at or below the recovered height.
+    VoteBelowRecoveredHeight,
+    /// The signer allows a vote from a source at or below the target of its version 1 watermark.
+    VoteBelowVersion1Target,
+    /// The signer allows the ack of a base below the source of its version 1 watermark.
+    BaseBelowVersion1Source,
 }
 
 /// Returns whether `mutation` is enabled on the current thread.

@@ -1,0 +1,332 @@
+//! The signer of a running node.
+
+use std::collections::BTreeSet;
+
+use tilbury_types::{
+    BlsPublicKey, BlsSignature, Domain, Hash, Height, NetworkKey, Operation, Round, RoundBlock, Statement, Term,
+    hash_value,
+};
+
+use super::interface::{ChainView, SignerConfig, SignerEffect, SignerMessage, SigningStatus};
+use super::processes::{Answer, Processes};
+use super::rule::{SignerError, SignerRule, get_statement_term};
+use super::startup::{StartupTimeouts, StartupWait};
+use super::state::{Fence, SignerState};
+use super::watermark::RoundWatermark;
+use super::witness::{WITNESSED_KIND_COUNT, Witness, verify_signature};
+use crate::StatementSignature;
+
+/// A fence nonce that no final block holds yet.
+#[derive(Clone, Copy, Debug)]
+struct PendingNonce {
+    nonce: Hash,
+    next_submission_us: u64,
+}
+
+/// Decides whether the node may sign a statement, and signs it. It is the only holder of the vote key.
+///
+/// Call [`Signer::poll`] after every input of the engine, and at [`Signer::get_next_deadline_us`].
+pub struct Signer {
+    config: SignerConfig,
+    own_key: Option<BlsPublicKey>,
+    timeouts: StartupTimeouts,
+    rule: SignerRule,
+    /// The statements that this process has authorized at the current watermarks.
+    authorized_statements: BTreeSet<Statement>,
+    /// The node's round. The watermark follows it, except during the wait.
+    round: Option<RoundWatermark>,
+    /// The round watermark and the round that the process loaded.
+    restored_rounds: [Option<RoundWatermark>; 2],
+    wait: Option<StartupWait>,
+    processes: Processes,
+    has_duplicate: bool,
+    pending_nonce: Option<PendingNonce>,
+    random_count: u64,
+    /// The time of the latest poll.
+    now_us: u64,
+    effects: Vec<SignerEffect>,
+}
+
+impl Signer {
+    /// Returns a signer that starts its wait. `state` is `None` if the signer file is missing or corrupt.
+    pub fn new(config: SignerConfig, state: Option<SignerState>, now_us: u64) -> Self {
+        let own_key = config.vote_key.as_ref().map(|key| key.get_public_key());
+        let state = own_key.map_or_else(SignerState::default, |_| state.unwrap_or_else(SignerState::new_fenced));
+        let mut signer = Self {
+            own_key,
+            timeouts: StartupTimeouts::new(config.parameters.slot_duration_ms),
+            config,
+            rule: SignerRule::new(state),
+            authorized_statements: BTreeSet::new(),
+            round: None,
+            restored_rounds: [state.round_watermark, None],
+            wait: None,
+            processes: Processes::default(),
+            has_duplicate: false,
+            pending_nonce: None,
+            random_count: 0,
+            now_us,
+            effects: Vec::new(),
+        };
+        if own_key.is_some() {
+            signer.start_wait();
+        }
+        signer
+    }
+
+    /// Returns the public vote key, unless the node is a gateway.
+    pub fn get_vote_key(&self) -> Option<BlsPublicKey> {
+        self.own_key
+    }
+
+    /// Returns the content of the signer file. It must be on disk before [`Signer::sign`] follows an authorization.
+    pub fn get_state(&self) -> SignerState {
+        *self.rule.get_state()
+    }
+
+    /// Returns whether the node signs in its current round.
+    pub fn get_status(&self) -> SigningStatus {
+        let term = self.round.map_or(Term(0), |round| round.term);
+        match self.own_key {
+            None => SigningStatus::NoVoteKey,
+            Some(_) if self.has_duplicate => SigningStatus::DuplicateKey,
+            Some(_) if self.get_state().fence.is_some_and(|fence| fence.forbids(term)) => SigningStatus::Fenced,
+            Some(_) if self.wait.is_some() => SigningStatus::Starting,
+            Some(_) => SigningStatus::Active,
+        }
+    }
+
+    /// Returns the first term in which a fenced node signs again. `None` without a fence, or until its nonce is final.
+    pub fn get_fence_end_term(&self) -> Option<Term> {
+        match self.get_state().fence {
+            Some(Fence::UntilTerm(term)) if self.get_status() == SigningStatus::Fenced => Some(term),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the wait has ended and no fence forbids `term`.
+    pub fn is_signing(&self, term: Term) -> bool {
+        self.is_active() && self.rule.check_term(term).is_ok()
+    }
+
+    fn is_active(&self) -> bool {
+        self.own_key.is_some() && self.wait.is_none()
+    }
+
+    /// Returns whether the process loaded this round or this round watermark, so that it times out at once.
+    pub fn is_restored_round(&self, term: Term, round: Round) -> bool {
+        self.restored_rounds.contains(&Some(RoundWatermark { term, round }))
+    }
+
+    /// Records the node's round, starting with the one that it loaded. Authorize the previous round's lock first.
+    pub fn enter_round(&mut self, term: Term, round: Round) {
+        let round = RoundWatermark { term, round };
+        if self.round.replace(round).is_none() && self.restored_rounds[0].is_some() {
+            self.restored_rounds[1] = Some(round);
+        }
+        if self.is_active() {
+            self.rule.enter_round(round);
+        }
+    }
+
+    /// Applies the signer rule to `statement`, and raises its watermark.
+    ///
+    /// # Errors
+    /// Returns [`SignerError`] if the rule or the wait forbids the statement, or if it was already authorized.
+    pub fn authorize(&mut self, statement: &Statement) -> Result<(), SignerError> {
+        if !self.is_active() {
+            return Err(SignerError::Inactive);
+        }
+        if self.authorized_statements.contains(statement) {
+            return Err(SignerError::Repeated);
+        }
+        self.rule.authorize(statement)?;
+        let rule = self.rule;
+        self.authorized_statements.retain(|earlier| rule.clone().authorize(earlier).is_ok());
+        self.authorized_statements.insert(*statement);
+        Ok(())
+    }
+
+    /// As [`Signer::authorize`], for the ack of a base in the first round of a term whose root is a version 1 block.
+    ///
+    /// # Errors
+    /// Also as [`SignerRule::check_base`].
+    pub fn authorize_base_ack(&mut self, subject: RoundBlock, base_height: Height) -> Result<(), SignerError> {
+        self.rule.check_base(subject.term, base_height)?;
+        self.authorize(&Statement::RoundAck(subject))
+    }
+
+    /// Signs an authorized `statement` or a checkpoint. Returns `None` if the node has stopped signing meanwhile.
+    ///
+    /// A term has one final root, so a checkpoint needs no watermark, and a fenced node signs it too.
+    pub fn sign(&self, statement: &Statement) -> Option<BlsSignature> {
+        let is_allowed = match get_statement_term(statement) {
+            Some(term) => self.is_signing(term) && self.get_state().covers(statement),
+            None => !self.has_duplicate && matches!(statement, Statement::Checkpoint(_) | Statement::FenceNonce(_)),
+        };
+        let secret_key = self.config.vote_key.as_ref().filter(|_| is_allowed)?;
+        Some(self.config.signature_scheme.sign(secret_key, &statement.to_message(&self.config.chain_id)))
+    }
+
+    /// Handles `statement`, on which the node's key has a verified signature, alone or in a quorum.
+    pub fn observe_own(&mut self, statement: &Statement) {
+        let state = self.get_state();
+        let Some(term) = get_statement_term(statement).filter(|_| !state.covers(statement)) else { return };
+        self.rule.raise_to(statement);
+        if state.fence.is_none_or(|fence| !fence.forbids(term)) {
+            tracing::error!(?statement, "signer is fenced: its key signed a statement above its watermarks");
+            self.rule.set_fence(Fence::AwaitingNonce);
+        }
+        // The statement may be that of a running process.
+        if self.is_active() {
+            self.start_wait();
+        }
+    }
+
+    /// Handles an operation of the final block at `height`.
+    pub fn observe_final_operation(&mut self, operation: &Operation, height: Height) {
+        if let Operation::FenceNonce { nonce, .. } = operation
+            && self.pending_nonce.take_if(|pending| pending.nonce == *nonce).is_some()
+        {
+            let end_term = self.config.parameters.get_term(height).next();
+            tracing::info!(%end_term, "fence nonce is final");
+            self.rule.set_fence(Fence::UntilTerm(end_term));
+        }
+    }
+
+    /// Handles a sync. It may have skipped the block that holds the nonce, so the nonce is replaced.
+    pub fn observe_sync(&mut self) {
+        self.pending_nonce = None;
+    }
+
+    /// Handles a new connection. `vote_key` is the key that `peer` has proved.
+    pub fn connect_peer(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
+        match vote_key {
+            Some(vote_key) => self.processes.insert(peer, vote_key),
+            None => self.disconnect_peer(peer),
+        }
+    }
+
+    /// Handles the end of a connection.
+    pub fn disconnect_peer(&mut self, peer: NetworkKey) {
+        self.processes.0.remove(&peer);
+    }
+
+    /// Handles a status in which `peer` says whether it signs.
+    pub fn observe_status(&mut self, peer: NetworkKey, is_signing: bool) {
+        let Some(process) = self.processes.0.get_mut(&peer) else { return };
+        process.is_signing = is_signing;
+        if is_signing && self.processes.iterate_duplicates(&peer).any(|other| other.is_signing) {
+            self.effects.push(SignerEffect::Send { to: peer, message: SignerMessage::DuplicateNotice });
+        }
+    }
+
+    /// Handles `message`. A peer without a vote key is ignored.
+    pub fn receive_message(&mut self, peer: NetworkKey, message: SignerMessage, witness: &Witness) {
+        let Some(process) = self.processes.0.get_mut(&peer) else { return };
+        match message {
+            SignerMessage::SignatureRequest { request_id } => {
+                let vote_key = process.vote_key;
+                let has_duplicate =
+                    Some(vote_key) == self.own_key || self.processes.iterate_duplicates(&peer).next().is_some();
+                let statements = witness.get_latest_signatures(&vote_key);
+                let message = SignerMessage::SignatureResponse { request_id, statements, has_duplicate };
+                self.effects.push(SignerEffect::Send { to: peer, message });
+            }
+            SignerMessage::SignatureResponse { request_id, statements, has_duplicate } => {
+                let is_current = self.wait.as_ref().is_some_and(|wait| wait.request_id == request_id);
+                if is_current && std::mem::take(&mut process.is_response_due) {
+                    let answer = if has_duplicate { Answer::Duplicate } else { Answer::Confirmed };
+                    let answer = self.observe_shown_statements(&statements).then_some(answer);
+                    self.processes.0.entry(peer).and_modify(|process| process.answer = answer);
+                }
+            }
+            SignerMessage::DuplicateNotice => process.answer = Some(Answer::Duplicate),
+        }
+    }
+
+    /// Returns whether every statement that the watermarks do not cover has a valid signature.
+    fn observe_shown_statements(&mut self, statements: &[StatementSignature]) -> bool {
+        let Some(own_key) = self.own_key.filter(|_| statements.len() <= WITNESSED_KIND_COUNT) else { return false };
+        for signed in statements {
+            if !self.get_state().covers(&signed.statement) {
+                if !verify_signature(&*self.config.signature_scheme, &self.config.chain_id, &own_key, signed) {
+                    return false;
+                }
+                self.observe_own(&signed.statement);
+            }
+        }
+        true
+    }
+
+    /// Advances the wait and the fence, and returns the effects of all calls since the last poll.
+    pub fn poll(&mut self, now_us: u64, view: ChainView<'_>) -> Vec<SignerEffect> {
+        self.now_us = now_us;
+        if let Some(own_key) = self.own_key {
+            self.detect_duplicate(&view, &own_key);
+            self.advance_wait(&view, &own_key);
+            self.submit_nonce(&view, own_key);
+        }
+        std::mem::take(&mut self.effects)
+    }
+
+    /// Returns the time of the next poll that no input causes. It is later than the latest poll.
+    pub fn get_next_deadline_us(&self) -> Option<u64> {
+        let nonce_deadline_us = self.pending_nonce.map(|pending| pending.next_submission_us);
+        self.wait.iter().map(StartupWait::get_next_deadline_us).chain(nonce_deadline_us).min()
+    }
+
+    fn generate_random_hash(&mut self) -> Hash {
+        self.random_count += 1;
+        hash_value(Domain::Statement, &(self.config.random_seed, self.random_count))
+    }
+
+    /// Starts the wait as after a restart, because another process may sign until it ends.
+    fn start_wait(&mut self) {
+        self.wait = Some(StartupWait::new(self.timeouts, self.generate_random_hash(), self.now_us));
+        self.rule = SignerRule::new(self.get_state());
+        self.authorized_statements.clear();
+        self.processes.forget_answers(Answer::Confirmed);
+    }
+
+    /// A process that waits is blocked by any duplicate. One that signs stops only for a duplicate that signs too.
+    fn detect_duplicate(&mut self, view: &ChainView<'_>, own_key: &BlsPublicKey) {
+        let has_duplicate = self.processes.is_duplicate_attested(view.validator_set)
+            || self.processes.iterate_with_key(own_key).any(|other| other.is_signing || self.wait.is_some());
+        let had_duplicate = std::mem::replace(&mut self.has_duplicate, has_duplicate);
+        if has_duplicate && !had_duplicate {
+            tracing::error!(
+                "another process has this vote key: this process signs nothing until the other has stopped"
+            );
+        }
+        // The wait also restarts when the duplicate has gone, so that its last signatures are found.
+        if has_duplicate != had_duplicate {
+            self.start_wait();
+        }
+    }
+
+    fn advance_wait(&mut self, view: &ChainView<'_>, own_key: &BlsPublicKey) {
+        let Some(wait) = &mut self.wait else { return };
+        wait.send_requests(self.now_us, view, &mut self.processes, &mut self.effects);
+        if !self.has_duplicate && wait.is_complete(self.now_us, view, &self.processes, own_key) {
+            self.wait = None;
+            self.processes.forget_answers(Answer::Duplicate);
+            self.round.into_iter().for_each(|round| self.rule.enter_round(round));
+        }
+    }
+
+    fn submit_nonce(&mut self, view: &ChainView<'_>, vote_key: BlsPublicKey) {
+        let is_due = match self.pending_nonce {
+            Some(pending) => pending.next_submission_us <= self.now_us,
+            None => view.is_caught_up && self.get_state().fence == Some(Fence::AwaitingNonce),
+        };
+        if is_due {
+            let nonce = self.pending_nonce.map(|pending| pending.nonce).unwrap_or_else(|| self.generate_random_hash());
+            let next_submission_us = self.now_us + self.timeouts.final_block_us;
+            self.pending_nonce = Some(PendingNonce { nonce, next_submission_us });
+            if let Some(signature) = self.sign(&Statement::FenceNonce(nonce)) {
+                self.effects.push(SignerEffect::SubmitOperation(Operation::FenceNonce { nonce, vote_key, signature }));
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The content of the signer file. No method lowers a watermark.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tilbury_types::{Height, Statement, Term, Vote};
+
+use super::watermark::{RoundWatermark, Version1Watermark, VoteWatermark};
+
+/// The key's history is unknown. A later variant is stricter.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Fence {
+    /// The root of this term descends from the node's nonce, so no earlier process signed in it. Every statement of
+    /// a lower term is forbidden.
+    UntilTerm(Term),
+    /// The node has not yet seen its nonce in a final block. Every statement of a term is forbidden.
+    AwaitingNonce,
+}
+
+impl Fence {
+    /// Returns whether the fence forbids the statements of `term`.
+    pub fn forbids(self, term: Term) -> bool {
+        self > Self::UntilTerm(term)
+    }
+}
+
+/// What a restart needs in order to sign no conflicting statement. The default is that of a key that has never signed.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct SignerState {
+    /// The watermark of proposals, acks and locks.
+    pub round_watermark: Option<RoundWatermark>,
+    /// The watermark of votes and commits.
+    pub vote_watermark: Option<VoteWatermark>,
+    /// The watermark from before the upgrade, if the key signed under protocol version 1.
+    pub version_1_watermark: Option<Version1Watermark>,
+    /// Votes from sources up to this height are refused in every term. Only [`SignerState::recover`] raises it.
+    pub recovered_height: Height,
+    /// The latest fence. It remains after its term has begun, and then has no effect.
+    pub fence: Option<Fence>,
+}
+
+/// What `signer recover` has read from the node's own log and from its peers.
+#[derive(Clone, Copy, Debug)]
+pub struct Recovery<'a> {
+    /// The statements that the key has signed, alone or in a quorum. The caller has verified the signatures.
+    pub own_statements: &'a [Statement],
+    /// The round that the node's own log opens.
+    pub round: RoundWatermark,
+    /// The final height in the node's own log. A peer's height could halt the chain.
+    pub finalized_height: Height,
+    /// In a term whose root is a version 1 block, the votes of the highest verified attestations. Otherwise `None`.
+    pub transition_votes: Option<&'a [Vote]>,
+}
+
+fn merge_options<T>(first: Option<T>, second: Option<T>, merge: impl FnMut(T, T) -> T) -> Option<T> {
+    first.into_iter().chain(second).reduce(merge)
+}
+
+impl SignerState {
+    /// Returns the state of a key whose signer file is missing or corrupt.
+    pub fn new_fenced() -> Self {
+        Self { fence: Some(Fence::AwaitingNonce), ..Self::default() }
+    }
+
+    /// Returns the lowest state of a key that has signed `statement`.
+    fn from_statement(statement: &Statement) -> Self {
+        let vote_watermark = VoteWatermark::from_statement(statement);
+        Self {
+            round_watermark: RoundWatermark::from_statement(statement),
+            vote_watermark,
+            version_1_watermark: Version1Watermark::from_statement(statement).filter(|_| vote_watermark.is_none()),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the lowest state of a key that may have signed `statement` under protocol version 1.
+    fn from_version_1_statement(statement: &Statement) -> Self {
+        Self { version_1_watermark: Version1Watermark::from_statement(statement), ..Self::default() }
+    }
+
+    /// Returns the state that refuses whatever `self` or `other` refuses, with the stricter fence.
+    #[must_use]
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            round_watermark: self.round_watermark.max(other.round_watermark),
+            vote_watermark: merge_options(self.vote_watermark, other.vote_watermark, VoteWatermark::merge),
+            version_1_watermark: merge_options(
+                self.version_1_watermark,
+                other.version_1_watermark,
+                Version1Watermark::merge,
+            ),
+            recovered_height: self.recovered_height.max(other.recovered_height),
+            fence: self.fence.max(other.fence),
+        }
+    }
+
+    /// Returns whether the watermarks are at or above `statement`. If the key signed a statement that is not covered,
+    /// this state is old or another process uses the key.
+    pub fn covers(&self, statement: &Statement) -> bool {
+        let version_1_state = Self::from_version_1_statement(statement);
+        self.merge(Self::from_statement(statement)) == *self
+            || (version_1_state.version_1_watermark.is_some() && self.merge(version_1_state) == *self)
+    }
+
+    /// Raises the watermarks until they cover `statement`.
+    pub fn raise_to(&mut self, statement: &Statement) {
+        *self = self.merge(Self::from_statement(statement));
+    }
+
+    /// Ends the fence on an operator's command.
+    ///
+    /// The watermarks rise to the key's own statements and the node's own round, and no higher: rounds and sources
+    /// cannot be skipped without a quorum. An early vote that no node shows has a source of at most the final height
+    /// plus 1, so votes from those heights are refused.
+    pub fn recover(&mut self, recovery: &Recovery<'_>) {
+        recovery.own_statements.iter().for_each(|statement| self.raise_to(statement));
+        if let Some(votes) = recovery.transition_votes {
+            let statements = votes.iter().copied().map(Statement::Vote).chain(recovery.own_statements.iter().copied());
+            *self = statements.map(|statement| Self::from_version_1_statement(&statement)).fold(*self, Self::merge);
+        }
+        self.round_watermark = self.round_watermark.max(Some(recovery.round));
+        self.recovered_height = self.recovered_height.max(recovery.finalized_height.next());
+        self.fence = None;
+    }
+}

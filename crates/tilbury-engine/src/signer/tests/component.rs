@@ -1,0 +1,242 @@
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tilbury_types::Statement::{Lock, RoundAck, RoundProposal};
+use tilbury_types::{ChainParameters, NetworkKey, Operation};
+
+use super::*;
+use crate::BlsScheme;
+use crate::signer::SigningStatus::{Active, DuplicateKey, Fenced, Starting};
+use crate::signer::*;
+
+/// The seat of each process. The last process is a duplicate of the first.
+const SEAT_INDICES: [usize; 5] = [0, 1, 2, 3, 0];
+const DUPLICATE: usize = 4;
+const STEP_US: u64 = 50_000;
+
+/// Signers that exchange their messages without delay. No block becomes final unless a test says so.
+struct Network {
+    signers: Vec<Signer>,
+    witnesses: Vec<Witness>,
+    links: BTreeSet<(usize, usize)>,
+    set: ValidatorSet,
+    finalized_height: Height,
+    now_us: u64,
+    operations: Vec<Operation>,
+}
+
+fn to_peer(index: usize) -> NetworkKey {
+    NetworkKey([index as u8; 32])
+}
+
+impl Network {
+    /// Connects the four seats. Process 0 has loaded `state`, and all are in round 10 of term 0.
+    fn new(state: Option<SignerState>) -> Self {
+        let build_signer = |index: usize| {
+            let config = SignerConfig {
+                chain_id: CHAIN_ID,
+                parameters: ChainParameters::new(0, 4),
+                vote_key: Some(derive_vote_key(SEAT_INDICES[index])),
+                random_seed: [index as u8; 32],
+                signature_scheme: Arc::new(BlsScheme),
+            };
+            let mut signer = Signer::new(config, if index == 0 { state } else { Some(SignerState::default()) }, 0);
+            signer.enter_round(Term(0), Round(10));
+            signer
+        };
+        let mut network = Self {
+            signers: (0..SEAT_INDICES.len()).map(build_signer).collect(),
+            witnesses: SEAT_INDICES.map(|_| Witness::new(CHAIN_ID, Arc::new(BlsScheme))).into(),
+            links: BTreeSet::new(),
+            set: build_set(),
+            finalized_height: Height(5),
+            now_us: 0,
+            operations: Vec::new(),
+        };
+        (0..4).for_each(|index| network.set_links(index, index + 1..4, true));
+        network
+    }
+
+    fn set_links(&mut self, index: usize, others: impl IntoIterator<Item = usize>, is_connected: bool) {
+        for (first, second) in others.into_iter().flat_map(|other| [(index, other), (other, index)]) {
+            if is_connected {
+                self.links.insert((first, second));
+                self.signers[first].connect_peer(to_peer(second), Some(get_vote_key(SEAT_INDICES[second])));
+            } else {
+                self.links.remove(&(first, second));
+                self.signers[first].disconnect_peer(to_peer(second));
+            }
+        }
+    }
+
+    fn run_for(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms * 1000 / STEP_US {
+            self.now_us += STEP_US;
+            for &(from, to) in &self.links {
+                let is_signing = self.signers[from].is_signing(Term(0));
+                self.signers[to].observe_status(to_peer(from), is_signing);
+            }
+            (0..self.signers.len()).for_each(|index| self.poll_signer(index));
+        }
+    }
+
+    fn poll_signer(&mut self, index: usize) {
+        let view = ChainView { validator_set: &self.set, finalized_height: self.finalized_height, is_caught_up: true };
+        for effect in self.signers[index].poll(self.now_us, view) {
+            match effect {
+                SignerEffect::Send { to, message } => {
+                    let to = usize::from(to.0[0]);
+                    self.signers[to].receive_message(to_peer(index), message, &self.witnesses[to]);
+                }
+                SignerEffect::SubmitOperation(operation) => self.operations.push(operation),
+            }
+        }
+        assert!(self.signers[index].get_next_deadline_us().is_none_or(|deadline_us| deadline_us > self.now_us));
+    }
+
+    /// Returns the statuses of process 0 and its duplicate.
+    fn get_statuses(&self) -> [SigningStatus; 2] {
+        [0, DUPLICATE].map(|index| self.signers[index].get_status())
+    }
+}
+
+#[test]
+fn waits_for_a_new_final_block_and_then_raises_the_round_watermark() {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.run_for(1000);
+    let proposal = RoundProposal(build_subject(0, 10, 1));
+    assert_eq!(network.signers[0].authorize(&proposal), Err(SignerError::Inactive));
+    assert_eq!(network.signers[0].get_state(), SignerState::default());
+    network.finalized_height = Height(6);
+    network.run_for(150);
+    let signer = &mut network.signers[0];
+    assert_eq!(signer.sign(&build_vote(0, 7, 1, 1)), None);
+    assert_eq!(signer.authorize(&proposal), Ok(()));
+    assert_eq!(signer.sign(&proposal), Some(sign_statement(0, proposal).signature));
+}
+
+#[test]
+fn wait_ends_without_a_final_block_but_not_without_a_quorum() {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.set_links(0, [2, 3], false);
+    network.run_for(5000);
+    assert_eq!([0, 1].map(|index| network.signers[index].get_status()), [Starting, Active]);
+    network.set_links(0, [2], true);
+    network.run_for(400);
+    assert_eq!(network.signers[0].get_status(), Active);
+}
+
+#[test]
+fn authorizes_each_statement_once() {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.run_for(3200);
+    let acks = [1, 2].map(|branch| RoundAck(build_subject(0, 10, branch)));
+    let statements = [build_commit(0, 6, 1), acks[0], build_vote(0, 6, 1, 1), acks[1]];
+    assert_eq!(statements.map(|it| network.signers[0].authorize(&it)), [Ok(()); 4]);
+    assert_eq!(statements.map(|it| network.signers[0].authorize(&it)), [Err(SignerError::Repeated); 4]);
+}
+
+#[test]
+fn restored_rounds_are_the_loaded_round_and_that_of_the_watermark() {
+    let network = Network::new(Some(SignerState { round_watermark: Some(build_round(0, 8)), ..Default::default() }));
+    let is_restored =
+        |index: usize| [8, 10, 11].map(|round| network.signers[index].is_restored_round(Term(0), Round(round)));
+    assert_eq!((is_restored(0), is_restored(1)), ([true, true, false], [false; 3]));
+}
+
+#[test]
+fn statement_that_one_peer_shows_fences_until_the_term_after_the_nonce() {
+    for statement in [build_vote(0, 6, 1, 1), Lock(build_subject(0, 9, 1))] {
+        let mut network = Network::new(Some(SignerState::default()));
+        network.witnesses[3].observe_signature(get_vote_key(0), &sign_statement(0, statement));
+        network.run_for(3500);
+        let signer = &mut network.signers[0];
+        assert_eq!((signer.get_status(), signer.get_fence_end_term()), (Fenced, None));
+        signer.observe_final_operation(&network.operations[0], Height(7));
+        assert_eq!((signer.get_status(), signer.get_fence_end_term()), (Fenced, Some(Term(1))));
+        signer.enter_round(Term(1), Round(230));
+        assert_eq!((signer.is_signing(Term(0)), signer.get_status()), (false, Active));
+        assert_eq!(signer.authorize(&RoundProposal(build_subject(1, 230, 1))), Ok(()));
+    }
+}
+
+#[test]
+fn forged_statement_fences_nobody() {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.witnesses[3].observe_signature(get_vote_key(0), &sign_statement(3, build_vote(0, 6, 1, 1)));
+    network.run_for(3500);
+    assert_eq!(network.signers[0].get_status(), Active);
+}
+
+#[test]
+fn missing_file_fences_and_a_sync_replaces_the_nonce() {
+    let mut network = Network::new(None);
+    network.run_for(3200);
+    network.signers[0].observe_sync();
+    network.run_for(50);
+    let [first, repeated, replacement] = &network.operations[..] else { panic!("{:?}", network.operations) };
+    assert!(first == repeated && first != replacement && first.verify(&CHAIN_ID).is_ok());
+    network.signers[0].observe_final_operation(first, Height(7));
+    assert_eq!(network.signers[0].get_state().fence, Some(Fence::AwaitingNonce));
+}
+
+#[test]
+fn own_statement_after_the_wait_cancels_authorized_signatures() {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.run_for(3200);
+    let (signer, vote) = (&mut network.signers[0], build_vote(0, 6, 1, 1));
+    signer.authorize(&vote).unwrap();
+    signer.observe_own(&vote);
+    assert!(signer.sign(&vote).is_some());
+    signer.observe_own(&build_vote(0, 6, 1, 2));
+    assert_eq!((signer.get_status(), signer.sign(&vote)), (Fenced, None));
+}
+
+#[test]
+fn processes_that_start_together_sign_nothing_until_one_stops() {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.set_links(DUPLICATE, 1..4, true);
+    for _ in 0..100 {
+        network.run_for(100);
+        assert!(!network.get_statuses().contains(&Active));
+    }
+    assert_eq!(network.get_statuses(), [DuplicateKey; 2]);
+    network.set_links(DUPLICATE, 1..4, false);
+    network.run_for(4000);
+    assert_eq!(network.signers[0].get_status(), Active);
+}
+
+#[test]
+fn later_process_does_not_stop_the_one_that_signs() {
+    for peers in [1..4, 0..1] {
+        let mut network = Network::new(Some(SignerState::default()));
+        network.run_for(3200);
+        network.set_links(DUPLICATE, peers, true);
+        network.run_for(5000);
+        assert_eq!(network.get_statuses(), [Active, DuplicateKey]);
+    }
+}
+
+#[test]
+fn signing_processes_that_meet_after_a_partition_stop() {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.run_for(3200);
+    network.set_links(0, 1..4, false);
+    network.set_links(DUPLICATE, 1..4, true);
+    network.run_for(1000);
+    assert_eq!(network.get_statuses(), [Active; 2]);
+    network.set_links(0, 1..4, true);
+    network.run_for(100);
+    assert_eq!(network.get_statuses(), [DuplicateKey; 2]);
+}
+
+#[test]
+fn less_than_a_third_of_the_stake_cannot_stop_a_signer() {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.run_for(3200);
+    for (sender, expected) in [(1, Active), (2, DuplicateKey)] {
+        network.signers[0].receive_message(to_peer(sender), SignerMessage::DuplicateNotice, &network.witnesses[0]);
+        network.run_for(50);
+        assert_eq!(network.signers[0].get_status(), expected);
+    }
+}

@@ -1,0 +1,139 @@
+//! The latest statements of every seat. They show a validator its own history, and turn conflicts into evidence.
+
+use std::collections::BTreeMap;
+use std::mem::discriminant;
+use std::sync::Arc;
+
+use tilbury_types::{
+    BlsPublicKey, ChainId, Evidence, Operation, QuorumSignature, SignedStatement, Statement, Term, ValidatorSet,
+};
+
+use crate::{SignatureScheme, StatementSignature, VerificationKey};
+
+/// Number of positions that are kept per key of each kind of slashable statement.
+const SLASHABLE_POSITION_COUNT: usize = 4;
+/// Number of kinds of statement that are kept: votes, commits, proposals, acks and locks.
+pub const WITNESSED_KIND_COUNT: usize = 5;
+
+/// Returns the order of `statement` within its kind, and the number of positions that are kept of that kind.
+fn get_position(statement: &Statement) -> Option<((Term, u64), usize)> {
+    match statement {
+        Statement::Vote(vote) => Some(((vote.term, vote.source.height.0), SLASHABLE_POSITION_COUNT)),
+        Statement::Commit(commit) => Some(((commit.term, commit.block.height.0), SLASHABLE_POSITION_COUNT)),
+        Statement::RoundProposal(subject) => Some(((subject.term, subject.round.0), SLASHABLE_POSITION_COUNT)),
+        Statement::RoundAck(subject) | Statement::Lock(subject) => Some(((subject.term, subject.round.0), 1)),
+        _ => None,
+    }
+}
+
+/// Returns whether `signed` has a valid signature of `vote_key`.
+pub(super) fn verify_signature(
+    scheme: &dyn SignatureScheme,
+    chain_id: &ChainId,
+    vote_key: &BlsPublicKey,
+    signed: &StatementSignature,
+) -> bool {
+    vote_key.decompress().is_ok_and(|point| {
+        let signers = [VerificationKey { vote_key, point: &point }];
+        scheme.verify(&signed.statement.to_message(chain_id), &signed.signature, &signers)
+    })
+}
+
+#[derive(Debug, Default)]
+struct KeyRecord {
+    /// One list per kind, highest position first. Signatures are not verified.
+    lists: Vec<Vec<StatementSignature>>,
+    /// Whether a conflict of this key has been examined. That bounds the signature checks that a key can cause.
+    is_examined: bool,
+}
+
+impl KeyRecord {
+    fn insert(&mut self, signed: &StatementSignature) {
+        let Some((position, capacity)) = get_position(&signed.statement) else { return };
+        let kind = discriminant(&signed.statement);
+        let Some(list) = self.lists.iter_mut().find(|list| discriminant(&list[0].statement) == kind) else {
+            return self.lists.push(vec![*signed]);
+        };
+        if let Err(index) = list.binary_search_by(|held| Some((position, capacity)).cmp(&get_position(&held.statement)))
+        {
+            list.insert(index, *signed);
+            list.truncate(capacity);
+        }
+    }
+
+    /// Returns a held statement that conflicts with `statement`, at most once between calls of
+    /// [`Witness::retain_keys`].
+    fn take_conflict(&mut self, statement: &Statement) -> Option<StatementSignature> {
+        let mut held = self.lists.iter().flatten().filter(|_| !self.is_examined);
+        let conflict = *held.find(|held| held.statement.conflicts_in_version_2(statement))?;
+        self.is_examined = true;
+        Some(conflict)
+    }
+}
+
+/// Holds the highest statements of each key, however old.
+pub struct Witness {
+    chain_id: ChainId,
+    signature_scheme: Arc<dyn SignatureScheme>,
+    records: BTreeMap<BlsPublicKey, KeyRecord>,
+}
+
+impl Witness {
+    /// Returns a witness that holds no statement.
+    pub fn new(chain_id: ChainId, signature_scheme: Arc<dyn SignatureScheme>) -> Self {
+        Self { chain_id, signature_scheme, records: BTreeMap::new() }
+    }
+
+    /// Records `signed`, and returns evidence if it conflicts with another statement of `vote_key`.
+    ///
+    /// `vote_key` must have a seat. Either the signature is verified, or a peer that proved `vote_key` sent it.
+    pub fn observe_signature(&mut self, vote_key: BlsPublicKey, signed: &StatementSignature) -> Option<Operation> {
+        let record = self.records.entry(vote_key).or_default();
+        let conflict = record.take_conflict(&signed.statement);
+        record.insert(signed);
+        Some(build_evidence([self.verify(vote_key, &conflict?)?, self.verify(vote_key, signed)?]))
+    }
+
+    /// Returns evidence against the signers of a verified quorum of `set` that have sent a conflicting statement.
+    pub fn observe_quorum(
+        &mut self,
+        set: &ValidatorSet,
+        statement: &Statement,
+        signature: &QuorumSignature,
+    ) -> Vec<Operation> {
+        if !matches!(statement, Statement::Vote(_) | Statement::Commit(_)) {
+            return Vec::new();
+        }
+        let mut signers: Vec<_> =
+            signature.signers.iter().filter_map(|seat| Some(set.get_seat(seat)?.vote_key)).collect();
+        signers.sort_unstable();
+        let quorum = SignedStatement { statement: *statement, signers, signature: signature.aggregate };
+        let find_evidence = |vote_key: &BlsPublicKey| {
+            let conflict = self.records.get_mut(vote_key)?.take_conflict(statement)?;
+            Some(build_evidence([self.verify(*vote_key, &conflict)?, quorum.clone()]))
+        };
+        quorum.signers.iter().filter_map(find_evidence).collect()
+    }
+
+    /// Returns the highest statement of each kind that `vote_key` has sent. The signatures are not verified.
+    pub fn get_latest_signatures(&self, vote_key: &BlsPublicKey) -> Vec<StatementSignature> {
+        self.records.get(vote_key).into_iter().flat_map(|record| &record.lists).map(|list| list[0]).collect()
+    }
+
+    /// Drops the keys that no longer have a seat. Call it once per term.
+    pub fn retain_keys(&mut self, mut is_seated: impl FnMut(&BlsPublicKey) -> bool) {
+        self.records.retain(|vote_key, _| is_seated(vote_key));
+        self.records.values_mut().for_each(|record| record.is_examined = false);
+    }
+
+    fn verify(&self, vote_key: BlsPublicKey, signed: &StatementSignature) -> Option<SignedStatement> {
+        verify_signature(&*self.signature_scheme, &self.chain_id, &vote_key, signed)
+            .then(|| SignedStatement::new(signed.statement, vote_key, signed.signature))
+    }
+}
+
+fn build_evidence(statements: [SignedStatement; 2]) -> Operation {
+    let [first, second] = &statements;
+    tracing::warn!(vote_key = %first.signers[0], first = ?first.statement, second = ?second.statement, "validator signed conflicting statements");
+    Operation::Evidence(Evidence::Conflict(Box::new(statements)))
+}
