@@ -1,0 +1,365 @@
+/* The Tilbury light client. docs/c-library.md is its manual. cbindgen generates this file.
+ *
+ * Every pointer must be valid for the call, and one client must not be used by two threads at once. A function that
+ * returns a TilburyCode writes its outputs only with TILBURY_CODE_OK. Otherwise tilbury_get_error_message names the cause.
+ * Every now_ms is the Unix time of the local clock, never a time that a gateway reported.
+ */
+
+#ifndef TILBURY_VERIFIER_H
+#define TILBURY_VERIFIER_H
+
+#include <stdarg.h>
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <stdlib.h>
+
+/**
+ * Maximum size of any input. No answer of a gateway is larger.
+ */
+#define TILBURY_MAX_INPUT_SIZE 2097152
+
+/**
+ * Maximum size of a payment's reference.
+ */
+#define TILBURY_MAX_REFERENCE_SIZE 64
+
+/**
+ * The default of `max_clock_drift_ms`.
+ */
+#define TILBURY_DEFAULT_MAX_CLOCK_DRIFT_MS 60000
+
+/**
+ * The result of a call. After a refusal, it says what the caller does next.
+ */
+typedef enum TilburyCode {
+  /**
+   * The call succeeded.
+   */
+  TILBURY_CODE_OK = 0,
+  /**
+   * Apply catch-up pages, then verify the proof again.
+   */
+  TILBURY_CODE_CATCH_UP = 1,
+  /**
+   * Request the proof again, with the finalized height as `anchor_height`.
+   */
+  TILBURY_CODE_REQUEST_ANCESTRY = 2,
+  /**
+   * The client is expired or frozen. Store its state, and act on nothing until a checkpoint file is imported.
+   */
+  TILBURY_CODE_IMPORT_CHECKPOINT = 3,
+  /**
+   * The proof is invalid. Ask another gateway.
+   */
+  TILBURY_CODE_CHANGE_GATEWAY = 4,
+  /**
+   * An argument that did not come from a gateway is null or invalid.
+   */
+  TILBURY_CODE_INVALID_ARGUMENT = 5,
+  /**
+   * The library has a defect. The client is unchanged.
+   */
+  TILBURY_CODE_INTERNAL_ERROR = 6,
+} TilburyCode;
+
+/**
+ * What a payment's reference is.
+ */
+typedef enum TilburyReferenceKind {
+  /**
+   * The payment has none.
+   */
+  TILBURY_REFERENCE_KIND_NONE = 0,
+  /**
+   * The merchant's invoice identifier.
+   */
+  TILBURY_REFERENCE_KIND_INVOICE = 1,
+  /**
+   * An address on the bridge's partner ledger.
+   */
+  TILBURY_REFERENCE_KIND_PARTNER_ADDRESS = 2,
+  /**
+   * The ID of the refunded transfer.
+   */
+  TILBURY_REFERENCE_KIND_REFUND = 3,
+} TilburyReferenceKind;
+
+/**
+ * A verifier of proofs from untrusted gateways.
+ */
+typedef struct TilburyClient TilburyClient;
+
+/**
+ * An account.
+ */
+typedef struct TilburyAddress {
+  /**
+   * Its Ed25519 public key.
+   */
+  uint8_t bytes[32];
+} TilburyAddress;
+
+/**
+ * Choices that are made when a client is created, and stored with its state.
+ */
+typedef struct TilburySettings {
+  /**
+   * How far a block's timestamp may be ahead of the local clock.
+   */
+  uint64_t max_clock_drift_ms;
+  /**
+   * Whether commit certificates also make a block final, about one slot sooner.
+   */
+  bool accepts_commit_certificates;
+  /**
+   * Whether `operator_key` is set. Without it, an expired or frozen client cannot recover.
+   */
+  bool has_operator_key;
+  /**
+   * The account that signs checkpoint files.
+   */
+  struct TilburyAddress operator_key;
+} TilburySettings;
+
+/**
+ * A final block.
+ */
+typedef struct TilburyBlock {
+  /**
+   * Its height.
+   */
+  uint64_t height;
+  /**
+   * Its Unix time.
+   */
+  uint64_t timestamp_ms;
+  /**
+   * Its hash.
+   */
+  uint8_t hash[32];
+} TilburyBlock;
+
+/**
+ * What a client trusts.
+ */
+typedef struct TilburyStatus {
+  /**
+   * The chain.
+   */
+  uint8_t chain_id[32];
+  /**
+   * The highest final block.
+   */
+  struct TilburyBlock finalized;
+  /**
+   * The term of the newest validator set, from which a catch-up starts.
+   */
+  uint64_t known_term;
+  /**
+   * The last Unix time at which the client is usable.
+   */
+  uint64_t expiry_ms;
+  /**
+   * Whether conflicting proofs have frozen the client.
+   */
+  bool is_frozen;
+} TilburyStatus;
+
+/**
+ * The lane that a terminal watches, and its progress.
+ */
+typedef struct TilburyLane {
+  /**
+   * The merchant's account.
+   */
+  struct TilburyAddress address;
+  /**
+   * The lane's number.
+   */
+  uint16_t lane;
+  /**
+   * The sequence number of the first payment on which the terminal has not acted, from 1.
+   */
+  uint64_t next_sequence;
+} TilburyLane;
+
+/**
+ * A final, successful transfer to the watched lane.
+ */
+typedef struct TilburyPayment {
+  /**
+   * Its position in the lane.
+   */
+  uint64_t sequence;
+  /**
+   * The amount, in base units of `asset`.
+   */
+  uint64_t amount;
+  /**
+   * The asset's index in the genesis document.
+   */
+  uint16_t asset;
+  /**
+   * The transaction's ID.
+   */
+  uint8_t id[32];
+  /**
+   * The payer.
+   */
+  struct TilburyAddress sender;
+  /**
+   * The block that executed it.
+   */
+  struct TilburyBlock block;
+  /**
+   * What `reference` is.
+   */
+  enum TilburyReferenceKind reference_kind;
+  /**
+   * The number of bytes of `reference` that are used.
+   */
+  size_t reference_size;
+  /**
+   * Bytes that the payer chose. They are not terminated, and need not be text.
+   */
+  uint8_t reference[TILBURY_MAX_REFERENCE_SIZE];
+} TilburyPayment;
+
+#ifdef __cplusplus
+extern "C" {
+#endif // __cplusplus
+
+/**
+ * Returns the UTF-8 message of this thread's latest failed call. It is valid until the thread's next failed call.
+ */
+const char *tilbury_get_error_message(void);
+
+/**
+ * Parses the text form of an address.
+ *
+ * # Safety
+ * `text` must be a terminated string.
+ */
+enum TilburyCode tilbury_parse_address(const char *text, struct TilburyAddress *address);
+
+/**
+ * Creates a client that trusts the genesis document (JSON) in `data`.
+ *
+ * # Safety
+ * `data` must point to `size` bytes.
+ */
+enum TilburyCode tilbury_create_client(const uint8_t *data,
+                                       size_t size,
+                                       const struct TilburySettings *settings,
+                                       struct TilburyClient **client);
+
+/**
+ * Creates a client from the state that `tilbury_export_state` wrote. A checksum detects a damaged state.
+ *
+ * # Safety
+ * `data` must point to `size` bytes.
+ */
+enum TilburyCode tilbury_restore_client(const uint8_t *data, size_t size, struct TilburyClient **client);
+
+/**
+ * Frees `client`, which may be null.
+ */
+void tilbury_destroy_client(struct TilburyClient *client);
+
+/**
+ * Returns the size of the state that `tilbury_export_state` would write now, or 0 if `client` is null.
+ */
+size_t tilbury_get_state_size(const struct TilburyClient *client);
+
+/**
+ * Writes the client's state to `output`. Store it durably, together with `next_sequence`, before acting on a payment.
+ *
+ * # Safety
+ * `output` must point to `capacity` writable bytes.
+ */
+enum TilburyCode tilbury_export_state(const struct TilburyClient *client, uint8_t *output, size_t capacity);
+
+/**
+ * Describes what `client` trusts.
+ */
+enum TilburyCode tilbury_get_status(const struct TilburyClient *client, struct TilburyStatus *status);
+
+/**
+ * Moves a new, expired or frozen client to the checkpoint file in `data`, which its operator must have signed.
+ *
+ * Call it for an expired or frozen client only on a local command.
+ *
+ * # Safety
+ * `data` must point to `size` bytes.
+ */
+enum TilburyCode tilbury_import_checkpoint(struct TilburyClient *client,
+                                           const uint8_t *data,
+                                           size_t size,
+                                           uint64_t now_ms);
+
+/**
+ * Verifies a page of `/v1/proofs/catch-up`. Request further pages until `is_complete` is true.
+ *
+ * # Safety
+ * `data` must point to `size` bytes.
+ */
+enum TilburyCode tilbury_verify_catch_up_page(struct TilburyClient *client,
+                                              const uint8_t *data,
+                                              size_t size,
+                                              uint64_t now_ms,
+                                              bool *is_complete);
+
+/**
+ * Verifies a page of `/v1/proofs/receipts`, whose receipts must be the payments of `lane` from its `next_sequence`.
+ *
+ * It writes up to `capacity` payments in order, and their number, which is 0 if there is no new one.
+ *
+ * # Safety
+ * `data` must point to `size` bytes, and `output` to `capacity` writable payments.
+ */
+enum TilburyCode tilbury_verify_payments(struct TilburyClient *client,
+                                         const uint8_t *data,
+                                         size_t size,
+                                         uint64_t now_ms,
+                                         const struct TilburyLane *lane,
+                                         struct TilburyPayment *output,
+                                         size_t capacity,
+                                         size_t *count);
+
+/**
+ * Verifies a proof of `/v1/proofs/account`, and writes the number of payments that `lane` received below `block`.
+ *
+ * A gateway withholds payments if `payment_count` reaches `next_sequence` and it does not serve them. It withholds
+ * blocks if `block` is old.
+ *
+ * # Safety
+ * `data` must point to `size` bytes.
+ */
+enum TilburyCode tilbury_verify_lane(struct TilburyClient *client,
+                                     const uint8_t *data,
+                                     size_t size,
+                                     uint64_t now_ms,
+                                     const struct TilburyLane *lane,
+                                     uint64_t *payment_count,
+                                     struct TilburyBlock *block);
+
+/**
+ * Verifies a proof of any kind, and writes the block that it shows to be final.
+ *
+ * Success does not mean that anyone was paid: only `tilbury_verify_payments` shows that.
+ *
+ * # Safety
+ * `data` must point to `size` bytes.
+ */
+enum TilburyCode tilbury_verify_block(struct TilburyClient *client,
+                                      const uint8_t *data,
+                                      size_t size,
+                                      uint64_t now_ms,
+                                      struct TilburyBlock *block);
+
+#ifdef __cplusplus
+}  // extern "C"
+#endif  // __cplusplus
+
+#endif  /* TILBURY_VERIFIER_H */

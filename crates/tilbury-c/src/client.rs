@@ -1,0 +1,135 @@
+//! The life of a client: its creation, its stored state and its recovery.
+
+use std::ffi::{CStr, c_char};
+use std::mem::MaybeUninit;
+
+use tilbury_light::{CheckpointFile, LightClient};
+use tilbury_types::{Address, Genesis, is_small_order_key};
+
+use crate::boundary::{CallError, TilburyCode, read_input, require_argument, run_call, write_output};
+use crate::values::{TilburyAddress, TilburySettings, TilburyStatus};
+
+/// A verifier of proofs from untrusted gateways.
+pub struct TilburyClient(pub(crate) LightClient);
+
+/// Parses the text form of an address.
+///
+/// # Safety
+/// `text` must be a terminated string.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tilbury_parse_address(
+    text: *const c_char,
+    address: Option<&mut MaybeUninit<TilburyAddress>>,
+) -> TilburyCode {
+    run_call(|| {
+        let text = require_argument((!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }), "text")?;
+        let Address(bytes) = text.to_string_lossy().parse().map_err(CallError::from_argument)?;
+        require_argument(address, "address")?.write(TilburyAddress { bytes });
+        Ok(())
+    })
+}
+
+/// Creates a client that trusts the genesis document (JSON) in `data`.
+///
+/// # Safety
+/// `data` must point to `size` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tilbury_create_client(
+    data: *const u8,
+    size: usize,
+    settings: Option<&TilburySettings>,
+    client: Option<&mut MaybeUninit<Box<TilburyClient>>>,
+) -> TilburyCode {
+    run_call(|| {
+        let (settings, client) = (require_argument(settings, "settings")?, require_argument(client, "client")?);
+        if settings.has_operator_key && is_small_order_key(&settings.operator_key.bytes) {
+            return Err(CallError::from_argument("operator_key is a small-order key, for which anyone can sign"));
+        }
+        let genesis: Genesis = serde_json::from_slice(unsafe { read_input(data, size) }?)
+            .map_err(|error| CallError::from_argument(format_args!("invalid genesis document: {error}")))?;
+        let light_client = LightClient::from_genesis(&genesis).map_err(CallError::from_argument)?;
+        client.write(Box::new(TilburyClient(light_client.with_settings((*settings).into()))));
+        Ok(())
+    })
+}
+
+/// Creates a client from the state that `tilbury_export_state` wrote. A checksum detects a damaged state.
+///
+/// # Safety
+/// `data` must point to `size` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tilbury_restore_client(
+    data: *const u8,
+    size: usize,
+    client: Option<&mut MaybeUninit<Box<TilburyClient>>>,
+) -> TilburyCode {
+    run_call(|| {
+        let light_client =
+            LightClient::from_bytes(unsafe { read_input(data, size) }?).map_err(CallError::from_argument)?;
+        require_argument(client, "client")?.write(Box::new(TilburyClient(light_client)));
+        Ok(())
+    })
+}
+
+/// Frees `client`, which may be null.
+#[unsafe(no_mangle)]
+pub extern "C" fn tilbury_destroy_client(client: Option<Box<TilburyClient>>) {
+    drop(client);
+}
+
+/// Returns the size of the state that `tilbury_export_state` would write now, or 0 if `client` is null.
+#[unsafe(no_mangle)]
+pub extern "C" fn tilbury_get_state_size(client: Option<&TilburyClient>) -> usize {
+    client.map_or(0, |client| client.0.to_bytes().len())
+}
+
+/// Writes the client's state to `output`. Store it durably, together with `next_sequence`, before acting on a payment.
+///
+/// # Safety
+/// `output` must point to `capacity` writable bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tilbury_export_state(
+    client: Option<&TilburyClient>,
+    output: *mut u8,
+    capacity: usize,
+) -> TilburyCode {
+    run_call(|| unsafe { write_output(&require_argument(client, "client")?.0.to_bytes(), output, capacity) }.map(drop))
+}
+
+/// Describes what `client` trusts.
+#[unsafe(no_mangle)]
+pub extern "C" fn tilbury_get_status(
+    client: Option<&TilburyClient>,
+    status: Option<&mut MaybeUninit<TilburyStatus>>,
+) -> TilburyCode {
+    run_call(|| {
+        let TilburyClient(client) = require_argument(client, "client")?;
+        require_argument(status, "status")?.write(TilburyStatus {
+            chain_id: client.get_chain_id().0,
+            finalized: client.get_finalized().into(),
+            known_term: client.get_known_term().0,
+            expiry_ms: client.get_expiry_ms(),
+            is_frozen: client.get_conflict().is_some(),
+        });
+        Ok(())
+    })
+}
+
+/// Moves a new, expired or frozen client to the checkpoint file in `data`, which its operator must have signed.
+///
+/// Call it for an expired or frozen client only on a local command.
+///
+/// # Safety
+/// `data` must point to `size` bytes.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tilbury_import_checkpoint(
+    client: Option<&mut TilburyClient>,
+    data: *const u8,
+    size: usize,
+    now_ms: u64,
+) -> TilburyCode {
+    run_call(|| {
+        let file = CheckpointFile::from_bytes(unsafe { read_input(data, size) }?).map_err(CallError::from_argument)?;
+        require_argument(client, "client")?.0.import_checkpoint(&file, now_ms).map_err(CallError::from_argument)
+    })
+}

@@ -1,0 +1,16 @@
+//! The light client as a C library. `include/tilbury_verifier.h` is generated from this crate.
+//!
+//! A pointer parameter is an `Option` of a reference, which has the same ABI and makes a null pointer an error. Only
+//! buffers and strings are raw pointers.
+
+#![expect(unsafe_code, reason = "exported symbols need `no_mangle`, and C passes buffers as raw pointers")]
+
+mod boundary;
+mod client;
+mod values;
+mod verification;
+
+pub use boundary::{TilburyCode, tilbury_get_error_message};
+pub use client::*;
+pub use values::*;
+pub use verification::*;
