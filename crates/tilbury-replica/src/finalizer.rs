@@ -1,0 +1,116 @@
+//! Takes final blocks, from the engine or from sync, to the ledger, the disk and clients.
+//!
+//! The ledger and the log finalize a block concurrently. Nothing that is derived from it leaves before the log has.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tilbury_ledger::{FinalizedState, Snapshot};
+use tilbury_sync::SyncInput;
+use tilbury_types::{FinalityProof, Height};
+
+use crate::router::{Router, Step};
+use crate::snapshot_schedule::SnapshotSchedule;
+use crate::{ChainUpdate, EngineInput, Finalization, Job, LedgerJob, ReplicaEffect, StorageJob};
+
+/// A step that follows the write of a final block.
+enum Continuation {
+    PublishState(FinalizedState, Arc<FinalityProof>),
+    WriteSnapshot(Snapshot),
+    EndImport,
+}
+
+pub(crate) struct Finalizer {
+    /// The highest height that the engine knows as final. The storage jobs up to it are queued.
+    finalized_height: Height,
+    stored_height: Height,
+    /// Each waits for its predecessors, and until `stored_height` reaches its height.
+    continuations: VecDeque<(Height, Continuation)>,
+    snapshots: SnapshotSchedule,
+}
+
+impl Finalizer {
+    pub(crate) fn new(height: Height, snapshots: SnapshotSchedule) -> Self {
+        Self { finalized_height: height, stored_height: height, continuations: VecDeque::new(), snapshots }
+    }
+
+    /// Queues the jobs for blocks that the engine has finalized.
+    pub(crate) fn start_finalization(&mut self, finalization: Finalization, router: &mut Router) {
+        assert_eq!(finalization.blocks[0].executed.id.height, self.finalized_height.next(), "finality has no gap");
+        self.finalized_height = finalization.get_height();
+        let proof = finalization.proof.clone();
+        router.run_storage_job(StorageJob::Finalize(finalization));
+        router.run_ledger_job(LedgerJob::Finalize(proof));
+    }
+
+    /// Records the ledger's `state` after the block of `proof`.
+    pub(crate) fn record_state(&mut self, state: FinalizedState, proof: Arc<FinalityProof>, router: &mut Router) {
+        let height = state.get_header().height;
+        if self.snapshots.start_write_if_due(height) {
+            router.run_ledger_job(LedgerJob::TakeSnapshot);
+        }
+        self.continuations.push_back((height, Continuation::PublishState(state, proof)));
+    }
+
+    /// Stores the blocks that the ledger has imported. The engine kept running, and may have finalized some or all.
+    pub(crate) fn record_import(
+        &mut self,
+        state: &FinalizedState,
+        mut finalization: Finalization,
+        is_snapshot: bool,
+        router: &mut Router,
+    ) {
+        let (height, proof) = (finalization.get_height(), finalization.proof.clone());
+        finalization.blocks.retain(|block| block.executed.id.height > self.finalized_height);
+        if !finalization.blocks.is_empty() {
+            self.finalized_height = height;
+            router.run_storage_job(if is_snapshot { StorageJob::Reset } else { StorageJob::Finalize }(finalization));
+            router.push_step(Step::Engine(EngineInput::Synced(Box::new(state.to_tip(Some((*proof).clone()))))));
+        }
+        if is_snapshot {
+            self.snapshots.record_download(height);
+        }
+        self.record_state(state.clone(), proof, router);
+        self.end_import();
+    }
+
+    /// Answers sync once everything that is final now is on disk.
+    pub(crate) fn end_import(&mut self) {
+        self.continuations.push_back((self.finalized_height, Continuation::EndImport));
+    }
+
+    pub(crate) fn record_stored(&mut self, finalization: Finalization, router: &mut Router) {
+        self.stored_height = finalization.get_height();
+        router.push_step(Step::Sync(SyncInput::Finalized(Box::new(finalization.proof.get_proven_header().clone()))));
+        router.push_effect(ReplicaEffect::Publish(ChainUpdate::Finalized(finalization)));
+    }
+
+    /// Records the result of [`LedgerJob::TakeSnapshot`].
+    pub(crate) fn record_snapshot(&mut self, snapshot: Option<Snapshot>) {
+        match snapshot {
+            Some(snapshot) => {
+                self.continuations.push_back((snapshot.get_header().height, Continuation::WriteSnapshot(snapshot)));
+            }
+            None => self.snapshots.end_write(),
+        }
+    }
+
+    pub(crate) fn end_snapshot(&mut self, oldest_height: Height, router: &mut Router) {
+        self.snapshots.end_write();
+        router.run_storage_job(StorageJob::Prune(oldest_height));
+    }
+
+    pub(crate) fn run_ready_continuations(&mut self, router: &mut Router) {
+        while let Some((_, next)) = self.continuations.pop_front_if(|(height, _)| *height <= self.stored_height) {
+            match next {
+                Continuation::PublishState(state, proof) => {
+                    router.push_effect(ReplicaEffect::Publish(ChainUpdate::State(state, proof)));
+                }
+                Continuation::WriteSnapshot(snapshot) => {
+                    router.push_effect(ReplicaEffect::Run(Job::Snapshot(snapshot)))
+                }
+                Continuation::EndImport => router.push_step(Step::Sync(SyncInput::Imported)),
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! The work that a driver runs outside the replica, and the code that runs it.
+
+mod ledger;
+mod storage;
+
+pub use ledger::*;
+pub use storage::*;
+use tilbury_ledger::Snapshot;
+use tilbury_mempool::{VerificationJob, VerificationResult};
+use tilbury_sync::{SyncJob, SyncJobId, SyncJobResult};
+use tilbury_types::Height;
+
+/// Work for the driver, which answers with [`crate::ReplicaInput::Done`]. If a job fails, the node stops.
+#[derive(Debug)]
+pub enum Job {
+    /// Call [`run_ledger_job`], in order with the other ledger jobs.
+    Ledger(LedgerJob),
+    /// Call [`run_storage_jobs`], in order with the other storage jobs, and with all that are queued at once.
+    Storage(StorageJob),
+    /// Call [`VerificationJob::run`], in any order.
+    Verify(VerificationJob),
+    /// Call [`SyncJob::run`], in any order.
+    Sync(SyncJobId, SyncJob),
+    /// Write the snapshot of a stored block unless it exists, and delete old snapshots. At most one is outstanding.
+    ///
+    /// A restart repeats only later blocks, so everything that is derived from earlier ones must be durable first.
+    Snapshot(Snapshot),
+}
+
+/// The result of a [`Job`] of the same name.
+#[derive(Debug)]
+pub enum JobResult {
+    /// The result of one ledger job.
+    Ledger {
+        /// The result.
+        result: LedgerResult,
+        /// The time that the job took.
+        duration_us: u64,
+    },
+    /// The result of a group of storage jobs.
+    Storage(StorageResult),
+    /// The result of a verification.
+    Verify(VerificationResult),
+    /// The result of a job of sync.
+    Sync(SyncJobId, SyncJobResult),
+    /// The snapshot is durable.
+    Snapshot {
+        /// The height of the oldest snapshot that the node retains.
+        oldest_height: Height,
+    },
+}

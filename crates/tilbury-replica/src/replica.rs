@@ -1,0 +1,311 @@
+//! Routes each input to its component, and each component's effects to another component or to the driver.
+
+use std::sync::Arc;
+
+use tilbury_fetch::{FetchInput, Fetcher, Item};
+use tilbury_ledger::FinalizedState;
+use tilbury_mempool::{Mempool, MempoolConfig, MempoolInput};
+use tilbury_storage::StoredBlock;
+use tilbury_sync::{ChainSync, SyncInput};
+use tilbury_types::{Batch, Block, BlockId, FinalityProof, Hash, Time};
+
+use crate::finalizer::Finalizer;
+use crate::peers::PeerTable;
+use crate::router::{Router, Step};
+use crate::snapshot_schedule::SnapshotSchedule;
+use crate::{
+    ChainUpdate, Engine, EngineEffect, EngineInput, FinalBlock, Finalization, JobResult, LedgerJob, LedgerResult,
+    NetworkEvent, ReplicaConfig, ReplicaEffect, ReplicaInput, RestoredChain, StorageJob, StorageResult, Warning,
+};
+
+/// Number of transactions from which writing a block takes longer than an additional fsync.
+const MIN_EARLY_WRITE_COUNT: usize = 10_000;
+
+/// The state machine of a node. The same inputs always produce the same effects.
+pub struct Replica<E> {
+    engine: E,
+    mempool: Mempool,
+    fetcher: Fetcher,
+    sync: ChainSync,
+    peers: PeerTable,
+    finalizer: Finalizer,
+    router: Router,
+    /// The value that the mempool was last given.
+    is_caught_up: bool,
+    /// Time spent on ledger jobs since the last executed block.
+    ledger_busy_us: u64,
+}
+
+impl<E: Engine> Replica<E> {
+    /// Creates the replica. `engine` and `sync` must be at the finalized block of `restored`, and have no peers.
+    pub fn new(config: ReplicaConfig, engine: E, sync: ChainSync, restored: RestoredChain) -> Self {
+        let ReplicaConfig { genesis, own_key, role, verifier_count, snapshot_interval_blocks, random_seed } = config;
+        let (is_validator, is_gateway) = (role.is_validator(), role.is_gateway());
+        let mempool_config = MempoolConfig { genesis, own_key, is_validator, is_gateway, verifier_count, random_seed };
+        let RestoredChain { state, blocks, snapshot_height } = restored;
+        let pin_block = |StoredBlock { block, batches }| build_pin(block.header.compute_hash(), block.into(), batches);
+        let mut router = Router::default();
+        blocks.into_iter().for_each(|stored| router.push_step(pin_block(stored)));
+        let snapshots = SnapshotSchedule::new(snapshot_interval_blocks, random_seed >> 32, snapshot_height);
+        Self {
+            engine,
+            fetcher: Fetcher::new(!random_seed),
+            sync,
+            peers: PeerTable::new(state.get_child_validator_set().clone()),
+            finalizer: Finalizer::new(state.get_header().height, snapshots),
+            router,
+            mempool: Mempool::new(mempool_config, state),
+            is_caught_up: false,
+            ledger_busy_us: 0,
+        }
+    }
+
+    /// Returns the engine, for its status.
+    pub fn get_engine(&self) -> &E {
+        &self.engine
+    }
+
+    /// Returns the mempool, for its metrics.
+    pub fn get_mempool(&self) -> &Mempool {
+        &self.mempool
+    }
+
+    /// Returns sync, for its status.
+    pub fn get_sync(&self) -> &ChainSync {
+        &self.sync
+    }
+
+    /// Returns the [`Time::monotonic_us`] at which [`ReplicaInput::Timer`] is due.
+    pub fn get_next_deadline_us(&self) -> u64 {
+        [self.mempool.get_next_deadline_us(), self.fetcher.get_next_deadline_us(), self.sync.get_next_deadline_us()]
+            .into_iter()
+            .flatten()
+            .fold(self.engine.get_next_deadline_us(), u64::min)
+    }
+
+    /// Handles `input`, and returns the effects in the order in which they must be executed.
+    pub fn handle(&mut self, time: Time, input: ReplicaInput) -> Vec<ReplicaEffect> {
+        match input {
+            ReplicaInput::Timer => self.route_timer(time),
+            ReplicaInput::Network(event) => self.route_network_event(event),
+            ReplicaInput::Submit(id, entries) => {
+                self.router.push_step(Step::Mempool(MempoolInput::Submit(id, entries)))
+            }
+            ReplicaInput::SubmitEvidence(id, evidence) => {
+                self.router.push_step(Step::Mempool(MempoolInput::SubmitEvidence(id, evidence)));
+            }
+            ReplicaInput::Done(result) => self.route_job_result(result),
+        }
+        while let Some(step) = self.router.pop_step().or_else(|| self.detect_caught_up_change()) {
+            match step {
+                Step::Engine(input) => {
+                    self.engine.handle(time, input).into_iter().for_each(|it| self.route_engine_effect(time, it));
+                }
+                Step::Mempool(input) => {
+                    self.mempool.handle(time, input).into_iter().for_each(|it| self.router.route_mempool_effect(it));
+                }
+                Step::Fetch(input) => {
+                    self.fetcher.handle(time, input).into_iter().for_each(|it| self.router.route_fetch_effect(it))
+                }
+                Step::Sync(input) => {
+                    self.sync.handle(time, input).into_iter().for_each(|it| self.router.route_sync_effect(it))
+                }
+            }
+        }
+        self.router.take_effects()
+    }
+
+    fn detect_caught_up_change(&mut self) -> Option<Step> {
+        let is_caught_up = self.engine.is_caught_up();
+        let has_changed = std::mem::replace(&mut self.is_caught_up, is_caught_up) != is_caught_up;
+        has_changed.then_some(Step::Mempool(MempoolInput::CaughtUp(is_caught_up)))
+    }
+
+    fn route_timer(&mut self, time: Time) {
+        let timers = [
+            (Some(self.engine.get_next_deadline_us()), Step::Engine(EngineInput::Timer)),
+            (self.mempool.get_next_deadline_us(), Step::Mempool(MempoolInput::Timer)),
+            (self.fetcher.get_next_deadline_us(), Step::Fetch(FetchInput::Timer)),
+            (self.sync.get_next_deadline_us(), Step::Sync(SyncInput::Timer)),
+        ];
+        let is_due = |deadline_us: Option<u64>| deadline_us.is_some_and(|time_us| time_us <= time.monotonic_us);
+        self.router
+            .push_steps(timers.into_iter().filter(|(deadline_us, _)| is_due(*deadline_us)).map(|(_, step)| step));
+    }
+
+    fn route_network_event(&mut self, event: NetworkEvent) {
+        match event {
+            NetworkEvent::Connected(peer, vote_key) => {
+                self.peers.insert_peer(peer, vote_key);
+                self.publish_peers();
+                self.router.push_step(Step::Sync(SyncInput::PeerConnected(peer)));
+                self.router.push_step(Step::Engine(EngineInput::PeerConnected(peer, vote_key)));
+            }
+            NetworkEvent::Disconnected(peer) => {
+                self.peers.remove_peer(&peer);
+                self.publish_peers();
+                self.router.push_step(Step::Sync(SyncInput::PeerDisconnected(peer)));
+                self.router.push_step(Step::Engine(EngineInput::PeerDisconnected(peer)));
+            }
+            NetworkEvent::RoundTrips(round_trips_us) => {
+                self.peers.set_round_trips(&round_trips_us);
+                self.publish_peers();
+            }
+            // Retired keys could lead a node whose state has expired onto another chain.
+            NetworkEvent::Consensus(..) if !self.sync.is_consensus_allowed() => {}
+            NetworkEvent::Consensus(peer, payload) => {
+                self.router.push_step(Step::Engine(EngineInput::Message(peer, payload)))
+            }
+            NetworkEvent::Gossip(peer, gossip) => {
+                self.router.push_step(Step::Mempool(MempoolInput::Received(peer, gossip)))
+            }
+            NetworkEvent::Sync(peer, payload) => self.router.push_step(Step::Sync(SyncInput::Received(peer, payload))),
+        }
+    }
+
+    fn publish_peers(&mut self) {
+        let peers = self.peers.list_peers();
+        self.router
+            .push_steps([Step::Fetch(FetchInput::Peers(peers.clone())), Step::Mempool(MempoolInput::Peers(peers))]);
+    }
+
+    fn route_engine_effect(&mut self, time: Time, effect: EngineEffect) {
+        match effect {
+            EngineEffect::Send(peer, payload) => self.router.send_consensus(time, vec![peer], payload),
+            EngineEffect::Broadcast(payload) => self.router.send_consensus(time, self.peers.list_keys(), payload),
+            EngineEffect::FetchBlock(hash, holders) => {
+                self.router.push_step(Step::Fetch(FetchInput::BlockNeeded { hash, holders }));
+            }
+            EngineEffect::EndBlockFetch(hash) => {
+                self.router.push_step(Step::Fetch(FetchInput::Received(Item::Block(hash))))
+            }
+            EngineEffect::FetchBatches(hash, block, holders) => {
+                self.router.push_step(Step::Mempool(MempoolInput::Pin { hash, block, batches: Vec::new(), holders }));
+            }
+            EngineEffect::ExecuteBlock(hash, block) => self.execute_block(hash, block),
+            EngineEffect::BuildBlock { template, is_empty } => self.router.select_content(template, is_empty),
+            EngineEffect::Persist { id, blocks, state, signer_state } => {
+                let attach_batches = |block: Arc<Block>| {
+                    let batches = self.list_batches(&block.header.compute_hash(), &block)?;
+                    Some(to_stored(&block, batches))
+                };
+                let blocks = blocks.into_iter().filter_map(attach_batches).collect();
+                self.router.run_storage_job(StorageJob::Persist { id, blocks, state, signer_state });
+            }
+            EngineEffect::Finalize(ids, proof) => self.finalize_blocks(&ids, proof.into()),
+            EngineEffect::Committed(proof) => {
+                self.router.push_effect(ReplicaEffect::Publish(ChainUpdate::Committed(proof.into())));
+            }
+            EngineEffect::SubmitOperation(operation) => {
+                self.router.push_step(Step::Mempool(MempoolInput::SubmitOperation(operation)));
+            }
+            EngineEffect::Sync(peers, target_height) => {
+                self.router.push_step(Step::Sync(SyncInput::Start { peers, target_height }));
+            }
+            EngineEffect::DiscardBlocks(hashes) => {
+                self.router.push_steps(hashes.iter().map(|hash| Step::Mempool(MempoolInput::Unpin(*hash))));
+                self.router.run_ledger_job(LedgerJob::Discard(hashes));
+            }
+            EngineEffect::NextProposers(proposers) => {
+                self.router.push_step(Step::Mempool(MempoolInput::NextProposers(proposers)));
+            }
+            EngineEffect::InvalidMessage(peer, reason) => {
+                self.router.push_effect(ReplicaEffect::Warn(Warning::InvalidMessage(peer, reason)));
+            }
+        }
+    }
+
+    /// Returns the batches of `block`, or `None` if the mempool has released them because it is invalid or obsolete.
+    fn list_batches(&self, hash: &Hash, block: &Block) -> Option<Vec<Arc<Batch>>> {
+        if block.body.batch_digests.is_empty() { Some(Vec::new()) } else { self.mempool.list_block_batches(hash) }
+    }
+
+    fn execute_block(&mut self, hash: Hash, block: Arc<Block>) {
+        let Some(batches) = self.list_batches(&hash, &block) else { return };
+        if batches.is_empty() {
+            self.router.push_step(build_pin(hash, block.clone(), Vec::new()));
+        } else if batches.iter().map(|batch| batch.get_entries().len()).sum::<usize>() >= MIN_EARLY_WRITE_COUNT {
+            self.router.run_storage_job(StorageJob::Prepare(to_stored(&block, batches.clone())));
+        }
+        self.router.run_ledger_job(LedgerJob::Execute(hash, block, batches));
+        self.router.run_ledger_job(LedgerJob::PrepareStateRoot(hash));
+    }
+
+    fn finalize_blocks(&mut self, ids: &[BlockId], proof: Arc<FinalityProof>) {
+        let to_final_block = |id: &BlockId| {
+            let (block, batches, executed) =
+                self.mempool.get_executed_block(&id.hash).expect("the engine finalizes only executed blocks");
+            FinalBlock { stored: to_stored(&block, batches), executed }
+        };
+        let finalization = Finalization { blocks: ids.iter().map(to_final_block).collect(), proof };
+        self.finalizer.start_finalization(finalization, &mut self.router);
+    }
+
+    fn route_job_result(&mut self, result: JobResult) {
+        match result {
+            JobResult::Ledger { result, duration_us } => {
+                self.ledger_busy_us += duration_us;
+                self.route_ledger_result(result);
+            }
+            JobResult::Storage(StorageResult { persist_id, finalizations }) => {
+                persist_id.into_iter().for_each(|id| self.router.push_step(Step::Engine(EngineInput::Persisted(id))));
+                finalizations.into_iter().for_each(|it| self.finalizer.record_stored(it, &mut self.router));
+            }
+            JobResult::Verify(result) => self.router.push_step(Step::Mempool(MempoolInput::Verified(result))),
+            JobResult::Sync(id, result) => self.router.push_step(Step::Sync(SyncInput::Done(id, result))),
+            JobResult::Snapshot { oldest_height } => self.finalizer.end_snapshot(oldest_height, &mut self.router),
+        }
+        self.finalizer.run_ready_continuations(&mut self.router);
+    }
+
+    fn route_ledger_result(&mut self, result: LedgerResult) {
+        match result {
+            LedgerResult::Completed => {}
+            LedgerResult::Executed(executed) => {
+                let busy_us = std::mem::take(&mut self.ledger_busy_us);
+                self.router.push_step(Step::Mempool(MempoolInput::Executed { executed, busy_us }));
+            }
+            LedgerResult::Invalid(hash, error) => {
+                self.router.push_effect(ReplicaEffect::Warn(Warning::InvalidBlock(hash, error)));
+                self.router.push_steps([
+                    Step::Engine(EngineInput::BlockInvalid(hash)),
+                    Step::Mempool(MempoolInput::Unpin(hash)),
+                ]);
+            }
+            LedgerResult::Built(block, batches, executed) => {
+                self.router.push_step(build_pin(executed.id.hash, block.clone(), batches));
+                self.router.push_step(Step::Engine(EngineInput::BlockBuilt(block)));
+            }
+            LedgerResult::BuildFailed(slot, error) => {
+                self.router.push_effect(ReplicaEffect::Warn(Warning::BuildFailed(slot, error)));
+                self.router.push_step(Step::Engine(EngineInput::BuildFailed(slot)));
+            }
+            LedgerResult::Finalized(state, proof) => {
+                self.adopt_state(&state);
+                self.finalizer.record_state(state, proof, &mut self.router);
+            }
+            LedgerResult::Imported { state, finalization, is_snapshot } => {
+                // The engine receives the tip before the mempool releases the blocks below it.
+                self.finalizer.record_import(&state, finalization, is_snapshot, &mut self.router);
+                self.adopt_state(&state);
+            }
+            LedgerResult::ImportSkipped => self.finalizer.end_import(),
+            LedgerResult::Snapshot(snapshot) => self.finalizer.record_snapshot(snapshot),
+        }
+    }
+
+    fn adopt_state(&mut self, state: &FinalizedState) {
+        self.router.push_step(Step::Mempool(MempoolInput::Finalized(state.clone())));
+        if self.peers.set_validator_set(state.get_child_validator_set()) {
+            self.publish_peers();
+        }
+    }
+}
+
+fn build_pin(hash: Hash, block: Arc<Block>, batches: Vec<Arc<Batch>>) -> Step {
+    Step::Mempool(MempoolInput::Pin { hash, block, batches, holders: Vec::new() })
+}
+
+fn to_stored(block: &Block, batches: Vec<Arc<Batch>>) -> Arc<StoredBlock> {
+    Arc::new(StoredBlock { block: block.clone(), batches })
+}

@@ -1,0 +1,121 @@
+//! The queues between the components, and the routes that need no component's state.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tilbury_fetch::{FetchEffect, FetchInput};
+use tilbury_mempool::{MempoolEffect, MempoolInput};
+use tilbury_sync::{Import, SyncEffect, SyncInput};
+use tilbury_types::{BlockTemplate, NetworkKey, Outbound, Priority, Time};
+
+use crate::{ChainUpdate, EngineInput, Job, LedgerJob, ReplicaEffect, StorageJob, Warning};
+
+/// Time after which a queued consensus message may be dropped. Statuses repeat whatever is still needed.
+const CONSENSUS_MESSAGE_LIFETIME_US: u64 = 3_000_000;
+
+/// An input that waits for its component.
+pub(crate) enum Step {
+    Engine(EngineInput),
+    Mempool(MempoolInput),
+    Fetch(FetchInput),
+    Sync(SyncInput),
+}
+
+#[derive(Default)]
+pub(crate) struct Router {
+    steps: VecDeque<Step>,
+    effects: Vec<ReplicaEffect>,
+    /// Whether the engine's latest request for a block forbids batches.
+    is_proposal_empty: bool,
+}
+
+impl Router {
+    pub(crate) fn push_step(&mut self, step: Step) {
+        self.steps.push_back(step);
+    }
+
+    pub(crate) fn push_steps(&mut self, steps: impl IntoIterator<Item = Step>) {
+        self.steps.extend(steps);
+    }
+
+    pub(crate) fn pop_step(&mut self) -> Option<Step> {
+        self.steps.pop_front()
+    }
+
+    pub(crate) fn push_effect(&mut self, effect: ReplicaEffect) {
+        self.effects.push(effect);
+    }
+
+    pub(crate) fn take_effects(&mut self) -> Vec<ReplicaEffect> {
+        std::mem::take(&mut self.effects)
+    }
+
+    pub(crate) fn run_ledger_job(&mut self, job: LedgerJob) {
+        self.effects.push(ReplicaEffect::Run(Job::Ledger(job)));
+    }
+
+    pub(crate) fn run_storage_job(&mut self, job: StorageJob) {
+        self.effects.push(ReplicaEffect::Run(Job::Storage(job)));
+    }
+
+    pub(crate) fn send_consensus(&mut self, time: Time, to: Vec<NetworkKey>, payload: Bytes) {
+        let expiry_us = time.monotonic_us + CONSENSUS_MESSAGE_LIFETIME_US;
+        self.effects.push(ReplicaEffect::Send(Outbound { to, priority: Priority::Consensus, expiry_us, payload }));
+    }
+
+    /// Asks the mempool for the content of a block, which the ledger then builds.
+    pub(crate) fn select_content(&mut self, template: BlockTemplate, is_empty: bool) {
+        self.is_proposal_empty = is_empty;
+        self.push_step(Step::Mempool(MempoolInput::Select(template)));
+    }
+
+    pub(crate) fn route_fetch_effect(&mut self, effect: FetchEffect) {
+        self.push_step(match effect {
+            FetchEffect::RequestBlock(peer, hash) => Step::Engine(EngineInput::RequestBlock(peer, hash)),
+            FetchEffect::RequestBatches(peer, digests) => Step::Mempool(MempoolInput::RequestBatches(peer, digests)),
+        });
+    }
+
+    pub(crate) fn route_mempool_effect(&mut self, effect: MempoolEffect) {
+        match effect {
+            MempoolEffect::Send(outbound) => self.effects.push(ReplicaEffect::Send(outbound)),
+            MempoolEffect::Fetch(input) => self.push_step(Step::Fetch(input)),
+            MempoolEffect::Verify(job) => self.effects.push(ReplicaEffect::Run(Job::Verify(job))),
+            MempoolEffect::Reply(id, results) => self.effects.push(ReplicaEffect::Reply(id, results)),
+            MempoolEffect::EvidenceReply(id, result) => self.effects.push(ReplicaEffect::EvidenceReply(id, result)),
+            MempoolEffect::Available(hash, _) => self.push_step(Step::Engine(EngineInput::BatchesAvailable(hash))),
+            MempoolEffect::Valid(executed) => {
+                self.effects.push(ReplicaEffect::Publish(ChainUpdate::Executed(executed.clone())));
+                self.push_step(Step::Engine(EngineInput::BlockExecuted(executed)));
+            }
+            MempoolEffect::Invalid(hash, reason) => {
+                self.effects.push(ReplicaEffect::Warn(Warning::InvalidContent(hash, reason)));
+                self.run_ledger_job(LedgerJob::Discard(vec![hash]));
+                self.push_step(Step::Engine(EngineInput::BlockInvalid(hash)));
+            }
+            MempoolEffect::Selected(template, batches, operations) => {
+                let batches = if self.is_proposal_empty { Vec::new() } else { batches };
+                self.run_ledger_job(LedgerJob::Build(template, batches, operations));
+            }
+            MempoolEffect::PeerPenalized(peer) => {
+                self.effects.push(ReplicaEffect::Warn(Warning::InvalidSignature(peer)))
+            }
+        }
+    }
+
+    pub(crate) fn route_sync_effect(&mut self, effect: SyncEffect) {
+        match effect {
+            SyncEffect::Send(outbound) => self.effects.push(ReplicaEffect::Send(outbound)),
+            SyncEffect::Run(id, job) => self.effects.push(ReplicaEffect::Run(Job::Sync(id, job))),
+            SyncEffect::Import(Import::Blocks { blocks, proof }) => {
+                self.run_ledger_job(LedgerJob::Import(blocks, proof))
+            }
+            SyncEffect::Import(Import::Snapshot { ledger, block, proof }) => {
+                self.run_ledger_job(LedgerJob::Replace { ledger, stored: block, proof });
+            }
+            SyncEffect::Finished { failed_peers } => {
+                self.push_step(Step::Engine(EngineInput::SyncFinished(failed_peers)))
+            }
+        }
+    }
+}
