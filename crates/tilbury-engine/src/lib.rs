@@ -1,8 +1,51 @@
-//! The state machine of consensus protocol version 2.
+//! The consensus state machine: events and time in, effects out. The crate's README specifies the protocol.
+//!
+//! A driver calls [`Consensus::handle`] for every [`Input`], executes the returned [`Effect`]s in order, and submits
+//! [`Input::Timer`] at [`Consensus::get_next_deadline_us`]. The same inputs always produce the same effects.
+//!
+//! [`Consensus`] only routes. Each of these components owns its state:
+//!
+//! | module | state |
+//! |---|---|
+//! | `rounds` | the current round, its proposals and this node's acks |
+//! | `votes` | the decided and committed blocks, attestations and the checkpoint |
+//! | `migration` | the base of an upgrade from protocol version 1 |
+//! | `quorums` | single signatures, and the quorums that wait for their blocks |
+//! | `blocks` | the block tree, and the fetches that complete it |
+//! | `peers` | statuses, being caught up, and retransmissions |
+//! | `signer` | the watermarks, the fence, and the other seats' latest statements |
+//! | `writer` | the signatures that wait for the disk |
 
 #![forbid(unsafe_code)]
 
+mod blocks;
+mod clock;
+mod engine;
+mod interface;
+mod message;
+mod migration;
+mod peers;
+mod quorum;
+mod quorums;
+mod record;
+mod rounds;
 mod signature_scheme;
-pub mod signer;
+mod signer;
+mod status;
+mod terms;
+mod timing;
+mod verification;
+mod votes;
+mod writer;
 
+pub use clock::SlotClock;
+pub use engine::Consensus;
+pub use interface::*;
+pub use message::*;
+pub use quorum::*;
+pub use record::StateRecord;
+pub use rounds::order::{build_fallback_order, rank_seats};
 pub use signature_scheme::*;
+pub use signer::*;
+pub use status::*;
+pub use timing::Timeouts;

@@ -78,6 +78,8 @@ pub enum Domain {
     ConnectionBinding = 29,
     /// The network key and the process key of a validator's process.
     ProcessIdentity = 30,
+    /// The position of a seat in the order of a term's fallback rounds.
+    FallbackOrder = 31,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

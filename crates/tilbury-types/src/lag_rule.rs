@@ -2,7 +2,8 @@
 //!
 //! The branch that ends in a block at height `h` records an attestation that finalizes its block at `h - 3`, or a
 //! higher one. After an upgrade from version 1, the rule starts once the branch records the finality of a version 2
-//! root. Until then, only a root is constrained: its branch must record the finality of the previous root.
+//! root. Until then, only a root is constrained: its branch must record the finality of the previous root, if
+//! that is a version 2 block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -47,13 +48,14 @@ impl LagState {
     /// The state after the genesis block of a chain that starts with version 2.
     pub const NEW_CHAIN: Self = Self { recorded_final_height: Height(0), is_lag_rule_active: true };
 
-    /// Returns the final height that the branch must record with its next block, which is at `height`.
-    pub fn get_required_final_height(&self, parameters: &ChainParameters, height: Height) -> Height {
+    /// Returns the final height that the branch must record with its next block, which is at `height` and
+    /// whose term has the root `root`. The attestation of a version 1 root can have a source that no later block extends.
+    fn get_required_final_height(&self, parameters: &ChainParameters, root: &Header, height: Height) -> Height {
         let term = parameters.get_term(height);
         if self.is_lag_rule_active {
             Height(height.0.saturating_sub(MAX_FINALITY_LAG))
-        } else if height == parameters.get_last_height(term) {
-            parameters.get_root_height(term)
+        } else if height == parameters.get_last_height(term) && root.protocol_version >= PROTOCOL_VERSION_2 {
+            root.height
         } else {
             Height(0)
         }
@@ -82,7 +84,7 @@ impl LagState {
             recorded_final_height =
                 recorded_final_height.max(vote.get_finalized_height(parameters).unwrap_or_default());
         }
-        let required_height = self.get_required_final_height(parameters, height);
+        let required_height = self.get_required_final_height(parameters, root, height);
         if recorded_final_height < required_height {
             return Err(LagRuleError::LagTooLarge { recorded_final_height, required_height });
         }

@@ -61,7 +61,6 @@ fn upgrade_bounds_only_roots_until_a_version_2_root_is_recorded_as_final() {
     chain.advance_to(16);
     (chain.protocol_version, chain.has_attestations) = (PROTOCOL_VERSION_2, false);
     chain.advance_to(25);
-    assert_eq!(build_next_block(&mut chain, |_| ()), Err(build_lag_error(0, 14)));
     chain.has_attestations = true;
     chain.advance_to(27);
     assert_eq!(get_lag_state(&chain), (25, false));
@@ -72,6 +71,15 @@ fn upgrade_bounds_only_roots_until_a_version_2_root_is_recorded_as_final() {
     chain.has_attestations = false;
     chain.advance_to(29);
     assert_eq!(build_next_block(&mut chain, |_| ()), Err(build_lag_error(26, 27)));
+}
+
+#[test]
+fn upgrade_requires_the_attestation_of_a_version_2_root_only() {
+    let mut chain = create_chain(PROTOCOL_VERSION_1);
+    chain.advance_to(16);
+    (chain.protocol_version, chain.has_attestations) = (PROTOCOL_VERSION_2, false);
+    chain.advance_to(37);
+    assert_eq!(build_next_block(&mut chain, |_| ()), Err(build_lag_error(0, 26)));
 }
 
 #[test]

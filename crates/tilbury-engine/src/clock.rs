@@ -1,0 +1,74 @@
+//! The slot clock: the monotonic clock plus the median of its recent offsets from the wall clock.
+//!
+//! A wall-clock step that lasts less than 60 s has no effect on a node that has run for two minutes, and a lasting
+//! correction applies after 60 s.
+
+use std::collections::VecDeque;
+
+use tilbury_types::Time;
+
+const SAMPLE_INTERVAL_US: u64 = 1_000_000;
+const MAX_SAMPLE_COUNT: usize = 121;
+
+/// Derives [`Time`] from the two clocks of the operating system.
+#[derive(Clone, Debug, Default)]
+pub struct SlotClock {
+    /// The wall clock minus the monotonic clock, the oldest sample first.
+    offsets_us: VecDeque<i64>,
+    median_offset_us: i64,
+    next_sample_us: u64,
+}
+
+impl SlotClock {
+    /// Returns the time for readings of the monotonic clock and of the wall clock, and samples them once per second.
+    ///
+    /// The monotonic clock must include suspended time, as `CLOCK_BOOTTIME` does.
+    pub fn read_time(&mut self, monotonic_us: u64, unix_time_us: u64) -> Time {
+        if monotonic_us >= self.next_sample_us {
+            self.next_sample_us = monotonic_us + SAMPLE_INTERVAL_US;
+            if self.offsets_us.len() == MAX_SAMPLE_COUNT {
+                self.offsets_us.pop_front();
+            }
+            self.offsets_us.push_back(unix_time_us.wrapping_sub(monotonic_us).cast_signed());
+            let mut offsets_us = Vec::from(self.offsets_us.clone());
+            // Of two middle samples the lower one counts, because a clock that is ahead can certify a future slot.
+            let median_index = (offsets_us.len() - 1) / 2;
+            self.median_offset_us = *offsets_us.select_nth_unstable(median_index).1;
+        }
+        Time { monotonic_us, slot_clock_ms: monotonic_us.saturating_add_signed(self.median_offset_us) / 1000 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_TIME_S: u64 = 1_800_000_000;
+    const STEP_S: u64 = 4 * 3600;
+
+    /// Returns the error of the slot clock after each second, if the wall clock is `STEP_S` ahead in `step_range_s`.
+    fn list_errors_s(step_range_s: std::ops::Range<u64>) -> Vec<u64> {
+        let mut clock = SlotClock::default();
+        let read_error_s = |second| {
+            let unix_time_s = START_TIME_S + second + if step_range_s.contains(&second) { STEP_S } else { 0 };
+            clock.read_time(second * 1_000_000, unix_time_s * 1_000_000).slot_clock_ms / 1000 - START_TIME_S - second
+        };
+        (0..400).map(read_error_s).collect()
+    }
+
+    #[test]
+    fn ignores_a_step_of_60_s() {
+        assert_eq!(list_errors_s(121..181), [0; 400]);
+    }
+
+    #[test]
+    fn applies_a_lasting_correction_after_60_s() {
+        let errors_s = list_errors_s(121..400);
+        assert_eq!((errors_s[180], errors_s[181], errors_s[399]), (0, STEP_S, STEP_S));
+    }
+
+    #[test]
+    fn reads_the_wall_clock_at_start() {
+        assert_eq!(list_errors_s(0..3)[..7], [STEP_S, STEP_S, STEP_S, STEP_S, STEP_S, 0, 0]);
+    }
+}

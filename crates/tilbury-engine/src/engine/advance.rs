@@ -1,0 +1,294 @@
+//! Takes every action that the components' state allows.
+
+use std::sync::Arc;
+
+use tilbury_types::{Block, BlockId, BlockTemplate, Hash, MAX_FINALITY_LAG, NetworkKey, PROTOCOL_VERSION_2, Statement};
+
+use super::Consensus;
+use crate::blocks::{Entry, ImportPlan, Need, check_attestations};
+use crate::interface::Effect;
+use crate::message::{Message, Proposal};
+use crate::peers::SyncView;
+use crate::quorum::{Claim, Quorum};
+use crate::record::StateRecord;
+use crate::rounds::{Action, OwnAck, OwnProposal, RoundView, list_duties};
+use crate::signature_scheme::StatementSignature;
+use crate::signer::{ChainView, SignerEffect};
+use crate::verification::Verified;
+use crate::votes::{list_votes, select_attestations};
+
+/// While a sync downloads the final blocks, only those up to this far above the finalized block are fetched one by one.
+const MAX_FETCH_DEPTH: u64 = 8;
+
+impl Consensus {
+    pub(super) fn advance(&mut self) {
+        let mut round_deadline_us;
+        loop {
+            self.apply_quorums();
+            let may_sign = !self.is_record_incomplete();
+            self.poll_sync_and_signer(may_sign);
+            round_deadline_us = may_sign.then(|| self.run_round()).flatten();
+            if may_sign {
+                self.cast_votes();
+                self.write_state();
+            }
+            // Both can complete a quorum, and a rejected block changes the ranks.
+            let has_sent = self.send_durable_statements();
+            if !(self.import_blocks() || has_sent) {
+                break;
+            }
+        }
+        self.send_periodic_messages();
+        let deadlines_us = round_deadline_us.into_iter().chain(self.signer.get_next_deadline_us());
+        self.deadline_us = deadlines_us.fold(self.statuses.get_next_deadline_us(), u64::min);
+    }
+
+    fn build_sync_view(&self) -> SyncView<'_> {
+        SyncView::new(self.time.monotonic_us, &self.peers, &self.terms, &self.tree, &self.pending)
+    }
+
+    fn poll_sync_and_signer(&mut self, may_sign: bool) {
+        let (now_us, finalized_height) = (self.time.monotonic_us, self.tree.get_finalized().height);
+        let sync_view = SyncView::new(now_us, &self.peers, &self.terms, &self.tree, &self.pending);
+        self.effects.extend(self.sync.poll(&sync_view));
+        if may_sign {
+            self.signer.enter_round(self.rounds.get_id().term, self.rounds.get_id().round);
+        }
+        let view =
+            ChainView { validator_set: &sync_view.set.set, finalized_height, is_caught_up: self.sync.is_caught_up };
+        self.effects.extend(self.signer.poll(now_us, view).into_iter().map(|effect| match effect {
+            SignerEffect::Send { to, message } => Effect::Send { to, message: Message::Signer(message) },
+            SignerEffect::SubmitOperation(operation) => Effect::SubmitOperation(operation),
+        }));
+        if self.sync.is_caught_up {
+            self.effects.extend(self.checkpoint.poll(now_us, &self.signer).map(Effect::SubmitOperation));
+        }
+    }
+
+    /// Asks the signer for `statement`, and sends it after the write. Returns whether the signer allows it.
+    pub(super) fn sign_statement(&mut self, statement: Statement) -> bool {
+        self.signer.authorize(&statement).is_ok_and(|()| {
+            self.writer.hold_statement(statement);
+            true
+        })
+    }
+
+    /// Performs the round's duties that are due, and returns the time of the next one.
+    fn run_round(&mut self) -> Option<u64> {
+        let (round, parent) = (self.rounds.get_id(), self.rounds.get_parent());
+        let is_suspended = self.base_round.is_none()
+            && self.votes.get_decided() == parent
+            && select_attestations(&self.votes, &self.tree, parent).is_none();
+        self.rounds.update_start(self.time, &self.tree, is_suspended);
+        if self.base_round.is_some() {
+            self.ack_base();
+            return None;
+        }
+        loop {
+            let view = RoundView {
+                time: self.time,
+                timeouts: &self.timeouts,
+                tree: &self.tree,
+                peers: &self.peers,
+                pool: &self.pool,
+                set: self.terms.get_set(round.term),
+                is_yielding: self.is_yielding(),
+                is_restored: self.signer.is_restored_round(round.term, round.round),
+            };
+            let (due, later): (Vec<_>, Vec<_>) =
+                list_duties(&self.rounds, &view).into_iter().partition(|duty| duty.due_us <= self.time.monotonic_us);
+            if !due.into_iter().any(|duty| self.perform_action(duty.action)) {
+                return later.into_iter().map(|duty| duty.due_us).min();
+            }
+        }
+    }
+
+    /// Returns whether the action was possible.
+    fn perform_action(&mut self, action: Action) -> bool {
+        let round = self.rounds.get_id();
+        match action {
+            Action::Ack(ack) => {
+                let is_seated = self.terms.get_set(round.term).own_seat.is_some();
+                let is_allowed = !is_seated || self.sign_statement(Statement::RoundAck(round.with_block(ack.block)));
+                is_allowed.then(|| self.rounds.record_ack(ack)).is_some()
+            }
+            Action::Propose => self.signer.is_signing(round.term) && self.start_proposal(),
+            Action::Reevaluate => false,
+        }
+    }
+
+    fn ack_base(&mut self) {
+        let (Some(base_round), round) = (&self.base_round, self.rounds.get_id()) else { return };
+        if let Some(block) = base_round.find_base(&self.tree)
+            && self.terms.get_set(round.term).own_seat.is_some()
+            && self.signer.authorize_base_ack(round.with_block(block), base_round.get_base_height(&self.tree)).is_ok()
+        {
+            self.writer.hold_statement(Statement::RoundAck(round.with_block(block)));
+            self.rounds.record_ack(OwnAck { block, rank: None, is_timely: false });
+        }
+    }
+
+    /// Requests a child of the round's parent, or repeats the parent if it can have none.
+    fn start_proposal(&mut self) -> bool {
+        let (term, parent, parameters) = (self.rounds.get_id().term, self.rounds.get_parent(), self.tree.parameters);
+        let slot = parameters.get_slot(self.time.slot_clock_ms);
+        let may_extend = parameters.get_term(parent.height.next()) == term
+            && self.tree.find_header(parent).is_some_and(|header| slot > header.slot);
+        let Some(attestations) = select_attestations(&self.votes, &self.tree, parent).filter(|_| may_extend) else {
+            return self.authorize_proposal(parent);
+        };
+        self.add_late_votes(&attestations);
+        let attestations = select_attestations(&self.votes, &self.tree, parent).expect("only the signers have changed");
+        let proposer = self.terms.get_set(term).own_seat.expect("only a seat proposes");
+        let template = BlockTemplate {
+            protocol_version: PROTOCOL_VERSION_2,
+            parent,
+            slot,
+            source: parent,
+            proposer,
+            attestations,
+        };
+        let is_empty = parent.height.0 + 1 > self.tree.get_finalized().height.0 + MAX_FINALITY_LAG;
+        self.effects.push(Effect::BuildBlock { template, is_empty });
+        self.rounds.set_own_proposal(OwnProposal::Building(slot));
+        true
+    }
+
+    fn authorize_proposal(&mut self, block: BlockId) -> bool {
+        let is_allowed = self.sign_statement(Statement::RoundProposal(self.rounds.get_id().with_block(block)));
+        is_allowed.then(|| self.rounds.set_own_proposal(OwnProposal::Authorized(block))).is_some()
+    }
+
+    /// A block that is not proposed is discarded like any other unused block.
+    pub(super) fn receive_built_block(&mut self, block: Block) {
+        let entry = Entry::from_driver(Arc::new(block), false);
+        if self.rounds.get_own_proposal() == OwnProposal::Building(entry.block.header.slot)
+            && entry.get_parent() == self.rounds.get_parent()
+        {
+            self.authorize_proposal(entry.id);
+        }
+        if entry.id.height <= self.tree.get_finalized().height {
+            self.discard_blocks(vec![entry.id.hash]);
+        }
+        self.tree.insert(entry);
+    }
+
+    fn cast_votes(&mut self) {
+        if self.terms.get_set(self.tree.get_open_term()).own_seat.is_some() {
+            for statement in list_votes(&self.votes, &self.tree, self.rounds.list_early_blocks(&self.tree)) {
+                self.sign_statement(statement);
+            }
+        }
+    }
+
+    fn write_state(&mut self) {
+        if self.signer.get_vote_key().is_some() && self.writer.is_write_due(&self.signer.get_state()) {
+            let record = StateRecord { quorums: self.iterate_record().cloned().collect() };
+            self.effects.push(self.writer.write_state(record, self.signer.get_state()));
+        }
+        self.writer.assign_writes();
+    }
+
+    /// Returns whether it sent any.
+    fn send_durable_statements(&mut self) -> bool {
+        let mut has_sent = false;
+        while let Some(statement) = self.writer.take_durable_statement() {
+            if let Some(signature) = self.signer.sign(&statement) {
+                self.send_signature(StatementSignature { statement, signature });
+                has_sent = true;
+            }
+        }
+        has_sent
+    }
+
+    fn send_signature(&mut self, signed: StatementSignature) {
+        let Some(claim) = Claim::from_statement(&signed.statement) else { return self.send_proposal(signed) };
+        self.effects.push(Effect::Broadcast(Message::Signature(signed)));
+        self.retransmitter.record_signature(self.time.monotonic_us, signed);
+        self.counters.vote_count += u64::from(matches!(claim, Claim::Attestation(_)));
+        if let Some(seat) = self.terms.find_set(claim.get_term()).and_then(|set| set.own_seat) {
+            self.pool_signature(seat, claim, &signed);
+        }
+    }
+
+    /// Sends nothing if the round has ended during the write.
+    fn send_proposal(&mut self, StatementSignature { statement, signature }: StatementSignature) {
+        let (OwnProposal::Authorized(block), round) = (self.rounds.get_own_proposal(), self.rounds.get_id()) else {
+            return;
+        };
+        let (content, is_repeat) = (round.with_block(block), block == self.rounds.get_parent());
+        let block = self.tree.find_entry(block).filter(|_| !is_repeat).map(|entry| entry.block.clone());
+        if statement != Statement::RoundProposal(content) || (block.is_none() && !is_repeat) {
+            return;
+        }
+        let proposer = self.terms.get_set(round.term).own_seat.expect("only a seat proposes");
+        let certificate = self.rounds.get_certificate().map(|certificate| Quorum::clone(certificate));
+        let proposal = Proposal { content, proposer, signature, block, certificate };
+        self.effects.push(Effect::Broadcast(Message::Proposal(Box::new(proposal.clone()))));
+        self.counters.proposal_count += 1;
+        self.counters.backup_proposal_count += u64::from(self.rounds.get_order()[0] != proposer);
+        self.hold_proposal(Verified::from_own_proposal(proposal));
+    }
+
+    fn list_needs(&self) -> Vec<Need> {
+        let mut needs = self.rounds.list_needs();
+        needs.extend(self.base_round.iter().flat_map(|round| round.list_needs(&self.tree)));
+        needs.extend(self.votes.list_needs());
+        needs.extend(self.pending.list_needs());
+        needs
+    }
+
+    /// Fetches, executes and discards blocks. Returns whether the check of a block has changed any other state.
+    fn import_blocks(&mut self) -> bool {
+        let mut plan = ImportPlan::new(&self.tree, &self.list_needs());
+        if self.sync.is_replacing_fetches(&self.build_sync_view()) {
+            plan.missing_blocks.retain(|id, _| id.height.0 <= self.tree.get_finalized().height.0 + MAX_FETCH_DEPTH);
+        }
+        let round = self.rounds.get_id();
+        let list_holders = |block: BlockId, holder: Option<NetworkKey>| {
+            let (set, claim) = (self.terms.get_set(round.term), Claim::Certificate(round.with_block(block)));
+            self.peers.sort_peers(self.seed, |key, peer| {
+                let seat = set.find_seat(peer.vote_key);
+                (Some(key) != holder, !seat.is_some_and(|seat| self.pool.has_signed(seat, &claim)), seat.is_none())
+            })
+        };
+        let acked_blocks = self.pool.iterate_acked_blocks(round).filter(|_| self.base_round.is_none());
+        let is_unknown =
+            |block: &BlockId| !self.rounds.is_proposed(*block) && self.pool.is_recent_ack(round.with_block(*block));
+        let missing_proposals: Vec<BlockId> = acked_blocks.filter(is_unknown).collect();
+        let fetch_effects = self.fetches.update(&self.tree, &plan, &missing_proposals, list_holders);
+        self.effects.extend(fetch_effects);
+        plan.unused_blocks.iter().for_each(|id| self.tree.remove(*id));
+        self.discard_blocks(plan.unused_blocks.iter().map(|id| id.hash).collect());
+        plan.executable_blocks.iter().for_each(|id| self.execute_block(*id));
+        !plan.executable_blocks.is_empty()
+    }
+
+    /// The block is written during its execution, so a later vote waits only for a small write.
+    fn execute_block(&mut self, id: BlockId) {
+        let entry = self.tree.find_entry(id).expect("the plan names held blocks");
+        let verify = |set: &_, quorum: Quorum| {
+            let attestations = self.votes.iterate_attestations().map(|(_, held)| held);
+            let held = attestations.chain(self.pending.find_quorum(&quorum.claim)).find(|held| ***held == quorum);
+            held.cloned().map_or_else(|| self.verifier.verify_quorum(set, quorum), Ok)
+        };
+        match check_attestations(&self.tree, &self.terms, entry, verify) {
+            Ok((lag_state, attestations)) => {
+                self.effects.push(Effect::ExecuteBlock { hash: id.hash, block: entry.block.clone() });
+                self.effects.extend((!entry.is_restored).then(|| self.writer.write_block(entry.block.clone())));
+                self.tree.start_execution(&id.hash, lag_state);
+                attestations.into_iter().for_each(|attestation| self.hold_quorum(attestation, None));
+            }
+            Err(reason) => {
+                tracing::warn!(height = %id.height, hash = %id.hash, %reason, "block is invalid");
+                self.tree.reject_block(&id.hash);
+            }
+        }
+    }
+
+    pub(super) fn discard_blocks(&mut self, hashes: Vec<Hash>) {
+        if !hashes.is_empty() {
+            self.effects.push(Effect::DiscardBlocks(hashes));
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Sends statuses, retransmissions and the forecast of proposers.
+
+use tilbury_types::NetworkKey;
+
+use super::Consensus;
+use crate::interface::Effect;
+use crate::message::{Message, PeerStatus, Retransmission};
+use crate::quorum::{Claim, Quorum};
+use crate::rounds::predict_proposers;
+
+impl Consensus {
+    pub(super) fn greet_peer(&mut self, to: NetworkKey) {
+        let messages = [Some(self.build_status()), self.build_retransmission()];
+        self.effects.extend(messages.into_iter().flatten().map(|message| Effect::Send { to, message }));
+    }
+
+    pub(super) fn send_periodic_messages(&mut self) {
+        let is_ranked = self.signer.is_signing(self.rounds.get_id().term) && self.sync.is_caught_up;
+        let is_interval_over = self.statuses.start_interval(self.time.monotonic_us);
+        if self.statuses.record_flags(is_ranked, self.is_yielding()) || is_interval_over {
+            self.effects.push(Effect::Broadcast(self.build_status()));
+        }
+        if is_interval_over {
+            self.effects.extend(self.build_retransmission().map(Effect::Broadcast));
+            self.verifier.reset_budget();
+            self.peers.reset_response_counts();
+        }
+        let next_proposers = predict_proposers(&self.rounds, self.time, &self.tree, &self.terms, &self.peers);
+        if next_proposers != self.next_proposers {
+            self.effects.push(Effect::NextProposers(next_proposers.clone()));
+            self.next_proposers = next_proposers;
+        }
+    }
+
+    fn build_status(&self) -> Message {
+        let term = self.rounds.get_id().term;
+        Message::Status(Box::new(PeerStatus {
+            is_signing: self.signer.is_signing(term),
+            is_caught_up: self.sync.is_caught_up,
+            is_yielding: self.is_yielding(),
+            clock_ms: self.time.slot_clock_ms,
+            stored_round: self.writer.get_stored_round(),
+            late_seats: self.peers.build_late_list(self.time.monotonic_us, self.terms.get_set(term)),
+            progress: self.get_progress(),
+        }))
+    }
+
+    fn build_retransmission(&self) -> Option<Message> {
+        let (now_us, progress) = (self.time.monotonic_us, self.get_progress());
+        let is_needed =
+            |claim: &Claim| progress.lacks(&self.tree.parameters, claim) && self.is_worth_aggregating(claim);
+        let signatures = self.retransmitter.list_signatures(now_us, is_needed);
+        let is_seated = self.terms.get_set(progress.round.term).own_seat.is_some();
+        let certificate =
+            self.rounds.get_certificate().filter(|_| is_seated && self.rounds.is_overdue(now_us, &self.timeouts));
+        let certificate = certificate.map(|certificate| Quorum::clone(certificate));
+        (certificate.is_some() || !signatures.is_empty())
+            .then(|| Message::Retransmission(Box::new(Retransmission { certificate, signatures })))
+    }
+}

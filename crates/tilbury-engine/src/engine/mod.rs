@@ -1,0 +1,205 @@
+//! The router. An input only changes the component that it concerns; [`Consensus::advance`] then derives every action
+//! from the components' state, so the order of arrival does not matter.
+
+mod advance;
+mod gossip;
+mod quorums;
+mod receive;
+
+use tilbury_types::{BlockId, BlsPublicKey, ChainId, FinalizedTip, NetworkKey, Slot, Time};
+
+use crate::blocks::{BlockTree, Entry, Fetches};
+use crate::interface::{Config, Effect, Input, RestoredState};
+use crate::migration::BaseRound;
+use crate::peers::{Peers, Retransmitter, StatusSchedule, SyncTracker};
+use crate::quorum::Progress;
+use crate::quorums::{PendingQuorums, SignaturePool};
+use crate::rounds::Rounds;
+use crate::signature_scheme::StatementSignature;
+use crate::signer::{Signer, SignerConfig, SigningStatus, Witness};
+use crate::status::{Counters, Status};
+use crate::terms::Terms;
+use crate::timing::Timeouts;
+use crate::verification::{Verified, Verifier};
+use crate::votes::{CheckpointSubmitter, Votes, find_source};
+use crate::writer::Writer;
+
+/// One node's consensus state.
+pub struct Consensus {
+    chain_id: ChainId,
+    timeouts: Timeouts,
+    /// Selects the order in which this node asks equal peers.
+    seed: u8,
+    time: Time,
+    deadline_us: u64,
+    effects: Vec<Effect>,
+    counters: Counters,
+    next_proposers: Vec<(Slot, NetworkKey)>,
+
+    terms: Terms,
+    verifier: Verifier,
+    tree: BlockTree,
+    fetches: Fetches,
+    pool: SignaturePool,
+    pending: PendingQuorums,
+    rounds: Rounds,
+    base_round: Option<BaseRound>,
+    votes: Votes,
+    checkpoint: CheckpointSubmitter,
+    peers: Peers,
+    statuses: StatusSchedule,
+    retransmitter: Retransmitter,
+    sync: SyncTracker,
+    signer: Signer,
+    witness: Witness,
+    writer: Writer,
+}
+
+impl Consensus {
+    /// Starts from `restored`. The first deadline is `time`.
+    pub fn new(config: Config, restored: RestoredState, time: Time) -> Self {
+        let Config { chain_id, parameters, vote_key, random_seed, signature_scheme } = config;
+        let RestoredState { tip, blocks, state, signer_state } = restored;
+        let (timeouts, tree) = (Timeouts::new(&parameters), BlockTree::new(parameters, &tip));
+        let signer_config =
+            SignerConfig { chain_id, parameters, vote_key, random_seed, signature_scheme: signature_scheme.clone() };
+        let signer = Signer::new(signer_config, signer_state, time.monotonic_us);
+        let seat_count = tip.child_validator_set.get_seats().len();
+        let mut consensus = Self {
+            chain_id,
+            timeouts,
+            seed: random_seed[0],
+            time,
+            deadline_us: time.monotonic_us,
+            effects: Vec::new(),
+            counters: Counters::default(),
+            next_proposers: Vec::new(),
+            terms: Terms::new(signer.get_vote_key()),
+            verifier: Verifier::new(chain_id, signature_scheme.clone()),
+            fetches: Fetches::default(),
+            pool: SignaturePool::default(),
+            pending: PendingQuorums::default(),
+            rounds: Rounds::new(&chain_id, tree.get_open_term(), tree.get_root(), seat_count),
+            base_round: BaseRound::new(&tree, tree.get_open_term(), tree.get_root()),
+            votes: Votes::new(tree.get_finalized()),
+            checkpoint: CheckpointSubmitter::new(&tree),
+            peers: Peers::new(timeouts, time.monotonic_us),
+            statuses: StatusSchedule::new(timeouts),
+            retransmitter: Retransmitter::new(timeouts),
+            sync: SyncTracker::new(timeouts, random_seed[0]),
+            witness: Witness::new(chain_id, signature_scheme),
+            writer: Writer::new(state.clone(), signer_state),
+            signer,
+            tree,
+        };
+        consensus.adopt_tip(&tip);
+        blocks.into_iter().for_each(|block| consensus.tree.insert(Entry::from_driver(block, true)));
+        state.quorums.into_iter().for_each(|quorum| consensus.hold_quorum(Verified::from_log(quorum), None));
+        consensus
+    }
+
+    /// Processes `input`. `time.monotonic_us` must never decrease.
+    pub fn handle(&mut self, time: Time, input: Input) -> Vec<Effect> {
+        self.time = time;
+        if self.route_input(input) || time.monotonic_us >= self.deadline_us {
+            self.advance();
+        }
+        std::mem::take(&mut self.effects)
+    }
+
+    /// Returns the monotonic time at which [`Input::Timer`] is due. Every call of [`Self::handle`] may change it.
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.deadline_us
+    }
+
+    /// Returns whether `input` can have made an action possible.
+    fn route_input(&mut self, input: Input) -> bool {
+        match input {
+            Input::Timer => return false,
+            Input::Message { from, message } => return self.receive_message(from, message),
+            Input::PeerConnected { peer, vote_key } => {
+                self.peers.connect_peer(peer, vote_key);
+                self.signer.connect_peer(peer, vote_key);
+                self.greet_peer(peer);
+            }
+            Input::PeerDisconnected(peer) => {
+                self.peers.disconnect_peer(peer);
+                self.signer.disconnect_peer(peer);
+            }
+            Input::BatchesAvailable(hash) => self.tree.record_batches(&hash),
+            Input::BlockExecuted { hash, child_elected_set } => self.tree.record_execution(&hash, child_elected_set),
+            Input::BlockInvalid(hash) => self.tree.reject_block(&hash),
+            Input::BlockBuilt(block) => self.receive_built_block(*block),
+            Input::BuildFailed(slot) => tracing::warn!(%slot, "the driver built no block for this node's turn"),
+            Input::Persisted(id) => self.writer.record_completion(id),
+            Input::Synced(tip) => self.apply_sync(&tip),
+            Input::SyncFinished { failed_peers } => self.sync.finish_sync(&failed_peers),
+        }
+        true
+    }
+
+    fn apply_sync(&mut self, tip: &FinalizedTip) {
+        if tip.header.height > self.tree.get_finalized().height {
+            let dropped_hashes = self.tree.apply_sync(tip);
+            self.discard_blocks(dropped_hashes);
+            self.fetches.apply_sync();
+            self.signer.observe_sync();
+            self.adopt_tip(tip);
+        }
+    }
+
+    /// Returns the state as of the last input.
+    pub fn get_status(&self) -> Status {
+        let (term, signing) = (self.tree.get_open_term(), self.signer.get_status());
+        let (set, head) = (self.terms.get_set(term), self.find_head());
+        let own_seat = set.own_seat.filter(|_| self.signer.is_signing(term));
+        let reachable_stake = self.peers.sum_reachable_stake(self.time.monotonic_us, set, own_seat);
+        Status {
+            head,
+            head_slot: self.tree.find_header(head).expect("the head is executed").slot,
+            decided: self.votes.get_decided(),
+            justified: find_source(&self.votes, &self.tree).unwrap_or(self.tree.get_finalized()),
+            finalized: self.tree.get_finalized(),
+            is_lag_rule_active: self.tree.find_lag_state(head).is_some_and(|state| state.is_lag_rule_active),
+            term,
+            round: self.rounds.get_id(),
+            seat: set.own_seat,
+            is_caught_up: self.sync.is_caught_up && signing != SigningStatus::Starting,
+            is_syncing: self.sync.is_running,
+            is_yielding: self.is_yielding(),
+            signing,
+            fence_end_term: self.signer.get_fence_end_term(),
+            reachable_stake,
+            total_stake: set.set.get_total_stake(),
+            is_quorum_reachable: set.set.is_quorum(reachable_stake),
+            counters: self.counters,
+        }
+    }
+
+    /// Returns the latest statements of `vote_key` that this node has received. Their signatures are not verified.
+    pub fn get_latest_signatures(&self, vote_key: &BlsPublicKey) -> Vec<StatementSignature> {
+        self.witness.get_latest_signatures(vote_key)
+    }
+
+    fn find_head(&self) -> BlockId {
+        let base = self.base_round.as_ref().and_then(|round| round.find_base(&self.tree));
+        let tips = [self.rounds.get_parent(), self.votes.get_decided()].into_iter().chain(base);
+        tips.map(|tip| self.tree.find_executed_ancestor(tip)).fold(self.tree.get_finalized(), BlockId::max)
+    }
+
+    fn get_progress(&self) -> Progress {
+        Progress {
+            round: self.rounds.get_id(),
+            decided_height: self.votes.get_decided().height,
+            committed_height: self.votes.get_committed().height,
+            finalized_height: self.tree.get_finalized().height,
+            needs_root_attestation: self.votes.needs_root_attestation(&self.tree),
+            base_height: self.base_round.as_ref().map(|round| round.get_base_height(&self.tree)),
+        }
+    }
+
+    fn is_yielding(&self) -> bool {
+        let term = self.rounds.get_id().term;
+        self.peers.is_listed_by_quorum(self.time.monotonic_us, term, self.terms.get_set(term))
+    }
+}

@@ -1,0 +1,232 @@
+//! Routes messages. Each handler returns whether the message can have made an action possible.
+
+use std::sync::Arc;
+
+use tilbury_types::{Block, Hash, NetworkKey, SeatIndex, Statement};
+
+use super::Consensus;
+use crate::blocks::{EncodingError, Entry, check_encoding};
+use crate::interface::Effect;
+use crate::message::{Message, PeerStatus, Proposal, Retransmission};
+use crate::quorum::{Claim, Quorum, RoundId};
+use crate::quorums::MAX_ACK_COUNT_PER_SEAT;
+use crate::rounds::{ProposalError, check_proposal};
+use crate::signature_scheme::StatementSignature;
+use crate::terms::TermSet;
+use crate::verification::{Sender, SignatureError, Verified};
+
+/// Number of ancestors that follow a requested block, so that a short branch takes one round trip.
+const MAX_SERVED_ANCESTOR_COUNT: usize = 3;
+/// A retransmission holds a seat's acks, and its latest lock, votes and commit votes.
+const MAX_RETRANSMITTED_COUNT: usize = MAX_ACK_COUNT_PER_SEAT * tilbury_types::MAX_SEAT_COUNT as usize + 8;
+
+/// Why a message was dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Rejection {
+    #[error(transparent)]
+    Signature(#[from] SignatureError),
+    #[error(transparent)]
+    Proposal(#[from] ProposalError),
+    #[error(transparent)]
+    Encoding(#[from] EncodingError),
+    #[error("the statement is not an ack, a lock, a vote or a commit vote")]
+    UnexpectedStatement,
+    #[error("the retransmission has {0} signatures, above the limit of {MAX_RETRANSMITTED_COUNT}")]
+    TooManySignatures(usize),
+}
+
+type Outcome = Result<bool, Rejection>;
+
+impl Consensus {
+    pub(super) fn receive_message(&mut self, peer: NetworkKey, message: Message) -> bool {
+        let Some(vote_key) = self.peers.find_peer(peer).map(|peer| peer.vote_key) else { return false };
+        if self.verifier.is_excluded(vote_key) {
+            return false;
+        }
+        let sender = Sender { peer, vote_key, is_seated: self.terms.is_seated(vote_key) };
+        let outcome = match message {
+            Message::Proposal(proposal) => self.receive_proposal(sender, *proposal),
+            Message::Signature(signed) => self.receive_signature(sender, &signed),
+            Message::Quorum(quorum) => self.receive_quorum(sender, quorum),
+            Message::Status(status) => Ok(self.receive_status(peer, *status)),
+            Message::Retransmission(retransmission) => self.receive_retransmission(sender, *retransmission),
+            Message::BlockRequest(hash) => {
+                self.serve_block(peer, &hash);
+                Ok(false)
+            }
+            Message::Block(block) => self.receive_block(peer, block),
+            Message::Signer(message) => {
+                self.signer.receive_message(peer, message, &self.witness);
+                Ok(true)
+            }
+        };
+        outcome.unwrap_or_else(|reason| {
+            tracing::debug!(%peer, %reason, "dropped a message");
+            // A node that is behind does not know a later root, and honest peers share the budget with others.
+            let is_invalid = !matches!(
+                reason,
+                Rejection::Signature(SignatureError::BudgetExhausted)
+                    | Rejection::Proposal(ProposalError::UnknownRoot(_))
+            );
+            self.counters.invalid_message_count += u64::from(is_invalid);
+            false
+        })
+    }
+
+    /// Verifies `quorum`, unless the node holds one for its claim. Returns `None` if its set is unknown.
+    fn verify_quorum(&mut self, sender: Sender, quorum: Quorum) -> Result<Option<Verified<Quorum>>, SignatureError> {
+        let held =
+            self.pending.find_quorum(&quorum.claim).cloned().or_else(|| self.rounds.find_certificate(&quorum.claim));
+        let (None, Some(TermSet { set, .. })) = (&held, self.terms.find_set(quorum.claim.get_term())) else {
+            return Ok(held);
+        };
+        self.verifier.verify_from(sender, |verifier| verifier.verify_quorum(set, quorum)).map(Some)
+    }
+
+    fn receive_quorum(&mut self, sender: Sender, quorum: Quorum) -> Outcome {
+        if !self.is_quorum_needed(&quorum.claim) {
+            return Ok(false);
+        }
+        let Some(quorum) = self.verify_quorum(sender, quorum)? else { return Ok(false) };
+        self.hold_quorum(quorum, Some(sender.peer));
+        Ok(true)
+    }
+
+    fn receive_proposal(&mut self, sender: Sender, proposal: Proposal) -> Outcome {
+        let has_new_certificate = match &proposal.certificate {
+            Some(certificate) => self.receive_quorum(sender, certificate.clone())?,
+            None => false,
+        };
+        let term = proposal.content.term;
+        if !self.rounds.is_proposal_needed(&proposal) || self.terms.find_set(term).is_none() {
+            return Ok(has_new_certificate);
+        }
+        check_proposal(&self.tree, &proposal)?;
+        let certificate = match proposal.certificate.clone() {
+            Some(certificate) => self.verify_quorum(sender, certificate)?,
+            None => None,
+        };
+        let set = self.terms.get_set(term);
+        let proposal =
+            self.verifier.verify_from(sender, |verifier| verifier.verify_proposal(&set.set, proposal, certificate))?;
+        let is_from_proposer = set.find_seat(sender.vote_key) == Some(proposal.proposer);
+        let block = proposal.block.clone();
+        self.hold_proposal(proposal);
+        if let Some(block) = block {
+            self.tree.insert(Entry::from_peer(block.clone(), Some(sender.peer)));
+            // They can end a suspension, in which no block is executed. Only the proposer answers for their validity.
+            for attestation in block.attestations.iter().filter(|_| is_from_proposer) {
+                if let Err(reason) = self.receive_quorum(sender, attestation.clone().into()) {
+                    tracing::debug!(%reason, "a proposal records an invalid attestation");
+                    break;
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    pub(super) fn hold_proposal(&mut self, proposal: Verified<Proposal>) {
+        let signed =
+            StatementSignature { statement: Statement::RoundProposal(proposal.content), signature: proposal.signature };
+        let set = self.terms.get_set(proposal.content.term);
+        if set.own_seat == Some(proposal.proposer) {
+            self.signer.observe_own(&signed.statement);
+        }
+        let evidence = self.witness.observe_signature(set.get_vote_key(proposal.proposer), &signed);
+        self.submit_evidence(evidence);
+        self.rounds.insert_proposal(proposal);
+    }
+
+    fn receive_signature(&mut self, sender: Sender, signed: &StatementSignature) -> Outcome {
+        let claim = Claim::from_statement(&signed.statement).ok_or(Rejection::UnexpectedStatement)?;
+        // Another process with this node's key must not fill its seat with unverified signatures.
+        let seat = self
+            .terms
+            .find_set(claim.get_term())
+            .and_then(|set| set.find_seat(sender.vote_key).filter(|seat| Some(*seat) != set.own_seat));
+        Ok(seat.is_some_and(|seat| self.pool_signature(seat, claim, signed)))
+    }
+
+    /// Adds a signature of `seat`, which is in the set of the claim's term. Returns whether an action can follow.
+    pub(super) fn pool_signature(&mut self, seat: SeatIndex, claim: Claim, signed: &StatementSignature) -> bool {
+        let set = self.terms.get_set(claim.get_term());
+        if !self.pool.insert(set, seat, claim, signed.signature) {
+            return false;
+        }
+        let evidence = self.witness.observe_signature(set.get_vote_key(seat), signed);
+        self.submit_evidence(evidence);
+        let is_unjoined_ack = matches!(claim, Claim::Certificate(ack)
+            if RoundId::from_statement(&ack) == self.rounds.get_id() && !self.rounds.has_acked(ack.block));
+        self.aggregate_quorum(claim) || is_unjoined_ack
+    }
+
+    fn receive_retransmission(&mut self, sender: Sender, retransmission: Retransmission) -> Outcome {
+        let Retransmission { certificate, signatures } = retransmission;
+        if signatures.len() > MAX_RETRANSMITTED_COUNT {
+            return Err(Rejection::TooManySignatures(signatures.len()));
+        }
+        let mut has_changed = match certificate {
+            Some(certificate) => self.receive_shown_certificate(sender, certificate)?,
+            None => false,
+        };
+        for signed in &signatures {
+            if !self.verifier.is_excluded(sender.vote_key) {
+                has_changed |= self.receive_signature(sender, signed)?;
+            }
+        }
+        Ok(has_changed)
+    }
+
+    fn receive_shown_certificate(&mut self, sender: Sender, certificate: Quorum) -> Outcome {
+        let seat = self.terms.get_set(self.rounds.get_id().term).find_seat(sender.vote_key);
+        let Some(seat) = seat.filter(|seat| self.rounds.is_shown_certificate_needed(*seat, &certificate.claim)) else {
+            return self.receive_quorum(sender, certificate);
+        };
+        let Some(certificate) = self.verify_quorum(sender, certificate)? else { return Ok(false) };
+        self.rounds.record_shown_certificate(seat, certificate);
+        Ok(true)
+    }
+
+    fn receive_status(&mut self, peer: NetworkKey, status: PeerStatus) -> bool {
+        self.signer.observe_status(peer, status.is_signing);
+        let is_due = |claim: &Claim| {
+            status.progress.lacks(&self.tree.parameters, claim)
+                && self.retransmitter.is_quorum_due(self.time.monotonic_us, claim)
+        };
+        let quorums: Vec<Quorum> = self.iterate_record().filter(|quorum| is_due(&quorum.claim)).cloned().collect();
+        quorums.into_iter().for_each(|quorum| self.send_response(peer, Message::Quorum(quorum)));
+        self.peers.record_status(self.time, self.rounds.get_id(), peer, status) || !self.sync.is_caught_up
+    }
+
+    fn receive_block(&mut self, peer: NetworkKey, block: Arc<Block>) -> Outcome {
+        let entry = Entry::from_peer(block, Some(peer));
+        if !self.fetches.is_missing(entry.id) {
+            return Ok(false);
+        }
+        check_encoding(&entry.block)?;
+        self.tree.insert(entry);
+        Ok(true)
+    }
+
+    /// Sends the block's proposal, the block, and its ancestors that are not final for `peer`. The peer finds each
+    /// ancestor missing before the next message arrives.
+    fn serve_block(&mut self, peer: NetworkKey, hash: &Hash) {
+        let proposal = self.rounds.iterate_all_proposals().find(|proposal| proposal.content.block.hash == *hash);
+        let proposal = proposal.map(|proposal| Message::Proposal(Box::new(Proposal::clone(proposal))));
+        let claimed_height =
+            self.peers.find_peer(peer).and_then(|peer| self.peers.find_claimed_height(self.time.monotonic_us, peer));
+        let branch = std::iter::successors(self.tree.find_block(hash), |block| {
+            self.tree.find_block(&block.header.parent_hash).filter(|parent| Some(parent.header.height) > claimed_height)
+        });
+        let blocks = branch.take(1 + MAX_SERVED_ANCESTOR_COUNT).cloned().map(Message::Block);
+        for message in proposal.into_iter().chain(blocks).collect::<Vec<_>>() {
+            self.send_response(peer, message);
+        }
+    }
+
+    fn send_response(&mut self, to: NetworkKey, message: Message) {
+        if self.peers.count_response(to) {
+            self.effects.push(Effect::Send { to, message });
+        }
+    }
+}

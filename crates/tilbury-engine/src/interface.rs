@@ -1,0 +1,202 @@
+//! The contract between the state machine and its driver.
+
+use std::sync::Arc;
+
+use tilbury_types::{
+    Block, BlockId, BlockTemplate, BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, FinalityProof, FinalizedTip,
+    Genesis, Hash, Height, NetworkKey, Operation, Slot, ValidatorSet,
+};
+
+use crate::message::Message;
+use crate::record::StateRecord;
+use crate::signature_scheme::{BlsScheme, SignatureScheme};
+use crate::signer::SignerState;
+
+/// Settings that are fixed for the life of the process.
+#[derive(Clone)]
+pub struct Config {
+    /// The chain ID.
+    pub chain_id: ChainId,
+    /// The genesis parameters.
+    pub parameters: ChainParameters,
+    /// The vote key, or `None` for a gateway.
+    pub vote_key: Option<BlsSecretKey>,
+    /// Random bytes that differ at every start. Fence nonces and the order of peers derive from them.
+    pub random_seed: [u8; 32],
+    /// Signs, aggregates and verifies.
+    pub signature_scheme: Arc<dyn SignatureScheme>,
+}
+
+impl Config {
+    /// Returns the production settings for the chain of `genesis`.
+    pub fn new(genesis: &Genesis, vote_key: Option<BlsSecretKey>, random_seed: [u8; 32]) -> Self {
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            parameters: genesis.parameters,
+            vote_key,
+            random_seed,
+            signature_scheme: Arc::new(BlsScheme),
+        }
+    }
+}
+
+/// What the driver read from disk at start.
+#[derive(Clone, Debug)]
+pub struct RestoredState {
+    /// The last stored [`Effect::Finalize`] or sync result. The ledger is at this block. `root_header` must be set.
+    pub tip: FinalizedTip,
+    /// The stored blocks above `tip`, in any order. The driver holds their batches and has not executed them.
+    pub blocks: Vec<Arc<Block>>,
+    /// The last stored state record, or the default.
+    pub state: StateRecord,
+    /// The content of the signer file. `None` if it is missing or corrupt, which fences a node that has a vote key.
+    pub signer_state: Option<SignerState>,
+}
+
+/// Identifies an [`Effect::Persist`]. IDs ascend.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PersistId(pub u64);
+
+/// An event. An answer to an effect that has become obsolete is ignored.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// The deadline has passed. Early and repeated submissions are harmless.
+    Timer,
+    /// A connection is established. Precedes every message from `peer`.
+    PeerConnected {
+        /// The peer.
+        peer: NetworkKey,
+        /// The vote key whose signature of `peer` the driver has verified. It need not be registered.
+        vote_key: Option<BlsPublicKey>,
+    },
+    /// The connection is closed.
+    PeerDisconnected(NetworkKey),
+    /// A message arrived. Messages may be lost, repeated and reordered.
+    Message {
+        /// The authenticated sender.
+        from: NetworkKey,
+        /// The unverified message.
+        message: Message,
+    },
+    /// Answers [`Effect::FetchBatches`]: the driver holds all batches of the block with this hash, and keeps them
+    /// until the block is finalized or discarded.
+    BatchesAvailable(Hash),
+    /// Answers [`Effect::ExecuteBlock`]: the block is valid.
+    BlockExecuted {
+        /// The block's hash.
+        hash: Hash,
+        /// The set that a child's `elected_set_hash` names.
+        child_elected_set: Arc<ValidatorSet>,
+    },
+    /// Answers [`Effect::FetchBatches`] or [`Effect::ExecuteBlock`]: the block with this hash is invalid on every node.
+    /// After a local error the driver retries or stops the node instead.
+    BlockInvalid(Hash),
+    /// Answers [`Effect::BuildBlock`] with a block whose batches the driver holds. [`Effect::ExecuteBlock`] or
+    /// [`Effect::DiscardBlocks`] follows for it.
+    BlockBuilt(Box<Block>),
+    /// Answers [`Effect::BuildBlock`]: no block was built for this slot.
+    BuildFailed(Slot),
+    /// This [`Effect::Persist`], and every earlier `Persist` and [`Effect::Finalize`], is on disk.
+    Persisted(PersistId),
+    /// The driver has moved the ledger and the log to a verified final block above the last [`Effect::Finalize`].
+    ///
+    /// It must be the first input after that move, and may be submitted many times per [`Effect::Sync`]. All
+    /// unfinalized blocks then count as not fetched, not executed and not stored: the effects are repeated for those
+    /// that descend from the tip. Outstanding [`Effect::Persist`]s must still be answered, and earlier
+    /// [`Effect::ExecuteBlock`]s and [`Effect::BuildBlock`]s must not be.
+    Synced(Box<FinalizedTip>),
+    /// Ends an [`Effect::Sync`], whether or not it reached its target.
+    SyncFinished {
+        /// The peers that did not serve what they claimed. The next syncs ask them last.
+        failed_peers: Vec<NetworkKey>,
+    },
+}
+
+/// An action for the driver.
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// Send `message` to one peer. Everything that it depends on is on disk already.
+    Send {
+        /// The recipient.
+        to: NetworkKey,
+        /// The message.
+        message: Message,
+    },
+    /// Send the message to every connected peer, gateways included, and not to this node.
+    Broadcast(Message),
+    /// Send [`Message::BlockRequest`] to `peers` in turn, with retries, until [`Effect::CancelBlockFetch`]. The responses
+    /// are ordinary messages. It is repeated only when `peers` changes.
+    FetchBlock {
+        /// The block's hash.
+        hash: Hash,
+        /// Peers that may hold the block, in order of preference.
+        peers: Vec<NetworkKey>,
+    },
+    /// The block of an [`Effect::FetchBlock`] has arrived, or is no longer needed.
+    CancelBlockFetch(Hash),
+    /// Obtain the batches of `block`, with retries. Not emitted for a block without batches. While unanswered, it is
+    /// repeated only when `peers` changes.
+    FetchBatches {
+        /// The block's hash.
+        hash: Hash,
+        /// The block. A seat has proposed it, or a quorum names it or a descendant.
+        block: Arc<Block>,
+        /// Peers that may hold the batches, in order of preference.
+        peers: Vec<NetworkKey>,
+    },
+    /// Verify the transactions and operations of `block`, and execute it. Its parent is executed and its batches are
+    /// available.
+    ExecuteBlock {
+        /// The block's hash.
+        hash: Hash,
+        /// The block. Its attestations are verified.
+        block: Arc<Block>,
+    },
+    /// Build a block on an executed parent.
+    BuildBlock {
+        /// The fields that consensus chooses.
+        template: BlockTemplate,
+        /// Whether the block must name no batch, because finality lags during an upgrade.
+        is_empty: bool,
+    },
+    /// Append `blocks` with their batches and `state` to the log and sync it, together with every earlier
+    /// [`Effect::Finalize`]. Then replace the signer file. Then submit [`Input::Persisted`].
+    ///
+    /// Requests complete in order; consecutive ones may be merged. After a storage error, never answer.
+    Persist {
+        /// The ID to answer with.
+        id: PersistId,
+        /// Blocks whose execution has started, parents first. They can still prove invalid.
+        blocks: Vec<Arc<Block>>,
+        /// The new state record, if it changed.
+        state: Option<StateRecord>,
+        /// The new content of the signer file, if it changed.
+        signer_state: Option<SignerState>,
+    },
+    /// Append the finalization to the log, in order with [`Effect::Persist`]. A validator syncs it before it reports the
+    /// blocks final. Rival forks are obsolete. The root of every term is the last block of some `Finalize`.
+    Finalize {
+        /// The newly final blocks, ascending from the child of the previous finalized block. Each is executed, and was
+        /// restored or in an earlier `Persist`.
+        blocks: Vec<BlockId>,
+        /// The proof for the last block, by the set of that block's term. It has an `ancestor` only for a root.
+        proof: FinalityProof,
+    },
+    /// A commit certificate for an executed block that is not yet finalized. The block and its ancestors were in an
+    /// earlier [`Effect::Persist`]. Heights ascend, and may have gaps. Only a node without a vote key emits it.
+    Committed(FinalityProof),
+    /// Add an operation to the pool and gossip it, unless the ledger reports that it has no effect. It may be repeated.
+    SubmitOperation(Operation),
+    /// Download, verify and apply final blocks in the background, while consensus keeps running. `target_height` is an
+    /// unverified claim. Answer with any number of [`Input::Synced`], then one [`Input::SyncFinished`].
+    Sync {
+        /// Peers that claim a higher finalized block, in order of preference.
+        peers: Vec<NetworkKey>,
+        /// The finalized height that the first peer claims.
+        target_height: Height,
+    },
+    /// These unfinalized blocks are dropped: release their batches and execution results, and stop fetching for them.
+    DiscardBlocks(Vec<Hash>),
+    /// The peers that are expected to propose in the next slots, in ascending order. It replaces the previous list.
+    NextProposers(Vec<(Slot, NetworkKey)>),
+}

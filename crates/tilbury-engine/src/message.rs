@@ -1,0 +1,94 @@
+//! The messages that nodes exchange. The connection authenticates the sender's vote key.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::{Block, BlsSignature, Hash, RoundBlock, SeatIndex, SignerBitmap, Statement};
+
+use crate::quorum::{Progress, Quorum, RoundId};
+use crate::signature_scheme::StatementSignature;
+use crate::signer::SignerMessage;
+
+/// A seat's proposal for one round. Any node may relay it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    /// The round and the proposed block.
+    pub content: RoundBlock,
+    /// The proposer's seat in `content.term`.
+    pub proposer: SeatIndex,
+    /// The proposer's signature of [`Statement::RoundProposal`].
+    pub signature: BlsSignature,
+    /// The proposed block. `None` for a repeat, which proposes the block of `certificate` again.
+    pub block: Option<Arc<Block>>,
+    /// A certificate of the previous round. `None` in a term's first round.
+    pub certificate: Option<Quorum>,
+}
+
+/// A node's periodic summary. Nothing in it is trusted.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PeerStatus {
+    /// Whether the sender signs wherever it has a seat.
+    pub is_signing: bool,
+    /// Whether the sender is caught up. Otherwise it counts as silent.
+    pub is_caught_up: bool,
+    /// Whether the sender leaves its turns in regular rounds to the next rank.
+    pub is_yielding: bool,
+    /// The sender's slot clock.
+    pub clock_ms: u64,
+    /// The round watermark on the sender's disk.
+    pub stored_round: Option<RoundId>,
+    /// The seats of `progress.round.term` that are late for the sender.
+    pub late_seats: SignerBitmap,
+    /// Shows which quorums the sender lacks.
+    pub progress: Progress,
+}
+
+/// The sender's earlier signatures that have not led to a quorum.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Retransmission {
+    /// The certificate that opened the sender's round, if that round is overdue.
+    pub certificate: Option<Quorum>,
+    /// All its acks of an overdue round, and its latest votes and commit votes.
+    pub signatures: Vec<StatementSignature>,
+}
+
+/// A consensus message. Variants are kind tags: append new ones and never reorder them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// A proposal: from its proposer, or as the answer to [`Message::BlockRequest`].
+    Proposal(Box<Proposal>),
+    /// The sender's ack, lock, vote or commit vote.
+    Signature(StatementSignature),
+    /// A certificate on which the sender left its round, or a quorum that the recipient's status lacks.
+    Quorum(Quorum),
+    /// The sender's periodic summary.
+    Status(Box<PeerStatus>),
+    /// Follows a status while the sender waits for a quorum.
+    Retransmission(Box<Retransmission>),
+    /// Asks for the block with this hash, with its proposal and its unfinalized ancestors.
+    BlockRequest(Hash),
+    /// Answers [`Message::BlockRequest`].
+    Block(Arc<Block>),
+    /// The query for a key's latest signatures at start, or its response.
+    Signer(SignerMessage),
+}
+
+impl Message {
+    /// Returns whether this message carries acks, locks, votes or commit votes. A test that delays votes delays these.
+    pub fn is_vote_traffic(&self) -> bool {
+        matches!(self, Self::Signature(_) | Self::Quorum(_) | Self::Retransmission(_))
+    }
+
+    /// Returns the statement that the sender signed, if this message is in an [`crate::Effect::Broadcast`]. Every
+    /// proposal, ack, lock, vote and commit vote first leaves a node in such a message.
+    pub fn get_own_signature(&self) -> Option<StatementSignature> {
+        match self {
+            Self::Proposal(proposal) => Some(StatementSignature {
+                statement: Statement::RoundProposal(proposal.content),
+                signature: proposal.signature,
+            }),
+            Self::Signature(signed) => Some(*signed),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The caught-up rule, and the decision to sync.
+//!
+//! Any peer's claim can start a sync, which runs in the background and verifies what it downloads. Only a verified
+//! attestation, or claims that include an honest one, show that this node is behind.
+
+use std::collections::VecDeque;
+
+use tilbury_types::{Height, MAX_FINALITY_LAG, NetworkKey, SeatIndex};
+
+use super::table::{Peer, Peers};
+use crate::blocks::BlockTree;
+use crate::interface::Effect;
+use crate::quorum::Claim;
+use crate::quorums::PendingQuorums;
+use crate::terms::{TermSet, Terms};
+use crate::timing::Timeouts;
+
+/// Number of peers in one [`Effect::Sync`].
+const SYNC_PEER_COUNT: usize = 8;
+/// Number of failed peers that are remembered.
+const MAX_FAILED_PEER_COUNT: usize = 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SyncView<'a> {
+    now_us: u64,
+    peers: &'a Peers,
+    /// The set of the open term.
+    pub(crate) set: &'a TermSet,
+    finalized_height: Height,
+    /// The highest height that a verified attestation finalizes.
+    proven_height: Height,
+}
+
+impl<'a> SyncView<'a> {
+    pub(crate) fn new(
+        now_us: u64,
+        peers: &'a Peers,
+        terms: &'a Terms,
+        tree: &BlockTree,
+        pending: &PendingQuorums,
+    ) -> Self {
+        let proven_heights = pending.iterate_claims().filter_map(|claim| match claim {
+            Claim::Attestation(vote) => vote.get_finalized_height(&tree.parameters),
+            _ => None,
+        });
+        let (set, finalized_height) = (terms.get_set(tree.get_open_term()), tree.get_finalized().height);
+        Self { now_us, peers, set, finalized_height, proven_height: proven_heights.fold(finalized_height, Height::max) }
+    }
+
+    /// Returns whether a node is not caught up with a chain that has finalized `height`.
+    fn is_far_ahead(&self, height: Height) -> bool {
+        height.0 > self.finalized_height.0 + MAX_FINALITY_LAG
+    }
+
+    fn find_claim(&self, peer: &Peer) -> Option<Height> {
+        self.peers.find_claimed_height(self.now_us, peer)
+    }
+
+    fn select_seats(&self, predicate: impl Fn(Height) -> bool) -> impl Iterator<Item = SeatIndex> {
+        let peers = self.peers.iter().filter(move |(_, peer)| self.find_claim(peer).is_some_and(&predicate));
+        peers.filter_map(|(_, peer)| self.set.find_seat(peer.vote_key))
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct SyncTracker {
+    timeouts: Timeouts,
+    pub(crate) is_caught_up: bool,
+    pub(crate) is_running: bool,
+    /// The finalized height above which peers have claims, and since when.
+    behind_since: Option<(Height, u64)>,
+    earliest_start_us: u64,
+    /// Selects the first peer among equals. It changes with every sync.
+    seed: u8,
+    /// The peers that did not serve what they claimed, the latest last.
+    failed_peers: VecDeque<NetworkKey>,
+}
+
+impl SyncTracker {
+    pub(crate) fn new(timeouts: Timeouts, seed: u8) -> Self {
+        let (behind_since, earliest_start_us, failed_peers) = Default::default();
+        Self { timeouts, is_caught_up: false, is_running: false, behind_since, earliest_start_us, seed, failed_peers }
+    }
+
+    /// Returns whether a sync is downloading blocks that are known to be final, so that fetching them is wasteful.
+    pub(crate) fn is_replacing_fetches(&self, view: &SyncView<'_>) -> bool {
+        self.is_running && view.is_far_ahead(view.proven_height)
+    }
+
+    /// Updates [`Self::is_caught_up`], and returns the sync to start. It is polled at least once per status interval.
+    pub(crate) fn poll(&mut self, view: &SyncView<'_>) -> Option<Effect> {
+        let is_caught_up = if self.is_caught_up {
+            let stake_ahead = view.set.sum_stake(view.select_seats(|height| view.is_far_ahead(height)));
+            !view.is_far_ahead(view.proven_height) && !view.set.is_third(stake_ahead)
+        } else {
+            let seats = view.select_seats(|height| height <= view.finalized_height).chain(view.set.own_seat);
+            view.proven_height <= view.finalized_height && view.set.set.is_quorum(view.set.sum_stake(seats))
+        };
+        if is_caught_up != std::mem::replace(&mut self.is_caught_up, is_caught_up) {
+            tracing::info!(is_caught_up, finalized_height = %view.finalized_height, "sync state changed");
+        }
+
+        let highest_claim = view.peers.iter().filter_map(|(_, peer)| view.find_claim(peer)).max();
+        let Some(highest_claim) = highest_claim.filter(|height| *height > view.finalized_height) else {
+            self.behind_since = None;
+            return None;
+        };
+        self.behind_since.take_if(|(height, _)| *height != view.finalized_height);
+        let (_, behind_since_us) = *self.behind_since.get_or_insert((view.finalized_height, view.now_us));
+        let is_far_behind = view.is_far_ahead(if is_caught_up { view.proven_height } else { highest_claim });
+        let is_due = is_far_behind || view.now_us >= behind_since_us + self.timeouts.get_stall_us();
+        (is_due && !self.is_running && view.now_us >= self.earliest_start_us).then(|| self.start_sync(view))
+    }
+
+    /// At least one peer must claim a higher block.
+    fn start_sync(&mut self, view: &SyncView<'_>) -> Effect {
+        let find_claim =
+            |key| view.find_claim(view.peers.find_peer(key)?).filter(|height| *height > view.finalized_height);
+        let find_failure_index = |key| self.failed_peers.iter().position(|failed_key| *failed_key == key);
+        let mut peers = view.peers.sort_peers(self.seed, |key, peer| {
+            let is_near = find_claim(key).is_none_or(|height| !view.is_far_ahead(height));
+            (find_failure_index(key), is_near, view.set.find_seat(peer.vote_key).is_none())
+        });
+        peers.retain(|key| find_claim(*key).is_some());
+        peers.truncate(SYNC_PEER_COUNT);
+        let target_height = find_claim(peers[0]).expect("the peers are those with a higher claim");
+        let is_retry = find_failure_index(peers[0]).is_some();
+        let interval_us = if is_retry { self.timeouts.get_stall_us() } else { self.timeouts.status_interval_us };
+        (self.is_running, self.earliest_start_us) = (true, view.now_us + interval_us);
+        self.seed = self.seed.wrapping_add(1);
+        Effect::Sync { peers, target_height }
+    }
+
+    pub(crate) fn finish_sync(&mut self, failed_peers: &[NetworkKey]) {
+        self.is_running = false;
+        self.failed_peers.retain(|key| !failed_peers.contains(key));
+        self.failed_peers.extend(failed_peers);
+        self.failed_peers.drain(..self.failed_peers.len().saturating_sub(MAX_FAILED_PEER_COUNT));
+    }
+}

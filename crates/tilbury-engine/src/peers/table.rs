@@ -1,0 +1,170 @@
+//! The connected peers: which seats are silent, late or yielding.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tilbury_types::{BlsPublicKey, Height, NetworkKey, SeatIndex, SignerBitmap, Stake, Term, Time};
+
+use crate::message::PeerStatus;
+use crate::quorum::RoundId;
+use crate::terms::TermSet;
+use crate::timing::Timeouts;
+
+/// Maximum number of responses to one peer per status interval.
+const MAX_RESPONSE_COUNT: usize = 32;
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    pub(crate) vote_key: Option<BlsPublicKey>,
+    /// The latest status, with the time of its arrival.
+    status: Option<(u64, PeerStatus)>,
+    /// The arrival of the latest status that said that it signs, and of the latest one that was late.
+    signing_at_us: Option<u64>,
+    late_at_us: Option<u64>,
+    response_count: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Peers {
+    timeouts: Timeouts,
+    /// No seat is silent before it has had the time to connect.
+    started_at_us: u64,
+    peers: BTreeMap<NetworkKey, Peer>,
+    peers_by_vote_key: BTreeSet<(BlsPublicKey, NetworkKey)>,
+}
+
+impl Peers {
+    pub(crate) fn new(timeouts: Timeouts, now_us: u64) -> Self {
+        Self { timeouts, started_at_us: now_us, peers: BTreeMap::new(), peers_by_vote_key: BTreeSet::new() }
+    }
+
+    pub(crate) fn connect_peer(&mut self, key: NetworkKey, vote_key: Option<BlsPublicKey>) {
+        self.disconnect_peer(key);
+        self.peers_by_vote_key.extend(vote_key.map(|vote_key| (vote_key, key)));
+        self.peers
+            .insert(key, Peer { vote_key, status: None, signing_at_us: None, late_at_us: None, response_count: 0 });
+    }
+
+    pub(crate) fn disconnect_peer(&mut self, key: NetworkKey) {
+        if let Some(vote_key) = self.peers.remove(&key).and_then(|peer| peer.vote_key) {
+            self.peers_by_vote_key.remove(&(vote_key, key));
+        }
+    }
+
+    pub(crate) fn find_peer(&self, key: NetworkKey) -> Option<&Peer> {
+        self.peers.get(&key)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (NetworkKey, &Peer)> {
+        self.peers.iter().map(|(key, peer)| (*key, peer))
+    }
+
+    fn iterate_with_key(&self, vote_key: BlsPublicKey) -> impl Iterator<Item = (NetworkKey, &Peer)> {
+        let range = (vote_key, NetworkKey::ZERO)..=(vote_key, NetworkKey([u8::MAX; 32]));
+        self.peers_by_vote_key.range(range).map(|(_, key)| (*key, &self.peers[key]))
+    }
+
+    /// Records `status` at a node in `round`. Returns whether it changes a rank or the peer's list.
+    pub(crate) fn record_status(&mut self, time: Time, round: RoundId, key: NetworkKey, status: PeerStatus) -> bool {
+        let (now_us, silence_us) = (time.monotonic_us, self.timeouts.get_silence_us());
+        let Some(peer) = self.peers.get_mut(&key) else { return false };
+        let is_delayed = time.slot_clock_ms.abs_diff(status.clock_ms) > self.timeouts.rank_us / 1000;
+        let is_behind = status.stored_round.is_some_and(|stored| stored.term == round.term && stored.next() < round);
+        if is_delayed || is_behind {
+            peer.late_at_us = Some(now_us);
+        }
+        let was_silent = peer.signing_at_us.is_none_or(|signing_at_us| signing_at_us + silence_us <= now_us);
+        let is_signing = status.is_signing && status.is_caught_up;
+        if is_signing {
+            peer.signing_at_us = Some(now_us);
+        }
+        let has_changed = peer.status.as_ref().is_none_or(|(_, previous)| {
+            (previous.is_yielding, &previous.late_seats) != (status.is_yielding, &status.late_seats)
+        });
+        peer.status = Some((now_us, status));
+        has_changed || (was_silent && is_signing)
+    }
+
+    fn is_recent(&self, now_us: u64, time_us: Option<u64>) -> bool {
+        time_us.is_some_and(|time_us| now_us < time_us + self.timeouts.get_silence_us())
+    }
+
+    /// Returns the finalized height in the status of `peer`, if that is recent.
+    pub(crate) fn find_claimed_height(&self, now_us: u64, peer: &Peer) -> Option<Height> {
+        let (received_at_us, status) = peer.status.as_ref()?;
+        self.is_recent(now_us, Some(*received_at_us)).then_some(status.progress.finalized_height)
+    }
+
+    /// Returns the time from which the silence of `vote_key` is measured.
+    pub(crate) fn get_signing_time_us(&self, vote_key: BlsPublicKey) -> u64 {
+        self.iterate_with_key(vote_key).filter_map(|(_, peer)| peer.signing_at_us).fold(self.started_at_us, u64::max)
+    }
+
+    pub(crate) fn is_yielding(&self, vote_key: BlsPublicKey) -> bool {
+        self.iterate_with_key(vote_key)
+            .any(|(_, peer)| peer.status.as_ref().is_some_and(|(_, status)| status.is_yielding))
+    }
+
+    /// Returns the peer with `vote_key`, unless it is silent.
+    pub(crate) fn find_signing_peer(&self, now_us: u64, vote_key: BlsPublicKey) -> Option<NetworkKey> {
+        self.iterate_with_key(vote_key).find(|(_, peer)| self.is_recent(now_us, peer.signing_at_us)).map(|(key, _)| key)
+    }
+
+    /// Iterates over the seats of `set` whose peers are not silent and satisfy `predicate`.
+    fn select_seats(
+        &self,
+        now_us: u64,
+        set: &TermSet,
+        predicate: impl Fn(&Peer) -> bool,
+    ) -> impl Iterator<Item = SeatIndex> {
+        let peers =
+            self.peers.values().filter(move |peer| predicate(peer) && self.is_recent(now_us, peer.signing_at_us));
+        peers.filter_map(|peer| set.find_seat(peer.vote_key))
+    }
+
+    /// Returns the stake in `set` of the peers that are not silent, and of `own_seat`.
+    pub(crate) fn sum_reachable_stake(&self, now_us: u64, set: &TermSet, own_seat: Option<SeatIndex>) -> Stake {
+        set.sum_stake(self.select_seats(now_us, set, |_| true).chain(own_seat))
+    }
+
+    /// Returns the late seats that are not silent. If they hold a third of the stake, the fault is this node's or the
+    /// network's, and the list is empty. So the honest seats never all yield.
+    pub(crate) fn build_late_list(&self, now_us: u64, set: &TermSet) -> SignerBitmap {
+        let seats: Vec<_> = self.select_seats(now_us, set, |peer| self.is_recent(now_us, peer.late_at_us)).collect();
+        let is_plausible = !set.is_third(set.sum_stake(seats.iter().copied()));
+        SignerBitmap::from_signers(set.get_seat_count(), seats.into_iter().filter(|_| is_plausible))
+    }
+
+    /// Returns whether a quorum of `set`, the set of `term`, lists this node as late.
+    pub(crate) fn is_listed_by_quorum(&self, now_us: u64, term: Term, set: &TermSet) -> bool {
+        let Some(own_seat) = set.own_seat else { return false };
+        let is_listing = |(_, status): &(u64, PeerStatus)| {
+            status.progress.round.term == term && status.late_seats.contains(own_seat)
+        };
+        let seats = self.select_seats(now_us, set, |peer| peer.status.as_ref().is_some_and(is_listing));
+        set.set.is_quorum(set.sum_stake(seats))
+    }
+
+    /// Counts one response to `key`. Returns whether it is within the limit.
+    pub(crate) fn count_response(&mut self, key: NetworkKey) -> bool {
+        self.peers.get_mut(&key).is_some_and(|peer| {
+            peer.response_count += 1;
+            peer.response_count <= MAX_RESPONSE_COUNT
+        })
+    }
+
+    pub(crate) fn reset_response_counts(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.response_count = 0);
+    }
+
+    /// Returns all peers, ordered by `get_priority`. Equal ones are in an order that `seed` selects, to spread the load.
+    pub(crate) fn sort_peers<P: Ord>(
+        &self,
+        seed: u8,
+        get_priority: impl Fn(NetworkKey, &Peer) -> P,
+    ) -> Vec<NetworkKey> {
+        let mut peers: Vec<_> = self.iter().collect();
+        peers.rotate_left(usize::from(seed) % self.peers.len().max(1));
+        peers.sort_by_cached_key(|(key, peer)| get_priority(*key, peer));
+        peers.into_iter().map(|(key, _)| key).collect()
+    }
+}

@@ -1,0 +1,101 @@
+//! Verified quorums that wait for their block or their term. A quorum that waits delays no other.
+
+use std::collections::BTreeMap;
+
+use tilbury_types::NetworkKey;
+
+use crate::blocks::{BlockTree, Demand, Need};
+use crate::quorum::{Claim, Progress, Quorum};
+use crate::verification::Verified;
+
+/// Of each kind, this many of the lowest and of the highest quorums wait. The lowest ones can take effect first, and
+/// the highest ones lead to the blocks that peers still serve.
+const RETAINED_COUNT_PER_END: usize = 4;
+
+/// Whether a quorum can take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Readiness {
+    Ready,
+    Waiting,
+    Obsolete,
+}
+
+impl Readiness {
+    /// Returns the readiness of a quorum for `claim` at a node with `progress` and `tree`.
+    pub(crate) fn new(claim: &Claim, progress: &Progress, tree: &BlockTree) -> Self {
+        if !progress.lacks(&tree.parameters, claim) {
+            return Self::Obsolete;
+        }
+        let highest_term = match claim {
+            Claim::Certificate(_) | Claim::Justification(_) => progress.round.term,
+            Claim::Decision(lock) => lock.term,
+            // The attestation of a final root is needed only in order to record it.
+            Claim::Attestation(vote) if vote.term < tree.get_open_term() => return Self::Ready,
+            Claim::Attestation(_) | Claim::Commit(_) => tree.get_open_term(),
+        };
+        // A quorum for an unusable block waits until it is obsolete, so that it is not verified again.
+        let is_usable = !matches!(claim, Claim::Justification(vote) if !tree.is_version_1_block(vote.target));
+        let is_ready = is_usable && tree.is_executed(claim.get_block()) && claim.get_term() <= highest_term;
+        if is_ready { Self::Ready } else { Self::Waiting }
+    }
+}
+
+#[derive(Debug)]
+struct PendingQuorum {
+    quorum: Verified<Quorum>,
+    /// The peer that sent it, and so holds its block.
+    sender: Option<NetworkKey>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct PendingQuorums(BTreeMap<Claim, PendingQuorum>);
+
+impl PendingQuorums {
+    pub(crate) fn iterate_claims(&self) -> impl Iterator<Item = &Claim> {
+        self.0.keys()
+    }
+
+    pub(crate) fn list_needs(&self) -> impl Iterator<Item = Need> {
+        self.0.iter().map(|(claim, pending)| Need {
+            block: claim.get_block(),
+            demand: Demand::Execute,
+            holder: pending.sender,
+        })
+    }
+
+    pub(crate) fn find_quorum(&self, claim: &Claim) -> Option<&Verified<Quorum>> {
+        self.0.get(claim).map(|pending| &pending.quorum)
+    }
+
+    /// Returns whether a quorum for `claim` is not held yet, and would be retained.
+    pub(crate) fn has_room_for(&self, claim: &Claim) -> bool {
+        !self.0.contains_key(claim) && self.is_near_an_end(claim)
+    }
+
+    fn is_near_an_end(&self, claim: &Claim) -> bool {
+        let count_others =
+            |order| self.0.keys().filter(|other| other.has_same_kind(claim) && other.cmp(&claim) == order).count();
+        count_others(std::cmp::Ordering::Less).min(count_others(std::cmp::Ordering::Greater)) < RETAINED_COUNT_PER_END
+    }
+
+    pub(crate) fn insert(&mut self, quorum: Verified<Quorum>, sender: Option<NetworkKey>) {
+        self.0.entry(quorum.claim).or_insert(PendingQuorum { quorum, sender });
+    }
+
+    /// Drops the obsolete quorums, and takes the first that is ready: a certificate before its round's decision, and
+    /// lower attestations before higher ones. If none is ready, it applies the limit.
+    pub(crate) fn take_ready(&mut self, get_readiness: impl Fn(&Claim) -> Readiness) -> Option<Verified<Quorum>> {
+        let mut ready_claim = None;
+        self.0.retain(|claim, _| {
+            let readiness = get_readiness(claim);
+            ready_claim = ready_claim.or((readiness == Readiness::Ready).then_some(*claim));
+            readiness != Readiness::Obsolete
+        });
+        if let Some(claim) = ready_claim {
+            return self.0.remove(&claim).map(|pending| pending.quorum);
+        }
+        let excess_claims: Vec<Claim> = self.0.keys().copied().filter(|claim| !self.is_near_an_end(claim)).collect();
+        self.0.retain(|claim, _| !excess_claims.contains(claim));
+        None
+    }
+}

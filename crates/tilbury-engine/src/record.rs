@@ -1,0 +1,45 @@
+//! The state record: what a validator needs after a restart in order to honour its signatures.
+
+use borsh::BorshDeserialize;
+use tilbury_types::{Ack, Attestation, DecodeError, QuorumSignature, decode, encode};
+
+use crate::quorum::{Claim, Quorum};
+
+/// The first field of a version 2 record. A version 1 record starts with a list length of at most 128.
+const VERSION_2_TAG: u32 = u32::from_le_bytes(*b"STR2");
+
+/// Consensus data that the block log stores. The latest record replaces all earlier ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StateRecord {
+    /// The certificate that opened the round; the highest decision, commit certificate and attestation; the attestation
+    /// of the root; the decision of each root that is not final; and, during an upgrade, the base's attestation.
+    pub quorums: Vec<Quorum>,
+}
+
+#[derive(BorshDeserialize)]
+struct Version1Record {
+    attestations: Vec<Attestation>,
+    _certificate: Option<(Ack, QuorumSignature)>,
+}
+
+impl StateRecord {
+    /// Returns the bytes that the log stores.
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(VERSION_2_TAG, &self.quorums))
+    }
+
+    /// Reads a record of either protocol version.
+    ///
+    /// # Errors
+    /// Returns [`DecodeError`] if `bytes` is neither.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if let Some(content) = bytes.strip_prefix(&VERSION_2_TAG.to_le_bytes()) {
+            return Ok(Self { quorums: decode(content)? });
+        }
+        let to_quorums = |Attestation { vote, signature }| {
+            [Claim::Attestation(vote), Claim::Justification(vote)]
+                .map(|claim| Quorum { claim, signature: QuorumSignature::clone(&signature) })
+        };
+        Ok(Self { quorums: decode::<Version1Record>(bytes)?.attestations.into_iter().flat_map(to_quorums).collect() })
+    }
+}

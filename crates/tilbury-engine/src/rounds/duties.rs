@@ -1,0 +1,183 @@
+//! When a node proposes and acks: a pure function of the round and of what the node has received.
+
+use tilbury_types::{BlockId, SeatIndex, Time};
+
+use super::state::{OwnAck, OwnProposal, Rounds};
+use crate::blocks::{BlockTree, Branch};
+use crate::peers::Peers;
+use crate::quorum::Claim;
+use crate::quorums::SignaturePool;
+use crate::terms::TermSet;
+use crate::timing::{Timeouts, get_slot_start_us};
+
+/// The most that earlier seats delay a proposal, and an ack, in units of `T`.
+const MAX_PROPOSAL_DELAY: u64 = 3;
+const MAX_ACK_DELAY: u64 = 4;
+/// In a regular round, an ack for an earlier seat than an acked one waits this long, so that a late proposal does not
+/// prevent the backup's decision.
+const REVERSAL_DELAY: u64 = 3;
+/// The round times out after this long.
+const TIMEOUT_DELAY: u64 = 16;
+
+/// What the rules of a round read of the other components.
+#[derive(Clone, Copy)]
+pub(crate) struct RoundView<'a> {
+    pub(crate) time: Time,
+    pub(crate) timeouts: &'a Timeouts,
+    pub(crate) tree: &'a BlockTree,
+    pub(crate) peers: &'a Peers,
+    pub(crate) pool: &'a SignaturePool,
+    /// The set of the round's term.
+    pub(crate) set: &'a TermSet,
+    pub(crate) is_yielding: bool,
+    /// Whether an earlier process may have signed in the round. It then times out at once.
+    pub(crate) is_restored: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Propose,
+    Ack(OwnAck),
+    /// Time changes the duties: the round starts, a proposal's slot begins, or an earlier seat becomes silent.
+    Reevaluate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Duty {
+    pub(crate) due_us: u64,
+    pub(crate) action: Action,
+}
+
+/// Returns what the node must do in its round, and when. The list is obsolete after any of its actions.
+pub(crate) fn list_duties(rounds: &Rounds, view: &RoundView<'_>) -> Vec<Duty> {
+    // While the parent does not descend from the finalized block, a later certificate exists.
+    let is_runnable = view.tree.is_executed(rounds.get_parent()) && !rounds.is_suspended();
+    let Some(start_us) = rounds.find_start_us(view.time, view.tree).filter(|_| is_runnable) else { return Vec::new() };
+    if start_us > view.time.monotonic_us {
+        return vec![Duty { due_us: start_us, action: Action::Reevaluate }];
+    }
+    let timeouts = rounds.scale_timeouts(view.timeouts);
+    let mut planner = Planner { rounds, view, timeouts, start_us, duties: Vec::new() };
+    planner.add_timeout_acks();
+    planner.add_ranked_duties();
+    planner.add_joining_acks();
+    planner.duties
+}
+
+struct Planner<'a> {
+    rounds: &'a Rounds,
+    view: &'a RoundView<'a>,
+    timeouts: Timeouts,
+    start_us: u64,
+    duties: Vec<Duty>,
+}
+
+impl Planner<'_> {
+    /// Adds `action` at `delay` times `T` after the round's start.
+    fn add_duty(&mut self, delay: u64, action: Action) {
+        self.duties.push(Duty { due_us: self.start_us + delay * self.timeouts.rank_us, action });
+    }
+
+    fn add_ack(&mut self, delay: u64, ack: OwnAck) {
+        if !self.rounds.has_acked(ack.block) {
+            self.add_duty(delay, Action::Ack(ack));
+        }
+    }
+
+    /// Adds a duty to evaluate again at `time_us`, unless that has passed.
+    fn add_reevaluation(&mut self, time_us: u64) {
+        if time_us > self.view.time.monotonic_us {
+            self.duties.push(Duty { due_us: time_us, action: Action::Reevaluate });
+        }
+    }
+
+    /// Returns the time from which the proposal of `block` is accepted, if its batches and ancestors are held.
+    fn find_acceptance_time_us(&self, block: BlockId) -> Option<u64> {
+        let RoundView { tree, time, .. } = *self.view;
+        let header = tree.find_header(block).filter(|_| tree.get_branch(block) >= Branch::Available)?;
+        Some(get_slot_start_us(&tree.parameters, time, header.slot))
+    }
+
+    fn is_accepted(&self, block: BlockId) -> bool {
+        self.find_acceptance_time_us(block).is_some_and(|time_us| time_us <= self.view.time.monotonic_us)
+    }
+
+    /// Returns whether a third of the stake has acked `block`, so that no other block can be decided in the round.
+    fn is_joinable(&self, block: BlockId) -> bool {
+        let claim = Claim::Certificate(self.rounds.get_id().with_block(block));
+        self.view.set.is_third(self.view.pool.get_stake(&claim))
+    }
+
+    /// After the timeout all honest seats ack each other's parents, so the round ends without any proposal.
+    fn add_timeout_acks(&mut self) {
+        for block in self.rounds.iterate_parents().filter(|block| self.view.tree.is_executed(*block)) {
+            let delay = if self.view.is_restored || self.is_joinable(block) { 0 } else { TIMEOUT_DELAY };
+            self.add_ack(delay, OwnAck { block, rank: None, is_timely: false });
+        }
+    }
+
+    /// Visits the seats by rank, up to the first accepted proposal.
+    fn add_ranked_duties(&mut self) {
+        let (rounds, view) = (self.rounds, self.view);
+        let mut earlier_count = 0;
+        for (rank, &seat) in rounds.get_order().iter().enumerate() {
+            if rounds.is_removed(view.tree, seat) {
+                continue;
+            }
+            let proposal = rounds.iterate_seat_proposals(rounds.get_id(), seat).next();
+            if let Some(block) =
+                proposal.map(|proposal| proposal.content.block).filter(|block| self.is_accepted(*block))
+            {
+                return self.add_ranked_ack(block, rank, earlier_count);
+            }
+            if Some(seat) == view.set.own_seat {
+                if view.is_yielding && !rounds.is_fallback() {
+                    continue;
+                }
+                if rounds.get_own_proposal() == OwnProposal::None && !view.is_restored {
+                    self.add_duty(earlier_count.min(MAX_PROPOSAL_DELAY), Action::Propose);
+                }
+                earlier_count += 1;
+            } else if earlier_count < MAX_ACK_DELAY
+                && let Some(silent_at_us) = self.find_silence_time_us(seat)
+            {
+                self.add_reevaluation(silent_at_us);
+                earlier_count += 1;
+            }
+        }
+    }
+
+    /// Returns the time at which another `seat` becomes silent, unless it is silent or yielding already.
+    fn find_silence_time_us(&self, seat: SeatIndex) -> Option<u64> {
+        let RoundView { peers, set, time, .. } = *self.view;
+        let vote_key = set.get_vote_key(seat);
+        let silent_at_us = peers.get_signing_time_us(vote_key) + self.timeouts.get_silence_us();
+        let is_yielding = !self.rounds.is_fallback() && peers.is_yielding(vote_key);
+        (silent_at_us > time.monotonic_us && !is_yielding).then_some(silent_at_us)
+    }
+
+    fn add_ranked_ack(&mut self, block: BlockId, rank: usize, earlier_count: u64) {
+        let is_reversal = !self.rounds.is_fallback() && self.rounds.get_acks().iter().any(|ack| ack.rank > Some(rank));
+        let delay = earlier_count.min(MAX_ACK_DELAY).max(if is_reversal { REVERSAL_DELAY } else { 0 });
+        let is_timely = earlier_count == 0 && self.view.time.monotonic_us < self.start_us + self.timeouts.rank_us;
+        self.add_ack(delay, OwnAck { block, rank: Some(rank), is_timely });
+    }
+
+    /// Joining ends a round in which nodes rank the proposals differently. It includes the proposals of removed seats.
+    fn add_joining_acks(&mut self) {
+        let rounds = self.rounds;
+        for proposal in rounds.iterate_all_proposals() {
+            let block = proposal.content.block;
+            if proposal.content != rounds.get_id().with_block(block) {
+                continue;
+            }
+            if self.is_accepted(block) && self.is_joinable(block) {
+                let rank = rounds.get_order().iter().position(|seat| *seat == proposal.proposer);
+                self.add_ack(0, OwnAck { block, rank, is_timely: false });
+            }
+            if let Some(time_us) = self.find_acceptance_time_us(block) {
+                self.add_reevaluation(time_us);
+            }
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! Rounds decide one chain, in the manner of Internet Computer Consensus.
+//!
+//! Decisions lie on one branch whatever the ranks and timers, because a validator locks a block only if it has acked no
+//! other in that round, and every acked block is or extends a certified block of the previous round.
+
+mod duties;
+mod forecast;
+pub(crate) mod order;
+mod proposals;
+mod state;
+
+pub(crate) use duties::{Action, RoundView, list_duties};
+pub(crate) use forecast::predict_proposers;
+pub(crate) use proposals::{ProposalError, check_proposal};
+pub(crate) use state::{OwnAck, OwnProposal, Rounds};

@@ -1,0 +1,77 @@
+//! What a node reports about its consensus state.
+
+use serde::{Deserialize, Serialize};
+use tilbury_types::{BlockId, SeatIndex, Slot, Stake, Term};
+
+use crate::quorum::RoundId;
+use crate::signer::SigningStatus;
+
+/// Totals since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Votes sent.
+    pub vote_count: u64,
+    /// Attestations in final blocks that lack the vote of this node's seat.
+    pub missed_vote_count: u64,
+    /// Proposals sent, repeats included.
+    pub proposal_count: u64,
+    /// Proposals sent at a rank other than the first.
+    pub backup_proposal_count: u64,
+    /// Rounds entered.
+    pub round_count: u64,
+    /// Fallback rounds entered.
+    pub fallback_round_count: u64,
+    /// Messages that no honest peer sends.
+    pub invalid_message_count: u64,
+    /// Evidence operations submitted.
+    pub evidence_count: u64,
+}
+
+/// A snapshot of the state machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The highest executed block that is certified or decided. The finality lag is its height minus the finalized
+    /// height.
+    pub head: BlockId,
+    /// The slot of `head`.
+    pub head_slot: Slot,
+    /// The highest decided block.
+    pub decided: BlockId,
+    /// The source of votes, or the finalized block if there is none above it.
+    pub justified: BlockId,
+    /// The last block passed to [`crate::Effect::Finalize`] or received from sync.
+    pub finalized: BlockId,
+    /// Whether the lag rule bounds the next block. It is `false` only during an upgrade.
+    pub is_lag_rule_active: bool,
+    /// The open term, whose set votes.
+    pub term: Term,
+    /// The current round. Its term is above the open term while its root is decided but not final.
+    pub round: RoundId,
+    /// This node's seat in `term`.
+    pub seat: Option<SeatIndex>,
+    /// Whether peers with a quorum of stake have shown no higher finalized block, and the wait at start has ended.
+    pub is_caught_up: bool,
+    /// Whether an [`crate::Effect::Sync`] is outstanding.
+    pub is_syncing: bool,
+    /// Whether a quorum reports this node as late, so that it leaves its turns to the next rank.
+    pub is_yielding: bool,
+    /// Whether the node signs.
+    pub signing: SigningStatus,
+    /// The first term in which a fenced node signs again. `None` until its nonce is final.
+    pub fence_end_term: Option<Term>,
+    /// Stake of the seats of `term` that are not silent, this node included.
+    pub reachable_stake: Stake,
+    /// Stake of the set of `term`.
+    pub total_stake: Stake,
+    /// Whether `reachable_stake` is a quorum.
+    pub is_quorum_reachable: bool,
+    /// Totals since the process started.
+    pub counters: Counters,
+}
+
+impl Status {
+    /// Returns the number of blocks from the finalized block to the head.
+    pub fn get_lag(&self) -> u64 {
+        self.head.height.0 - self.finalized.height.0
+    }
+}

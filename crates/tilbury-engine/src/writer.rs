@@ -1,0 +1,111 @@
+//! Write before send: a statement is signed only after its watermark, and all that a restart needs, is on disk.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tilbury_types::mutation::{self, Mutation};
+use tilbury_types::{Block, Statement};
+
+use crate::interface::{Effect, PersistId};
+use crate::quorum::RoundId;
+use crate::record::StateRecord;
+use crate::signer::SignerState;
+
+/// Number of statements that wait for the disk. Beyond it the oldest is never signed.
+const MAX_WAITING_STATEMENT_COUNT: usize = 256;
+
+fn is_vote(statement: &Statement) -> bool {
+    matches!(statement, Statement::Vote(_) | Statement::Commit(_))
+}
+
+fn get_round(state: Option<SignerState>) -> Option<RoundId> {
+    state?.round_watermark.map(|watermark| RoundId { term: watermark.term, round: watermark.round })
+}
+
+#[derive(Debug)]
+pub(crate) struct Writer {
+    requested_id: PersistId,
+    completed_id: PersistId,
+    /// The content of the latest requests.
+    record: StateRecord,
+    signer_state: Option<SignerState>,
+    /// The round watermark on disk, followed by those of the outstanding writes.
+    round_writes: VecDeque<(PersistId, Option<RoundId>)>,
+    /// Authorized statements, each with the write that it waits for, once that is requested.
+    statements: VecDeque<(Option<PersistId>, Statement)>,
+}
+
+impl Writer {
+    pub(crate) fn new(record: StateRecord, signer_state: Option<SignerState>) -> Self {
+        let (id, statements) = (PersistId::default(), VecDeque::new());
+        let round_writes = VecDeque::from([(id, get_round(signer_state))]);
+        Self { requested_id: id, completed_id: id, record, signer_state, round_writes, statements }
+    }
+
+    /// Returns the latest state record that was requested or restored.
+    pub(crate) fn get_record(&self) -> &StateRecord {
+        &self.record
+    }
+
+    pub(crate) fn get_stored_round(&self) -> Option<RoundId> {
+        self.round_writes[0].1
+    }
+
+    /// Holds `statement`, which the signer has authorized, until the write that [`Self::assign_writes`] selects.
+    pub(crate) fn hold_statement(&mut self, statement: Statement) {
+        let write_id = mutation::is_enabled(Mutation::SendVoteBeforeSync).then_some(self.completed_id);
+        self.statements.push_back((write_id, statement));
+        self.statements.drain(..self.statements.len().saturating_sub(MAX_WAITING_STATEMENT_COUNT));
+    }
+
+    fn allocate_id(&mut self) -> PersistId {
+        self.requested_id.0 += 1;
+        self.requested_id
+    }
+
+    pub(crate) fn write_block(&mut self, block: Arc<Block>) -> Effect {
+        Effect::Persist { id: self.allocate_id(), blocks: vec![block], state: None, signer_state: None }
+    }
+
+    /// Returns whether the signer file differs from `signer_state`, or a new vote needs the latest state record.
+    pub(crate) fn is_write_due(&self, signer_state: &SignerState) -> bool {
+        self.signer_state.as_ref() != Some(signer_state)
+            || self.statements.iter().any(|(write_id, statement)| write_id.is_none() && is_vote(statement))
+    }
+
+    /// Returns the write of `record` and `signer_state`. The blocks of the record must be in earlier writes.
+    pub(crate) fn write_state(&mut self, record: StateRecord, signer_state: SignerState) -> Effect {
+        let (id, previous_signer_state) = (self.allocate_id(), self.signer_state.replace(signer_state));
+        if get_round(self.signer_state) != get_round(previous_signer_state) {
+            self.round_writes.push_back((id, get_round(self.signer_state)));
+        }
+        let state = (record != self.record).then(|| record.clone());
+        self.record = record;
+        let signer_state = self.signer_state.filter(|_| self.signer_state != previous_signer_state);
+        Effect::Persist { id, blocks: Vec::new(), state, signer_state }
+    }
+
+    /// Assigns a write to each new statement. No write may be due. Proposals and acks are not stored, so they wait only
+    /// for the round watermark.
+    pub(crate) fn assign_writes(&mut self) {
+        let (round_write_id, _) = self.round_writes[self.round_writes.len() - 1];
+        for (write_id, statement) in &mut self.statements {
+            write_id.get_or_insert(if is_vote(statement) { self.requested_id } else { round_write_id });
+        }
+    }
+
+    pub(crate) fn record_completion(&mut self, id: PersistId) {
+        assert!(id <= self.requested_id, "write {id:?} is complete, but the last request is {:?}", self.requested_id);
+        self.completed_id = self.completed_id.max(id);
+        while self.round_writes.get(1).is_some_and(|(write_id, _)| *write_id <= id) {
+            self.round_writes.pop_front();
+        }
+    }
+
+    /// Takes the oldest statement whose write is complete.
+    pub(crate) fn take_durable_statement(&mut self) -> Option<Statement> {
+        let is_durable = |(write_id, _): &(Option<PersistId>, _)| write_id.is_some_and(|id| id <= self.completed_id);
+        let index = self.statements.iter().position(is_durable)?;
+        self.statements.remove(index).map(|(_, statement)| statement)
+    }
+}
