@@ -1,5 +1,5 @@
 # promtool test rules deploy/alerts.test.yml
-# In each case, the alert must fire for the instance `faulty` and not for the instance `healthy`.
+# In each case, the alert must fire for the instances `faulty…` and not for the instances `healthy…`.
 rule_files:
   - alerts.yml
 evaluation_interval: 1m
@@ -17,8 +17,10 @@ tests:
               summary: The node does not answer. Its last log line names the cause.
   - interval: 1m
     input_series:
-      - { series: 'tilbury_finalized_age_milliseconds{instance="faulty"}', values: 9001x30 }
-      - { series: 'tilbury_finalized_age_milliseconds{instance="healthy"}', values: 9000x30 }
+      - { series: 'tilbury_finality_stall_seconds{instance="faulty"}', values: 9.1x30 }
+      - { series: 'tilbury_finality_stall_seconds{instance="healthy"}', values: 0.8x30 }
+      # This node's clock is 20 s ahead.
+      - { series: 'tilbury_finalized_age_seconds{instance="healthy"}', values: 21x30 }
     alert_rule_test:
       - eval_time: 15m
         alertname: TilburyFinalityStalled
@@ -41,15 +43,31 @@ tests:
     input_series:
       - { series: 'tilbury_reachable_stake{instance="faulty"}', values: 33x30 }
       - { series: 'tilbury_total_stake{instance="faulty"}', values: 45x30 }
+      - { series: 'tilbury_largest_seat_stake{instance="faulty"}', values: 1x30 }
       - { series: 'tilbury_reachable_stake{instance="healthy"}', values: 34x30 }
       - { series: 'tilbury_total_stake{instance="healthy"}', values: 45x30 }
+      - { series: 'tilbury_largest_seat_stake{instance="healthy"}', values: 1x30 }
+      - { series: 'tilbury_reachable_stake{instance="faulty-of-4"}', values: 3x30 }
+      - { series: 'tilbury_total_stake{instance="faulty-of-4"}', values: 4x30 }
+      - { series: 'tilbury_largest_seat_stake{instance="faulty-of-4"}', values: 1x30 }
+      - { series: 'tilbury_reachable_stake{instance="faulty-of-5"}', values: 4x30 }
+      - { series: 'tilbury_total_stake{instance="faulty-of-5"}', values: 5x30 }
+      - { series: 'tilbury_largest_seat_stake{instance="faulty-of-5"}', values: 1x30 }
+      - { series: 'tilbury_reachable_stake{instance="healthy-of-3"}', values: 3x30 }
+      - { series: 'tilbury_total_stake{instance="healthy-of-3"}', values: 3x30 }
+      - { series: 'tilbury_largest_seat_stake{instance="healthy-of-3"}', values: 1x30 }
+      - { series: 'tilbury_reachable_stake{instance="healthy-of-7"}', values: 6x30 }
+      - { series: 'tilbury_total_stake{instance="healthy-of-7"}', values: 7x30 }
+      - { series: 'tilbury_largest_seat_stake{instance="healthy-of-7"}', values: 1x30 }
     alert_rule_test:
       - eval_time: 15m
         alertname: TilburyQuorumAtRisk
         exp_alerts:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
-              summary: Less than 75% of the stake is reachable. Postpone restarts.
+              summary: &at_risk Seats are unreachable, and few more can fail before finality stops. Postpone restarts.
+          - { exp_labels: { instance: faulty-of-4, severity: warning }, exp_annotations: { summary: *at_risk } }
+          - { exp_labels: { instance: faulty-of-5, severity: warning }, exp_annotations: { summary: *at_risk } }
   - interval: 1m
     input_series:
       - { series: 'tilbury_caught_up{instance="faulty"}', values: 0x30 }
@@ -98,19 +116,22 @@ tests:
     input_series:
       - { series: 'tilbury_missed_votes_total{instance="faulty"}', values: 0+5x30 }
       - { series: 'tilbury_missed_votes_total{instance="healthy"}', values: 0+3x30 }
+      - { series: 'tilbury_expected_votes_total{instance="faulty"}', values: 0+80x30 }
+      - { series: 'tilbury_expected_votes_total{instance="healthy"}', values: 0+80x30 }
     alert_rule_test:
       - eval_time: 15m
         alertname: TilburyMissedVotes
         exp_alerts:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
-              summary: This validator missed more than 5% of its votes.
+              summary: Final blocks lack more than 5% of this validator's votes, which costs it fees.
   - interval: 1m
     input_series:
       - { series: 'tilbury_missed_slots_total{instance="faulty"}', values: 0+5x30 }
       - { series: 'tilbury_caught_up{instance="faulty"}', values: 1x30 }
-      - { series: 'tilbury_missed_slots_total{instance="healthy"}', values: 0+5x30 }
-      - { series: 'tilbury_caught_up{instance="healthy"}', values: 0x30 }
+      # This node learns the old missed slots from its sync.
+      - { series: 'tilbury_missed_slots_total{instance="healthy"}', values: 0x7 100+100x5 600x20 }
+      - { series: 'tilbury_caught_up{instance="healthy"}', values: 1x10 0x1 1x20 }
     alert_rule_test:
       - eval_time: 15m
         alertname: TilburyMissedSlots
@@ -155,8 +176,8 @@ tests:
               summary: This node saw a validator sign conflicting statements.
   - interval: 1m
     input_series:
-      - { series: 'tilbury_clock_offset_milliseconds{instance="faulty"}', values: -101x30 }
-      - { series: 'tilbury_clock_offset_milliseconds{instance="healthy"}', values: 100x30 }
+      - { series: 'tilbury_clock_offset_seconds{instance="faulty"}', values: -0.101x30 }
+      - { series: 'tilbury_clock_offset_seconds{instance="healthy"}', values: 0.1x30 }
     alert_rule_test:
       - eval_time: 15m
         alertname: TilburyClockOffset
@@ -212,3 +233,29 @@ tests:
           - exp_labels: { instance: faulty, severity: warning, code: overloaded }
             exp_annotations:
               summary: The gateway refuses clients. Add a gateway.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_gateway_missing_receipt_blocks{instance="faulty"}', values: 900x30 }
+      - { series: 'tilbury_gateway_imported_blocks_total{instance="faulty"}', values: 0x30 }
+      - { series: 'tilbury_gateway_missing_receipt_blocks{instance="healthy"}', values: 0x30 }
+      - { series: 'tilbury_gateway_imported_blocks_total{instance="healthy"}', values: 0x30 }
+      - { series: 'tilbury_gateway_missing_receipt_blocks{instance="healthy-importing"}', values: 900-10x30 }
+      - { series: 'tilbury_gateway_imported_blocks_total{instance="healthy-importing"}', values: 0+10x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyGatewayMissingReceipts
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: The gateway lacks receipts that it should retain. Set gateway.receipt_sources.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_gateway_checkpoint_age_ratio{instance="faulty"}', values: 0.51x30 }
+      - { series: 'tilbury_gateway_checkpoint_age_ratio{instance="healthy"}', values: 0.5x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyCheckpointOld
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: New clients will soon be unable to start. See "Publishing checkpoints" in the runbook.

@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: The node does not answer. Its last log line names the cause.
       - alert: TilburyFinalityStalled
-        expr: tilbury_finalized_age_milliseconds > 9000
+        expr: tilbury_finality_stall_seconds > 9
         for: 15s
         labels: { severity: critical }
         annotations:
@@ -22,11 +22,14 @@ groups:
         annotations:
           summary: The head is more than 3 blocks above the finalized block.
       - alert: TilburyQuorumAtRisk
-        expr: tilbury_reachable_stake / tilbury_total_stake < 0.75
+        expr: >-
+          tilbury_reachable_stake < 0.75 * tilbury_total_stake
+          or (tilbury_reachable_stake < tilbury_total_stake
+            and 3 * (tilbury_reachable_stake - tilbury_largest_seat_stake) <= 2 * tilbury_total_stake)
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: Less than 75% of the stake is reachable. Postpone restarts.
+          summary: Seats are unreachable, and few more can fail before finality stops. Postpone restarts.
       - alert: TilburyNotCaughtUp
         expr: tilbury_caught_up == 0
         for: 5m
@@ -50,13 +53,13 @@ groups:
         annotations:
           summary: The fence has lasted for more than two terms. See "Lost disk" in the runbook.
       - alert: TilburyMissedVotes
-        expr: increase(tilbury_missed_votes_total[5m]) > 20
+        expr: increase(tilbury_missed_votes_total[5m]) > 0.05 * increase(tilbury_expected_votes_total[5m])
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: This validator missed more than 5% of its votes.
+          summary: Final blocks lack more than 5% of this validator's votes, which costs it fees.
       - alert: TilburyMissedSlots
-        expr: increase(tilbury_missed_slots_total[5m]) > 20 and tilbury_caught_up == 1
+        expr: increase(tilbury_missed_slots_total[5m]) > 20 and min_over_time(tilbury_caught_up[5m]) == 1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -78,7 +81,7 @@ groups:
         annotations:
           summary: This node saw a validator sign conflicting statements.
       - alert: TilburyClockOffset
-        expr: abs(tilbury_clock_offset_milliseconds) > 100
+        expr: abs(tilbury_clock_offset_seconds) > 0.1
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -107,3 +110,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The gateway refuses clients. Add a gateway.
+      - alert: TilburyGatewayMissingReceipts
+        expr: tilbury_gateway_missing_receipt_blocks > 0 and increase(tilbury_gateway_imported_blocks_total[5m]) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The gateway lacks receipts that it should retain. Set gateway.receipt_sources.
+      - alert: TilburyCheckpointOld
+        expr: tilbury_gateway_checkpoint_age_ratio > 0.5
+        labels: { severity: warning }
+        annotations:
+          summary: New clients will soon be unable to start. See "Publishing checkpoints" in the runbook.

@@ -26,6 +26,7 @@ pub(crate) fn describe_metrics() {
     ] {
         describe_counter!(format!("tilbury_gateway_{name}"), help);
     }
+    metrics::counter!("tilbury_gateway_imported_blocks_total").increment(0);
     for (name, help) in [
         ("connections", "Open client connections."),
         ("subscriptions", "Open subscriptions."),

@@ -14,12 +14,11 @@ use tokio::net::TcpListener;
 
 use crate::admin_api::*;
 use crate::admin_listener::serve_connections;
-use crate::clock::get_time_ms;
 use crate::context::Context;
 use crate::{NodeError, telemetry};
 
-/// Age of the finalized block, in slots, above which a node is unhealthy.
-const MAX_HEALTHY_AGE_SLOTS: u64 = 12;
+/// Time without a new final block, in slots, above which a node is unhealthy.
+const MAX_HEALTHY_STALL_SLOT_COUNT: u64 = 12;
 /// Time between the merges of recorded histogram samples, which bounds their memory without scrapes.
 const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -70,21 +69,18 @@ async fn get_staking(State(context): SharedContext) -> Result<Json<StakingView>,
     Ok(Json(StakingView::clone(&state.get_staking_view())))
 }
 
-/// Returns the time since the timestamp of the finalized block.
-pub(crate) fn get_finalized_age_ms(context: &Context) -> u64 {
-    let finalized_slot = context.status.borrow().finalized_slot;
-    get_time_ms().saturating_sub(context.genesis.parameters.get_slot_start_ms(finalized_slot))
-}
-
 async fn check_health(State(context): SharedContext) -> (StatusCode, String) {
-    let age_ms = get_finalized_age_ms(&context);
-    if age_ms <= MAX_HEALTHY_AGE_SLOTS * context.genesis.parameters.slot_duration_ms {
-        return (StatusCode::OK, "healthy\n".into());
+    let stall_ms = context.get_stall_duration().as_millis() as u64;
+    if stall_ms <= MAX_HEALTHY_STALL_SLOT_COUNT * context.genesis.parameters.slot_duration_ms {
+        return match context.status.borrow().is_caught_up {
+            true => (StatusCode::OK, "healthy\n".into()),
+            false => (StatusCode::SERVICE_UNAVAILABLE, "not caught up\n".into()),
+        };
     }
     let reachability = if context.status.borrow().is_quorum_reachable { "a" } else { "no" };
     (
         StatusCode::SERVICE_UNAVAILABLE,
-        format!("the finalized block is {age_ms} ms old; {reachability} quorum is reachable\n"),
+        format!("the finalized block is {stall_ms} ms old; {reachability} quorum is reachable\n"),
     )
 }
 

@@ -9,7 +9,7 @@ use tilbury_types::{BlockId, BlsPublicKey, ChainId, NetworkKey, SeatIndex, Slot,
 pub const STATUS_PATH: &str = "/status";
 /// `GET` returns the ledger's staking view.
 pub const STAKING_PATH: &str = "/staking";
-/// `GET` returns 200 while the finalized block is recent, and 503 with the cause otherwise.
+/// `GET` returns 200 while the node is caught up and blocks become final, and 503 with the cause otherwise.
 pub const HEALTH_PATH: &str = "/health";
 /// `GET` returns 200 while the node is caught up, hears a seat and is not fenced, and 503 with the cause otherwise.
 pub const READINESS_PATH: &str = "/ready";

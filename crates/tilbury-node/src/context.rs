@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tilbury_ledger::FinalizedState;
@@ -11,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::block_size::{self, BlockSizeLimiter};
+use crate::chain_monitor::ChainMonitor;
 use crate::clock::get_time_ms;
 use crate::mempool::Mempool;
 use crate::peers::PeerTable;
@@ -39,6 +41,7 @@ pub(crate) struct Context {
     pub(crate) proven_state: RwLock<Option<ProvenState>>,
     pub(crate) events: Option<mpsc::Sender<ChainEvent>>,
     pub(crate) trace: TraceFile,
+    pub(crate) chain_monitor: Mutex<ChainMonitor>,
     pub(crate) vote_delay_ms: AtomicU64,
     pub(crate) stop_token: CancellationToken,
     pub(crate) failure: Mutex<Option<NodeError>>,
@@ -57,6 +60,18 @@ impl Context {
     pub(crate) fn publish_finalized_header(&self, header: &Header) {
         self.status
             .send_modify(|status| (status.finalized, status.finalized_slot) = (header.compute_id(), header.slot));
+    }
+
+    /// Returns the time since the timestamp of the finalized block.
+    pub(crate) fn get_finalized_age(&self) -> Duration {
+        let slot_start_ms = self.genesis.parameters.get_slot_start_ms(self.status.borrow().finalized_slot);
+        Duration::from_millis(get_time_ms().saturating_sub(slot_start_ms))
+    }
+
+    /// See [`ChainMonitor::get_stall_duration`].
+    pub(crate) fn get_stall_duration(&self) -> Duration {
+        let finalized_age = self.get_finalized_age();
+        self.chain_monitor.lock().get_stall_duration(finalized_age)
     }
 
     pub(crate) fn is_stalled(&self) -> bool {

@@ -86,6 +86,7 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
         proven_state: Default::default(),
         events,
         trace: TraceFile::open(testing.trace_file.as_deref())?,
+        chain_monitor: Default::default(),
         vote_delay_ms: Default::default(),
         stop_token,
         failure: Mutex::default(),

@@ -150,6 +150,9 @@ impl StorageWorker {
         metrics::counter!("tilbury_finalized_receipts_total").increment(executed.receipts.len() as u64);
         let header = &executed.header;
         let attestations = &stored.block.attestations;
+        let seat = context.status.borrow().vote_key.and_then(|key| executed.validator_set.find_seat(&key));
+        let term = context.genesis.parameters.get_term(header.height);
+        context.chain_monitor.lock().record_final_block(term, seat, attestations);
         context.trace.record_event(TraceEvent::Finalized {
             block: executed.id,
             slot: header.slot,

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use metrics::{counter, gauge};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use tilbury_consensus::{SigningStatus, Status};
-use tilbury_types::NetworkKey;
+use tilbury_types::{NetworkKey, SeatIndex};
 
 use crate::context::Context;
 
@@ -19,6 +19,7 @@ pub(crate) static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     if metrics::set_global_recorder(recorder).is_err() {
         tracing::warn!("another metrics recorder is installed, so the metrics endpoint is empty");
     }
+    crate::metric_descriptions::describe_metrics();
     handle
 });
 
@@ -44,7 +45,6 @@ pub(crate) fn record_consensus_status(status: &Status) {
     for (name, value) in [
         ("tilbury_votes_total", counters.vote_count),
         ("tilbury_fast_votes_total", counters.fast_vote_count),
-        ("tilbury_missed_votes_total", counters.missed_vote_count),
         ("tilbury_proposals_total", counters.proposal_count),
         ("tilbury_backup_proposals_total", counters.backup_proposal_count),
         ("tilbury_recovery_proposals_total", counters.recovery_proposal_count),
@@ -59,11 +59,17 @@ pub(crate) fn record_consensus_status(status: &Status) {
 pub(crate) fn render_metrics(context: &Context) -> String {
     let status = context.status.borrow().clone();
     let staking = context.get_finalized_state().map(|state| state.get_staking_view());
-    let candidate = staking.iter().flat_map(|view| &view.candidates).find(|it| Some(it.vote_key) == status.vote_key);
+    // After `rotate-key`, the candidate lists its new key, and its seat keeps the old one until an election.
+    let candidate = staking.as_ref().and_then(|view| {
+        let seat = view.validator_set.iter().position(|seat| Some(seat.vote_key) == status.vote_key);
+        let holds_seat = |index: SeatIndex| Some(usize::from(index.0)) == seat;
+        view.candidates.iter().find(|it| Some(it.vote_key) == status.vote_key || it.seat.is_some_and(holds_seat))
+    });
+    let seat_stakes = staking.iter().flat_map(|view| view.validator_set.iter()).map(|seat| seat.stake.0);
     let network = context.network.get_metrics();
     for (name, value) in [
         ("tilbury_finalized_height", status.finalized.height.0),
-        ("tilbury_finalized_age_milliseconds", crate::admin::get_finalized_age_ms(context)),
+        ("tilbury_largest_seat_stake", seat_stakes.max().unwrap_or(0)),
         ("tilbury_caught_up", status.is_caught_up.into()),
         ("tilbury_fenced", status.is_fenced.into()),
         ("tilbury_candidate_ready", candidate.is_some_and(|candidate| candidate.is_ready).into()),
@@ -74,6 +80,14 @@ pub(crate) fn render_metrics(context: &Context) -> String {
     ] {
         gauge!(name).set(value as f64);
     }
+    gauge!("tilbury_finalized_age_seconds").set(context.get_finalized_age());
+    gauge!("tilbury_finality_stall_seconds").set(context.get_stall_duration());
+    let (expected_vote_count, missed_vote_count) = {
+        let monitor = context.chain_monitor.lock();
+        (monitor.expected_vote_count, monitor.missed_vote_count)
+    };
+    counter!("tilbury_expected_votes_total").absolute(expected_vote_count);
+    counter!("tilbury_missed_votes_total").absolute(missed_vote_count);
     counter!("tilbury_missed_slots_total").absolute(status.finalized_slot.0 - status.finalized.height.0);
     for (channel, traffic) in [("consensus", network.consensus), ("bulk", network.bulk), ("requests", network.requests)]
     {

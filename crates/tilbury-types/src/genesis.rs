@@ -49,6 +49,7 @@ pub struct GenesisValidator {
     /// The candidate's ID and cold account.
     pub owner: Address,
     /// Its bonded stake.
+    #[serde(deserialize_with = "crate::json_integer::deserialize_integer")]
     pub stake: Stake,
     /// Its node. The proof of possession is bound to the ceremony ID.
     pub registration: Registration,

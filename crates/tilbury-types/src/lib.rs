@@ -22,6 +22,7 @@ mod finalized_tip;
 pub mod fixtures;
 mod genesis;
 mod hash;
+mod json_integer;
 mod lag_rule;
 pub mod merkle;
 pub mod mutation;

@@ -29,10 +29,13 @@ pub struct ChainParameters {
     /// Maximum number of new vote keys per election.
     pub max_swap_count: u16,
     /// Time for which stake stays slashable after its last term.
+    #[serde(deserialize_with = "crate::json_integer::deserialize_integer")]
     pub unbonding_period_ms: u64,
     /// Maximum age of a light client's trusted state.
+    #[serde(deserialize_with = "crate::json_integer::deserialize_integer")]
     pub trusting_period_ms: u64,
     /// Minimum bonded stake of an electable candidate.
+    #[serde(deserialize_with = "crate::json_integer::deserialize_integer")]
     pub minimum_stake: Stake,
     /// Maximum number of transactions in all batches of a block.
     pub max_block_transaction_count: u32,

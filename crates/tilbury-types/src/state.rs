@@ -23,8 +23,10 @@ pub struct AssetRecord {
     /// Number of decimal places of one base unit.
     pub decimals: u8,
     /// The sum of all balances, stakes and undistributed fees.
+    #[serde(deserialize_with = "crate::json_integer::deserialize_integer")]
     pub supply: Amount,
     /// The flat fee of a transaction in this asset.
+    #[serde(deserialize_with = "crate::json_integer::deserialize_integer")]
     pub fee: Amount,
     /// The account of the issuer.
     pub issuer: Address,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::IntoResponse;
+use serde_json::Value;
 use tilbury_api::{
     AccountView, AmountView, BlockContents, BlockView, CandidateView, ErrorCode, LaneView, SeatView, Status,
     ValidatorsView, format_amount, paths,
@@ -16,6 +17,9 @@ use super::response::{Binary, BinaryBody, CACHEABLE};
 use super::state::{GatewayState, SharedState};
 use crate::failure::{Failure, Result};
 use crate::prover::read_header;
+
+/// RFC 7493, section 2.2.
+const MAX_EXACT_JSON_INTEGER: u64 = (1 << 53) - 1;
 
 /// Returns the gateway's state. It answers while the gateway is syncing, too.
 #[utoipa::path(get, path = paths::STATUS, tag = "chain", responses((status = 200, description = "The state", body = Status)))]
@@ -55,8 +59,20 @@ pub(super) async fn check_readiness(State(state): SharedState) -> Result<&'stati
 
 /// Returns the genesis document. Compare its hash with a chain ID from a source that you trust.
 #[utoipa::path(get, path = paths::GENESIS, tag = "chain", responses((status = 200, description = "The genesis document", body = Object)))]
-pub(super) async fn get_genesis(State(state): SharedState) -> Json<Genesis> {
-    Json(Genesis::clone(&state.genesis))
+pub(super) async fn get_genesis(State(state): SharedState) -> Json<Value> {
+    let mut document = serde_json::to_value(&*state.genesis).expect("a genesis document has only string keys");
+    quote_large_integers(&mut document);
+    Json(document)
+}
+
+/// Replaces each integer that JavaScript would round with its digits as a string.
+fn quote_large_integers(value: &mut Value) {
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(quote_large_integers),
+        Value::Object(fields) => fields.values_mut().for_each(quote_large_integers),
+        Value::Number(number) if number.as_u64() > Some(MAX_EXACT_JSON_INTEGER) => *value = number.to_string().into(),
+        _ => {}
+    }
 }
 
 /// Returns the current and the elected validator set, and the candidates.

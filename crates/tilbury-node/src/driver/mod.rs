@@ -162,7 +162,7 @@ impl Driver {
         let Some(round_trip) = self.context.network.get_round_trip(proposer) else { return };
         let send_time_ms = get_time_ms().saturating_sub(round_trip.as_millis() as u64 / 2);
         let offset_ms = send_time_ms.wrapping_sub(self.context.genesis.parameters.get_slot_start_ms(slot)) as i64;
-        metrics::gauge!("tilbury_clock_offset_milliseconds").set(self.clock_offset.add_sample(offset_ms) as f64);
+        metrics::gauge!("tilbury_clock_offset_seconds").set(self.clock_offset.add_sample(offset_ms) as f64 / 1000.0);
     }
 
     fn answer_signature_query(&self, (vote_key, responder): SignatureQuery) {

@@ -25,7 +25,6 @@ use self::protocol::{MAX_REQUESTED_BLOCK_COUNT, SyncError};
 pub(crate) use self::protocol::{SignatureReport, request_handoff, request_signatures};
 pub(crate) use self::server::{SignatureQuery, serve_requests};
 pub(crate) use self::snapshot::DownloadedSnapshot;
-use crate::admin::get_finalized_age_ms;
 use crate::chain_store::Archives;
 use crate::context::Context;
 use crate::{ChainStores, NodeError};
@@ -219,7 +218,8 @@ pub(crate) fn bootstrap_from_snapshot(
 /// Returns the light client that verifies a peer's data from the root of `term`, and reports an expired state.
 fn create_verifier(context: &Context, term: Term) -> Result<LightClient, NodeError> {
     static WARNING: Once = Once::new();
-    let (age_ms, trusting_period_ms) = (get_finalized_age_ms(context), context.genesis.parameters.trusting_period_ms);
+    let (age_ms, trusting_period_ms) =
+        (context.get_finalized_age().as_millis() as u64, context.genesis.parameters.trusting_period_ms);
     if age_ms > trusting_period_ms {
         metrics::gauge!(EXPIRED_STATE_METRIC).set(1);
         WARNING.call_once(|| {

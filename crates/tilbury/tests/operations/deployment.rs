@@ -46,6 +46,11 @@ fn alerts_and_documentation_name_the_metrics_that_nodes_serve() {
     send_request(&format!("{}/v1/proofs/handoff/1000000", network.gateway.get_gateway_url()), None).unwrap();
     network.validators[0].wait_for_blocks(8);
     let pages = [&network.validators[0], &network.gateway].map(|node| node.fetch_admin_page("/metrics").unwrap().1);
+    for page in &pages {
+        let list_names =
+            |prefix| BTreeSet::from_iter(page.lines().filter_map(|it| it.strip_prefix(prefix)?.split(' ').next()));
+        assert_eq!(&list_names("# TYPE ") - &list_names("# HELP "), BTreeSet::new(), "metrics without a help text");
+    }
     let declared_names = pages.iter().flat_map(|page| page.lines()).filter_map(|line| line.strip_prefix("# TYPE "));
     let mut served: BTreeSet<_> = declared_names.flat_map(list_metric_names).collect();
     assert_eq!(&list_metric_names(ALERTS) - &served, BTreeSet::new());
@@ -56,4 +61,18 @@ fn alerts_and_documentation_name_the_metrics_that_nodes_serve() {
         names.retain(|name| !name.starts_with("tilbury_gateway_"));
     }
     assert_eq!(&documented ^ &served, BTreeSet::new());
+}
+
+#[test]
+fn votes_that_arrive_too_late_for_the_chain_count_as_missed() {
+    let workspace = Workspace::create();
+    let mut network = Network::assemble_traced(&workspace, "", "");
+    network.validators[0].set_config("testing.conditions.vote_delay_ms = 900");
+    network.start_nodes();
+    network.validators[0].wait_for_blocks(20);
+    let [missed_count, expected_count] =
+        ["missed", "expected"].map(|kind| network.validators[0].fetch_metric(&format!("tilbury_{kind}_votes_total")));
+    assert!(missed_count >= 10.0 && missed_count <= expected_count, "{missed_count} of {expected_count}");
+    assert!(network.validators[1].fetch_metric("tilbury_missed_votes_total") < missed_count / 2.0);
+    assert_eq!(network.gateway.fetch_metric("tilbury_expected_votes_total"), 0.0);
 }

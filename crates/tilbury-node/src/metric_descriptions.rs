@@ -1,0 +1,60 @@
+//! The help text of every metric of a node. `docs/operations.md` lists the same names.
+
+const HISTOGRAMS: &[(&str, &str)] = &[
+    ("fsync_seconds", "Duration of one group of durable writes."),
+    ("execution_seconds", "Duration of one block's execution."),
+];
+
+const COUNTERS: &[(&str, &str)] = &[
+    ("missed_slots_total", "Slots without a final block, since genesis."),
+    ("votes_total", "Votes sent."),
+    ("fast_votes_total", "Votes that needed no locking round."),
+    ("expected_votes_total", "Attestations that final blocks record from terms in which this node has a seat."),
+    ("missed_votes_total", "Expected votes that the recorded attestation lacks. They earn no fees."),
+    ("proposals_total", "Blocks proposed."),
+    ("backup_proposals_total", "Blocks proposed in place of another seat."),
+    ("recovery_proposals_total", "Blocks proposed after split votes."),
+    ("evidence_total", "Conflicting signatures that this node detected."),
+    ("finalized_receipts_total", "Final transactions."),
+    ("mempool_evicted_transactions_total", "Transactions that a full pool dropped."),
+    ("mempool_repeated_transactions_total", "Accepted transactions that this gateway sent again."),
+    ("requested_batches_total", "Batches that a block named before they arrived."),
+    ("network_sent_bytes_total", "Bytes sent to peers."),
+    ("network_received_bytes_total", "Bytes received from peers."),
+    ("network_dropped_frames_total", "Messages dropped at a full send queue."),
+    ("invalid_messages_total", "Malformed messages from peers."),
+    ("invalid_consensus_messages_total", "Messages that consensus rejected."),
+];
+
+const GAUGES: &[(&str, &str)] = &[
+    ("head_height", "Height of the head."),
+    ("justified_height", "Height of the highest justified block."),
+    ("finalized_height", "Height of the highest final block."),
+    ("finality_lag_blocks", "Head height minus finalized height."),
+    ("finality_stall_seconds", "Time since a block last became final on this node."),
+    ("finalized_age_seconds", "Time since the finalized block's slot began, by the local clock."),
+    ("term", "The term that votes on new blocks."),
+    ("seated", "1 if this node has a seat in the current term."),
+    ("caught_up", "1 if this node holds the highest finality proof that its peers could show."),
+    ("fenced", "1 if this validator refuses to sign."),
+    ("synced_from_expired_state", "1 if this process has synced from a state older than the trusting period."),
+    ("duplicate_vote_key", "1 if another process uses this vote key."),
+    ("candidate_ready", "1 if this validator's checkpoint signature of the current term is on chain."),
+    ("candidate_jailed", "1 if this validator was slashed."),
+    ("reachable_stake", "Stake of the active seats that this node hears, in base units."),
+    ("total_stake", "Stake of all seats, in base units."),
+    ("largest_seat_stake", "Stake of the largest seat, in base units."),
+    ("clock_offset_seconds", "The local clock minus the other validators' clocks."),
+    ("mempool_backlog_transactions", "Transactions that wait for a block."),
+    ("block_log_bytes", "Size of the block log."),
+    ("peers", "Connected peers."),
+    ("network_send_queue_bytes", "Bytes that wait to be sent."),
+    ("network_receive_queue_bytes", "Received bytes that wait to be processed."),
+];
+
+/// Registers the texts with the installed recorder.
+pub(crate) fn describe_metrics() {
+    HISTOGRAMS.iter().for_each(|(name, help)| metrics::describe_histogram!(format!("tilbury_{name}"), *help));
+    COUNTERS.iter().for_each(|(name, help)| metrics::describe_counter!(format!("tilbury_{name}"), *help));
+    GAUGES.iter().for_each(|(name, help)| metrics::describe_gauge!(format!("tilbury_{name}"), *help));
+}
