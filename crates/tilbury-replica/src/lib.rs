@@ -8,6 +8,7 @@
 
 #![forbid(unsafe_code)]
 
+mod consensus;
 mod engine;
 mod finalization;
 mod finalizer;

@@ -1,0 +1,122 @@
+//! The reference chain: every block that a certificate could prove final, whether or not a node holds it.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tilbury_ledger::{Ledger, StakingView};
+use tilbury_types::{Amount, BlockId, ChainId, FinalityProof, Genesis, Height, Statement, Term};
+
+use super::block_store::BlockStore;
+use super::violation::{CheckResult, Violation};
+use crate::Report;
+use crate::keys::{IndexedSet, sign_statement};
+
+pub(crate) struct FinalChain {
+    pub(crate) chain_id: ChainId,
+    /// The blocks of all forks.
+    pub(crate) store: BlockStore,
+    /// The final block of each height.
+    blocks: Vec<BlockId>,
+    ledger: Ledger,
+    supplies: Vec<Amount>,
+}
+
+impl FinalChain {
+    /// `ledger` is at the genesis block.
+    pub(crate) fn new(genesis: &Genesis, ledger: Ledger) -> Self {
+        Self {
+            chain_id: genesis.compute_chain_id(),
+            store: BlockStore::new(genesis),
+            blocks: vec![genesis.build_header().compute_id()],
+            ledger,
+            supplies: genesis.assets.iter().map(|asset| asset.supply).collect(),
+        }
+    }
+
+    pub(crate) fn get_tip(&self) -> BlockId {
+        self.blocks[self.blocks.len() - 1]
+    }
+
+    pub(crate) fn contains(&self, block: BlockId) -> bool {
+        self.blocks.get(block.height.0 as usize) == Some(&block)
+    }
+
+    pub(crate) fn get_staking_view(&self) -> Arc<StakingView> {
+        self.ledger.get_staking_view()
+    }
+
+    /// Returns the set of `term`, or the latest elected set if that election is not final.
+    pub(crate) fn get_set(&self, term: Term) -> &Rc<IndexedSet> {
+        let height = self.store.parameters.get_election_height(term).previous().unwrap_or_default();
+        let block = self.blocks[height.min(self.get_tip().height).0 as usize];
+        &self.store.get_block(&block.hash).child_elected_set
+    }
+
+    /// Returns the sets that propose or finalize the blocks within `distance` of the final block.
+    pub(crate) fn list_nearby_sets(&self, distance: u64) -> [&Rc<IndexedSet>; 2] {
+        let height = self.get_tip().height.0;
+        [height.saturating_sub(distance), height + distance]
+            .map(|height| self.get_set(self.store.parameters.get_open_term(Height(height))))
+    }
+
+    /// Returns the highest block that a certificate of `statement` finalizes. It does not use the product's rules.
+    pub(crate) fn find_finalized_block(&self, statement: &Statement) -> Option<BlockId> {
+        match statement {
+            Statement::Vote(vote) if vote.target.height == vote.source.height.next() => {
+                let height = vote.source.height.min(self.store.parameters.get_last_height(vote.term));
+                Some(self.store.find_ancestor(&vote.source.hash, height)?.id)
+            }
+            Statement::Commit(commit) => Some(commit.block),
+            _ => None,
+        }
+    }
+
+    /// Makes `block` and its ancestors final.
+    pub(crate) fn finalize_block(&mut self, block: BlockId) -> CheckResult {
+        let chain = self.store.iterate_chain(&block.hash).map(|stored| stored.id);
+        let new_blocks: Vec<BlockId> = chain.take_while(|id| !self.contains(*id)).collect();
+        for id in new_blocks.into_iter().rev() {
+            if let Some(rival) = self.blocks.get(id.height.0 as usize) {
+                return Err(Violation::ConflictingFinality(*rival, id));
+            }
+            let stored = self.store.get_block(&id.hash);
+            self.ledger.execute_block(&stored.block, &stored.batches).expect("another ledger has executed the block");
+            self.ledger.finalize(&id.hash).expect("the block is executed");
+            if self.ledger.get_finalized_state().compute_supplies() != self.supplies {
+                return Err(Violation::SupplyChanged(id.height));
+            }
+            self.blocks.push(id);
+        }
+        Ok(())
+    }
+
+    /// Checks that the block of a `proof` from `node` is final, and that the proof shows it.
+    pub(crate) fn check_proof(&self, node: usize, proof: &FinalityProof) -> CheckResult {
+        let (block, certified) = (proof.get_proven_header().compute_id(), proof.header.compute_id());
+        let (term, statement, signature) = proof.certificate.to_statement(&self.store.parameters, certified);
+        let is_signed = self.store.find_term_set(&certified.hash, term).is_some_and(|set| {
+            let signers = set.to_mask(&signature.signers);
+            set.is_quorum(signers) && signature.aggregate == sign_statement(&self.chain_id, &statement, signers.iter())
+        });
+        let has_ancestry = proof.ancestor.as_ref().is_none_or(|ancestry| {
+            block.height < certified.height && **ancestry == self.store.prove_ancestry(&certified.hash, block.height)
+        });
+        let is_within_term = block.height <= self.store.parameters.get_last_height(term);
+        match self.contains(block) && is_signed && has_ancestry && is_within_term {
+            true => Ok(()),
+            false => Err(Violation::UnprovenFinality { node, block }),
+        }
+    }
+
+    pub(super) fn add_figures(&self, report: &mut Report) {
+        let tip = self.get_tip();
+        let count_swaps = |term| {
+            let [old, new] = [term - 1, term].map(|term| &self.get_set(Term(term)).validators);
+            new.iter().filter(|validator| !old.contains(validator)).count() as u64
+        };
+        (report.slot_count, report.block_count) = (self.store.get_header(&tip.hash).slot.0, tip.height.0);
+        report.handoff_count = self.store.parameters.get_open_term(tip.height).0;
+        report.swap_count = (1..=report.handoff_count).map(count_swaps).sum();
+        report.jailed_count = self.get_staking_view().candidates.iter().filter(|it| it.is_jailed).count() as u64;
+    }
+}

@@ -1,0 +1,132 @@
+//! The ways in which a run can fail.
+
+use tilbury_types::{BlockId, Height, Statement};
+
+use crate::format::{format_block, format_statement};
+
+pub(crate) type CheckResult<T = ()> = Result<T, Violation>;
+
+/// A broken promise or invariant.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    /// P1: the signatures that were sent, together with those of all Byzantine keys, finalize two forks.
+    #[error("P1: certificates exist for the conflicting blocks {} and {}", format_block(*.0), format_block(*.1))]
+    ConflictingFinality(BlockId, BlockId),
+    /// The locks that were sent, together with those of all Byzantine keys, decide two forks.
+    #[error("decisions exist for the conflicting blocks {} and {}", format_block(*.0), format_block(*.1))]
+    ConflictingDecisions(BlockId, BlockId),
+    /// P1: a node reported a block final without a valid certificate.
+    #[error("P1: n{node} reported {} final without a valid proof", format_block(*block))]
+    UnprovenFinality {
+        /// The node.
+        node: usize,
+        /// The block.
+        block: BlockId,
+    },
+    /// P1: a node's finalized block is lower than before, or is not final.
+    #[error("P1: the finalized block of n{node} changed from height {previous_height} to {}", format_block(*block))]
+    FinalityRegression {
+        /// The node.
+        node: usize,
+        /// The earlier finalized height.
+        previous_height: Height,
+        /// The new finalized block.
+        block: BlockId,
+    },
+    /// An honest key signed a pair of statements that the signer must refuse.
+    #[error("honest validator {validator} signed both {} and {}", format_statement(&statements[0]), format_statement(&statements[1]))]
+    ConflictingStatements {
+        /// The validator.
+        validator: usize,
+        /// The pair.
+        statements: Box<[Statement; 2]>,
+    },
+    /// P2: a statement left a node before everything that it depends on was on disk.
+    #[error("P2: n{node} sent {} before {missing_data} was on disk", format_statement(statement))]
+    SentBeforeSync {
+        /// The node.
+        node: usize,
+        /// The statement.
+        statement: Box<Statement>,
+        /// What a power loss would lose.
+        missing_data: &'static str,
+    },
+    /// P2: a node reported a block final that a power loss would lose.
+    #[error("P2: n{node} reported {} final before it was on disk", format_block(*block))]
+    ReportedBeforeSync {
+        /// The node.
+        node: usize,
+        /// The block.
+        block: BlockId,
+    },
+    /// The balances and stakes after a final block do not sum to the supply.
+    #[error("the supply changed at height {0}")]
+    SupplyChanged(Height),
+    /// The chain jailed an honest validator.
+    #[error("honest validator {0} is jailed")]
+    HonestValidatorJailed(usize),
+    /// An honest validator proposed a batch whose transactions its branch had all executed.
+    #[error("honest n{node} built {} with a batch that its branch had executed", format_block(*block))]
+    ExecutedBatchProposed {
+        /// The proposer.
+        node: usize,
+        /// Its block.
+        block: BlockId,
+    },
+    /// An honest node judged a block invalid that an honest validator had built.
+    #[error("honest n{node} rejected the honest block {hash:.4}: {reason}")]
+    HonestBlockRejected {
+        /// The node.
+        node: usize,
+        /// The block's hash.
+        hash: tilbury_types::Hash,
+        /// The node's reason.
+        reason: String,
+    },
+    /// A transfer that a running gateway accepted did not become final, although the chain continued.
+    #[error("a transfer that gateway n{0} accepted is not final long after the last fault")]
+    TransferLost(usize),
+    /// P3: a light client accepted an invalid proof, refused a valid one, or changed its state on a refusal.
+    #[error("P3: a light client {0}")]
+    LightClient(String),
+    /// P4: the lag exceeded 3.
+    #[error("P4: the lag of n{node} is {lag} at finalized height {finalized_height}")]
+    LagExceeded {
+        /// The node.
+        node: usize,
+        /// The distance from its finalized block to its head.
+        lag: u64,
+        /// Its finalized height.
+        finalized_height: Height,
+    },
+    /// P4: the finalized height did not rise within the scenario's bound.
+    #[error("P4: the finalized height of n{node} has stayed at {finalized_height} for more than {bound_ms} ms")]
+    FinalityStalled {
+        /// The node.
+        node: usize,
+        /// Its finalized height.
+        finalized_height: Height,
+        /// The longest stall that the scenario allows.
+        bound_ms: u64,
+    },
+    /// A node that is connected to a quorum did not catch up and become active.
+    #[error("n{0} is connected to a quorum and has not become active")]
+    StartupStalled(usize),
+    /// An honest validator stopped signing without a cause.
+    #[error("honest n{0} has the signing status {1} without a cause")]
+    SigningStopped(usize, String),
+    /// Long after the last fault, finality has not resumed or a node has not recovered.
+    #[error("the nodes have not recovered long after the last fault; the final height is {0}")]
+    NoRecovery(Height),
+    /// A job failed, which stops a real node.
+    #[error("n{node} stopped with an error: {reason}")]
+    NodeFailed {
+        /// The node.
+        node: usize,
+        /// The error.
+        reason: String,
+    },
+    /// The code panicked. The message is on standard error.
+    #[error("the run panicked")]
+    Panic,
+}

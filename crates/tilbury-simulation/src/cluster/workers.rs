@@ -1,0 +1,137 @@
+//! The threads of a process that run its jobs. They use the node's code, and add the time that it would take.
+
+use std::sync::Arc;
+
+use tilbury_ledger::Ledger;
+use tilbury_replica::{
+    Job, JobResult, LedgerJob, LedgerResult, ReplicaInput, StorageJob, run_ledger_job, run_storage_jobs,
+};
+use tilbury_types::Batch;
+
+use super::cost::{EXECUTION_US, INPUT_US, PAIRING_US, TRANSACTION_SIGNATURE_US};
+use super::disk::Disk;
+use super::environment::Environment;
+use super::event::{Observation, ProcessEvent, ProcessId};
+
+pub(super) struct Workers {
+    id: ProcessId,
+    pub(super) ledger: Ledger,
+    /// The time at which the ledger thread has finished its queued jobs.
+    ledger_idle_us: u64,
+    queued_storage_jobs: Vec<StorageJob>,
+    /// The group whose fsync is in progress.
+    running_storage_jobs: Vec<StorageJob>,
+}
+
+fn count_transactions(batches: &[Arc<Batch>]) -> u64 {
+    batches.iter().map(|batch| batch.get_entries().len() as u64).sum()
+}
+
+impl Workers {
+    pub(super) fn new(id: ProcessId, ledger: Ledger) -> Self {
+        Self { id, ledger, ledger_idle_us: 0, queued_storage_jobs: Vec::new(), running_storage_jobs: Vec::new() }
+    }
+
+    /// Starts `job`, which the replica emitted at `start_us`, and schedules its result.
+    pub(super) fn start_job(&mut self, job: Job, start_us: u64, disk: &mut Disk, environment: &mut Environment<'_>) {
+        let cpu_factor = environment.faults.get_cpu_factor(self.id.node);
+        let (result, end_us) = match job {
+            Job::Storage(job) => {
+                if self.queued_storage_jobs.is_empty() && self.running_storage_jobs.is_empty() {
+                    environment.schedule_event(start_us, self.id, ProcessEvent::StorageStart);
+                }
+                return self.queued_storage_jobs.push(job);
+            }
+            Job::Ledger(job) => {
+                let duration_us = cpu_factor * self.draw_ledger_us(&job, environment);
+                self.ledger_idle_us = self.ledger_idle_us.max(start_us) + duration_us;
+                let result = self.run_ledger_job(job, environment);
+                (result.map(|result| JobResult::Ledger { result, duration_us }), self.ledger_idle_us)
+            }
+            Job::Verify(job) => {
+                let duration_us = TRANSACTION_SIGNATURE_US * job.count_signatures() as u64
+                    + PAIRING_US * job.count_operations() as u64;
+                (Ok(JobResult::Verify(job.run(&environment.verifier))), start_us + cpu_factor * duration_us)
+            }
+            Job::Sync(id, job) => {
+                let result = job.run(&environment.genesis.parameters, disk.get_store(), &environment.verifier);
+                let result = result.map(|result| JobResult::Sync(id, result)).map_err(|error| error.to_string());
+                (result, start_us + cpu_factor * PAIRING_US)
+            }
+            Job::Snapshot(snapshot) => {
+                let oldest_height = disk.write_snapshot(&snapshot);
+                (Ok(JobResult::Snapshot { oldest_height }), start_us + environment.draw_sync_us(self.id.node))
+            }
+        };
+        match result {
+            Ok(result) => {
+                environment.schedule_event(end_us, self.id, ProcessEvent::Input(Box::new(ReplicaInput::Done(result))));
+            }
+            Err(reason) => environment.observations.push((self.id.node, Observation::Failed(reason))),
+        }
+    }
+
+    fn draw_ledger_us(&self, job: &LedgerJob, environment: &mut Environment<'_>) -> u64 {
+        let mut draw_block_us = |batches| environment.draw_execution_us() + EXECUTION_US * count_transactions(batches);
+        match job {
+            LedgerJob::Execute(hash, ..) if self.ledger.get_executed_block(hash).is_some() => INPUT_US,
+            LedgerJob::Execute(_, _, batches) | LedgerJob::Build(_, batches, _) => draw_block_us(batches),
+            LedgerJob::Import(blocks, _) => blocks.iter().map(|stored| draw_block_us(&stored.batches)).sum(),
+            LedgerJob::Replace { stored, .. } => draw_block_us(&stored.batches),
+            _ => INPUT_US,
+        }
+    }
+
+    fn run_ledger_job(&mut self, job: LedgerJob, environment: &mut Environment<'_>) -> Result<LedgerResult, String> {
+        let content = match &job {
+            LedgerJob::Execute(_, block, batches) => Some((block.clone(), batches.clone())),
+            _ => None,
+        };
+        let result = run_ledger_job(&mut self.ledger, job).map_err(|error| error.to_string())?;
+        let (block, batches, executed, is_built) = match (&result, content) {
+            (LedgerResult::Executed(executed), Some((block, batches))) => (block, batches, executed.clone(), false),
+            (LedgerResult::Built(block, batches, executed), _) => {
+                (block.clone(), batches.clone(), executed.clone(), true)
+            }
+            (LedgerResult::Imported { is_snapshot: true, .. }, _) => {
+                environment.observations.push((self.id.node, Observation::SnapshotImported));
+                return Ok(result);
+            }
+            _ => return Ok(result),
+        };
+        environment.observations.push((self.id.node, Observation::Executed { block, batches, executed, is_built }));
+        Ok(result)
+    }
+
+    /// Takes the queued storage jobs as one group, and schedules the end of their fsyncs.
+    pub(super) fn start_storage_group(&mut self, environment: &mut Environment<'_>) {
+        self.running_storage_jobs = std::mem::take(&mut self.queued_storage_jobs);
+        let jobs = &self.running_storage_jobs;
+        let writes_log = |job: &StorageJob| match job {
+            StorageJob::Persist { blocks, state, .. } => !blocks.is_empty() || state.is_some(),
+            _ => true,
+        };
+        let writes_signer = |job: &StorageJob| matches!(job, StorageJob::Persist { signer_state: Some(_), .. });
+        let sync_count = usize::from(jobs.iter().any(writes_log)) + usize::from(jobs.iter().any(writes_signer));
+        let duration_us: u64 = (0..sync_count).map(|_| environment.draw_sync_us(self.id.node)).sum();
+        environment.schedule_event(environment.queue.get_now_us() + duration_us, self.id, ProcessEvent::StorageEnd);
+    }
+
+    /// Writes the running group to `disk`, and starts the next.
+    pub(super) fn end_storage_group(
+        &mut self,
+        disk: &mut Disk,
+        environment: &mut Environment<'_>,
+    ) -> Result<JobResult, String> {
+        let result = run_storage_jobs(disk, std::mem::take(&mut self.running_storage_jobs));
+        if !self.queued_storage_jobs.is_empty() {
+            self.start_storage_group(environment);
+        }
+        result.map(JobResult::Storage).map_err(|error| error.to_string())
+    }
+
+    /// Returns the jobs whose writes a power loss interrupts.
+    pub(super) fn into_running_storage_jobs(self) -> Vec<StorageJob> {
+        self.running_storage_jobs
+    }
+}

@@ -1,0 +1,102 @@
+//! The description of a run: the chain, the machines, the network, the faults and the Byzantine validators.
+
+mod fault;
+mod generator;
+mod named;
+mod timing;
+
+pub use fault::*;
+pub use named::{NAMED_SCENARIOS, NamedScenario};
+use tilbury_types::{ChainParameters, Stake};
+pub use timing::Timing;
+
+/// Unix time of slot 0 in every scenario.
+pub const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
+/// The stake of a seat in a set with equal stakes, and the lowest stake of a seat in any other.
+pub const BASE_STAKE: Stake = Stake(1000);
+
+/// Everything that determines a run.
+///
+/// Nodes are numbered: first the validators, then the gateways, then the second process of each twin.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Seeds every random choice during the run.
+    pub seed: u64,
+    /// The genesis parameters.
+    pub parameters: ChainParameters,
+    /// The stake that each validator bonds to win a seat. The first `parameters.seat_count` start seated.
+    pub stakes: Vec<Stake>,
+    /// Number of seats that staking transactions swap at each election.
+    pub swap_count: usize,
+    /// The validators that never give up their seats by unbonding.
+    pub permanent_validators: Vec<usize>,
+    /// The Byzantine validators.
+    pub byzantine_validators: Vec<(usize, Strategy)>,
+    /// Number of nodes without a vote key. They accept the transfers and measure their latency.
+    pub gateway_count: usize,
+    /// Delays and capacities in the absence of faults.
+    pub timing: Timing,
+    /// The faults. They may overlap.
+    pub faults: Vec<Fault>,
+    /// Mean time between two submissions, whose times are a Poisson process.
+    pub submission_interval_us: u64,
+    /// Number of transfers in each submission.
+    pub submission_size: usize,
+    /// Number of blocks between two snapshots of a node. Nodes prune the blocks below their older snapshot.
+    pub snapshot_interval_blocks: u64,
+    /// Light clients receive one in this many ordinary certificates, and all others.
+    pub certificate_sample_interval: u32,
+    /// The run lasts until at least this many handoffs are final.
+    pub handoff_count: u64,
+    /// Whether the time limits of P4 apply. If not, the run requires safety, the lag bound and that finality resumes.
+    pub checks_liveness_bounds: bool,
+}
+
+/// What a Byzantine validator does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strategy {
+    /// Runs the protocol, and sends each message to a random subset of its recipients.
+    Withhold,
+    /// Runs the protocol, and delays messages by up to three slots.
+    ReleaseLate,
+    /// Runs the protocol in two processes with one key. Each talks to a changing part of the network.
+    Twins,
+}
+
+impl Scenario {
+    /// Returns a run without faults on the reference network, with equal stakes, short epochs and the most swaps.
+    pub fn new(seed: u64, seat_count: usize) -> Self {
+        let parameters = ChainParameters::new(GENESIS_TIME_MS, seat_count as u16);
+        Self {
+            seed,
+            parameters: ChainParameters { epoch_length: 12, switch_delay: 3, ..parameters },
+            stakes: vec![BASE_STAKE; seat_count + seat_count / 3],
+            swap_count: seat_count / 3,
+            permanent_validators: Vec::new(),
+            byzantine_validators: Vec::new(),
+            gateway_count: 1,
+            timing: Timing::build_reference(),
+            faults: Vec::new(),
+            submission_interval_us: 750_000,
+            submission_size: 1,
+            snapshot_interval_blocks: 1000,
+            certificate_sample_interval: 1,
+            handoff_count: 2,
+            checks_liveness_bounds: true,
+        }
+    }
+
+    /// Returns the indices of all validators and gateways.
+    pub fn list_nodes(&self) -> Vec<usize> {
+        (0..self.stakes.len() + self.gateway_count).collect()
+    }
+
+    /// Returns the validator whose vote key each node holds, or `None` for a gateway.
+    pub(crate) fn list_node_validators(&self) -> Vec<Option<usize>> {
+        let twins = self.byzantine_validators.iter().filter(|(_, strategy)| *strategy == Strategy::Twins);
+        ((0..self.stakes.len()).map(Some))
+            .chain(vec![None; self.gateway_count])
+            .chain(twins.map(|(validator, _)| Some(*validator)))
+            .collect()
+    }
+}

@@ -1,0 +1,93 @@
+//! Scenarios with 45 seats, 15 standby validators and 5 gateways on the reference network.
+
+use tilbury_types::{ChainParameters, Height, Term};
+
+use super::{Direction, DiskDamage, Fault, FaultKind, Scenario, Timing, Trigger};
+
+const SEAT_COUNT: usize = 45;
+const MAX_FAULTY_COUNT: usize = 14;
+const SLOW_COUNT: usize = 5;
+const POWER_LOSS: FaultKind = FaultKind::Crash(DiskDamage::None);
+
+/// A scenario that can be selected by name.
+#[derive(Clone, Copy, Debug)]
+pub struct NamedScenario {
+    /// The name.
+    pub name: &'static str,
+    configure_scenario: fn(&mut Scenario),
+}
+
+/// All named scenarios.
+pub const NAMED_SCENARIOS: &[NamedScenario] = &[
+    NamedScenario::new("healthy", |_| {}),
+    NamedScenario::new("votes-200", |scenario| scenario.timing.vote_delay_ms = 200),
+    NamedScenario::new("votes-400", |scenario| scenario.timing.vote_delay_ms = 400),
+    NamedScenario::new("votes-900", |scenario| {
+        scenario.timing.vote_delay_ms = 900;
+        scenario.checks_liveness_bounds = false;
+    }),
+    NamedScenario::new("dead-consecutive", |scenario| impair_seats(scenario, MAX_FAULTY_COUNT, 1, POWER_LOSS)),
+    NamedScenario::new("dead-interleaved", |scenario| impair_seats(scenario, MAX_FAULTY_COUNT, 3, POWER_LOSS)),
+    NamedScenario::new("withheld-proposals", |scenario| {
+        impair_seats(scenario, MAX_FAULTY_COUNT, 1, FaultKind::WithholdProposals);
+    }),
+    NamedScenario::new("late-proposals", |scenario| {
+        impair_seats(scenario, MAX_FAULTY_COUNT, 1, FaultKind::DelayProposals(600));
+    }),
+    NamedScenario::new("slow-disks", |scenario| impair_seats(scenario, SLOW_COUNT, 1, FaultKind::DelayFsync(1000))),
+    NamedScenario::new("slow-links", |scenario| impair_seats(scenario, SLOW_COUNT, 1, FaultKind::DelayMessages(400))),
+    NamedScenario::new("slow-cpus", |scenario| impair_seats(scenario, SLOW_COUNT, 1, FaultKind::SlowCpu(20))),
+    NamedScenario::new("wrong-clocks", |scenario| impair_seats(scenario, SLOW_COUNT, 1, FaultKind::ClockOffset(-1000))),
+    NamedScenario::new("capped-downloads", |scenario| {
+        impair_seats(scenario, SLOW_COUNT, 1, FaultKind::LimitDownload(5));
+    }),
+    NamedScenario::new("packet-loss", |scenario| {
+        let (trigger, nodes) = (Trigger::Proposal(Height(1)), scenario.list_nodes());
+        scenario.faults.push(Fault { trigger, delay_ms: 0, duration_ms: None, nodes, kind: FaultKind::PacketLoss(1) });
+    }),
+    NamedScenario::new("partition-at-handoff", |scenario| {
+        let trigger = Trigger::Proposal(scenario.parameters.get_root_height(Term(1)));
+        let nodes = scenario.list_nodes().into_iter().step_by(2).collect();
+        let (delay_ms, kind) = (scenario.seed * 97 % 750, FaultKind::Partition(Direction::Both));
+        scenario.faults.push(Fault { trigger, delay_ms, duration_ms: Some(5000), nodes, kind });
+    }),
+    NamedScenario::new("power-loss-at-handoff", |scenario| {
+        let trigger = Trigger::Votes { term: Term(1), count: 1 + scenario.seed as usize % SEAT_COUNT };
+        let (nodes, kind) = (scenario.list_nodes(), POWER_LOSS);
+        scenario.faults.push(Fault { trigger, delay_ms: 0, duration_ms: Some(2000), nodes, kind });
+    }),
+];
+
+impl NamedScenario {
+    const fn new(name: &'static str, configure_scenario: fn(&mut Scenario)) -> Self {
+        Self { name, configure_scenario }
+    }
+
+    /// Returns the scenario with `name`.
+    pub fn find(name: &str) -> Option<Self> {
+        NAMED_SCENARIOS.iter().copied().find(|scenario| scenario.name == name)
+    }
+
+    /// Builds the scenario. `seed` selects the clock offsets, the jitter, the traffic and the adversary's choices.
+    pub fn build(self, seed: u64) -> Scenario {
+        let base = Scenario::new(seed, SEAT_COUNT);
+        let mut scenario = Scenario {
+            parameters: ChainParameters { epoch_length: 45, switch_delay: 5, ..base.parameters },
+            gateway_count: 5,
+            timing: Timing { execution_ms: 10..=30, ..base.timing },
+            submission_interval_us: 100_000,
+            certificate_sample_interval: 16,
+            ..base
+        };
+        (self.configure_scenario)(&mut scenario);
+        scenario
+    }
+}
+
+/// Gives `count` seats a permanent fault, just before the first of them proposes.
+fn impair_seats(scenario: &mut Scenario, count: usize, stride: usize, kind: FaultKind) {
+    let nodes: Vec<usize> = (5..SEAT_COUNT).step_by(stride).take(count).collect();
+    scenario.permanent_validators = nodes.clone();
+    let trigger = Trigger::Proposal(Height(4));
+    scenario.faults.push(Fault { trigger, delay_ms: scenario.seed * 97 % 750, duration_ms: None, nodes, kind });
+}
