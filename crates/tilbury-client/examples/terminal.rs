@@ -5,7 +5,7 @@
 use std::path::Path;
 
 use tilbury_client::{Consumer, ConsumerDatabase, ConsumerSetup, GatewayPool, Invoice, Outcome, Terminal, find_asset};
-use tilbury_light::LightClient;
+use tilbury_light::{LightClient, Settings};
 use tilbury_types::{Amount, Genesis, Lane, ShortBytes};
 
 #[tokio::main]
@@ -14,10 +14,13 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let [genesis_path, database_path, address, gateway_urls @ ..] = arguments.as_slice() else {
         return Err("usage: terminal GENESIS_FILE DATABASE_FILE ADDRESS GATEWAY_URL...".into());
     };
-    // The genesis document is the only trusted input, and only the first run uses its validator set.
+    // The genesis document is the only trusted input, and only the first run uses its validator set. On a chain
+    // that is older than the trusting period, that run starts from the authority's checkpoint file instead.
     let genesis: Genesis = serde_json::from_slice(&std::fs::read(genesis_path)?)?;
-    let light_client = LightClient::from_genesis(&genesis)?;
-    let setup = ConsumerSetup { light_client, address: address.parse()?, lane: Lane(0), first_sequence: 1 };
+    let settings = Settings { operator_key: Some(genesis.authority), ..Settings::default() };
+    let light_client = LightClient::from_genesis(&genesis)?.with_settings(settings);
+    // Without `first_sequence`, a new database refuses payments that are older than itself.
+    let setup = ConsumerSetup { light_client, address: address.parse()?, lane: Lane(0), first_sequence: None };
     let database = ConsumerDatabase::open_or_create::<Terminal>(Path::new(database_path), &setup)?;
 
     let asset = find_asset(&genesis.assets, "USD").ok_or("the chain has no asset USD")?;

@@ -6,7 +6,8 @@ use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_types::{Amount, AssetId, Reference, Transfer};
 
 use crate::consumer::open_shared_database;
-use crate::{Outcome, Payment, PaymentHandler, StorageError, storage};
+use crate::database::read_amount;
+use crate::{Outcome, Payment, PaymentHandler, StorageError};
 
 /// The balance of one account of the partner ledger in one asset.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,7 +35,7 @@ impl Bridge {
         let mut statement = database.prepare("SELECT address, asset, amount FROM partner_balances ORDER BY 1, 2")?;
         let balances = statement.query_map([], |row| {
             let (partner_address, asset) = (row.get(0)?, AssetId(row.get(1)?));
-            Ok(PartnerBalance { partner_address, asset, amount: storage::read_amount(row, 2)? })
+            Ok(PartnerBalance { partner_address, asset, amount: read_amount(row, 2)? })
         })?;
         Ok(balances.collect::<Result<_, _>>()?)
     }
@@ -57,7 +58,7 @@ impl PaymentHandler for Bridge {
         };
         let balance = (database
             .prepare_cached("SELECT amount FROM partner_balances WHERE address = ? AND asset = ?")?)
-        .query_row(params![address, asset.0], |row| storage::read_amount(row, 0))
+        .query_row(params![address, asset.0], |row| read_amount(row, 0))
         .optional()?;
         let Some(balance) = balance.unwrap_or_default().checked_add(*amount) else {
             return Ok(Outcome::Parked("partner_balance_overflow".into()));

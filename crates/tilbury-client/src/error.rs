@@ -1,15 +1,35 @@
 //! Errors of gateways, of local storage, and of the client as a whole.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tilbury_api::ApiError;
-use tilbury_light::{Recovery, StateError, VerifyError};
-use tilbury_types::{ChainId, DecodeError, Height, TransactionId};
+use tilbury_api::{ApiError, ErrorCode};
+use tilbury_light::{CheckpointFileError, Recovery, StateError, VerifyError};
+use tilbury_types::{Address, BlockId, ChainId, DecodeError, Height, TransactionId};
 use tokio_tungstenite::tungstenite;
 
 /// Maximum number of characters of a gateway's message that an error repeats.
 const MAX_QUOTED_MESSAGE_LENGTH: usize = 300;
+
+/// A list of gateways is unusable.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GatewayConfigError {
+    /// The list is empty.
+    #[error("at least one gateway URL is required")]
+    NoGateways,
+    /// A URL is malformed, or has another scheme or a query. The error omits it, because it can hold a password.
+    #[error(
+        "gateway URL number {position} must have the form http[s]://[USER:PASSWORD@]HOST[:PORT][/PATH], with special \
+         characters percent-encoded"
+    )]
+    InvalidUrl {
+        /// The URL's position in the list, from 1.
+        position: usize,
+    },
+    /// The root certificates for `https` are unreadable.
+    #[error("cannot load the root certificates of the system or of SSL_CERT_FILE: {0}")]
+    RootCertificates(String),
+}
 
 /// One gateway failed. Another gateway, or a later attempt, can succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +43,12 @@ pub enum GatewayError {
     /// The gateway refused the request.
     #[error("request refused: {}", describe_refusal(.0))]
     Refused(ApiError),
+    /// A proxy, or a server that is not a gateway, answered with this HTTP status.
+    #[error("HTTP status {}", describe_status(*.0))]
+    HttpStatus(u16),
+    /// The gateway's checkpoint file cannot start or recover the client.
+    #[error("{0}")]
+    InvalidCheckpoint(CheckpointFileError),
     /// The gateway's answer is not of the expected type.
     #[error("malformed answer: {0}")]
     Malformed(String),
@@ -47,6 +73,14 @@ pub enum GatewayError {
         height: Height,
         /// The requested height.
         expected_height: Height,
+    },
+    /// The gateway has another block than the one that the caller trusts.
+    #[error("the block at height {} has hash {}, expected {}", block.height, block.hash, expected_block.hash)]
+    ForeignBlock {
+        /// The gateway's block.
+        block: BlockId,
+        /// The trusted block.
+        expected_block: BlockId,
     },
     /// The gateway repeated or skipped a receipt.
     #[error("received sequence number {sequence}, expected {expected_sequence}")]
@@ -90,9 +124,25 @@ impl GatewayError {
         Self::Transport(root_cause.to_string())
     }
 
-    pub(crate) fn from_response(status_code: u16, body: &[u8]) -> Self {
-        serde_json::from_slice(body)
-            .map_or_else(|_| Self::Malformed(format!("HTTP status {status_code}")), Self::Refused)
+    /// Returns whether the gateway lacks the requested item, and may well be available for other requests.
+    pub(crate) fn is_missing_item(&self) -> bool {
+        use ErrorCode::{NotFinal, NotFound, Pruned};
+        matches!(self, Self::Refused(ApiError { code: NotFinal | NotFound | Pruned, .. }) | Self::InvalidCheckpoint(_))
+    }
+
+    /// Returns whether the gateway claims that it no longer retains the requested item.
+    pub(crate) fn is_pruned(&self) -> bool {
+        matches!(self, Self::Refused(ApiError { code: ErrorCode::Pruned, .. }))
+    }
+}
+
+fn describe_status(code: u16) -> String {
+    reqwest::StatusCode::from_u16(code).map_or_else(|_| code.to_string(), |status| status.to_string())
+}
+
+impl From<reqwest::Error> for GatewayError {
+    fn from(error: reqwest::Error) -> Self {
+        Self::from_transport(&error.without_url())
     }
 }
 
@@ -104,12 +154,7 @@ impl From<DecodeError> for GatewayError {
 
 impl From<tungstenite::Error> for GatewayError {
     fn from(error: tungstenite::Error) -> Self {
-        match error {
-            tungstenite::Error::Http(response) => {
-                Self::from_response(response.status().as_u16(), response.body().as_deref().unwrap_or_default())
-            }
-            error => Self::from_transport(&error),
-        }
+        Self::from_transport(&error)
     }
 }
 
@@ -127,6 +172,9 @@ pub enum StorageError {
     /// SQLite failed.
     #[error("database error: {0}")]
     Database(String),
+    /// The file is not an SQLite database.
+    #[error("{} is not a database", .0.display())]
+    NotDatabase(PathBuf),
     /// Another process holds the file's lock.
     #[error("{} is in use by another process", .0.display())]
     Locked(PathBuf),
@@ -152,6 +200,75 @@ pub enum StorageError {
     /// An invoice's reference is already in use.
     #[error("invoice \"{0}\" already exists with another asset or amount")]
     InvoiceConflict(String),
+    /// An invoice's reference belongs to one that has been paid.
+    #[error("invoice \"{reference}\" is already paid, by payment #{sequence}; a new sale needs a new reference")]
+    InvoicePaid {
+        /// The reference.
+        reference: String,
+        /// The payment that released the goods.
+        sequence: u64,
+    },
+    /// A consumer cannot tell which payment is its next.
+    #[error(transparent)]
+    Position(#[from] PositionError),
+}
+
+impl StorageError {
+    /// Returns a function that adds `path` to an error of the system.
+    pub(crate) fn from_io(path: &Path) -> impl FnOnce(std::io::Error) -> Self {
+        |cause| Self::Io { path: path.into(), cause }
+    }
+}
+
+/// A consumer would repeat or skip payments if it continued.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PositionError {
+    /// The database is new or a copy, so another database can have processed the payments that precede it.
+    #[error(
+        "this database is new or a copy, and the lane has older payments that another database may have processed. If \
+         the path is right, pass --first-sequence with the first payment that no database has processed: \
+         {next_sequence} if this one has all that were"
+    )]
+    Unconfirmed {
+        /// The database's next sequence number.
+        next_sequence: u64,
+    },
+    /// An earlier database at the same path has processed more payments.
+    #[error(
+        "this database was lost or restored from an older copy: {} shows payments that it lacks, up to #{}. Restore \
+         the latest copy, or pass --first-sequence {processed_next_sequence} to continue after them",
+        marker_path.display(),
+        processed_next_sequence - 1
+    )]
+    Outdated {
+        /// The file that records the progress.
+        marker_path: PathBuf,
+        /// The next sequence number of the earlier database.
+        processed_next_sequence: u64,
+    },
+    /// `first_sequence` contradicts the database.
+    #[error("--first-sequence is {first_sequence}, but this database continues at payment #{next_sequence}")]
+    FirstSequenceConflict {
+        /// The requested first sequence number.
+        first_sequence: u64,
+        /// The database's next sequence number.
+        next_sequence: u64,
+    },
+    /// The lane has fewer payments than the consumer counts as processed.
+    #[error(
+        "the lane has {proven_count} payments, but the next one to process is #{next_sequence}, so payments would be \
+         skipped: --first-sequence is too high, or the database followed another fork (see \"Frozen bridge\" in the \
+         runbook)"
+    )]
+    CounterAhead {
+        /// The lane's proven counter.
+        proven_count: u64,
+        /// The consumer's next sequence number.
+        next_sequence: u64,
+    },
+    /// No gap starts at this sequence number.
+    #[error("no gap starts at payment #{0}")]
+    UnknownGap(u64),
 }
 
 impl From<rusqlite::Error> for StorageError {
@@ -171,6 +288,21 @@ pub enum ClientError {
     /// The trusted state is expired or frozen. Only a checkpoint file recovers it.
     #[error(transparent)]
     Unusable(VerifyError),
+    /// The trusted state is expired or frozen, and no gateway serves a checkpoint file that recovers it.
+    #[error(
+        "the trusted state is expired or frozen, and no gateway serves a current checkpoint file of the operator \
+         {operator_key}, who publishes one with `tilbury light create-checkpoint --publish`: {}",
+        describe_failures(failures)
+    )]
+    NoCheckpoint {
+        /// The key that must sign the file.
+        operator_key: Address,
+        /// Each gateway's URL and last error.
+        failures: Vec<(String, GatewayError)>,
+    },
+    /// The client accepts no checkpoint file.
+    #[error(transparent)]
+    Checkpoint(CheckpointFileError),
     /// Every gateway failed until the timeout. It holds each gateway's URL and last error.
     #[error("every gateway failed: {}", describe_failures(.0))]
     Unavailable(Vec<(String, GatewayError)>),

@@ -14,16 +14,15 @@
 
 mod action;
 mod bridge;
-mod connection;
 mod consumer;
+mod database;
 mod error;
-mod failback;
-mod failover;
 mod gateway;
 pub mod payer;
 pub mod payment_file;
 mod query;
 mod reference;
+mod state_path;
 mod storage;
 mod submitter;
 mod subscription;
@@ -35,14 +34,15 @@ pub use action::{ActionError, execute_action};
 pub use bridge::{Bridge, PartnerBalance};
 pub use consumer::{
     Consumer, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, read_consumer_role,
-    read_payment_records,
+    read_gaps, read_payment_records,
 };
-pub use error::{ClientError, GatewayError, StorageError, describe_failures};
-pub use gateway::{Gateway, GatewayConfig, GatewayConfigError, GatewayPool, limit_response_time};
-pub use query::{CatchUpStatistics, QueryClient, QueryConfig};
+pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, StorageError, describe_failures};
+pub use gateway::{Gateway, GatewayPool, limit_response_time};
+pub use query::{CatchUpStatistics, QueryClient, QueryConfig, ReceiptsResult};
 pub use reference::{ReferenceTextError, parse_reference_text};
 pub use rusqlite;
-pub use storage::{StateFile, StateStore, open_state_store, read_light_client, read_small_file, write_file_atomically};
+pub use state_path::{open_state_store, read_light_client};
+pub use storage::{StateFile, StateStore, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
 pub use subscription::{Event, EventKind, Subscription, SubscriptionConfig, to_finality_rule};
 pub use terminal::{Invoice, Terminal};

@@ -20,8 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::error::describe_refusal;
-use crate::failover::check_age;
-use crate::gateway::{Gateway, GatewayPool, limit_response_time};
+use crate::gateway::{Gateway, GatewayPool, check_age, limit_response_time};
 use crate::{GatewayError, get_unix_time_ms};
 
 /// Maximum number of transactions in one request.

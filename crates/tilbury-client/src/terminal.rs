@@ -6,7 +6,8 @@ use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_types::{Amount, AssetId, Reference, ShortBytes};
 
 use crate::consumer::open_shared_database;
-use crate::{Outcome, Payment, PaymentHandler, StorageError, storage};
+use crate::database::{begin_write, read_amount};
+use crate::{Outcome, Payment, PaymentHandler, StorageError};
 
 /// Goods that await a payment with exactly these values.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,31 +34,52 @@ impl Terminal {
     /// Returns [`StorageError`], and stores nothing, if a reference is already stored with another price.
     pub fn add_invoices(path: &Path, invoices: &[Invoice]) -> Result<(), StorageError> {
         let database = open_shared_database::<Self>(path)?;
-        let transaction = storage::begin_write(&database)?;
-        for Invoice { reference, asset, amount } in invoices {
-            match read_invoice(&transaction, reference)? {
-                Some(stored) if (stored.asset, stored.amount) == (*asset, *amount) => {}
-                Some(_) => return Err(StorageError::InvoiceConflict(reference.as_slice().escape_ascii().to_string())),
-                None => {
-                    let values = params![reference.as_slice(), asset.0, amount.to_string()];
-                    transaction.prepare_cached("INSERT INTO invoices VALUES (?, ?, ?, NULL)")?.execute(values)?;
-                }
-            }
-        }
+        let transaction = begin_write(&database)?;
+        invoices.iter().try_for_each(|invoice| insert_invoice(&transaction, invoice))?;
         Ok(transaction.commit()?)
     }
+
+    /// Stores `invoice` for a new sale, as [`Terminal::add_invoices`] does.
+    ///
+    /// # Errors
+    /// As [`Terminal::add_invoices`], and [`StorageError::InvoicePaid`] if its reference has been paid.
+    pub fn open_invoice(path: &Path, invoice: &Invoice) -> Result<(), StorageError> {
+        let database = open_shared_database::<Self>(path)?;
+        let transaction = begin_write(&database)?;
+        if let Some(sequence) = read_invoice(&transaction, &invoice.reference)?.and_then(|it| it.paid_by_sequence) {
+            return Err(StorageError::InvoicePaid { reference: describe_reference(&invoice.reference), sequence });
+        }
+        insert_invoice(&transaction, invoice)?;
+        Ok(transaction.commit()?)
+    }
+}
+
+fn describe_reference(reference: &ShortBytes) -> String {
+    String::from_utf8_lossy(reference.as_slice()).escape_debug().to_string()
+}
+
+fn insert_invoice(database: &Connection, Invoice { reference, asset, amount }: &Invoice) -> Result<(), StorageError> {
+    match read_invoice(database, reference)? {
+        Some(stored) if (stored.asset, stored.amount) == (*asset, *amount) => {}
+        Some(_) => return Err(StorageError::InvoiceConflict(describe_reference(reference))),
+        None => {
+            let values = params![reference.as_slice(), asset.0, amount.to_string()];
+            database.prepare_cached("INSERT INTO invoices VALUES (?, ?, ?, NULL)")?.execute(values)?;
+        }
+    }
+    Ok(())
 }
 
 struct StoredInvoice {
     asset: AssetId,
     amount: Amount,
-    is_paid: bool,
+    paid_by_sequence: Option<u64>,
 }
 
 fn read_invoice(database: &Connection, reference: &ShortBytes) -> rusqlite::Result<Option<StoredInvoice>> {
-    let query = "SELECT asset, amount, paid_by_sequence IS NOT NULL FROM invoices WHERE reference = ?";
+    let query = "SELECT asset, amount, paid_by_sequence FROM invoices WHERE reference = ?";
     let invoice = database.prepare_cached(query)?.query_row([reference.as_slice()], |row| {
-        Ok(StoredInvoice { asset: AssetId(row.get(0)?), amount: storage::read_amount(row, 1)?, is_paid: row.get(2)? })
+        Ok(StoredInvoice { asset: AssetId(row.get(0)?), amount: read_amount(row, 1)?, paid_by_sequence: row.get(2)? })
     });
     invoice.optional()
 }
@@ -78,7 +100,7 @@ impl PaymentHandler for Terminal {
         };
         match read_invoice(database, reference)? {
             None => handle_unknown("unknown_invoice"),
-            Some(invoice) if invoice.is_paid => park_payment("invoice_already_paid"),
+            Some(invoice) if invoice.paid_by_sequence.is_some() => park_payment("invoice_already_paid"),
             Some(invoice) if invoice.asset != payment.transfer.asset => park_payment("wrong_asset"),
             Some(invoice) if invoice.amount != payment.transfer.amount => park_payment("wrong_amount"),
             Some(_) => {

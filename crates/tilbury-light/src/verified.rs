@@ -55,6 +55,11 @@ impl VerifiedReceipts {
     pub fn get_receipts(&self) -> &[Receipt] {
         &self.receipts
     }
+
+    /// Returns whether every receipt records a transfer that succeeded.
+    pub fn is_paid(&self) -> bool {
+        self.receipts.iter().all(|receipt| receipt.get_payment().is_some())
+    }
 }
 
 /// An account's record, or its absence, after all blocks below a final block.

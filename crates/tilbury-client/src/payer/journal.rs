@@ -2,14 +2,16 @@
 
 use std::path::Path;
 
-use rusqlite::{Connection, OptionalExtension, params};
+use rusqlite::{OptionalExtension, params};
+use tilbury_files::FileLock;
 use tilbury_types::{
     Action, Address, ChainId, Height, ResultCode, Transaction, TransactionId, Transfer, decode, encode,
 };
 
 use super::Fate;
 use crate::StorageError;
-use crate::storage::{self, DatabaseKind, FileLock};
+use crate::database::{self, Database, DatabaseFormat};
+use crate::storage::try_lock_file;
 
 /// An attempt without a `height` is pending. One with a `height` has executed only if it has a `result_code`.
 const SCHEMA: &str = "
@@ -20,6 +22,9 @@ const SCHEMA: &str = "
         signed_transaction BLOB NOT NULL, height INTEGER, result_code INTEGER, PRIMARY KEY (batch_id, attempt_index)
     ) STRICT;
     CREATE INDEX attempts_by_transfer ON attempts (transfer);";
+
+const FORMAT: DatabaseFormat =
+    DatabaseFormat { application_id: 0x5449_4c4a, migrations: &[|database| Ok(database.execute_batch(SCHEMA)?)] };
 
 /// One signed transaction for one row.
 #[derive(Clone, Debug)]
@@ -55,7 +60,7 @@ pub(super) struct Batch {
 
 /// The SQLite database in which a sender records each transaction before it is sent.
 pub struct Journal {
-    connection: Connection,
+    connection: Database,
     chain_id: ChainId,
     _lock: Option<FileLock>,
 }
@@ -66,15 +71,14 @@ impl Journal {
     /// # Errors
     /// Returns [`StorageError`] if another process uses the journal, or it belongs to another chain or sender.
     pub fn open(path: &Path, chain_id: &ChainId, sender: &Address) -> Result<Self, StorageError> {
-        let lock = FileLock::try_acquire(path)?;
-        let connection = storage::open_or_create_database(path, DatabaseKind::PaymentJournal, |database| {
-            database.execute_batch(SCHEMA)?;
-            database.execute("INSERT INTO sender VALUES (?, ?)", [chain_id.0, sender.0]).map(drop)
+        let lock = try_lock_file(path)?;
+        let connection = Database::open_or_create(path, &FORMAT, |database| {
+            Ok(database.execute("INSERT INTO sender VALUES (?, ?)", [chain_id.0, sender.0]).map(drop)?)
         })?;
         let (stored_chain_id, stored_sender) =
             connection.query_row("SELECT chain_id, address FROM sender", [], |row| <(_, _)>::try_from(row))?;
-        storage::check_field("chain ID", &ChainId(stored_chain_id), chain_id)?;
-        storage::check_field("sender", &Address(stored_sender), sender)?;
+        database::check_field("chain ID", &ChainId(stored_chain_id), chain_id)?;
+        database::check_field("sender", &Address(stored_sender), sender)?;
         Ok(Self { connection, chain_id: *chain_id, _lock: Some(lock) })
     }
 
@@ -83,8 +87,7 @@ impl Journal {
     /// # Errors
     /// Returns [`StorageError`] if SQLite fails.
     pub fn open_in_memory(chain_id: &ChainId) -> Result<Self, StorageError> {
-        let connection = Connection::open_in_memory()?;
-        connection.execute_batch(SCHEMA)?;
+        let connection = Database::open_in_memory(&FORMAT)?;
         Ok(Self { connection, chain_id: *chain_id, _lock: None })
     }
 
@@ -118,7 +121,7 @@ impl Journal {
         batch: &Batch,
         changed_indices: impl IntoIterator<Item = usize>,
     ) -> Result<(), StorageError> {
-        let database = storage::begin_write(&self.connection)?;
+        let database = database::begin_write(&self.connection)?;
         let query = "INSERT INTO batches (name, next_sequence) VALUES (?1, ?2) \
                      ON CONFLICT (name) DO UPDATE SET next_sequence = ?2 RETURNING id";
         let batch_id: i64 = database.query_row(query, params![batch.name, batch.next_sequence], |row| row.get(0))?;

@@ -105,11 +105,11 @@ impl Payer {
                     Ok(event) => match event.kind {
                         EventKind::Receipts(verified) => settlement.record_receipts(&verified),
                         EventKind::Audited(account) => settlement.record_audit(&account),
-                        EventKind::Disconnected(error) => {
+                        EventKind::Disconnected(error) | EventKind::Stalled(error) => {
                             let gateway = self.pool.get_gateway(event.gateway_index);
                             report_progress(Progress::Warning(format!("{gateway}: {error}")));
                         }
-                        EventKind::Subscribed | EventKind::Advanced => {}
+                        _ => {}
                     },
                     Err(error) => break Err(error),
                 },

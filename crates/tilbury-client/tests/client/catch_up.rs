@@ -162,9 +162,9 @@ fn refuses_invalid_gateway_urls() {
         "http://",
         "http://a b",
         "http://127.0.0.1:0/?a",
-        "http://u:p@127.0.0.1:0",
+        "http://u:1/p@127.0.0.1:0",
     ] {
-        assert_eq!(GatewayPool::new([url]).err(), Some(GatewayConfigError::InvalidUrl(url.into())));
+        assert_eq!(GatewayPool::new([url]).err(), Some(GatewayConfigError::InvalidUrl { position: 1 }));
     }
     assert_eq!(GatewayPool::new(Vec::<String>::new()).err(), Some(GatewayConfigError::NoGateways));
 }

@@ -17,7 +17,7 @@ use crate::mock_gateway::{Fault, MockGateway, create_pool};
 fn build_setup(chain: &MockChain) -> ConsumerSetup {
     let settings = Settings { operator_key: Some(derive_authority_key().get_address()), ..Default::default() };
     let light_client = chain.create_client().with_settings(settings);
-    ConsumerSetup { light_client, address: get_address(1), lane: Lane(0), first_sequence: 1 }
+    ConsumerSetup { light_client, address: get_address(1), lane: Lane(0), first_sequence: Some(1) }
 }
 
 pub(crate) fn open_consumer<H: PaymentHandler>(
@@ -202,10 +202,10 @@ fn database_belongs_to_one_process_role_account_and_lane() {
         get_message(ConsumerDatabase::open_or_create::<Terminal>(&path, &other_lane)),
         "stored lane is 0, expected 3"
     );
-    Connection::open(&path).unwrap().pragma_update(None, "user_version", 2).unwrap();
+    Connection::open(&path).unwrap().pragma_update(None, "user_version", 99).unwrap();
     assert_eq!(
         get_message(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup)),
-        "stored format version is 2, expected 1"
+        "stored format version is 99, expected 1 to 2"
     );
 }
 
@@ -225,7 +225,7 @@ fn opens_the_terminal_state_of_format_version_1() {
     assert_eq!(transfers, [build_transfer(100, "A"), build_transfer(199, "B")]);
     assert!(matches!(Terminal::add_invoices(&path, &[build_invoice("B", 199)]), Err(StorageError::InvoiceConflict(_))));
 
-    let setup = ConsumerSetup { light_client, address: get_address(1), lane: Lane(0), first_sequence: 1 };
+    let setup = ConsumerSetup { light_client, address: get_address(1), lane: Lane(0), first_sequence: Some(1) };
     let database = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap();
     assert_eq!(database.load_light_client().unwrap(), setup.light_client);
     let pool = GatewayPool::new(["http://127.0.0.1:0"]).unwrap();

@@ -203,11 +203,9 @@ async fn failed_write_of_the_counter_or_the_light_client_rolls_back_the_whole_gr
     check_state_write_errors::<Terminal>().await;
 }
 
-/// Copies the open database at `path` and its write-ahead log. The copy is what a crash of the process would leave.
+/// Copies the file of the open database at `path`, which must be complete by itself.
 fn copy_database(path: &Path, copy_path: &Path) {
-    for extension in ["db", "db-wal"] {
-        std::fs::copy(path.with_extension(extension), copy_path.with_extension(extension)).unwrap();
-    }
+    std::fs::copy(path, copy_path).unwrap();
 }
 
 async fn check_crashes<H: TestHandler>() {
@@ -227,6 +225,8 @@ async fn check_crashes<H: TestHandler>() {
         fixture.assert_rollback_and_recovery::<H>(&get_copy_path(sequence)).await;
     }
     assert_eq!(read_light_client(&committed_path).unwrap(), *consumer.get_subscription().get_light_client());
+    // A copy is current once a block after its first start shows no unprocessed payment.
+    fixture.chain.clone().start_blocks();
     assert_eq!(process_until_audit(&mut fixture.open_consumer(&committed_path, H::default())).await.unwrap(), []);
     assert_eq!(records, assert_stored_payments::<H>(&committed_path, PAYMENT_COUNT));
 }

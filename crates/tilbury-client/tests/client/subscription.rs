@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use tilbury_api::{FinalityMode, ReceiptStream};
 use tilbury_client::{
-    ClientError, EventKind, GatewayConfig, GatewayError, GatewayPool, QueryClient, Subscription, SubscriptionConfig,
+    ClientError, EventKind, GatewayError, GatewayPool, QueryClient, Subscription, SubscriptionConfig,
 };
 use tilbury_light::{LightClient, VerifyError};
 use tilbury_types::{Lane, Term, Transfer};
@@ -35,7 +35,7 @@ async fn receive_until_audit(subscription: &mut Subscription) -> (Vec<u64>, Vec<
                 }
                 EventKind::Disconnected(error) => errors.push(error),
                 EventKind::Audited(_) => return (amounts, errors),
-                EventKind::Subscribed | EventKind::Advanced => {}
+                _ => {}
             }
         }
     })
@@ -141,9 +141,10 @@ async fn leaves_a_gateway_whose_proofs_are_old() {
 #[tokio::test]
 async fn heartbeats_without_progress_end_a_connection_that_has_no_audits() {
     let chain = MockChain::new();
-    let gateway = MockGateway::start(&chain, Fault::None);
+    let gateways =
+        [chain.create_fork(), chain.clone().start_blocks()].map(|chain| MockGateway::start(&chain, Fault::None));
     let config = SubscriptionConfig { audit_interval: None, max_staleness: Duration::ZERO, ..Default::default() };
-    let mut subscription = subscribe_lane(create_pool([&gateway]), chain.create_client(), 1, config);
+    let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, config);
     let error = loop {
         if let EventKind::Disconnected(error) = limit_time(subscription.receive_event()).await.unwrap().kind {
             break error;
@@ -156,10 +157,9 @@ async fn heartbeats_without_progress_end_a_connection_that_has_no_audits() {
 async fn continues_at_the_next_gateway_after_a_gateway_dies() {
     let chain = start_chain_with_payments();
     let [first_gateway, second_gateway] = [(); 2].map(|()| MockGateway::start(&chain, Fault::None));
-    let configs = [&first_gateway, &second_gateway]
-        .map(|gateway| GatewayConfig { url: gateway.get_url(), injected_delay: Duration::from_millis(30) });
+    let pool = create_pool([&first_gateway, &second_gateway]);
     let config = SubscriptionConfig { audit_interval: Some(Duration::from_secs(3600)), ..Default::default() };
-    let mut subscription = subscribe_lane(GatewayPool::new(configs).unwrap(), chain.create_client(), 1, config);
+    let mut subscription = subscribe_lane(pool, chain.create_client(), 1, config);
     assert_eq!(receive_until_audit(&mut subscription).await.0, [1, 2, 3, 4]);
     drop(first_gateway);
     chain.execute_transfers([build_transfer(5, "")]);

@@ -136,7 +136,7 @@ fn spawn_gateway(
 }
 
 async fn wait_for_height(url: &str, height: Height, process: &ProcessHandle) -> Result<()> {
-    let (pool, deadline) = (GatewayPool::new([url])?, Instant::now() + START_TIMEOUT);
+    let (pool, deadline) = (GatewayPool::without_proxy([url])?, Instant::now() + START_TIMEOUT);
     let fetch_status = || tokio::time::timeout_at(deadline.into(), pool.get_gateway(0).fetch_status());
     while !matches!(fetch_status().await, Ok(Ok(status)) if status.finalized_height == height) {
         ensure!(

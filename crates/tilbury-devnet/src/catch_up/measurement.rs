@@ -72,7 +72,7 @@ async fn catch_up(url: String, client: LightClient, final_height: Option<Height>
     if final_height.is_some() {
         config.max_staleness = Duration::from_millis(client.get_parameters().trusting_period_ms);
     }
-    let mut query_client = QueryClient::new(GatewayPool::new([url])?, client, config);
+    let mut query_client = QueryClient::new(GatewayPool::without_proxy([url])?, client, config);
     query_client.catch_up().await?;
     let (height, expected_height) = (query_client.get_light_client().get_finalized_height(), final_height);
     ensure!(expected_height.is_none_or(|expected| expected == height), "client stopped at height {height}");
@@ -109,7 +109,7 @@ pub(super) fn measure_catch_up(target: &Target, allocator: HeapMeter) -> Result<
 
 /// Returns one client per term from 0 to `last_term`.
 async fn build_offline_clients(target: &Target<'_>, last_term: u64) -> Result<Vec<LightClient>> {
-    let (pool, mut client) = (GatewayPool::new([target.url])?, target.client.clone());
+    let (pool, mut client) = (GatewayPool::without_proxy([target.url])?, target.client.clone());
     let mut clients = vec![client.clone()];
     for term in 1..=last_term {
         let proof = pool.get_gateway(0).fetch_binary(&paths::fill_path(paths::HANDOFF_PROOF, term)).await?;

@@ -14,7 +14,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An HTTP client that ignores proxy settings, because nodes are always reached directly.
 pub(crate) fn build_http_client(timeout: Duration) -> reqwest::Client {
-    reqwest::Client::builder().no_proxy().timeout(timeout).build().expect("a client without TLS needs no resources")
+    let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(timeout);
+    builder.build().expect("a client without root certificates needs no resources")
 }
 
 #[derive(Clone)]

@@ -25,7 +25,7 @@ const RESUBMISSION_BLOCK_COUNT: u64 = 4;
 
 /// Sends the staking transactions of every election of the chain that `chain` follows.
 pub(crate) async fn drive_elections(plan: Arc<ClusterPlan>, mut chain: watch::Receiver<ChainView>) -> Result<()> {
-    let pool = GatewayPool::new(plan.get_gateways().iter().map(|gateway| gateway.get_api_url()))?;
+    let pool = GatewayPool::without_proxy(plan.get_gateways().iter().map(|gateway| gateway.get_api_url()))?;
     let (admin, epoch_length) = (AdminClient::default(), plan.options.epoch_length);
     let mut next_height = 0;
     let mut pending = None;

@@ -1,4 +1,5 @@
-//! The terminal fleet. Each terminal is an SDK subscription with its own connection and its own verifier.
+//! The terminal fleet. Each terminal is the subscription that the `terminal` command runs, with its own connection,
+//! verifier, audits and failover, and without a database.
 
 mod terminal;
 
@@ -12,7 +13,7 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tilbury_api::ReceiptStream;
-use tilbury_client::{GatewayPool, Subscription, SubscriptionConfig};
+use tilbury_client::{Subscription, SubscriptionConfig};
 use tilbury_ledger::fixture::derive_account_key;
 use tilbury_light::LightClient;
 use tilbury_types::Lane;
@@ -24,7 +25,7 @@ use crate::clock::{get_time_us, sleep_until};
 use crate::histogram::DurationHistogram;
 use crate::history::HistoryWriter;
 use crate::load::build_gateway_pool;
-use crate::plan::{NodePlan, Plan};
+use crate::plan::Plan;
 use crate::results::FleetResult;
 
 /// Time between the first connections of two terminals of a shard. It keeps the gateways' accept queues short.
@@ -64,7 +65,6 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
         .into_iter()
         .partition(|terminal| terminal.index < workload.terminals);
     let regular_count = regular_terminals.len() as u64;
-    context.stop.run_until_cancelled(wait_for_gateways(plan)).await.transpose()?;
     let mut tasks = JoinSet::new();
     for (connect_us, terminal) in (get_time_us()..).step_by(CONNECTION_INTERVAL_US as usize).zip(regular_terminals) {
         tasks.spawn(terminal.run_subscription(connect_us, None));
@@ -91,24 +91,10 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
     Ok(FleetResult { cpu_cores, ..std::mem::take(&mut recorder.result.lock()) })
 }
 
-/// Waits until every gateway is caught up or the measurement starts. A terminal that connected earlier would begin the
-/// measurement at a distant gateway.
-async fn wait_for_gateways(plan: &Plan) -> Result<()> {
-    let pool = GatewayPool::new(plan.cluster.get_gateways().iter().map(NodePlan::get_api_url))?;
-    let has_started = || plan.start_time_ms.is_some_and(|start_time_ms| start_time_ms * 1000 <= get_time_us());
-    for gateway in pool.get_gateways() {
-        while !has_started() && !gateway.is_caught_up().await {
-            tokio::time::sleep(PROGRESS_INTERVAL).await;
-        }
-    }
-    Ok(())
-}
-
 fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> Result<Vec<FleetTerminal>> {
     let (regions, gateway_count) = (&plan.cluster.regions, plan.cluster.get_gateways().len());
     let light_client = LightClient::from_genesis(&plan.cluster.genesis)?;
-    // An audit costs a signature check per terminal, and the report's comparison with the payers replaces it.
-    let config = SubscriptionConfig { finality: plan.workload.finality, audit_interval: None, ..Default::default() };
+    let config = SubscriptionConfig::for_consumer(plan.workload.finality);
     let derive_address = |index: &u32| derive_account_key(plan.get_terminal_account(*index) as usize).get_address();
     let addresses: Vec<_> = indices.par_iter().map(derive_address).collect();
     let mut pools = HashMap::new();
@@ -120,7 +106,7 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
             Entry::Vacant(entry) => entry.insert(build_gateway_pool(&plan.cluster, index as usize, &gateway_indices)?),
         };
         let stream = ReceiptStream::Incoming { address, lane: Lane(0) };
-        let subscription = Subscription::new(pool.clone(), light_client.clone(), stream, 1, config);
+        let subscription = Subscription::new(pool.create_independent_copy(), light_client.clone(), stream, 1, config);
         terminals.push(FleetTerminal { index, address, gateway_indices, subscription, recorder: recorder.clone() });
     }
     Ok(terminals)

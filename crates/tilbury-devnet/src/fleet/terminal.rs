@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use tilbury_api::ServerMessage;
 use tilbury_client::{Event, EventKind, Subscription};
 use tilbury_light::VerifiedReceipts;
-use tilbury_types::{Address, Height};
+use tilbury_types::{Address, Height, decode};
 
 use super::Recorder;
 use crate::clock::{sleep_until, to_unix_time_us};
@@ -47,7 +48,10 @@ impl FleetTerminal {
                     self.record_payments(&event, receipts, &mut payment_count);
                     self.record_trusted_state(&event, &mut previous_height);
                 }
-                EventKind::Advanced | EventKind::Audited(_) => self.record_trusted_state(&event, &mut previous_height),
+                EventKind::Gap(gap) => {
+                    self.add_violation(Promise::P5, format!("found no gateway with payments {gap:?}"))
+                }
+                _ => self.record_trusted_state(&event, &mut previous_height),
             }
         }
     }
@@ -80,6 +84,12 @@ impl FleetTerminal {
         }
         *previous_height = finalized.height;
         self.recorder.result.lock().deliveries.record_block(ProcessName::Terminal(self.index), finalized);
+        // A stall can be reported after a heartbeat, which proves nothing.
+        if matches!(event.kind, EventKind::Stalled(_))
+            && !matches!(decode(&event.message), Ok(ServerMessage::Account(_)))
+        {
+            return;
+        }
         self.recorder.history.append_record(&HistoryRecord::Verified {
             time_us: to_unix_time_us(event.verified_time),
             terminal_index: self.index,

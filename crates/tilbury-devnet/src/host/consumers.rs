@@ -56,6 +56,7 @@ pub(super) fn build_consumer_arguments(plan: &Plan, cluster: &Cluster, name: Pro
     add_option("--genesis", cluster.directory.join(GENESIS_FILE_NAME).into());
     add_option("--state", get_state_file(cluster, name).into());
     add_option("--address", get_address(plan, name).to_string().into());
+    add_option("--first-sequence", "1".into());
     add_option("--finality", plan.workload.finality.to_string().into());
     for gateway_index in rank_gateways(plan, name) {
         add_option("--gateway", plan.cluster.get_gateways()[gateway_index].get_api_url().into());

@@ -47,7 +47,7 @@ pub(crate) async fn run_load(context: &PartContext, shard_index: u32) -> Result<
 
     let tracker = Arc::new(Tracker::new(&plan, history.clone()));
     let payers = Arc::new(Payers::start(&plan, &tracker, history.clone(), start_us)?);
-    let pool = GatewayPool::new(plan.cluster.get_gateways().iter().map(NodePlan::get_api_url))?;
+    let pool = GatewayPool::without_proxy(plan.cluster.get_gateways().iter().map(NodePlan::get_api_url))?;
     let lead_count = plan.workload.get_peak_rate() / shard_count * SIGNING_LEAD_S + plan.workload.burst_transfers;
     let (chunk_sender, chunk_receiver) = sync_channel(1 + lead_count as usize / CHUNK_LENGTH);
     std::thread::spawn(move || key_cache.sign_transfers(&plan, start_us / 1000, transfers, &chunk_sender));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tilbury_client::{GatewayConfig, GatewayPool, RefusalReason, Submitter, SubmitterConfig};
+use tilbury_client::{GatewayPool, RefusalReason, Submitter, SubmitterConfig};
 use tilbury_types::encode;
 
 use super::signing::SignedTransfer;
@@ -19,9 +19,9 @@ pub(crate) fn build_gateway_pool(
     client_index: usize,
     gateway_indices: &[usize],
 ) -> Result<GatewayPool> {
-    Ok(GatewayPool::new(gateway_indices.iter().map(|&gateway_index| GatewayConfig {
-        url: plan.get_gateways()[gateway_index].get_api_url(),
-        injected_delay: Duration::from_secs_f64(plan.regions.get_delay_ms(client_index, gateway_index) / 1000.0),
+    Ok(GatewayPool::with_simulated_delays(gateway_indices.iter().map(|&gateway_index| {
+        let delay = Duration::from_secs_f64(plan.regions.get_delay_ms(client_index, gateway_index) / 1000.0);
+        (plan.get_gateways()[gateway_index].get_api_url(), delay)
     }))?)
 }
 

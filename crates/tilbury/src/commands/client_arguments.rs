@@ -8,10 +8,11 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tilbury_api::FinalityMode;
 use tilbury_client::payment_file::{PaymentRow, ReadOptions, parse_typed_amount, read_payment_file_ignoring};
 use tilbury_client::{
-    ClientError, GatewayPool, QueryClient, QueryConfig, find_asset, open_state_store, read_small_file,
+    ClientError, GatewayPool, QueryClient, QueryConfig, find_asset, open_state_store, read_light_client,
+    read_small_file,
 };
 use tilbury_light::{LightClient, VerifyError};
-use tilbury_types::{Amount, AssetId, Genesis, Lane, MAX_LANE_COUNT};
+use tilbury_types::{Address, Amount, AssetId, Genesis, Lane, MAX_LANE_COUNT, is_small_order_key};
 
 #[derive(clap::Args)]
 pub(super) struct GenesisArguments {
@@ -29,7 +30,8 @@ impl GenesisArguments {
 
 #[derive(clap::Args)]
 pub(super) struct GatewayArguments {
-    /// A gateway's http or https URL. Repeat it, or separate URLs with commas, for failover.
+    /// A gateway's http or https URL, with USER:PASSWORD@ if it needs them. Repeat it, or separate URLs with commas, for
+    /// failover.
     #[arg(long = "gateway", value_name = "URL", required = true, value_delimiter = ',')]
     urls: Vec<String>,
 }
@@ -64,6 +66,25 @@ impl TrustArguments {
         );
         Ok(client)
     }
+}
+
+/// Parses the address of a key that signs checkpoint files.
+pub(super) fn parse_operator(text: &str) -> anyhow::Result<Address> {
+    let address: Address = text.parse()?;
+    ensure!(!is_small_order_key(&address.0), "anyone can sign for this address, because its key has a small order");
+    Ok(address)
+}
+
+/// Checks that the state file or database `path` belongs to the chain of `genesis`, whose assets give amounts their value.
+pub(super) fn check_chain(path: &Path, genesis: &Genesis) -> anyhow::Result<()> {
+    let (chain_id, expected_chain_id) = (*read_light_client(path)?.get_chain_id(), genesis.compute_chain_id());
+    ensure!(
+        chain_id == expected_chain_id,
+        "{} is for chain {chain_id}, but --genesis is that of chain {expected_chain_id} ({:?})",
+        path.display(),
+        genesis.network_name
+    );
+    Ok(())
 }
 
 pub(super) fn create_runtime() -> anyhow::Result<tokio::runtime::Runtime> {
@@ -110,7 +131,7 @@ pub(super) fn explain_error(error: ClientError, state_path: Option<&Path>) -> an
             "{cause}. Create a state file with `tilbury light init --checkpoint FILE`, and pass it as --state"
         );
     };
-    let import_command = format!("`tilbury light import-checkpoint --state {state} FILE`");
+    let import_command = format!("`tilbury light import-checkpoint --state {state} --gateway URL`");
     match cause {
         VerifyError::Expired { .. } => anyhow!("{cause}. Run {import_command}"),
         _ => {

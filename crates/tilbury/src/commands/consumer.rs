@@ -1,21 +1,24 @@
 //! The arguments, the main loop and the output that `terminal` and `bridge` share.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tilbury_api::{AmountView, FinalityMode, ReferenceView};
 use tilbury_client::{
-    Consumer, ConsumerDatabase, ConsumerSetup, EventKind, GatewayPool, Outcome, PaymentHandler, PaymentRecord,
-    SubscriptionConfig, Terminal, read_payment_records,
+    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, GatewayPool, Outcome, PaymentHandler, PaymentRecord,
+    SubscriptionConfig, Terminal, read_light_client,
 };
 use tilbury_light::{LightClient, Settings, VerifiedAccount};
 use tilbury_types::{Address, AssetRecord, Genesis, Hash, Height, Lane, TransactionId};
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::client_arguments::{
     GatewayArguments, GenesisArguments, create_finality_parser, create_lane_parser, create_runtime, explain_error,
+    parse_operator,
 };
 use crate::output::Output;
 
@@ -40,16 +43,21 @@ pub(super) struct ConsumerArguments {
     /// With each audit, ask a second gateway for the same block, and freeze if it proves another.
     #[arg(long)]
     cross_check: bool,
-    /// The address of the key whose checkpoint files can recover an expired or frozen state. The first run pins it.
-    #[arg(long, value_name = "ADDRESS")]
+    /// The address of the key whose checkpoint files start the state on an old chain, and recover it. The first run pins
+    /// it. The default is the genesis document's authority.
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
     operator: Option<Address>,
-    /// First run only: the first sequence number to process, if another consumer has processed the earlier ones.
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..1 << 62))]
-    first_sequence: u64,
-    /// Exit once the payment with this sequence number is processed.
+    /// States that exactly the payments below N have been processed. A database that is new, or a copy, needs it if the
+    /// lane has older payments. Pass it once, and keep it out of restart scripts.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 62))]
+    first_sequence: Option<u64>,
+    /// Give up the gap that starts at payment N, after you have settled its payments by other means.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 62))]
+    skip_gap: Vec<u64>,
+    /// Exit once the payment with this sequence number, and all before it, are processed.
     #[arg(long, value_name = "N")]
     until_sequence: Option<u64>,
-    /// Exit once the lane's counter in a current final block proves that no payment is missing.
+    /// Exit once the lane's counter in a current final block proves that no payment is missing. Fail if a gap remains.
     #[arg(long)]
     until_current: bool,
 }
@@ -57,14 +65,16 @@ pub(super) struct ConsumerArguments {
 impl ConsumerArguments {
     /// Opens or creates the database of the application `H`.
     pub(super) fn open_database<H: PaymentHandler>(&self, genesis: &Genesis) -> anyhow::Result<ConsumerDatabase> {
-        let settings = Settings { operator_key: self.operator, ..Settings::default() };
-        let light_client = LightClient::from_genesis(genesis)?.with_settings(settings);
+        let read_pinned_key = || read_light_client(&self.state).ok()?.get_settings().operator_key;
+        let operator_key = self.operator.or_else(read_pinned_key).or(Some(genesis.authority));
+        let light_client =
+            LightClient::from_genesis(genesis)?.with_settings(Settings { operator_key, ..Settings::default() });
         let Self { address, lane, first_sequence, .. } = *self;
-        ConsumerDatabase::open_or_create::<H>(
-            &self.state,
-            &ConsumerSetup { light_client, address, lane, first_sequence },
-        )
-        .with_context(|| format!("cannot open --state {}", self.state.display()))
+        let setup = ConsumerSetup { light_client, address, lane, first_sequence };
+        let database = ConsumerDatabase::open_or_create::<H>(&self.state, &setup)
+            .with_context(|| format!("cannot open --state {}", self.state.display()))?;
+        self.skip_gap.iter().try_for_each(|first_sequence| database.skip_gap(*first_sequence))?;
+        Ok(database)
     }
 
     /// Processes payments, and prints each outcome after it is durable.
@@ -76,13 +86,28 @@ impl ConsumerArguments {
         output: Output,
     ) -> anyhow::Result<()> {
         let pool = self.gateways.create_pool()?;
-        anyhow::ensure!(!self.cross_check || pool.get_gateways().len() > 1, "--cross-check needs a second --gateway");
-        let config =
-            SubscriptionConfig { finality: self.finality, is_cross_checked: self.cross_check, ..Default::default() };
+        ensure!(!self.cross_check || pool.get_gateways().len() > 1, "--cross-check needs a second --gateway");
+        let config = SubscriptionConfig {
+            is_cross_checked: self.cross_check,
+            ..SubscriptionConfig::for_consumer(self.finality)
+        };
         // A cross-check that gets no proof is reported in the log.
         crate::logging::run_with_logging(output, || {
             let consumer = Consumer::new(database, handler, pool.clone(), config)?;
-            create_runtime()?.block_on(self.process_events(consumer, &pool, &genesis.assets, output))
+            // A commit does not yield, so a signal ends the process between two commits, and after their output.
+            create_runtime()?.block_on(async {
+                let signals = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
+                let [mut interrupt, mut terminate, mut hangup] =
+                    signals.map(|signal| signal.expect("the signal can be caught"));
+                tokio::select! {
+                    result = self.process_events(consumer, &pool, &genesis.assets, output) => return result,
+                    _ = interrupt.recv() => {}
+                    _ = terminate.recv() => {}
+                    _ = hangup.recv() => {}
+                }
+                ensure!(!self.until_current && self.until_sequence.is_none(), "stopped by a signal");
+                Ok(())
+            })
         })
     }
 
@@ -93,8 +118,9 @@ impl ConsumerArguments {
         assets: &[AssetRecord],
         output: Output,
     ) -> anyhow::Result<()> {
-        let mut is_current = false;
-        while self.until_sequence.is_none_or(|last| consumer.get_subscription().get_next_sequence() <= last) {
+        let (mut is_current, mut is_stalled, mut reported_lanes) = (false, false, Vec::new());
+        consumer.read_gaps()?.iter().try_for_each(|gap| print_gap(gap, output))?;
+        while !self.has_reached_sequence(&consumer)? {
             let (event, records) =
                 consumer.process_event().await.map_err(|error| explain_error(error, Some(&self.state)))?;
             for record in &records {
@@ -109,46 +135,86 @@ impl ConsumerArguments {
                     format_args!("subscribed at {gateway}; the next payment is #{next_sequence}"),
                 )?,
                 EventKind::Disconnected(error) => {
-                    is_current = false;
+                    (is_current, is_stalled) = (false, false);
                     let line = json!({ "event": "disconnected", "gateway": gateway, "reason": error.to_string() });
                     output.print_result(&line, format_args!("disconnected from {gateway}: {error}"))?;
                 }
-                EventKind::Audited(account) if !is_current => {
-                    is_current = true;
-                    self.warn_if_counter_is_behind::<H>(&account, next_sequence - 1, output)?;
-                    let height = account.get_block().get_height();
-                    output.print_result(
-                        &json!({ "event": "current", "height": height, "next_sequence": next_sequence }),
-                        format_args!("current: no payment before height {height} is missing"),
-                    )?;
+                EventKind::Stalled(error) if !is_stalled => {
+                    (is_current, is_stalled) = (false, true);
+                    let line = json!({ "event": "stalled", "gateway": gateway, "reason": error.to_string() });
+                    output.print_result(&line, format_args!("stalled at {gateway}: {error}"))?;
+                }
+                EventKind::Gap(gap) => {
+                    is_current = false;
+                    print_gap(&gap, output)?;
+                }
+                EventKind::Incomplete(gaps) => self.check_exit_is_possible(&gaps)?,
+                EventKind::Audited(account) => {
+                    if H::ROLE == Bridge::ROLE {
+                        self.report_other_lanes(&account, &mut reported_lanes, output)?;
+                    }
+                    if !is_current {
+                        (is_current, is_stalled) = (true, false);
+                        let (height, lane) = (account.get_block().get_height(), self.lane);
+                        output.print_result(
+                            &json!({ "event": "current", "height": height, "next_sequence": next_sequence }),
+                            format_args!("current: no payment to lane {lane} before height {height} is missing"),
+                        )?;
+                    }
                     if self.until_current {
                         break;
                     }
                 }
-                EventKind::Audited(_) | EventKind::Receipts(_) | EventKind::Advanced => {}
+                _ => {}
             }
         }
         Ok(())
     }
 
-    /// Warns if `account` proves that the payment `last_sequence`, which the database holds, is not on this chain.
-    fn warn_if_counter_is_behind<H: PaymentHandler>(
+    fn has_reached_sequence<H: PaymentHandler>(&self, consumer: &Consumer<H>) -> anyhow::Result<bool> {
+        let Some(last_sequence) = self.until_sequence else { return Ok(false) };
+        Ok(consumer.get_subscription().get_next_sequence() > last_sequence
+            && consumer.read_gaps()?.iter().all(|gap| *gap.start() > last_sequence))
+    }
+
+    /// Fails if the process would have to wait for one of `gaps` before it exits.
+    fn check_exit_is_possible(&self, gaps: &[RangeInclusive<u64>]) -> anyhow::Result<()> {
+        let is_required = |gap: &&RangeInclusive<u64>| self.until_current || self.until_sequence >= Some(*gap.start());
+        match gaps.iter().find(is_required).map(|gap| (gap.start(), gap.end())) {
+            Some((first, last)) => bail!(
+                "payments #{first} to #{last} are missing, and no gateway served them. Add a --gateway that retains \
+                 them, or settle them by other means and pass --skip-gap {first}"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Reports each other lane whose counter in `account` differs from that in `reported_lanes`. Payers choose the lane,
+    /// and nobody pays those payments out unless that lane has a bridge too.
+    fn report_other_lanes(
         &self,
         account: &VerifiedAccount,
-        last_sequence: u64,
+        reported_lanes: &mut Vec<(Lane, u64)>,
         output: Output,
     ) -> anyhow::Result<()> {
-        let counter = account.get_record().map_or(0, |record| record.get_incoming_sequence(self.lane));
-        // The counter includes only the payments below the account's block.
-        let is_counted = |record: &PaymentRecord| record.payment.block.height < account.get_block().get_height();
-        if counter < last_sequence && read_payment_records::<H>(&self.state, last_sequence, 1)?.iter().any(is_counted) {
-            output.print_warning(format_args!(
-                "the lane's counter is {counter}, but this database has processed payment #{last_sequence} of another \
-                 chain, so it skips the payments up to that number; see \"Frozen bridge\" in the runbook"
-            ));
+        let lanes = account.get_record().map(|record| record.incoming_sequences.clone()).unwrap_or_default();
+        for (lane, count) in lanes.iter().filter(|entry| entry.0 != self.lane && !reported_lanes.contains(entry)) {
+            output.print_result(
+                &json!({ "event": "unwatched_lane", "lane": lane, "payment_count": count }),
+                format_args!("lane {lane} has {count} payments, which this bridge does not pay out"),
+            )?;
         }
+        *reported_lanes = lanes;
         Ok(())
     }
+}
+
+pub(super) fn print_gap(gap: &RangeInclusive<u64>, output: Output) -> anyhow::Result<()> {
+    let (first, last) = (gap.start(), gap.end());
+    output.print_result(
+        &json!({ "event": "gap", "first_sequence": first, "last_sequence": last }),
+        format_args!("gap: payments #{first} to #{last} are not processed, because no gateway has served them"),
+    )
 }
 
 /// The printed form of a [`PaymentRecord`].

@@ -131,7 +131,8 @@ async fn start_devnet(UpArguments { location, cluster }: UpArguments, output: Ou
     let instructions = format!(
         "\n\nPay, receive and verify:\n  \
          tilbury transfer {network} --key {key_file} --to {recipient} --amount 12.50 --asset USD --reference order-1\n  \
-         tilbury terminal {network} --state {directory}/terminal.db --address {recipient} --accept-any-invoice\n  \
+         tilbury terminal {network} --state {directory}/terminal.db --address {recipient} --first-sequence 1 \
+         --accept-any-invoice\n  \
          tilbury light init --genesis {} --state {directory}/light.state\n  \
          tilbury light sync --gateway {} --state {directory}/light.state\n\
          Stop:\n  tilbury devnet down --dir {directory}",

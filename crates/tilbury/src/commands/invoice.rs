@@ -7,7 +7,7 @@ use tilbury_api::AmountView;
 use tilbury_client::{Invoice, Terminal, parse_reference_text};
 use tilbury_types::ShortBytes;
 
-use super::client_arguments::{GenesisArguments, parse_price};
+use super::client_arguments::{GenesisArguments, check_chain, parse_price};
 use crate::output::Output;
 
 /// Add an invoice to a terminal, which can be running.
@@ -33,9 +33,12 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let genesis = arguments.genesis.read_genesis()?;
+    let state = arguments.state.display();
+    anyhow::ensure!(arguments.state.exists(), "--state {state} does not exist; the first run of `terminal` creates it");
+    check_chain(&arguments.state, &genesis)?;
     let (asset, amount) = parse_price(&genesis, arguments.asset.as_deref(), &arguments.amount)?;
     let reference = String::from_utf8_lossy(arguments.reference.as_slice());
-    Terminal::add_invoices(&arguments.state, &[Invoice { reference: arguments.reference.clone(), asset, amount }])?;
+    Terminal::open_invoice(&arguments.state, &Invoice { reference: arguments.reference.clone(), asset, amount })?;
     let AmountView { asset, value } = AmountView::new(&genesis.assets, asset, amount);
     output.print_result(
         &json!({ "reference": reference, "asset": asset, "amount": value }),

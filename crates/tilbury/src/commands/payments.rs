@@ -4,17 +4,17 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use tilbury_api::AmountView;
-use tilbury_client::{Bridge, PaymentHandler, Terminal, read_consumer_role, read_payment_records};
+use tilbury_client::{Bridge, PaymentHandler, Terminal, read_consumer_role, read_gaps, read_payment_records};
 use tilbury_types::AssetRecord;
 
-use super::client_arguments::GenesisArguments;
-use super::consumer::RecordView;
+use super::client_arguments::{GenesisArguments, check_chain};
+use super::consumer::{RecordView, print_gap};
 use crate::output::Output;
 
 /// Number of records in memory at a time.
 const PAGE_LENGTH: u32 = 10_000;
 
-/// List what a terminal or the bridge has released, paid or parked. It can be running.
+/// List what a terminal or the bridge has released, paid or parked, after any gaps. It can be running.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tilbury payments --genesis genesis.json --state till.db")]
 pub(crate) struct Arguments {
@@ -32,7 +32,9 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let assets = arguments.genesis.read_genesis()?.assets;
+    let genesis = arguments.genesis.read_genesis()?;
+    check_chain(&arguments.state, &genesis)?;
+    let assets = genesis.assets;
     if arguments.partner_balances {
         print_balances(&arguments.state, &assets, output)
     } else if read_consumer_role(&arguments.state)? == Bridge::ROLE {
@@ -47,6 +49,7 @@ fn print_records<H: PaymentHandler>(
     assets: &[AssetRecord],
     output: Output,
 ) -> anyhow::Result<()> {
+    read_gaps(&arguments.state)?.iter().try_for_each(|gap| print_gap(gap, output))?;
     let mut next_sequence = arguments.from_sequence;
     loop {
         let records = read_payment_records::<H>(&arguments.state, next_sequence, PAGE_LENGTH)?;

@@ -47,12 +47,16 @@ fn read_invoices(
 ) -> anyhow::Result<Vec<Invoice>> {
     let options = ReadOptions { default_asset: select_asset(genesis, None)?, decimal_separator: None };
     let rows = columns.read_payment_rows(path, genesis, options)?.into_iter();
-    rows.filter(|row| (row.transfer.recipient, row.transfer.lane) == (consumer.address, consumer.lane))
+    let invoices: Vec<_> = rows
+        .filter(|row| (row.transfer.recipient, row.transfer.lane) == (consumer.address, consumer.lane))
         .map(|row| match row.transfer.reference {
             Reference::Invoice(reference) => {
                 Ok(Invoice { reference, asset: row.transfer.asset, amount: row.transfer.amount })
             }
             _ => anyhow::bail!("{}: line {}: an invoice needs a reference", path.display(), row.line_number),
         })
-        .collect()
+        .collect::<anyhow::Result<_>>()?;
+    let ConsumerArguments { address, lane, .. } = consumer;
+    anyhow::ensure!(!invoices.is_empty(), "{}: no row is for --address {address} and --lane {lane}", path.display());
+    Ok(invoices)
 }

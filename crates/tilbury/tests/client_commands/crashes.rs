@@ -85,9 +85,11 @@ fn each_row_is_paid_and_fulfilled_once_while_clients_and_gateways_are_killed() {
     let cluster = Cluster::start(EPOCH_LENGTH);
     let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
     workspace.write_file("invoices.csv", format_payroll(&cluster, PAYMENT_COUNT));
-    let terminal =
-        format!("terminal {chain} --state till.db --address {} --invoices invoices.csv", cluster.get_address(2));
-    let bridge = format!("bridge {chain} --state partner.db --address {}", cluster.get_address(3));
+    let terminal = format!(
+        "terminal {chain} --state till.db --address {} --invoices invoices.csv --first-sequence 1",
+        cluster.get_address(2)
+    );
+    let bridge = format!("bridge {chain} --state partner.db --address {} --first-sequence 1", cluster.get_address(3));
     let payer = format!("transfer {chain} --key payer.key --file payroll.csv");
 
     let is_stopped = AtomicBool::new(false);

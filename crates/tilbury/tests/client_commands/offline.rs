@@ -39,11 +39,7 @@ fn expired_terminal_is_refused_until_the_operator_signs_a_checkpoint() {
     }
 
     let terminal = format!("terminal {CHAIN_ARGUMENTS} --state till.db --address {operator} --operator {operator}");
-    assert!(
-        workspace
-            .run_failing_command(&terminal)
-            .ends_with("Run `tilbury light import-checkpoint --state till.db FILE`")
-    );
+    assert!(workspace.run_failing_command(&terminal).contains("no gateway serves a current checkpoint file"));
     assert_eq!(workspace.run_command("light status --state till.db")[0]["condition"], "expired");
     assert_eq!(
         workspace.run_failing_command("light import-checkpoint --state till.db other.checkpoint"),
@@ -53,9 +49,7 @@ fn expired_terminal_is_refused_until_the_operator_signs_a_checkpoint() {
     assert_eq!((&state["condition"], &state["finalized_height"]), (&json!("usable"), &json!(1)));
 
     let init = format!("light init --state light.state --genesis genesis.json --operator {operator}");
-    assert!(
-        workspace.run_failing_command(&init).starts_with("pass --operator and --checkpoint: trusted state expired")
-    );
+    assert!(workspace.run_failing_command(&init).starts_with("pass --gateway or --checkpoint: trusted state expired"));
     assert_eq!(workspace.run_command(&format!("{init} --checkpoint operator.checkpoint")), [state]);
 }
 
@@ -70,7 +64,7 @@ fn conflicting_proof_files_freeze_the_state_and_yield_evidence() {
         workspace.write_file(file_name, encode(&Proof::Finality(branch.prove_finality(Height(1)))));
     }
     workspace.run_command("light init --state light.state --genesis genesis.json");
-    workspace.run_command("light verify --state light.state first.proof");
+    workspace.run_command("light verify --state light.state --any-proof first.proof");
     assert!(workspace.run_failing_command("light verify --state light.state second.proof").contains("export-evidence"));
     assert!(
         workspace.run_failing_command("light verify --state light.state first.proof").starts_with("client is frozen")

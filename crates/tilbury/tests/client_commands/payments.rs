@@ -62,7 +62,9 @@ fn single_payments_reach_every_kind_of_verifier() {
         workspace.run_command(&format!("{transfer} --to {bridge} --amount 5 --partner-address DE-1")).remove(0);
     let id = payout["id"].as_str().unwrap();
     workspace.run_command(&format!("light fetch-proof --state light.state {gateways} --output payout.proof {id}"));
-    workspace.run_command(&format!("bridge {chain} --state partner.db --address {bridge} --until-sequence 1"));
+    workspace.run_command(&format!(
+        "bridge {chain} --state partner.db --address {bridge} --first-sequence 1 --until-sequence 1"
+    ));
     let balances = workspace.run_command("payments --genesis genesis.json --state partner.db --partner-balances");
     assert_eq!(balances, [json!({ "partner_address": "DE-1", "asset": "USD", "amount": "5.00" })]);
     assert_eq!(cluster.fetch_balance(1), "999970.00");

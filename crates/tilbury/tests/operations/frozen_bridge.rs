@@ -1,7 +1,5 @@
 //! The runbook's "Frozen bridge", on a chain that two of four validators fork by running twice.
 
-use std::process::Stdio;
-
 use serde_json::{Value, json};
 
 use crate::network::{Network, generate_account, select_ports};
@@ -55,7 +53,7 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     pay_bridge(&url, "--amount 1 --partner-address DE-1");
     (0..2).for_each(|_| pay_bridge(&fork_url, "--amount 500 --partner-address DE-2"));
     let bridge = format!("bridge --genesis genesis.json --state partner.db --address {address} --operator {operator}");
-    workspace.run_command(&format!("{bridge} --gateway {fork_url} --until-sequence 2"));
+    workspace.run_command(&format!("{bridge} --gateway {fork_url} --first-sequence 1 --until-sequence 2"));
     let (database, export) =
         (workspace.read_file("partner.db"), "light export-evidence --state partner.db --output conflict.evidence");
     // A gateway that finalizes several blocks at once holds no certificate for the lower ones.
@@ -91,9 +89,8 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     workspace
         .run_command("light create-checkpoint --state recovery.state --key operator.key --output today.checkpoint");
     workspace.run_command("light import-checkpoint --state partner.db today.checkpoint");
-    let mut command = workspace.build_command(&format!("{bridge} --gateway {url} --until-current"));
-    let log = String::from_utf8(command.stdout(Stdio::null()).output().unwrap().stderr).unwrap();
-    assert!(log.contains("the lane's counter is 1, but this database has processed payment #2"), "{log}");
+    let error = workspace.run_failing_command(&format!("{bridge} --gateway {url} --until-current"));
+    assert!(error.starts_with("the lane has 1 payments, but the next one to process is #3"), "{error}");
 
     // Step 6: a filler transfer uses up the second sequence number, and the first is settled by hand.
     pay_bridge(&url, "--amount 0.01");

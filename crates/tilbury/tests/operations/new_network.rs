@@ -50,7 +50,9 @@ fn operators_start_a_chain_that_elects_a_newcomer_and_pays_a_payroll() {
     assert_eq!(terminal.poll_success(), Some(true));
     let releases = workspace.read_output("till.out").into_iter().filter(|line| line["event"] == "released");
     assert!(releases.map(|line| line["sequence"].as_u64().unwrap()).eq(1..=TERMINAL_ROW_COUNT as u64));
-    let payout = format!("bridge {chain} --state partner.db --address {bridge} --until-sequence {BRIDGE_ROW_COUNT}");
+    let payout = format!(
+        "bridge {chain} --state partner.db --address {bridge} --first-sequence 1 --until-sequence {BRIDGE_ROW_COUNT}"
+    );
     workspace.run_command(&payout);
     let balances = workspace.run_command("payments --genesis genesis.json --state partner.db --partner-balances");
     assert_eq!(balances, [json!({ "partner_address": "DE-1", "asset": "USD", "amount": "2500.00" })]);

@@ -17,16 +17,16 @@ const RESET_TIME: Duration = Duration::from_secs(2 * 60 * 60);
 /// How long a client stays away from its preferred gateway. A gateway's status is only its claim, so the delay doubles
 /// with each return that fails, and is at its maximum after a wrong answer.
 #[derive(Default)]
-pub(crate) struct Failback {
+pub(super) struct Failback {
     doubling_count: u32,
     return_time: Option<Instant>,
 }
 
 impl Failback {
     /// Records a failure of the preferred gateway.
-    pub(crate) fn record_failure(&mut self, error: &GatewayError) {
-        use GatewayError::{Refused, Stale, Timeout, Transport};
-        let is_wrong_answer = !matches!(error, Transport(_) | Timeout(_) | Refused(_) | Stale { .. });
+    pub(super) fn record_failure(&mut self, error: &GatewayError) {
+        use GatewayError::{HttpStatus, Refused, Stale, Timeout, Transport};
+        let is_wrong_answer = !matches!(error, HttpStatus(_) | Transport(_) | Timeout(_) | Refused(_) | Stale { .. });
         self.doubling_count = match self.return_time.take() {
             _ if is_wrong_answer => MAX_DOUBLING_COUNT,
             None => self.doubling_count,
@@ -35,12 +35,12 @@ impl Failback {
         };
     }
 
-    pub(crate) fn record_return(&mut self) {
+    pub(super) fn record_return(&mut self) {
         self.return_time = Some(Instant::now());
     }
 
     /// Resolves once the delay has passed and `preferred` claims to be caught up.
-    pub(crate) fn wait_for_gateway(&self, preferred: Arc<Gateway>) -> impl Future<Output = ()> + use<> {
+    pub(super) fn wait_for_gateway(&self, preferred: Arc<Gateway>) -> impl Future<Output = ()> + use<> {
         let delay = INITIAL_DELAY * (1 << self.doubling_count);
         async move {
             loop {
@@ -62,7 +62,7 @@ mod tests {
     fn delay_doubles_per_failed_return_and_is_maximal_after_a_wrong_answer() {
         let (mut failback, timeout) = (Failback::default(), GatewayError::Timeout(Duration::ZERO));
         failback.record_failure(&timeout);
-        failback.record_failure(&timeout);
+        failback.record_failure(&GatewayError::HttpStatus(502));
         assert_eq!(failback.doubling_count, 0);
         failback.record_return();
         failback.record_failure(&timeout);

@@ -1,15 +1,24 @@
-//! Verified requests with gateway failover: catch-up, accounts, single receipts and cross-checks.
+//! Verified requests with gateway failover: catch-up, accounts, receipts, checkpoint files and cross-checks.
+
+mod checkpoint;
+mod cross_check;
+mod receipts;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tilbury_api::{ErrorCode, paths};
+pub(crate) use checkpoint::can_start_from_checkpoint;
+pub use receipts::ReceiptsResult;
+pub(crate) use receipts::{check_sequences, format_receipts_path};
+use serde::de::DeserializeOwned;
+use tilbury_api::paths;
 use tilbury_light::{CatchUpPage, LightClient, Recovery, Verified, VerifiedAccount, VerifiedReceipts};
 use tilbury_types::{Address, Proof, TransactionId};
 use tokio::time::{Instant, sleep};
 
 use crate::error::Failure;
-use crate::failover::{DEFAULT_MAX_STALENESS, Failover, check_age};
+use crate::gateway::{DEFAULT_MAX_STALENESS, GatewaySelector, check_age};
 use crate::{ClientError, Gateway, GatewayError, GatewayPool, StateStore, get_unix_time_ms, limit_response_time};
 
 /// Time between requests for a block that is about to become final.
@@ -44,11 +53,13 @@ pub struct CatchUpStatistics {
     pub round_trip_count: usize,
 }
 
-/// A light client that requests proofs from a pool of gateways.
+/// A light client that requests proofs from a pool of gateways. If it has an operator key and trusts only an expired
+/// genesis block, its first call starts it from the checkpoint file that the gateways serve.
 pub struct QueryClient {
     light_client: LightClient,
-    store: Option<Box<dyn StateStore>>,
-    failover: Failover,
+    /// The store, and the state that it holds.
+    store: Option<(Box<dyn StateStore>, LightClient)>,
+    selector: GatewaySelector,
     config: QueryConfig,
     statistics: CatchUpStatistics,
 }
@@ -62,8 +73,8 @@ struct Attempts {
 impl QueryClient {
     /// Creates a client whose state is in memory only.
     pub fn new(pool: GatewayPool, light_client: LightClient, config: QueryConfig) -> Self {
-        let (failover, statistics) = (Failover::new(pool, 0), CatchUpStatistics::default());
-        Self { light_client, store: None, failover, config, statistics }
+        let (selector, statistics) = (GatewaySelector::new(pool, 0), CatchUpStatistics::default());
+        Self { light_client, store: None, selector, config, statistics }
     }
 
     /// Creates a client that saves its state to `store` after every page and before it returns a result.
@@ -72,12 +83,42 @@ impl QueryClient {
     /// Returns [`ClientError::Storage`] if the state cannot be loaded.
     pub fn with_store(pool: GatewayPool, store: Box<dyn StateStore>, config: QueryConfig) -> Result<Self, ClientError> {
         let light_client = store.load_light_client()?;
-        Ok(Self { store: Some(store), ..Self::new(pool, light_client, config) })
+        Ok(Self { store: Some((store, light_client.clone())), ..Self::new(pool, light_client, config) })
     }
 
     /// Returns the trusted state.
     pub fn get_light_client(&self) -> &LightClient {
         &self.light_client
+    }
+
+    /// Continues from `light_client`, a copy of the trusted state that a [`crate::Subscription`] has advanced or frozen,
+    /// and saves it. A copy that is not ahead changes nothing.
+    ///
+    /// # Errors
+    /// Returns [`ClientError::Storage`] if the state is not writable.
+    pub fn adopt_light_client(&mut self, light_client: &LightClient) -> Result<(), ClientError> {
+        let is_usable = self.light_client.cross_check(light_client).is_ok();
+        if is_usable
+            && light_client.get_chain_id() == self.light_client.get_chain_id()
+            && light_client.get_finalized_height() > self.light_client.get_finalized_height()
+        {
+            self.light_client = light_client.clone().with_settings(*self.light_client.get_settings());
+        }
+        self.save_state()
+    }
+
+    /// Returns the gateways.
+    pub fn get_pool(&self) -> &GatewayPool {
+        self.selector.get_pool()
+    }
+
+    /// Returns the index of the gateway that gave the last answer, and gets the next request.
+    pub(crate) fn get_gateway_index(&self) -> usize {
+        self.selector.get_gateway_index()
+    }
+
+    pub(crate) fn select_gateway(&mut self, index: usize) {
+        self.selector.select_gateway(index);
     }
 
     /// Returns the cost of all catch-up so far.
@@ -90,9 +131,9 @@ impl QueryClient {
     /// # Errors
     /// Returns [`ClientError`] if the state is expired, frozen or not writable, or no gateway is honest and current.
     pub async fn catch_up(&mut self) -> Result<(), ClientError> {
-        let mut attempts = self.start_attempts();
+        let mut attempts = self.start_attempts().await?;
         loop {
-            let gateway = self.failover.start_attempt().await;
+            let gateway = self.selector.start_attempt().await;
             let result = self.apply_pages(&gateway).await;
             if let Some(()) = self.finish_attempt(&mut attempts, &gateway, result).await? {
                 return Ok(());
@@ -148,25 +189,30 @@ impl QueryClient {
         self.fetch_proof(&paths::fill_path(paths::PAYMENT_PROOF, id), select_receipt).await
     }
 
-    /// Asks every gateway for its block at the finalized height, and returns those that could not prove one.
+    /// Returns the first answer of a gateway to a `GET` request for `path_and_query`. It is not verified.
     ///
     /// # Errors
-    /// Returns [`ClientError::Unusable`], with the state frozen, if a gateway proves another block.
-    pub async fn cross_check_gateways(&mut self) -> Result<Vec<(String, GatewayError)>, ClientError> {
-        let mut failures = Vec::new();
-        for gateway in self.failover.get_pool().clone().get_gateways() {
-            let mut copy = self.light_client.clone();
-            match limit_response_time(self.config.response_timeout, cross_check_gateway(&mut copy, gateway)).await {
-                Ok(()) => {}
-                Err(Failure::Gateway(error)) => failures.push((gateway.to_string(), error)),
-                Err(Failure::Client(error)) => {
-                    self.light_client = copy;
-                    self.save_state()?;
-                    return Err(error);
-                }
+    /// Returns [`ClientError::Unavailable`] if every gateway fails.
+    pub async fn fetch_json<T: DeserializeOwned>(&mut self, path_and_query: &str) -> Result<T, ClientError> {
+        self.send_request(|gateway| async move { gateway.fetch_json(path_and_query).await }).await
+    }
+
+    /// Runs `request` with one gateway after another until it succeeds. Its result is not verified.
+    ///
+    /// # Errors
+    /// Returns [`ClientError::Unavailable`] if every gateway fails.
+    pub async fn send_request<T, F: Future<Output = Result<T, GatewayError>>>(
+        &mut self,
+        mut request: impl FnMut(Arc<Gateway>) -> F,
+    ) -> Result<T, ClientError> {
+        let mut attempts = self.create_attempts();
+        loop {
+            let gateway = self.selector.start_attempt().await;
+            let result = limit_response_time(self.get_response_timeout(), request(gateway.clone())).await;
+            if let Some(value) = self.finish_attempt(&mut attempts, &gateway, result.map_err(Failure::from)).await? {
+                return Ok(value);
             }
         }
-        Ok(failures)
     }
 
     /// Requests the proof at `path`. `select_result` checks that the verified value answers the request.
@@ -175,9 +221,9 @@ impl QueryClient {
         path: &str,
         select_result: impl Fn(Verified, &Self) -> Result<T, GatewayError>,
     ) -> Result<(T, Proof), ClientError> {
-        let mut attempts = self.start_attempts();
+        let mut attempts = self.start_attempts().await?;
         loop {
-            let gateway = self.failover.start_attempt().await;
+            let gateway = self.selector.start_attempt().await;
             let result = self.verify_response(&gateway, path).await;
             let result = result.and_then(|(verified, proof)| Ok((select_result(verified, self)?, proof)));
             if let Some(result) = self.finish_attempt(&mut attempts, &gateway, result).await? {
@@ -187,8 +233,7 @@ impl QueryClient {
     }
 
     async fn verify_response(&mut self, gateway: &Gateway, path: &str) -> Result<(Verified, Proof), Failure> {
-        self.light_client.check_usable(get_unix_time_ms())?;
-        let response_timeout = self.failover.scale_timeout(self.config.response_timeout);
+        let response_timeout = self.get_response_timeout();
         let mut proof = limit_response_time(response_timeout, gateway.fetch_binary(path)).await?;
         let mut result = self.light_client.verify_proof(&proof, get_unix_time_ms());
         if result.as_ref().is_err_and(|error| error.get_recovery() == Recovery::CatchUp) {
@@ -201,13 +246,15 @@ impl QueryClient {
 
     /// Applies pages until one has a head. Each other page raises the known term, which the local clock bounds.
     async fn apply_pages(&mut self, gateway: &Gateway) -> Result<(), Failure> {
-        self.light_client.check_usable(get_unix_time_ms())?;
-        let response_timeout = self.failover.scale_timeout(self.config.response_timeout);
+        let response_timeout = self.get_response_timeout();
         loop {
-            let bytes = limit_response_time(response_timeout, gateway.fetch_page(&self.light_client)).await?;
+            let (term, height) = (self.light_client.get_known_term(), self.light_client.get_finalized_height());
+            let bytes = limit_response_time(response_timeout, gateway.fetch_page(term, height)).await?;
             self.statistics.round_trip_count += 1;
             self.statistics.downloaded_bytes += bytes.len();
-            let progress = self.light_client.verify_page(&CatchUpPage::from_bytes(&bytes)?, get_unix_time_ms())?;
+            let page = CatchUpPage::from_bytes(&bytes)?;
+            drop(bytes);
+            let progress = self.light_client.verify_page(&page, get_unix_time_ms())?;
             self.statistics.signature_check_count += progress.signature_count;
             if progress.is_complete {
                 return Ok(self.check_timestamp(self.light_client.get_finalized().get_timestamp_ms())?);
@@ -221,11 +268,28 @@ impl QueryClient {
         check_age(self.light_client.get_parameters(), age_ms, self.config.max_staleness)
     }
 
-    fn save_state(&self) -> Result<(), ClientError> {
-        Ok(self.store.as_ref().map_or(Ok(()), |store| store.save_light_client(&self.light_client))?)
+    fn save_state(&mut self) -> Result<(), ClientError> {
+        if let Some((store, stored_client)) = self.store.as_mut().filter(|(_, stored)| *stored != self.light_client) {
+            store.save_light_client(&self.light_client)?;
+            stored_client.clone_from(&self.light_client);
+        }
+        Ok(())
     }
 
-    fn start_attempts(&self) -> Attempts {
+    fn get_response_timeout(&self) -> Duration {
+        self.selector.scale_timeout(self.config.response_timeout)
+    }
+
+    /// Starts a call that verifies proofs.
+    async fn start_attempts(&mut self) -> Result<Attempts, ClientError> {
+        if can_start_from_checkpoint(&self.light_client) {
+            self.import_checkpoint().await?;
+        }
+        self.light_client.check_usable(get_unix_time_ms()).map_err(ClientError::Unusable)?;
+        Ok(self.create_attempts())
+    }
+
+    fn create_attempts(&self) -> Attempts {
         Attempts { deadline: Instant::now() + self.config.retry_timeout, last_errors: BTreeMap::new() }
     }
 
@@ -239,7 +303,7 @@ impl QueryClient {
         self.save_state()?;
         let mut error = match result {
             Ok(value) => {
-                self.failover.record_success();
+                self.selector.record_success();
                 return Ok(Some(value));
             }
             Err(Failure::Client(error)) => return Err(error),
@@ -252,30 +316,13 @@ impl QueryClient {
         {
             error = GatewayError::ForeignChain { chain_id: status.chain_id, expected_chain_id };
         }
-        let gateway_index = self.failover.get_gateway_index();
-        self.failover.record_failure(&error);
+        let gateway_index = self.selector.get_gateway_index();
+        self.selector.record_failure(&error);
         attempts.last_errors.insert(gateway_index, (gateway.to_string(), error));
-        let has_tried_all = attempts.last_errors.len() == self.failover.get_pool().get_gateways().len();
+        let has_tried_all = attempts.last_errors.len() == self.selector.get_pool().get_gateways().len();
         if has_tried_all && attempts.deadline <= Instant::now() {
             return Err(ClientError::Unavailable(std::mem::take(&mut attempts.last_errors).into_values().collect()));
         }
         Ok(None)
-    }
-}
-
-/// Verifies the block that `gateway` holds at the finalized height of `light_client`. Another block freezes the client.
-/// The call waits while that height is not final on `gateway`.
-pub(crate) async fn cross_check_gateway(light_client: &mut LightClient, gateway: &Gateway) -> Result<(), Failure> {
-    let expected_height = light_client.get_finalized_height();
-    let path = format!("{}?height={expected_height}", paths::FINALITY_PROOF);
-    let proof = loop {
-        match gateway.fetch_binary(&path).await {
-            Err(GatewayError::Refused(error)) if error.code == ErrorCode::NotFinal => sleep(POLL_INTERVAL).await,
-            result => break result?,
-        }
-    };
-    match light_client.verify_proof(&proof, get_unix_time_ms())?.get_block().get_height() {
-        height if height == expected_height => Ok(()),
-        height => Err(GatewayError::ForeignHeight { height, expected_height }.into()),
     }
 }

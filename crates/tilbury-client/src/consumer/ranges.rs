@@ -1,0 +1,80 @@
+//! Which sequence numbers a consumer's database accounts for.
+//!
+//! Every number below `next_sequence` is in exactly one of: a row of `payments`, a `missing` range, which
+//! the consumer still has to process, or a `skipped` range, which the operator has assigned to another consumer.
+
+use std::ops::RangeInclusive;
+
+use rusqlite::{Connection, OptionalExtension, params};
+
+use crate::{PositionError, StorageError};
+
+pub(super) type Range = RangeInclusive<u64>;
+
+pub(super) const MISSING: &str = "missing";
+pub(super) const SKIPPED: &str = "skipped";
+
+pub(super) fn read_next_sequence(database: &Connection) -> rusqlite::Result<u64> {
+    database.prepare_cached("SELECT next_sequence FROM consumer")?.query_row([], |row| row.get(0))
+}
+
+/// Returns the ranges with `status`, in ascending order.
+pub(super) fn read_ranges(database: &Connection, status: &str) -> rusqlite::Result<Vec<Range>> {
+    let query = "SELECT first_sequence, last_sequence FROM gaps WHERE status = ? ORDER BY 1";
+    database.prepare_cached(query)?.query_map([status], |row| Ok(row.get(0)?..=row.get(1)?))?.collect()
+}
+
+/// Checks the invariant of this module.
+pub(super) fn check_coverage(database: &Connection) -> Result<(), StorageError> {
+    let mut ranges = [read_ranges(database, MISSING)?, read_ranges(database, SKIPPED)?].concat();
+    ranges.sort_by_key(|range| *range.start());
+    let next_sequence = read_next_sequence(database)?;
+    let mut count_rows = database.prepare("SELECT count(*) FROM payments WHERE sequence >= ? AND sequence < ?")?;
+    let (mut start, mut payment_count) = (1, 0);
+    for range in ranges.into_iter().chain([next_sequence..=next_sequence]) {
+        let row_count: u64 = count_rows.query_row([start, *range.start()], |row| row.get(0))?;
+        if range.is_empty() || start + row_count != *range.start() {
+            return Err(StorageError::Corrupt("next_sequence disagrees with the stored payments"));
+        }
+        (start, payment_count) = (range.end() + 1, payment_count + row_count);
+    }
+    if payment_count != database.query_row("SELECT count(*) FROM payments", [], |row| row.get::<_, u64>(0))? {
+        return Err(StorageError::Corrupt("next_sequence disagrees with the stored payments"));
+    }
+    Ok(())
+}
+
+/// Moves `next_sequence` from the start of `range` past its end.
+pub(super) fn advance_past(database: &Connection, range: &Range) -> Result<(), StorageError> {
+    let update = "UPDATE consumer SET next_sequence = ?2 + 1 WHERE next_sequence = ?1";
+    match database.prepare_cached(update)?.execute([range.start(), range.end()])? {
+        1 => Ok(()),
+        _ => Err(StorageError::Corrupt("next_sequence differs from the subscription's")),
+    }
+}
+
+/// Stores `range` with `status`, unless it is empty.
+pub(super) fn insert_range(database: &Connection, range: &Range, status: &str) -> rusqlite::Result<()> {
+    if !range.is_empty() {
+        database.execute("INSERT INTO gaps VALUES (?, ?, ?)", params![range.start(), range.end(), status])?;
+    }
+    Ok(())
+}
+
+/// Removes `range` from the missing range that contains it.
+pub(super) fn remove_missing(database: &Connection, range: &Range) -> Result<(), StorageError> {
+    let delete = "DELETE FROM gaps WHERE status = ? AND first_sequence <= ? AND last_sequence >= ? \
+                  RETURNING first_sequence, last_sequence";
+    let gap = database.query_row(delete, params![MISSING, range.start(), range.end()], |row| row.try_into());
+    let (first, last): (u64, u64) = gap.optional()?.ok_or(StorageError::Corrupt("a filled payment is in no gap"))?;
+    insert_range(database, &(first..=range.start() - 1), MISSING)?;
+    Ok(insert_range(database, &(range.end() + 1..=last), MISSING)?)
+}
+
+/// Marks the missing range that starts at `first_sequence` as skipped. It may be skipped already.
+pub(super) fn skip_missing(database: &Connection, first_sequence: u64) -> Result<(), StorageError> {
+    match database.execute("UPDATE gaps SET status = ? WHERE first_sequence = ?", params![SKIPPED, first_sequence])? {
+        0 => Err(PositionError::UnknownGap(first_sequence).into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,166 @@
+//! Applies verified events to a consumer's database. It uses no network.
+//!
+//! A payment's effect, its record, the lane's counter and the light client's state are committed in one SQLite
+//! transaction. After a crash at any point, either all of them are stored, or none is and the subscription yields the
+//! payment again.
+
+use rusqlite::params;
+use tilbury_light::{LightClient, VerifiedAccount, VerifiedReceipts};
+use tilbury_types::{Height, Receipt, encode};
+
+use super::database::ConsumerDatabase;
+use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord};
+use super::ranges::{self, MISSING, Range};
+use super::schema::check_role;
+use crate::database::begin_write;
+use crate::storage::StateStore;
+use crate::subscription::{Event, EventKind};
+use crate::{PositionError, StorageError, get_unix_time_ms};
+
+/// The position at which a process started. The chain must show that the payments before it exist.
+#[derive(Clone, Copy)]
+struct Start {
+    next_sequence: u64,
+    time_ms: u64,
+    finalized_height: Height,
+}
+
+pub(super) struct Recorder<H> {
+    pub(super) database: ConsumerDatabase,
+    handler: H,
+    /// `None` once a proof has confirmed the position.
+    unproven_start: Option<Start>,
+}
+
+impl<H: PaymentHandler> Recorder<H> {
+    /// Returns the recorder, and the sequence number at which its subscription starts.
+    pub(super) fn new(database: ConsumerDatabase, handler: H) -> Result<(Self, u64), StorageError> {
+        check_role::<H>(&database.connection)?;
+        let stored_next = ranges::read_next_sequence(&database.connection)?;
+        let next_sequence = database.pending_skip.as_ref().map_or(stored_next, |range| range.end() + 1);
+        let finalized_height = database.load_light_client()?.get_finalized_height();
+        let unproven_start = Some(Start { next_sequence, time_ms: get_unix_time_ms(), finalized_height });
+        Ok((Self { database, handler, unproven_start }, next_sequence))
+    }
+
+    /// Returns whether a proof has shown that the position neither repeats nor skips a payment.
+    pub(super) fn is_position_proven(&self) -> bool {
+        self.unproven_start.is_none()
+    }
+
+    pub(super) fn read_gaps(&self) -> Result<Vec<Range>, StorageError> {
+        Ok(ranges::read_ranges(&self.database.connection, MISSING)?)
+    }
+
+    /// Stores the `events` of the subscription, and its state after them, in one transaction.
+    pub(super) fn commit_events(
+        &mut self,
+        events: &[Event],
+        light_client: &LightClient,
+        next_sequence: u64,
+    ) -> Result<Vec<PaymentRecord>, StorageError> {
+        let (database, mut records) = (&self.database.connection, Vec::new());
+        let transaction = begin_write(database)?;
+        let mut unproven_start = self.unproven_start;
+        for event in events {
+            if let Some(start) = unproven_start
+                && self.check_start(start, &event.kind)?
+            {
+                unproven_start = None;
+                self.database.pending_skip.as_ref().map_or(Ok(()), |range| self.database.skip_to(range))?;
+                self.database.mark_confirmed()?;
+            }
+            match &event.kind {
+                EventKind::Receipts(verified) => {
+                    ranges::advance_past(database, &get_range(verified))?;
+                    records.append(&mut self.apply_payments(verified)?);
+                }
+                EventKind::Gap(range) => {
+                    ranges::advance_past(database, range)?;
+                    ranges::insert_range(database, range, MISSING)?;
+                }
+                _ => {}
+            }
+        }
+        let progress = self.database.read_progress()?;
+        // After a failed commit the subscription is ahead of the database.
+        if next_sequence != unproven_start.map_or(progress.next_sequence, |start| start.next_sequence) {
+            return Err(StorageError::Corrupt("next_sequence differs from the subscription's"));
+        }
+        self.database.save_light_client(light_client)?;
+        transaction.commit()?;
+        self.unproven_start = unproven_start;
+        if self.is_position_proven() {
+            self.database.update_marker(progress)?;
+        }
+        Ok(records)
+    }
+
+    /// Stores `page`, which fills part of a gap, in one transaction.
+    pub(super) fn commit_filled_page(&self, page: &[VerifiedReceipts]) -> Result<Vec<PaymentRecord>, StorageError> {
+        let (database, mut records) = (&self.database.connection, Vec::new());
+        let transaction = begin_write(database)?;
+        for verified in page {
+            ranges::remove_missing(database, &get_range(verified))?;
+            records.append(&mut self.apply_payments(verified)?);
+        }
+        let progress = self.database.read_progress()?;
+        transaction.commit()?;
+        self.database.update_marker(progress)?;
+        Ok(records)
+    }
+
+    /// Returns whether the event `kind` proves that `start` is right, and fails if it shows that it may be wrong.
+    fn check_start(&self, start: Start, kind: &EventKind) -> Result<bool, StorageError> {
+        // A block after this time is later than every payment that a predecessor of this database has processed.
+        let since_ms = self.database.read_unconfirmed_since_ms()?.filter(|_| self.database.pending_skip.is_none());
+        let is_new = |timestamp_ms| since_ms.is_none_or(|since_ms| timestamp_ms > since_ms);
+        match kind {
+            EventKind::Receipts(verified) if is_new(verified.get_block().get_timestamp_ms()) => Ok(true),
+            EventKind::Gap(_) if since_ms.is_none() => Ok(true),
+            EventKind::Receipts(_) | EventKind::Gap(_) => {
+                Err(PositionError::Unconfirmed { next_sequence: start.next_sequence }.into())
+            }
+            EventKind::Audited(account) => {
+                Ok(self.check_counter(start, account)? && is_new(account.get_block().get_timestamp_ms()))
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Returns whether `account` counts every payment before `start`, and fails if its block is late enough to.
+    fn check_counter(&self, start: Start, account: &VerifiedAccount) -> Result<bool, PositionError> {
+        let proven_count = account.get_record().map_or(0, |record| record.get_incoming_sequence(self.database.lane));
+        let (block, Start { next_sequence, .. }) = (account.get_block(), start);
+        match proven_count + 1 >= next_sequence {
+            false if block.get_timestamp_ms() > start.time_ms && block.get_height() > start.finalized_height => {
+                Err(PositionError::CounterAhead { proven_count, next_sequence })
+            }
+            is_counted => Ok(is_counted),
+        }
+    }
+
+    /// Applies the payments of `verified` inside the open transaction.
+    fn apply_payments(&self, verified: &VerifiedReceipts) -> Result<Vec<PaymentRecord>, StorageError> {
+        let (database, block) = (&self.database.connection, verified.get_block().get_id());
+        let apply_receipt = |receipt: &Receipt| {
+            let payment = Payment::from_receipt(receipt, block).expect("an incoming stream yields only payments");
+            let outcome = self.handler.handle_payment(database, &payment)?;
+            let parked_reason = match &outcome {
+                Outcome::Fulfilled => None,
+                Outcome::Parked(reason) => Some(reason),
+            };
+            let values = params![payment.sequence, block.height.0, block.hash.0, encode(receipt), parked_reason];
+            database.prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?)")?.execute(values)?;
+            Ok(PaymentRecord { payment, outcome })
+        };
+        verified.get_receipts().iter().map(apply_receipt).collect()
+    }
+}
+
+/// Returns the sequence numbers of the consecutive payments in `verified`.
+fn get_range(verified: &VerifiedReceipts) -> Range {
+    let receipts = verified.get_receipts();
+    let (_, first_sequence) = receipts[0].get_payment().expect("an incoming stream yields only payments");
+    first_sequence..=first_sequence + receipts.len() as u64 - 1
+}

@@ -1,0 +1,164 @@
+//! The SQLite databases of clients.
+//!
+//! A database uses a rollback journal, not a write-ahead log. When a commit returns, the database file alone holds it,
+//! so a copy of that one file is complete. A commit whose fsync fails, or that a crash interrupts, leaves its journal,
+//! and SQLite then writes the old pages again. No process can therefore read a commit that only the page cache holds.
+
+use std::fmt::Display;
+use std::ops::Deref;
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::types::Type;
+use rusqlite::{Connection, ErrorCode, OpenFlags, Row, Transaction, TransactionBehavior};
+use tilbury_types::Amount;
+
+use crate::StorageError;
+
+/// Time for which a statement waits for the locks of other connections.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Changes a database from one format version to the next, inside an open transaction.
+pub(crate) type Migration = fn(&Connection) -> Result<(), StorageError>;
+
+/// The identity and the history of one kind of database.
+pub(crate) struct DatabaseFormat {
+    /// The `application_id` in the file's header.
+    pub(crate) application_id: i32,
+    /// The migration at index `i` changes format version `i` to `i + 1`. Version 0 is the empty database.
+    pub(crate) migrations: &'static [Migration],
+}
+
+/// A connection to a database of a known kind.
+pub(crate) struct Database(Connection);
+
+impl Deref for Database {
+    type Target = Connection;
+
+    fn deref(&self) -> &Connection {
+        &self.0
+    }
+}
+
+impl Database {
+    /// Opens or creates the database at `path`, and migrates it to the latest version of `format`.
+    /// `initialize` fills a new database, in the transaction of the migrations.
+    pub(crate) fn open_or_create(
+        path: &Path,
+        format: &DatabaseFormat,
+        initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
+    ) -> Result<Self, StorageError> {
+        // In an absolute path, SQLite gives no special meaning to a name such as `:memory:` or `file:name`.
+        let absolute_path = std::path::absolute(path).map_err(StorageError::from_io(path))?;
+        let database = Self::connect(&absolute_path, OpenFlags::SQLITE_OPEN_CREATE)?;
+        read_format_version(&database, format)?;
+        // Leaving write-ahead mode writes every page of the log to the database file, and syncs that file.
+        let mode: String = database.pragma_update_and_check(None, "journal_mode", "delete", |row| row.get(0))?;
+        check_field("journal_mode", mode.as_str(), "delete")?;
+        // The removal of the last commit's journal may not be durable yet.
+        tilbury_files::sync_parent(&absolute_path).map_err(StorageError::from_io(path))?;
+        database.apply_migrations(format, initialize)
+    }
+
+    /// Opens the existing database at `path` in any known version of `format`, and does not migrate it.
+    pub(crate) fn open_existing(path: &Path, format: &DatabaseFormat) -> Result<Self, StorageError> {
+        let database = Self::connect_existing(path)?;
+        match read_format_version(&database, format)? {
+            0 => Err(StorageError::Corrupt("it has no tables")),
+            _ => Ok(database),
+        }
+    }
+
+    /// Creates a database in the latest version of `format` that is lost when it is dropped.
+    pub(crate) fn open_in_memory(format: &DatabaseFormat) -> Result<Self, StorageError> {
+        Self(Connection::open_in_memory()?).apply_migrations(format, |_| Ok(()))
+    }
+
+    /// Checks the structure of every page and the constraints of every row. It reads the whole file.
+    pub(crate) fn check_pages(&self) -> Result<(), StorageError> {
+        let verdict: String = self.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
+        if verdict == "ok" { Ok(()) } else { Err(StorageError::Database(format!("the file is damaged: {verdict}"))) }
+    }
+
+    fn connect_existing(path: &Path) -> Result<Self, StorageError> {
+        Self::connect(&path.canonicalize().map_err(StorageError::from_io(path))?, OpenFlags::empty())
+    }
+
+    fn connect(path: &Path, flags: OpenFlags) -> Result<Self, StorageError> {
+        let connection = Connection::open_with_flags(path, flags | OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        connection.busy_timeout(BUSY_TIMEOUT)?;
+        // EXTRA also syncs the directory after the journal is removed, which is the moment of the commit.
+        match connection.pragma_update(None, "synchronous", "extra") {
+            Err(error) if error.sqlite_error_code() == Some(ErrorCode::NotADatabase) => {
+                Err(StorageError::NotDatabase(path.into()))
+            }
+            result => Ok(result.map(|()| Self(connection))?),
+        }
+    }
+
+    fn apply_migrations(
+        self,
+        format: &DatabaseFormat,
+        initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
+    ) -> Result<Self, StorageError> {
+        let transaction = begin_write(&self)?;
+        let version = read_format_version(&transaction, format)?;
+        for (next_version, apply_migration) in (1..).zip(format.migrations).skip(version) {
+            apply_migration(&transaction)?;
+            transaction.pragma_update(None, "user_version", next_version)?;
+        }
+        if version == 0 {
+            transaction.pragma_update(None, "application_id", format.application_id)?;
+            initialize(&transaction)?;
+        }
+        transaction.commit()?;
+        Ok(self)
+    }
+}
+
+/// Returns the format version of `database`, which must be empty or of the kind that `format` describes.
+fn read_format_version(database: &Connection, format: &DatabaseFormat) -> Result<usize, StorageError> {
+    let query = "SELECT (SELECT count(*) = 0 FROM sqlite_schema), application_id, user_version \
+                 FROM pragma_application_id, pragma_user_version";
+    let (is_empty, application_id, version): (bool, i32, i64) = database.query_row(query, [], |row| row.try_into())?;
+    if is_empty {
+        return Ok(0);
+    }
+    check_field("application_id", application_id, format.application_id)?;
+    let latest_version = format.migrations.len();
+    usize::try_from(version).ok().filter(|version| (1..=latest_version).contains(version)).ok_or_else(|| {
+        let (stored, expected) = (version.to_string(), format!("1 to {latest_version}"));
+        StorageError::Mismatch { name: "format version", stored, expected }
+    })
+}
+
+/// Returns whether `path` is a database. SQLite reads the header itself, because closing another descriptor of a
+/// database would release this process's locks on it.
+pub(crate) fn is_database(path: &Path) -> Result<bool, StorageError> {
+    match Database::connect_existing(path) {
+        Err(StorageError::NotDatabase(_)) => Ok(false),
+        result => result.map(|_| true),
+    }
+}
+
+/// Starts a transaction that holds the write lock from its start, so that a concurrent writer cannot abort it.
+pub(crate) fn begin_write(connection: &Connection) -> rusqlite::Result<Transaction<'_>> {
+    Transaction::new_unchecked(connection, TransactionBehavior::Immediate)
+}
+
+/// Reads an amount, which is stored as decimal text because SQLite's integers are signed.
+pub(crate) fn read_amount(row: &Row, column_index: usize) -> rusqlite::Result<Amount> {
+    (row.get::<_, String>(column_index)?.parse())
+        .map_err(|error| rusqlite::Error::FromSqlConversionFailure(column_index, Type::Text, Box::new(error)))
+}
+
+pub(crate) fn check_field<T: PartialEq + Display>(
+    name: &'static str,
+    stored: T,
+    expected: T,
+) -> Result<(), StorageError> {
+    if stored == expected {
+        return Ok(());
+    }
+    Err(StorageError::Mismatch { name, stored: stored.to_string(), expected: expected.to_string() })
+}

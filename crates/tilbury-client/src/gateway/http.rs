@@ -1,0 +1,262 @@
+//! HTTP and WebSocket requests to one gateway.
+
+use std::fmt;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reqwest::header::{self, HeaderName};
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
+use serde::de::DeserializeOwned;
+use tilbury_api::{BINARY_MEDIA_TYPE, ErrorCode, MAX_RESPONSE_BODY_SIZE, MAX_SERVER_MESSAGE_SIZE, Status, paths};
+use tilbury_light::MAX_PAGE_SIZE;
+use tilbury_types::{Height, Term, decode, encode};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::handshake::client::generate_key;
+use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+
+use crate::GatewayError;
+
+/// Size of a WebSocket's read buffer. It holds a typical payment proof, and is small because a process can have
+/// thousands of subscriptions.
+const READ_BUFFER_SIZE: usize = 4096;
+
+pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
+
+pub(crate) type WebSocket = WebSocketStream<Box<dyn ByteStream>>;
+
+/// How connections to a gateway are made.
+#[derive(Clone)]
+pub(super) struct LinkConfig {
+    pub(super) tls: rustls::ClientConfig,
+    /// Whether the environment's proxy variables apply.
+    pub(super) uses_proxy: bool,
+    #[cfg(feature = "simulated-delay")]
+    pub(super) delay: Duration,
+}
+
+impl LinkConfig {
+    fn build_client(&self) -> Client {
+        let builder = (Client::builder().tls_backend_preconfigured(self.tls.clone()).http1_only().referer(false))
+            .user_agent(concat!("tilbury/", env!("CARGO_PKG_VERSION")));
+        let builder = if self.uses_proxy { builder } else { builder.no_proxy() };
+        builder.build().expect("a client with a preconfigured rustls backend loads no resources")
+    }
+
+    /// Waits for `trip_count` simulated one-way delays.
+    #[cfg_attr(not(feature = "simulated-delay"), expect(unused_variables, reason = "a real link adds no delay"))]
+    async fn simulate_trips(&self, trip_count: u32) {
+        #[cfg(feature = "simulated-delay")]
+        if !self.delay.is_zero() {
+            tokio::time::sleep(self.delay * trip_count).await;
+        }
+    }
+
+    fn wrap_stream(&self, stream: impl ByteStream + 'static) -> Box<dyn ByteStream> {
+        #[cfg(feature = "simulated-delay")]
+        if !self.delay.is_zero() {
+            return Box::new(super::delay::DelayedStream::new(stream, self.delay));
+        }
+        Box::new(stream)
+    }
+}
+
+/// One untrusted gateway. Its methods have no timeout and no retry; see [`limit_response_time`]. It is displayed as its
+/// URL without credentials.
+pub struct Gateway {
+    base_url: Url,
+    link: LinkConfig,
+    http_client: Mutex<Client>,
+}
+
+impl fmt::Display for Gateway {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (origin, path) = (self.base_url.origin().ascii_serialization(), self.base_url.path());
+        write!(formatter, "{origin}{}", path.trim_end_matches('/'))
+    }
+}
+
+impl Gateway {
+    pub(super) fn new(base_url: Url, link: LinkConfig) -> Self {
+        Self { base_url, http_client: Mutex::new(link.build_client()), link }
+    }
+
+    /// Makes later requests use new connections, which a load balancer can route to another server.
+    pub fn close_connections(&self) {
+        *self.http_client.lock() = self.link.build_client();
+    }
+
+    /// Returns whether the gateway claims, within a second, to be caught up.
+    pub async fn is_caught_up(&self) -> bool {
+        let status = limit_response_time(Duration::from_secs(1), self.probe_status()).await;
+        status.is_ok_and(|status| status.is_caught_up)
+    }
+
+    /// As [`Gateway::fetch_status`], but leaves no idle connection at a gateway that the client does not use.
+    pub(crate) async fn probe_status(&self) -> Result<Status, GatewayError> {
+        let request = self.build_request(Method::GET, paths::STATUS).header(header::CONNECTION, "close");
+        decode_json(&self.send_request(request, MAX_RESPONSE_BODY_SIZE).await?)
+    }
+
+    /// Returns the gateway's claims about its own state.
+    ///
+    /// # Errors
+    /// As [`Gateway::fetch_bytes`].
+    pub async fn fetch_status(&self) -> Result<Status, GatewayError> {
+        self.fetch_json(paths::STATUS).await
+    }
+
+    /// Submits the transactions with the canonical `encodings` once, and returns those that the gateway refused.
+    ///
+    /// # Errors
+    /// As [`Gateway::fetch_bytes`].
+    pub async fn submit_transactions(
+        &self,
+        encodings: impl ExactSizeIterator<Item = &[u8]>,
+    ) -> Result<Vec<tilbury_api::Refusal>, GatewayError> {
+        let mut body = encode(&(encodings.len() as u32));
+        encodings.for_each(|encoding| body.extend_from_slice(encoding));
+        self.post_binary(paths::TRANSACTIONS, body).await
+    }
+
+    /// Sends a `GET` request for `path_and_query`, and decodes the JSON response.
+    ///
+    /// # Errors
+    /// As [`Gateway::fetch_bytes`].
+    pub async fn fetch_json<T: DeserializeOwned>(&self, path_and_query: &str) -> Result<T, GatewayError> {
+        decode_json(&self.fetch_bytes(path_and_query).await?)
+    }
+
+    /// Sends a `GET` request for `path_and_query`, and decodes the binary response.
+    ///
+    /// # Errors
+    /// As [`Gateway::fetch_bytes`].
+    pub async fn fetch_binary<T: BorshDeserialize>(&self, path_and_query: &str) -> Result<T, GatewayError> {
+        Ok(decode(&self.fetch_bytes(path_and_query).await?)?)
+    }
+
+    /// Sends a `POST` request with the binary `body` to `path`, and decodes the binary response.
+    ///
+    /// # Errors
+    /// As [`Gateway::fetch_bytes`].
+    pub async fn post_binary<T: BorshDeserialize>(&self, path: &str, body: Vec<u8>) -> Result<T, GatewayError> {
+        let request = self.build_request(Method::POST, path).header(header::CONTENT_TYPE, BINARY_MEDIA_TYPE).body(body);
+        Ok(decode(&self.send_request(request, MAX_RESPONSE_BODY_SIZE).await?)?)
+    }
+
+    /// Sends a `GET` request for `path_and_query`, and returns the response body.
+    ///
+    /// # Errors
+    /// Returns [`GatewayError`] if the connection fails, or the response is an error, oversized or malformed.
+    pub async fn fetch_bytes(&self, path_and_query: &str) -> Result<Bytes, GatewayError> {
+        self.send_request(self.build_request(Method::GET, path_and_query), MAX_RESPONSE_BODY_SIZE).await
+    }
+
+    /// Returns the encoding of the next catch-up page for a client that knows `term` and has finalized `height`.
+    pub(crate) async fn fetch_page(&self, term: Term, height: Height) -> Result<Bytes, GatewayError> {
+        let path_and_query = format!("{}?term={term}&height={height}", paths::CATCH_UP);
+        let page = self.send_request(self.build_request(Method::GET, &path_and_query), MAX_PAGE_SIZE).await?;
+        // A connection's read buffer grows with each large body, and reqwest has no limit for it. Releasing it before
+        // the page is decoded keeps a long catch-up within the memory of a terminal.
+        if page.len() > MAX_PAGE_SIZE / 2 {
+            self.close_connections();
+            tokio::task::yield_now().await;
+        }
+        Ok(page)
+    }
+
+    /// Opens a WebSocket. Returns `None` if the answer shows that a proxy does not pass the upgrade on.
+    pub(crate) async fn open_websocket(&self, path_and_query: &str) -> Result<Option<WebSocket>, GatewayError> {
+        // The TCP handshake takes a round trip, and the upgrade request one more delay.
+        self.link.simulate_trips(3).await;
+        let key = generate_key();
+        let request = (self.build_request(Method::GET, path_and_query))
+            .header(header::CONNECTION, "Upgrade")
+            .header(header::UPGRADE, "websocket")
+            .header(header::SEC_WEBSOCKET_VERSION, "13")
+            .header(header::SEC_WEBSOCKET_KEY, &key);
+        let response = request.send().await?;
+        if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+            return match self.read_body(response, MAX_RESPONSE_BODY_SIZE).await {
+                Ok(_) | Err(GatewayError::HttpStatus(..=501)) => Ok(None),
+                Err(GatewayError::Refused(error)) if error.code == ErrorCode::MalformedRequest => Ok(None),
+                Err(error) => Err(error),
+            };
+        }
+        check_handshake(&response, &key)?;
+        let config = (WebSocketConfig::default().read_buffer_size(READ_BUFFER_SIZE).write_buffer_size(0))
+            .max_write_buffer_size(READ_BUFFER_SIZE)
+            .max_message_size(Some(MAX_SERVER_MESSAGE_SIZE))
+            .max_frame_size(Some(MAX_SERVER_MESSAGE_SIZE));
+        let stream = self.link.wrap_stream(response.upgrade().await?);
+        Ok(Some(WebSocketStream::from_raw_socket(stream, Role::Client, Some(config)).await))
+    }
+
+    fn build_request(&self, method: Method, path_and_query: &str) -> RequestBuilder {
+        let url = format!("{}{path_and_query}", self.base_url.as_str().trim_end_matches('/'));
+        self.http_client.lock().request(method, url)
+    }
+
+    async fn send_request(&self, request: RequestBuilder, max_response_size: usize) -> Result<Bytes, GatewayError> {
+        self.link.simulate_trips(1).await;
+        let result = self.read_body(request.send().await?, max_response_size).await;
+        self.link.simulate_trips(1).await;
+        result
+    }
+
+    async fn read_body(&self, mut response: Response, max_size: usize) -> Result<Bytes, GatewayError> {
+        let status = response.status();
+        // Copying each chunk at once lets the connection reuse its read buffer, which bounds a terminal's memory.
+        let mut body = Vec::with_capacity(response.content_length().map_or(0, |size| max_size.min(size as usize)));
+        while let Some(chunk) = response.chunk().await? {
+            if body.len() + chunk.len() > max_size {
+                return Err(GatewayError::Transport("length limit exceeded".into()));
+            }
+            body.extend_from_slice(&chunk);
+        }
+        if status.is_success() {
+            return Ok(body.into());
+        }
+        let error =
+            serde_json::from_slice(&body).map_or(GatewayError::HttpStatus(status.as_u16()), GatewayError::Refused);
+        if matches!(&error, GatewayError::Refused(error) if error.code == ErrorCode::NotCaughtUp) {
+            self.close_connections();
+        }
+        Err(error)
+    }
+}
+
+fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, GatewayError> {
+    serde_json::from_slice(bytes).map_err(|error| GatewayError::Malformed(error.to_string()))
+}
+
+/// Applies the checks that RFC 6455, section 4.1, requires of the answer to a handshake with `key`.
+fn check_handshake(response: &Response, key: &str) -> Result<(), GatewayError> {
+    let headers = response.headers();
+    let has_token = |name: HeaderName, token: &str| {
+        let values = headers.get_all(name).iter().filter_map(|value| value.to_str().ok());
+        values.flat_map(|value| value.split(',')).any(|value| value.trim().eq_ignore_ascii_case(token))
+    };
+    let is_valid = has_token(header::UPGRADE, "websocket")
+        && has_token(header::CONNECTION, "upgrade")
+        && headers.get(header::SEC_WEBSOCKET_ACCEPT).is_some_and(|value| *value == derive_accept_key(key.as_bytes()))
+        && !headers.contains_key(header::SEC_WEBSOCKET_EXTENSIONS)
+        && !headers.contains_key(header::SEC_WEBSOCKET_PROTOCOL);
+    if is_valid { Ok(()) } else { Err(GatewayError::Malformed("invalid WebSocket handshake".into())) }
+}
+
+/// Awaits `request` for at most `timeout`.
+///
+/// # Errors
+/// Returns the error of `request`, or [`GatewayError::Timeout`].
+pub async fn limit_response_time<T, E: From<GatewayError>>(
+    timeout: Duration,
+    request: impl Future<Output = Result<T, E>>,
+) -> Result<T, E> {
+    tokio::time::timeout(timeout, request).await.unwrap_or_else(|_| Err(GatewayError::Timeout(timeout).into()))
+}

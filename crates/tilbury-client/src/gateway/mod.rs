@@ -1,0 +1,15 @@
+//! Access to gateways, and the choice between them. Nothing that this module returns is verified.
+
+#[cfg(feature = "simulated-delay")]
+mod delay;
+mod http;
+mod pool;
+mod selector;
+mod staleness;
+mod tls;
+
+pub(crate) use http::WebSocket;
+pub use http::{Gateway, limit_response_time};
+pub use pool::GatewayPool;
+pub(crate) use selector::{GatewaySelector, create_backoff};
+pub(crate) use staleness::{DEFAULT_MAX_STALENESS, check_age, is_ahead};

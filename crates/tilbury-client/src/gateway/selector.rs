@@ -1,0 +1,141 @@
+//! The choice of the next gateway, with backoff.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
+use tokio::time::{Instant, sleep_until};
+
+use super::http::Gateway;
+use super::pool::GatewayPool;
+use crate::GatewayError;
+
+/// Minimum time between the starts of two attempts.
+const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_millis(20);
+/// Range of the delay after every gateway has failed, before jitter.
+const MIN_ROUND_DELAY: Duration = Duration::from_millis(100);
+const MAX_ROUND_DELAY: Duration = Duration::from_millis(1500);
+/// Maximum number of doublings of a timeout.
+const MAX_DOUBLING_COUNT: usize = 3;
+
+/// Returns an endless sequence of delays that double from `min_delay` to `max_delay`. Each is multiplied by a random
+/// factor from 1 to 2, which spreads the requests of many clients.
+pub(crate) fn create_backoff(min_delay: Duration, max_delay: Duration) -> ExponentialBackoff {
+    let builder = ExponentialBuilder::new().with_min_delay(min_delay).with_max_delay(max_delay);
+    builder.with_jitter().without_max_times().build()
+}
+
+/// Rotates through the gateways of a pool. Each gateway gets one immediate attempt before any delay applies.
+pub(crate) struct GatewaySelector {
+    pool: GatewayPool,
+    preferred_index: usize,
+    gateway_index: usize,
+    failure_count: usize,
+    timeout_count: usize,
+    backoff: ExponentialBackoff,
+    next_attempt_time: Instant,
+}
+
+impl GatewaySelector {
+    /// Starts at the first available gateway from `preferred_index` on.
+    pub(crate) fn new(pool: GatewayPool, preferred_index: usize) -> Self {
+        let preferred_index = preferred_index % pool.get_gateways().len();
+        Self {
+            gateway_index: pool.find_available_index(preferred_index).unwrap_or(preferred_index),
+            pool,
+            preferred_index,
+            failure_count: 0,
+            timeout_count: 0,
+            backoff: create_backoff(MIN_ROUND_DELAY, MAX_ROUND_DELAY),
+            next_attempt_time: Instant::now(),
+        }
+    }
+
+    pub(crate) fn get_pool(&self) -> &GatewayPool {
+        &self.pool
+    }
+
+    pub(crate) fn get_gateway_index(&self) -> usize {
+        self.gateway_index
+    }
+
+    pub(crate) fn get_preferred_index(&self) -> usize {
+        self.preferred_index
+    }
+
+    /// Returns a future that yields the gateway of the next attempt when that attempt is due.
+    pub(crate) fn start_attempt(&mut self) -> impl Future<Output = Arc<Gateway>> + use<> {
+        let start_time = Some(self.next_attempt_time).filter(|time| self.failure_count > 0 && *time > Instant::now());
+        self.next_attempt_time = start_time.unwrap_or_else(Instant::now) + MIN_ATTEMPT_INTERVAL;
+        let gateway = self.pool.get_gateway(self.gateway_index).clone();
+        async move {
+            if let Some(start_time) = start_time {
+                sleep_until(start_time).await;
+            }
+            gateway
+        }
+    }
+
+    /// Extends `timeout` when every gateway has exceeded it, because the cause is then probably the client's own link.
+    pub(crate) fn scale_timeout(&self, timeout: Duration) -> Duration {
+        timeout.saturating_mul(1 << (self.timeout_count / self.pool.get_gateways().len()).min(MAX_DOUBLING_COUNT))
+    }
+
+    /// Makes the gateway at `index`, modulo the number of gateways, the next one.
+    pub(crate) fn select_gateway(&mut self, index: usize) {
+        self.gateway_index = index % self.pool.get_gateways().len();
+    }
+
+    pub(crate) fn record_success(&mut self) {
+        if self.failure_count > 0 {
+            (self.failure_count, self.timeout_count) = (0, 0);
+            self.backoff = create_backoff(MIN_ROUND_DELAY, MAX_ROUND_DELAY);
+        }
+        self.pool.set_available(self.gateway_index, true);
+    }
+
+    pub(crate) fn record_failure(&mut self, error: &GatewayError) {
+        if !error.is_missing_item() {
+            self.pool.set_available(self.gateway_index, false);
+        }
+        self.select_gateway(self.gateway_index + 1);
+        self.failure_count += 1;
+        self.timeout_count += usize::from(matches!(error, GatewayError::Timeout(_)));
+        if self.failure_count.is_multiple_of(self.pool.get_gateways().len()) {
+            self.next_attempt_time = Instant::now() + self.backoff.next().unwrap_or(MAX_ROUND_DELAY);
+            self.gateway_index = self.pool.find_available_index(self.preferred_index).unwrap_or(self.preferred_index);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn round_delays_grow_and_differ_between_clients() {
+        let mut last_delays = BTreeSet::new();
+        for _ in 0..8 {
+            let mut selector = GatewaySelector::new(GatewayPool::new(["http://127.0.0.1:0"]).unwrap(), 0);
+            let mut delays = Vec::new();
+            for _ in 0..8 {
+                selector.record_failure(&GatewayError::HttpStatus(502));
+                delays.push(selector.next_attempt_time - Instant::now());
+            }
+            assert!((MIN_ROUND_DELAY..=MIN_ROUND_DELAY * 2).contains(&delays[0]), "{delays:?}");
+            assert!((MAX_ROUND_DELAY..=MAX_ROUND_DELAY * 2).contains(&delays[7]), "{delays:?}");
+            last_delays.insert(delays[7]);
+        }
+        assert!(last_delays.len() > 1);
+    }
+
+    #[tokio::test]
+    async fn new_selector_skips_a_gateway_that_another_saw_fail() {
+        let pool = GatewayPool::new(["http://127.0.0.1:0", "http://127.0.0.1:0/second"]).unwrap();
+        GatewaySelector::new(pool.clone(), 0).record_failure(&GatewayError::Timeout(Duration::ZERO));
+        assert_eq!(GatewaySelector::new(pool.create_independent_copy(), 0).get_gateway_index(), 0);
+        assert_eq!(GatewaySelector::new(pool, 0).get_gateway_index(), 1);
+    }
+}

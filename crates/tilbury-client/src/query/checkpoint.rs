@@ -1,0 +1,85 @@
+//! The operator's checkpoint files at the gateways.
+
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use tilbury_api::paths;
+use tilbury_light::{CheckpointFile, CheckpointFileError, LightClient, VerifyError};
+use tilbury_types::{Address, BlockId, Height, Proof, ValidatorSet};
+
+use super::QueryClient;
+use crate::{ClientError, GatewayError, get_unix_time_ms, limit_response_time};
+
+/// Returns whether `light_client` is new, and needs a checkpoint file because its genesis block has expired.
+pub(crate) fn can_start_from_checkpoint(light_client: &LightClient) -> bool {
+    light_client.get_finalized_height() == Height(0)
+        && light_client.get_settings().operator_key.is_some()
+        && matches!(light_client.check_usable(get_unix_time_ms()), Err(VerifyError::Expired { .. }))
+}
+
+impl QueryClient {
+    /// Replaces an expired, frozen or new state with the checkpoint file of its operator key that a gateway serves.
+    /// For a state that is not new, call it only on the user's command.
+    ///
+    /// # Errors
+    /// Returns [`ClientError`] if the state needs no checkpoint or has no operator key, or no gateway serves a current
+    /// file above the finalized height.
+    pub async fn import_checkpoint(&mut self) -> Result<(), ClientError> {
+        let height = self.light_client.get_finalized_height();
+        if height > Height(0) && self.light_client.check_usable(get_unix_time_ms()).is_ok() {
+            return Err(ClientError::Checkpoint(CheckpointFileError::ClientUsable));
+        }
+        let operator_key = self.light_client.get_settings().operator_key;
+        let operator_key = operator_key.ok_or(ClientError::Checkpoint(CheckpointFileError::NoOperatorKey))?;
+        let (path, original) = (&paths::fill_path(paths::CHECKPOINT, operator_key), &self.light_client.clone());
+        let result = self.send_request(|gateway| async move {
+            let (bytes, mut imported) = (gateway.fetch_bytes(path).await?, original.clone());
+            (CheckpointFile::from_bytes(&bytes).and_then(|file| imported.import_checkpoint(&file, get_unix_time_ms())))
+                .map_err(GatewayError::InvalidCheckpoint)?;
+            Ok(imported)
+        });
+        self.light_client = result.await.map_err(|error| match error {
+            ClientError::Unavailable(failures) => ClientError::NoCheckpoint { operator_key, failures },
+            error => error,
+        })?;
+        self.save_state()
+    }
+
+    /// Returns a client that trusts `block`, whose height and hash the caller has from a node that it trusts. The
+    /// gateways supply the header and its validator set, which that hash authenticates.
+    ///
+    /// # Errors
+    /// Returns [`ClientError::Unavailable`] if no gateway has that block.
+    pub async fn fetch_trusted_block(&mut self, block: BlockId) -> Result<LightClient, ClientError> {
+        let (chain_id, parameters) = (*self.light_client.get_chain_id(), *self.light_client.get_parameters());
+        self.send_request(|gateway| async move {
+            let path = format!("{}?height={}", paths::FINALITY_PROOF, block.height);
+            let Proof::Finality(proof) = gateway.fetch_binary(&path).await? else {
+                return Err(GatewayError::Malformed("the proof is not a finality proof".into()));
+            };
+            let header = proof.get_proven_header().clone();
+            if header.compute_id() != block {
+                return Err(GatewayError::ForeignBlock { block: header.compute_id(), expected_block: block });
+            }
+            let path = paths::fill_path(paths::VALIDATOR_SET, parameters.get_term(block.height));
+            let set: Arc<ValidatorSet> = gateway.fetch_binary(&path).await?;
+            LightClient::from_trusted_header(chain_id, parameters, header, set)
+                .ok_or_else(|| GatewayError::Malformed("the header does not name the validator set".into()))
+        })
+        .await
+    }
+
+    /// Sends `file`, which `operator_key` has signed, to every gateway, and returns those that did not store it.
+    pub async fn publish_checkpoint(
+        &mut self,
+        operator_key: &Address,
+        file: &CheckpointFile,
+    ) -> Vec<(String, GatewayError)> {
+        let (path, timeout) = (&paths::fill_path(paths::CHECKPOINT, operator_key), self.config.response_timeout);
+        let requests = self.get_pool().get_gateways().iter().map(|gateway| async move {
+            let result = limit_response_time(timeout, gateway.post_binary::<()>(path, file.to_bytes())).await;
+            result.err().map(|error| (gateway.to_string(), error))
+        });
+        join_all(requests).await.into_iter().flatten().collect()
+    }
+}

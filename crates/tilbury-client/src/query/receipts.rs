@@ -1,0 +1,145 @@
+//! Pages of a stream's receipts, from whichever gateway retains them.
+
+use std::collections::BTreeMap;
+
+use tilbury_api::{ReceiptPage, ReceiptStream, StreamRange, paths};
+use tilbury_light::{Recovery, VerifiedReceipts, VerifyError};
+use tilbury_types::Height;
+
+use super::QueryClient;
+use crate::error::Failure;
+use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms, limit_response_time};
+
+/// The answer of [`QueryClient::fetch_receipts`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ReceiptsResult {
+    /// Consecutive receipts from the first requested one on. It is empty if no gateway has finalized that one.
+    Page(Vec<VerifiedReceipts>),
+    /// The receipts below `first_retained_sequence` are proven to exist, and no reachable gateway served the first
+    /// requested one.
+    Pruned {
+        /// The lowest later receipt that a gateway claims to retain, or else the stream's next.
+        first_retained_sequence: u64,
+    },
+}
+
+/// One gateway's answer.
+enum Answer {
+    Page(Vec<VerifiedReceipts>),
+    Pruned { first_sequence: u64 },
+}
+
+fn format_stream(stream: ReceiptStream) -> String {
+    let lane = stream.get_lane().map(|lane| format!("&lane={lane}")).unwrap_or_default();
+    format!("address={}{lane}", stream.get_address())
+}
+
+/// Returns the path and query of a [`ReceiptPage`] for a client that has finalized `anchor_height`.
+pub(crate) fn format_receipts_path(
+    stream: ReceiptStream,
+    from_sequence: u64,
+    to_sequence: Option<u64>,
+    anchor_height: Height,
+) -> String {
+    let (path, stream) = (paths::RECEIPT_PROOFS, format_stream(stream));
+    let limit = to_sequence.map(|sequence| format!("&to_sequence={sequence}")).unwrap_or_default();
+    format!("{path}?{stream}&from_sequence={from_sequence}{limit}&anchor_height={anchor_height}")
+}
+
+/// Checks that `verified` holds the receipts of `stream` from `next_sequence` on, and returns the following number.
+pub(crate) fn check_sequences(
+    stream: ReceiptStream,
+    next_sequence: u64,
+    verified: &VerifiedReceipts,
+) -> Result<u64, GatewayError> {
+    verified.get_receipts().iter().try_fold(next_sequence, |expected_sequence, receipt| {
+        match stream.get_sequence(receipt).ok_or(GatewayError::ForeignReceipt(receipt.id))? {
+            sequence if sequence == expected_sequence => Ok(sequence + 1),
+            sequence => Err(GatewayError::OutOfSequence { sequence, expected_sequence }),
+        }
+    })
+}
+
+impl QueryClient {
+    /// Returns one page of the receipts of `stream` from `from_sequence` to at most `to_sequence`. A gateway's claim that
+    /// it has none can be false, so that answer takes an attempt at every gateway.
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn fetch_receipts(
+        &mut self,
+        stream: ReceiptStream,
+        from_sequence: u64,
+        to_sequence: Option<u64>,
+    ) -> Result<ReceiptsResult, ClientError> {
+        let (mut attempts, gateway_count) = (self.start_attempts().await?, self.get_pool().get_gateways().len());
+        // The first retained receipt of each gateway that answered without receipts, if it has pruned any.
+        let mut claims = BTreeMap::new();
+        while claims.is_empty() {
+            let first_index = self.get_gateway_index();
+            for index in (0..gateway_count).map(|offset| (first_index + offset) % gateway_count) {
+                self.select_gateway(index);
+                let gateway = self.selector.start_attempt().await;
+                let result = self.fetch_page(&gateway, stream, from_sequence, to_sequence).await;
+                match self.finish_attempt(&mut attempts, &gateway, result).await? {
+                    Some(Answer::Page(page)) if !page.is_empty() => return Ok(ReceiptsResult::Page(page)),
+                    Some(Answer::Page(_)) => _ = claims.insert(index, None),
+                    Some(Answer::Pruned { first_sequence }) => _ = claims.insert(index, Some(first_sequence)),
+                    None => {}
+                }
+            }
+        }
+        let lowest_claim = claims.iter().filter_map(|(index, claim)| Some(((*claim)?, *index))).min();
+        let Some((claimed_sequence, index)) = lowest_claim else {
+            self.select_gateway(claims.into_keys().next().unwrap_or_default());
+            return Ok(ReceiptsResult::Page(Vec::new()));
+        };
+        self.select_gateway(index);
+        let (account, _) = self.fetch_account(&stream.get_address()).await?;
+        Ok(match claimed_sequence.min(stream.get_counter(account.get_record()) + 1) {
+            sequence if sequence > from_sequence => ReceiptsResult::Pruned { first_retained_sequence: sequence },
+            _ => ReceiptsResult::Page(Vec::new()),
+        })
+    }
+
+    async fn fetch_page(
+        &mut self,
+        gateway: &Gateway,
+        stream: ReceiptStream,
+        from_sequence: u64,
+        to_sequence: Option<u64>,
+    ) -> Result<Answer, Failure> {
+        let (timeout, mut has_caught_up) = (self.get_response_timeout(), false);
+        loop {
+            let anchor_height = self.light_client.get_finalized_height();
+            let path = format_receipts_path(stream, from_sequence, to_sequence, anchor_height);
+            let page: ReceiptPage = match limit_response_time(timeout, gateway.fetch_binary(&path)).await {
+                Err(error) if error.is_pruned() => {
+                    let path = format!("{}?{}", paths::STREAM_RANGE, format_stream(stream));
+                    let StreamRange { first_sequence, .. } =
+                        limit_response_time(timeout, gateway.fetch_json(&path)).await?;
+                    let is_consistent = first_sequence > from_sequence;
+                    return if is_consistent { Ok(Answer::Pruned { first_sequence }) } else { Err(error.into()) };
+                }
+                result => result?,
+            };
+            let verify_proof = |proof| self.light_client.verify_payment(proof, get_unix_time_ms());
+            match page.proofs.iter().map(verify_proof).collect::<Result<Vec<_>, VerifyError>>() {
+                Err(error) if error.get_recovery() == Recovery::CatchUp && !has_caught_up => {
+                    self.apply_pages(gateway).await?;
+                    has_caught_up = true;
+                }
+                result => {
+                    let page = result?;
+                    let end_sequence = page
+                        .iter()
+                        .try_fold(from_sequence, |next, verified| check_sequences(stream, next, verified))?;
+                    if !page.is_empty() && to_sequence.is_some_and(|to_sequence| end_sequence - 1 > to_sequence) {
+                        return Err(GatewayError::Malformed("the page exceeds to_sequence".into()).into());
+                    }
+                    return Ok(Answer::Page(page));
+                }
+            }
+        }
+    }
+}

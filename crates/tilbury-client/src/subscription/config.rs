@@ -1,0 +1,69 @@
+//! The settings of a subscription.
+
+use std::time::Duration;
+
+use tilbury_api::FinalityMode;
+use tilbury_light::FinalityRule;
+
+use crate::gateway::DEFAULT_MAX_STALENESS;
+use crate::query::QueryConfig;
+
+/// Settings of a [`crate::Subscription`].
+#[derive(Clone, Copy, Debug)]
+pub struct SubscriptionConfig {
+    /// The preferred gateway, modulo the number of gateways. Failover continues with the following ones, and the
+    /// subscription returns to this one when it has recovered.
+    pub gateway_index: usize,
+    /// The certificates that count as proof of finality.
+    pub finality: FinalityMode,
+    /// Time without a message after which a gateway counts as silent. The gateway sends heartbeats at two thirds of it.
+    pub silence_timeout: Duration,
+    /// Time in which a gateway must accept a connection, send its first message, and answer an audit.
+    pub response_timeout: Duration,
+    /// Age of a gateway's finalized header, beyond the normal finality lag, at which the gateway counts as stale.
+    pub max_staleness: Duration,
+    /// Mean time between audits, each of which costs one signature check. Without audits, withholding of the newest receipts
+    /// is not detected until a later receipt shows the gap.
+    pub audit_interval: Option<Duration>,
+    /// Whether each audit also asks another gateway for its block at the client's finalized height.
+    pub is_cross_checked: bool,
+    /// Whether the stream continues after receipts that no reachable gateway retains, with an [`crate::EventKind::Gap`].
+    /// Set it if you record that event, as [`crate::Consumer`] does. Otherwise the stream waits for such a gateway.
+    pub skips_gaps: bool,
+}
+
+impl Default for SubscriptionConfig {
+    fn default() -> Self {
+        Self {
+            gateway_index: 0,
+            finality: FinalityMode::DirectChild,
+            silence_timeout: Duration::from_millis(1500),
+            response_timeout: Duration::from_secs(5),
+            max_staleness: DEFAULT_MAX_STALENESS,
+            audit_interval: Some(Duration::from_secs(10)),
+            is_cross_checked: false,
+            skips_gaps: false,
+        }
+    }
+}
+
+impl SubscriptionConfig {
+    /// Returns the settings of a terminal or a bridge that accepts the certificates of `finality`.
+    pub fn for_consumer(finality: FinalityMode) -> Self {
+        Self { finality, skips_gaps: true, ..Self::default() }
+    }
+
+    /// Returns the settings of the requests beside the subscription, in which each gateway gets one attempt.
+    pub(crate) fn to_query_config(self) -> QueryConfig {
+        let Self { response_timeout, max_staleness, .. } = self;
+        QueryConfig { response_timeout, retry_timeout: Duration::ZERO, max_staleness }
+    }
+}
+
+/// Returns the light client's rule that accepts the proofs which a gateway sends in `mode`.
+pub fn to_finality_rule(mode: FinalityMode) -> FinalityRule {
+    match mode {
+        FinalityMode::DirectChild => FinalityRule::DirectChild,
+        FinalityMode::Commit => FinalityRule::Commit,
+    }
+}

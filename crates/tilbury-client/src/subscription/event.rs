@@ -1,0 +1,58 @@
+//! What a subscription yields.
+
+use std::ops::RangeInclusive;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use tilbury_light::{VerifiedAccount, VerifiedReceipts};
+
+use crate::GatewayError;
+
+/// Something that happened to a subscription.
+#[derive(Clone, Debug)]
+pub struct Event {
+    /// What happened.
+    pub kind: EventKind,
+    /// The index of the gateway in the pool.
+    pub gateway_index: usize,
+    /// The encoding of the [`tilbury_api::ServerMessage`] that caused the event. It is empty if no message did.
+    pub message: Bytes,
+    /// When the message arrived.
+    pub received_time: SystemTime,
+    /// When its verification ended.
+    pub verified_time: SystemTime,
+}
+
+impl Event {
+    /// Returns an event that no message caused.
+    pub(crate) fn new(kind: EventKind, gateway_index: usize) -> Self {
+        let now = SystemTime::now();
+        Self { kind, gateway_index, message: Bytes::new(), received_time: now, verified_time: now }
+    }
+}
+
+/// The kind of an [`Event`].
+#[derive(Clone, Debug, PartialEq)]
+#[non_exhaustive]
+pub enum EventKind {
+    /// The gateway claims to have sent its backlog. It occurs once per connection.
+    Subscribed,
+    /// The next receipts of the stream are final. They are of one block, and have consecutive sequence numbers.
+    Receipts(VerifiedReceipts),
+    /// The trusted state advanced through a handoff, a finality proof, a catch-up page or a checkpoint file.
+    Advanced,
+    /// The account's counter proves that every receipt of the stream before the account's block has been yielded, or
+    /// is in a [`EventKind::Gap`]. A [`crate::Consumer`] yields it only if no payment is missing.
+    Audited(VerifiedAccount),
+    /// The gateway's finalized block is old. The connection stays open until another gateway is ahead, and the next
+    /// [`EventKind::Audited`] shows that the stall has ended.
+    Stalled(GatewayError),
+    /// The receipts with these sequence numbers exist, and no reachable gateway retains them. The stream continues after
+    /// them. It occurs only with [`crate::SubscriptionConfig::skips_gaps`].
+    Gap(RangeInclusive<u64>),
+    /// Only from a [`crate::Consumer`], instead of [`EventKind::Audited`]: it has asked every gateway for its recorded
+    /// gaps, and these remain. No other payment is missing.
+    Incomplete(Vec<RangeInclusive<u64>>),
+    /// The gateway failed. The next call of [`crate::Subscription::receive_event`] connects to the next gateway.
+    Disconnected(GatewayError),
+}

@@ -1,0 +1,124 @@
+//! A subscription over plain HTTP, for a path on which a proxy does not pass WebSockets.
+//!
+//! It turns the answers of the proof endpoints into the messages that the gateway would push, so one verifier serves
+//! both transports.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use tilbury_api::{ReceiptPage, ReceiptStream, ServerMessage, paths};
+use tilbury_light::LightClient;
+use tilbury_types::{ChainParameters, HeaderProof, Height, Proof, Term, encode};
+use tokio::time::sleep;
+
+use crate::GatewayError;
+use crate::gateway::{Gateway, limit_response_time};
+use crate::query::format_receipts_path;
+
+/// Time between a request that yields no receipt and the next one.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+type Messages = Result<Vec<ServerMessage>, GatewayError>;
+
+pub(super) struct PollingConnection {
+    gateway: Arc<Gateway>,
+    stream: ReceiptStream,
+    response_timeout: Duration,
+    messages: VecDeque<ServerMessage>,
+    request: Option<BoxFuture<'static, Messages>>,
+    is_audit_requested: bool,
+    /// Whether the last message was a heartbeat, so that the gateway had no more receipts.
+    is_idle: bool,
+}
+
+impl PollingConnection {
+    pub(super) fn new(gateway: Arc<Gateway>, stream: ReceiptStream, response_timeout: Duration) -> Self {
+        let (messages, request) = Default::default();
+        Self { gateway, stream, response_timeout, messages, request, is_audit_requested: false, is_idle: false }
+    }
+
+    pub(super) fn request_audit(&mut self) {
+        self.is_audit_requested = true;
+    }
+
+    /// Polls for the next message. `light_client` and `next_sequence` reflect all earlier messages.
+    pub(super) fn poll_message(
+        &mut self,
+        context: &mut Context<'_>,
+        light_client: &LightClient,
+        next_sequence: u64,
+    ) -> Poll<Result<Bytes, GatewayError>> {
+        loop {
+            if let Some(message) = self.messages.pop_front() {
+                self.is_audit_requested &= !matches!(message, ServerMessage::Account(_));
+                self.is_idle = matches!(message, ServerMessage::Heartbeat { .. });
+                return Poll::Ready(Ok(encode(&message).into()));
+            }
+            let request = self.request.get_or_insert_with(|| {
+                let request = PollRequest {
+                    gateway: self.gateway.clone(),
+                    stream: self.stream,
+                    parameters: *light_client.get_parameters(),
+                    known_term: light_client.get_known_term(),
+                    height: light_client.get_finalized_height(),
+                    next_sequence,
+                    is_audit_requested: self.is_audit_requested,
+                };
+                let delay = sleep(if self.is_idle { POLL_INTERVAL } else { Duration::ZERO });
+                let response_timeout = self.response_timeout;
+                delay.then(move |()| limit_response_time(response_timeout, request.fetch_messages())).boxed()
+            });
+            let result = ready!(request.poll_unpin(context));
+            self.request = None;
+            self.messages = result?.into();
+        }
+    }
+}
+
+struct PollRequest {
+    gateway: Arc<Gateway>,
+    stream: ReceiptStream,
+    parameters: ChainParameters,
+    known_term: Term,
+    height: Height,
+    next_sequence: u64,
+    is_audit_requested: bool,
+}
+
+impl PollRequest {
+    /// Returns at least one message. An account proof is requested before the receipts and follows them, so every
+    /// receipt that it counts has been delivered unless the gateway withholds it.
+    async fn fetch_messages(self) -> Messages {
+        let mut account = None;
+        if self.is_audit_requested {
+            let path = paths::fill_path(paths::ACCOUNT_PROOF, self.stream.get_address());
+            let Proof::Account(proof) = self.gateway.fetch_binary(&path).await? else {
+                return Err(GatewayError::Malformed("the proof is not an account proof".into()));
+            };
+            account = Some(proof);
+        }
+        let path = format_receipts_path(self.stream, self.next_sequence, None, self.height);
+        let ReceiptPage { proofs, finalized_height } = self.gateway.fetch_binary(&path).await?;
+        // Receipts can advance the client beyond the account proof's term, so the next request repeats the audit.
+        let account = account.filter(|_| proofs.is_empty());
+        let mut headers = proofs.iter().map(|proof| &proof.header).chain(account.iter().map(|proof| &proof.header));
+        if headers.any(|header| self.needs_catch_up(header)) {
+            let page = self.gateway.fetch_page(self.known_term, self.height).await?;
+            return Ok(vec![ServerMessage::CatchUp(page.into())]);
+        }
+        if !proofs.is_empty() {
+            return Ok(proofs.into_iter().map(ServerMessage::Payment).collect());
+        }
+        let heartbeat = ServerMessage::Heartbeat { finalized_height };
+        Ok([heartbeat].into_iter().chain(account.map(ServerMessage::Account)).collect())
+    }
+
+    fn needs_catch_up(&self, header: &HeaderProof) -> bool {
+        matches!(header, HeaderProof::Finality(proof) if proof.get_signer_term(&self.parameters) > self.known_term)
+    }
+}

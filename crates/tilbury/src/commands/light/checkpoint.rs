@@ -1,0 +1,202 @@
+//! `tilbury light init`, `create-checkpoint` and `import-checkpoint`
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::ArgGroup;
+use serde_json::json;
+use tilbury_api::FinalityMode;
+use tilbury_client::{
+    GatewayPool, QueryClient, QueryConfig, StateFile, describe_failures, get_unix_time_ms, open_state_store,
+    read_light_client, read_small_file, to_finality_rule, write_file_atomically,
+};
+use tilbury_light::{CheckpointFile, LightClient, Settings};
+use tilbury_types::{Address, BlockId, Hash, Height};
+
+use super::report::print_state;
+use crate::commands::client_arguments::{
+    GenesisArguments, check_chain, create_finality_parser, create_runtime, explain_error, parse_operator,
+};
+use crate::output::Output;
+
+/// Create a state file that trusts a genesis document, and optionally a later checkpoint.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tilbury light init --state light.state --genesis genesis.json --gateway http://127.0.0.1:8080")]
+pub(super) struct InitArguments {
+    /// The state file to create.
+    #[arg(long, value_name = "FILE")]
+    state: PathBuf,
+    #[command(flatten)]
+    genesis: GenesisArguments,
+    /// The address of the key whose checkpoint files start and recover the state. The default is the genesis document's
+    /// authority.
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
+    operator: Option<Address>,
+    /// A checkpoint file to start from.
+    #[arg(long, value_name = "FILE", conflicts_with = "gateways")]
+    checkpoint: Option<PathBuf>,
+    /// Gateways to ask for the operator's checkpoint, if the genesis block is older than the trusting period.
+    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
+    gateways: Vec<String>,
+    /// The certificates that count as proof of finality.
+    #[arg(long, default_value = "direct-child", value_parser = create_finality_parser())]
+    finality: FinalityMode,
+}
+
+impl InitArguments {
+    pub(super) fn create_state(self, output: Output) -> anyhow::Result<()> {
+        let genesis = self.genesis.read_genesis()?;
+        genesis.validate()?;
+        let (finality_rule, operator_key) =
+            (to_finality_rule(self.finality), self.operator.or(Some(genesis.authority)));
+        let settings = Settings { finality_rule, operator_key, ..Settings::default() };
+        let mut light_client = LightClient::from_genesis(&genesis)?.with_settings(settings);
+        if let Some(path) = &self.checkpoint {
+            import_file(&mut light_client, path)?;
+        } else if !self.gateways.is_empty() && light_client.check_usable(get_unix_time_ms()).is_err() {
+            import_from_gateways(&mut light_client, &self.gateways)?;
+        }
+        light_client.check_usable(get_unix_time_ms()).context("pass --gateway or --checkpoint")?;
+        StateFile::create(&self.state, &light_client)?;
+        print_state(&light_client, json!({}), output)
+    }
+}
+
+/// Sign a checkpoint file, as the operator of other clients.
+#[derive(clap::Args)]
+#[command(
+    group(ArgGroup::new("source").required(true).args(["state", "height"])),
+    group(ArgGroup::new("destination").required(true).multiple(true).args(["output", "publish"])),
+    after_help = "Example:
+  tilbury light create-checkpoint --key operator.key --state light.state --gateway http://127.0.0.1:8080 --publish
+  tilbury light create-checkpoint --key operator.key --genesis genesis.json --height 912 --hash 5f0c... \\
+    --gateway http://127.0.0.1:8080 --publish"
+)]
+pub(super) struct CreateArguments {
+    /// The account key file of the clients' operator: the authority's, unless they pinned another with --operator.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The trusted state to sign. With --gateway, it catches up first.
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// Instead of a state: the height of a recent final block, as a node that you trust shows it.
+    #[arg(long, value_name = "N", requires_all = ["hash", "genesis", "gateways"])]
+    height: Option<u64>,
+    /// The hash of that block.
+    #[arg(long, requires = "height")]
+    hash: Option<Hash>,
+    /// The chain's genesis document.
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// A gateway's http or https URL. Repeat it, or separate URLs with commas.
+    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
+    gateways: Vec<String>,
+    /// Send the file to every --gateway, which then serves it to clients.
+    #[arg(long, requires = "gateways")]
+    publish: bool,
+    /// The checkpoint file to write.
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+impl CreateArguments {
+    pub(super) fn create_checkpoint(self, output: Output) -> anyhow::Result<()> {
+        let key = tilbury_keys::read_account_key(&self.key)?;
+        let light_client = self.load_trusted_state()?;
+        let file = light_client.export_checkpoint(&key, get_unix_time_ms())?;
+        if let Some(path) = &self.output {
+            write_file_atomically(path, &file.to_bytes())?;
+        }
+        if self.publish {
+            let mut client = create_client(&self.gateways, &light_client)?;
+            let failures = create_runtime()?.block_on(client.publish_checkpoint(&key.get_address(), &file));
+            ensure!(failures.is_empty(), "not every gateway stored the file: {}", describe_failures(&failures));
+        }
+        print_state(&light_client, json!({ "operator": key.get_address() }), output)
+    }
+
+    fn load_trusted_state(&self) -> anyhow::Result<LightClient> {
+        let genesis = self.genesis.clone().map(|genesis| GenesisArguments { genesis }.read_genesis()).transpose()?;
+        if let (Some(genesis), Some(height), Some(hash)) = (&genesis, self.height, self.hash) {
+            let mut client = create_client(&self.gateways, &LightClient::from_genesis(genesis)?)?;
+            let block = BlockId { height: Height(height), hash };
+            return Ok(create_runtime()?.block_on(client.fetch_trusted_block(block))?);
+        }
+        let path = self.state.as_deref().expect("clap requires --state or --height");
+        genesis.map_or(Ok(()), |genesis| check_chain(path, &genesis))?;
+        if self.gateways.is_empty() {
+            return Ok(read_light_client(path)?);
+        }
+        let pool = GatewayPool::new(&self.gateways)?;
+        let mut client = QueryClient::with_store(pool, open_state_store(path)?, QueryConfig::default())?;
+        (create_runtime()?.block_on(client.catch_up()).map_err(|error| explain_error(error, Some(path))))
+            .context("cannot advance --state; --height and --hash need none")?;
+        Ok(client.get_light_client().clone())
+    }
+}
+
+/// Recover an expired or frozen state. Payment counters do not change.
+#[derive(clap::Args)]
+#[command(
+    group(ArgGroup::new("source").required(true).args(["checkpoint", "gateways"])),
+    after_help = "Example:
+  tilbury light import-checkpoint --state till.db --gateway http://127.0.0.1:8080
+  tilbury light import-checkpoint --state till.db today.checkpoint"
+)]
+pub(super) struct ImportArguments {
+    /// The state file, or the database of a stopped terminal or bridge.
+    #[arg(long, value_name = "FILE")]
+    state: PathBuf,
+    /// The checkpoint file.
+    checkpoint: Option<PathBuf>,
+    /// Instead of a file: gateways to ask for the operator's latest one.
+    #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
+    gateways: Vec<String>,
+    /// The operator key to pin, if the state has none.
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
+    operator: Option<Address>,
+    /// The chain's genesis document, whose authority is the operator of a state that has none.
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+}
+
+impl ImportArguments {
+    pub(super) fn recover_state(self, output: Output) -> anyhow::Result<()> {
+        let genesis = self.genesis.map(|genesis| GenesisArguments { genesis }.read_genesis()).transpose()?;
+        genesis.as_ref().map_or(Ok(()), |genesis| check_chain(&self.state, genesis))?;
+        let store = open_state_store(&self.state)?;
+        let stored_client = store.load_light_client()?;
+        let settings = *stored_client.get_settings();
+        let operator_key = (settings.operator_key.or(self.operator).or(genesis.map(|genesis| genesis.authority)))
+            .context("the state has no operator key; pass --genesis for the chain's authority, or --operator")?;
+        ensure!(
+            self.operator.is_none_or(|key| key == operator_key),
+            "the state has pinned the operator {operator_key}"
+        );
+        let mut light_client = stored_client.with_settings(Settings { operator_key: Some(operator_key), ..settings });
+        match &self.checkpoint {
+            Some(path) => import_file(&mut light_client, path)?,
+            None => import_from_gateways(&mut light_client, &self.gateways)?,
+        }
+        store.save_light_client(&light_client)?;
+        print_state(&light_client, json!({}), output)
+    }
+}
+
+fn create_client(urls: &[String], light_client: &LightClient) -> anyhow::Result<QueryClient> {
+    Ok(QueryClient::new(GatewayPool::new(urls)?, light_client.clone(), QueryConfig::default()))
+}
+
+fn import_from_gateways(light_client: &mut LightClient, urls: &[String]) -> anyhow::Result<()> {
+    let mut client = create_client(urls, light_client)?;
+    create_runtime()?.block_on(client.import_checkpoint())?;
+    light_client.clone_from(client.get_light_client());
+    Ok(())
+}
+
+fn import_file(light_client: &mut LightClient, path: &Path) -> anyhow::Result<()> {
+    (CheckpointFile::from_bytes(&read_small_file(path)?))
+        .and_then(|file| light_client.import_checkpoint(&file, get_unix_time_ms()))
+        .with_context(|| format!("cannot import {}", path.display()))
+}
