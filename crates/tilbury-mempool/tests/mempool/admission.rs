@@ -1,0 +1,122 @@
+//! What a gateway accepts, and which of it enters batches.
+
+use tilbury_ledger::fixture::derive_account_key;
+use tilbury_mempool::{MempoolInput, SubmitError};
+use tilbury_types::{Address, BatchEntry, Transaction, TransactionError};
+
+use crate::node::*;
+
+#[test]
+fn each_transaction_of_a_submission_gets_its_own_result() {
+    let (mut node, valid) = (Node::start_gateway(), build_entries(1, 0..2));
+    let to_small_order_key = sign_transfer(1, 0, Address([0; 32]), 1);
+    let entries = [valid[0].clone(), to_small_order_key, forge_entry(&valid[0], 9), valid[1].clone(), valid[0].clone()];
+    let expected = [
+        Ok(*valid[0].get_id()),
+        Err(TransactionError::SmallOrderKey("recipient").into()),
+        Err(TransactionError::InvalidSignature.into()),
+        Ok(*valid[1].get_id()),
+        Ok(*valid[0].get_id()),
+    ];
+    assert_eq!(node.submit_entries(&entries), expected);
+    assert_eq!((node.take_sent_entries(), node.mempool.get_next_deadline_us()), (valid, None));
+}
+
+#[test]
+fn gateway_that_is_not_caught_up_refuses() {
+    let mut node = Node::start_gateway();
+    node.submit_input(MempoolInput::CaughtUp(false));
+    assert_eq!(node.submit_entries(&build_entries(1, 0..1)), [Err(SubmitError::NotCaughtUp)]);
+}
+
+#[test]
+fn known_transaction_costs_no_verification_and_none_of_its_senders_quota() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..9));
+    node.import_block(&[to_batch(&entries[..7])]);
+    node.submit_entries(&entries[7..8]);
+    for _ in 0..1000 {
+        assert!(node.submit_entries(&entries[..8]).iter().all(Result::is_ok));
+    }
+    assert_eq!(node.job_count, 1);
+    node.submit_entries(&entries[8..]);
+    node.advance_time(64);
+    assert_eq!(node.take_sent_entries(), entries[7..]);
+}
+
+#[test]
+fn transaction_of_a_missing_account_enters_a_batch_only_once_its_funding_is_final() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(FUNDED_COUNT, 0..1));
+    node.extend_head(&[to_batch(&[sign_transfer(1, 0, get_address(FUNDED_COUNT), 100)])]);
+    assert_eq!(node.submit_entries(&entries), [Ok(*entries[0].get_id())]);
+    node.advance_time(SLOT_MS);
+    assert_eq!(node.take_sent_entries(), []);
+    node.finalize_head();
+    assert_eq!(node.take_sent_entries(), entries);
+}
+
+#[test]
+fn flood_from_missing_accounts_is_refused_before_verification_and_delays_no_funded_sender() {
+    let (mut node, unfunded) = (Node::start_gateway(), build_entries(FUNDED_COUNT, 0..4097));
+    unfunded[..4096].chunks(512).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
+    assert_eq!((node.submit_entries(&unfunded[4096..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 8));
+    let funded = build_entries(1, 0..1);
+    node.submit_entries(&funded);
+    node.import_block(&[]);
+    assert_eq!(node.take_sent_entries(), funded);
+}
+
+#[test]
+fn transaction_waits_if_earlier_ones_spend_the_balance_but_an_overdraft_does_not() {
+    let mut node = Node::start_gateway();
+    let entries = [2 * BALANCE, BALANCE - 2, 1].map(|amount| sign_transfer(1, 0, get_address(0), amount));
+    node.submit_entries(&entries);
+    node.import_block(&[to_batch(&entries[..2])]);
+    assert_eq!(node.take_sent_entries(), entries[..2]);
+    node.import_block(&[to_batch(&[sign_transfer(2, 0, get_address(1), 1)])]);
+    assert_eq!(node.take_sent_entries(), entries[2..]);
+}
+
+#[test]
+fn transaction_that_expires_before_the_next_slot_enters_no_batch() {
+    let mut node = Node::start_gateway();
+    let action = build_entries(1, 0..1)[0].get_transaction().body.action.clone();
+    let sign_with_expiry = |valid_until_ms| {
+        let transaction = Transaction::sign(&CHAIN_ID, &derive_account_key(1), 0, valid_until_ms, action.clone());
+        BatchEntry::new(&CHAIN_ID, transaction).unwrap()
+    };
+    let entries = [SLOT_MS - 1, SLOT_MS].map(sign_with_expiry);
+    node.submit_entries(&entries);
+    assert_eq!(node.take_sent_entries(), entries[1..]);
+}
+
+#[test]
+fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes_it() {
+    let mut node = Node::start_gateway();
+    let entries: Vec<_> = (0..4).flat_map(|sender_index| build_entries(sender_index, 0..1000)).collect();
+    let accepted_count = node.submit_entries(&entries).iter().flatten().count();
+    assert_eq!(accepted_count, BLOCK_LIMIT * 185 / 100);
+    assert_eq!((node.submit_entries(&entries[3999..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 1));
+    let first_block = node.take_sent_entries();
+    assert_eq!(first_block.len(), BLOCK_LIMIT);
+    node.extend_head(&[to_batch(&first_block)]);
+    assert_eq!(node.submit_entries(&entries[3999..]), [Ok(*entries[3999].get_id())]);
+}
+
+#[test]
+fn unverified_flood_of_a_peer_does_not_make_a_gateway_refuse() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..2));
+    for first_salt in (1..5).map(|index| index * 10_000) {
+        let forged: Vec<_> = (first_salt..first_salt + 2048).map(|salt| forge_entry(&entries[0], salt)).collect();
+        node.receive_batch(4, &to_batch(&forged));
+    }
+    entries.chunks(1).for_each(|entry| assert!(node.submit_entries(entry)[0].is_ok()));
+}
+
+#[test]
+fn stall_limits_the_rate_of_batches() {
+    let mut node = Node::start_gateway();
+    node.advance_time(5 * SLOT_MS);
+    node.submit_entries(&[build_entries(1, 0..1000), build_entries(2, 0..1000)].concat());
+    node.advance_time(1000);
+    assert!((1000..=1100).contains(&node.take_sent_entries().len()));
+}

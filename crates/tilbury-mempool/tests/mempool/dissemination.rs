@@ -1,0 +1,174 @@
+//! Relays, retransmission, and transactions that several gateways have.
+
+use tilbury_mempool::{Gossip, GossipError, MempoolEffect, MempoolInput};
+use tilbury_types::{Hash, NetworkKey, Slot};
+
+use crate::node::*;
+
+/// Finalizes empty blocks until a batch that was sent before this call counts as lost.
+fn finalize_until_repetition(node: &mut Node) {
+    (0..3).for_each(|_| node.import_block(&[]));
+}
+
+/// Removes the sent messages, and returns the recipient of each, which must be a relay request.
+fn take_relays(node: &mut Node) -> Vec<NetworkKey> {
+    assert!(node.sent.iter().all(|(_, message)| matches!(message, Gossip::RelayRequest(_))));
+    node.sent.drain(..).flat_map(|(recipients, _)| recipients).collect()
+}
+
+#[test]
+fn lost_batch_is_repeated_without_its_executed_transactions_until_it_is_settled() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..3));
+    node.submit_entries(&entries);
+    assert_eq!(node.take_sent_entries(), entries);
+    node.import_block(&[to_batch(&entries[1..2])]);
+    finalize_until_repetition(&mut node);
+    let remaining = [entries[0].clone(), entries[2].clone()];
+    assert_eq!((node.take_sent_entries(), node.mempool.get_metrics().repeated_count), (remaining.to_vec(), 2));
+    node.import_block(&[to_batch(&entries)]);
+    finalize_until_repetition(&mut node);
+    assert_eq!((node.take_sent_entries(), node.mempool.get_metrics().backlog_count), (vec![], 0));
+}
+
+#[test]
+fn batch_is_not_repeated_while_a_block_names_it_but_after_that_is_discarded() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..2));
+    node.submit_entries(&entries);
+    let (mut block, _) = node.build_block(&[to_batch(&entries)], &[]);
+    block.header.height.0 = 100;
+    let hash = node.pin_block(&block, &[]);
+    node.sent.clear();
+    finalize_until_repetition(&mut node);
+    assert_eq!(node.take_sent_entries(), []);
+    node.submit_input(MempoolInput::Unpin(hash));
+    node.import_block(&[]);
+    assert_eq!(node.take_sent_entries(), entries);
+}
+
+#[test]
+fn expired_batch_is_not_repeated() {
+    let mut node = Node::start_gateway();
+    node.submit_entries(&build_entries(1, 0..2));
+    node.sent.clear();
+    node.advance_time(200_000);
+    finalize_until_repetition(&mut node);
+    assert_eq!((node.take_sent_entries(), node.mempool.get_metrics().backlog_count), (vec![], 0));
+}
+
+#[test]
+fn repetitions_above_the_rate_limit_go_to_a_relay_or_wait() {
+    let mut node = Node::start_gateway();
+    let submissions = [
+        [build_entries(1, 0..1024), build_entries(2, 0..1024)].concat(),
+        build_entries(3, 0..192),
+        build_entries(4, 0..1),
+    ];
+    for entries in &submissions {
+        node.submit_entries(entries);
+        node.receive_batch(0, &to_batch(entries));
+        node.advance_time(100);
+    }
+    node.sent.clear();
+    node.advance_time(3 * SLOT_MS);
+    node.import_block(&[]);
+    let expected = [Gossip::Batch(to_batch(&submissions[0])), Gossip::RelayRequest(to_batch(&submissions[1]))];
+    assert!(node.sent.drain(..).map(|(_, message)| message).eq(expected));
+    node.receive_batch(0, &to_batch(&submissions[1]));
+    node.import_block(&[]);
+    assert_eq!(node.take_sent_entries(), submissions[2]);
+}
+
+#[test]
+fn retry_at_a_second_gateway_is_sent_only_if_the_first_copy_does_not_become_final() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..3));
+    node.receive_batch(4, &to_batch(&entries[..2]));
+    assert!(node.submit_entries(&entries).iter().all(Result::is_ok));
+    assert_eq!(node.take_sent_entries(), entries[2..]);
+    node.import_block(&[to_batch(&entries[..1]), to_batch(&entries[2..])]);
+    finalize_until_repetition(&mut node);
+    assert_eq!(node.take_sent_entries(), entries[1..2]);
+}
+
+#[test]
+fn batches_leave_more_often_near_the_departure_for_the_next_proposer() {
+    let mut node = Node::start_gateway();
+    node.submit_input(MempoolInput::NextProposers(vec![(Slot(1), get_peer(1))]));
+    let mut measure_interval_ms = |time_ms: u64| {
+        node.advance_time(time_ms - node.now_ms);
+        (time_ms..time_ms + 2).for_each(|salt| _ = node.submit_entries(&build_entries(1, salt..salt + 1)));
+        node.mempool.get_next_deadline_us().unwrap() / 1000 - time_ms
+    };
+    assert_eq!([200, 500, 690].map(&mut measure_interval_ms), [64, 50, 3]);
+}
+
+#[test]
+fn late_relay_is_replaced_and_only_a_probe_readmits_it() {
+    let mut node = Node::start_gateway();
+    let send_batch = |node: &mut Node, salt_offset: u64, echo_indices: &[u8]| {
+        let entries = build_entries(1, salt_offset..salt_offset + 192);
+        node.submit_entries(&entries);
+        echo_indices.iter().for_each(|index| node.receive_batch(*index, &to_batch(&entries)));
+        node.advance_time(100);
+        node.receive_batch(1, &to_batch(&entries));
+        node.import_block(&[to_batch(&entries)]);
+        take_relays(node)
+    };
+    assert_eq!(send_batch(&mut node, 0, &[0]), [get_peer(0)]);
+    assert_eq!(send_batch(&mut node, 200, &[]), [get_peer(0), get_peer(1)]);
+    assert_eq!(send_batch(&mut node, 400, &[0]), [get_peer(1)]);
+    (0..12).for_each(|_| node.import_block(&[]));
+    assert_eq!(send_batch(&mut node, 600, &[0]), [get_peer(1), get_peer(0)]);
+    assert_eq!(send_batch(&mut node, 800, &[0]), [get_peer(0)]);
+}
+
+#[test]
+fn relay_broadcasts_a_valid_batch_once_and_then_only_echoes_it() {
+    let (mut node, batch) = (Node::start_validator(), build_batch(0..2));
+    (0..2).for_each(|_| node.receive_message(4, Gossip::RelayRequest(batch.clone())));
+    let echo = Gossip::Batch(batch);
+    assert_eq!(node.sent, [((0..6).map(get_peer).collect(), echo.clone()), (vec![get_peer(4)], echo)]);
+}
+
+#[test]
+fn second_relay_broadcasts_a_recent_batch_that_it_has_from_the_first() {
+    for (age_ms, expected_recipient_count) in [(100, 6), (600, 1)] {
+        let (mut node, batch) = (Node::start_validator(), build_batch(0..2));
+        node.receive_batch(0, &batch);
+        node.select_batches();
+        node.advance_time(age_ms);
+        node.receive_message(4, Gossip::RelayRequest(batch));
+        assert_eq!(Vec::from_iter(node.sent.iter().map(|(to, _)| to.len())), [expected_recipient_count]);
+    }
+}
+
+#[test]
+fn forged_batch_is_not_relayed_and_its_sender_is_ignored_for_a_minute() {
+    let (mut node, batch) = (Node::start_validator(), build_batch(0..1));
+    node.receive_message(4, Gossip::RelayRequest(to_batch(&[forge_entry(&batch.get_entries()[0], 9)])));
+    assert!(matches!(node.effects[..], [MempoolEffect::PeerPenalized(peer)] if peer == get_peer(4)));
+    node.receive_message(4, Gossip::RelayRequest(batch.clone()));
+    assert_eq!((node.take_sent_entries(), node.job_count), (vec![], 1));
+    node.advance_time(60_000);
+    node.receive_message(4, Gossip::RelayRequest(batch.clone()));
+    assert_eq!(node.take_sent_entries(), batch.get_entries());
+}
+
+#[test]
+fn quota_of_served_bytes_is_separate_for_each_peer() {
+    let (mut node, batch) = (Node::start_gateway(), build_batch(0..1));
+    node.receive_batch(0, &batch);
+    for _ in 0..123 {
+        node.receive_message(5, Gossip::BatchRequest(vec![Hash::ZERO; 2048]));
+    }
+    assert!(!node.is_serving(&batch));
+    node.receive_message(4, Gossip::BatchRequest(vec![batch.get_digest()]));
+    assert!(node.sent.contains(&(vec![get_peer(4)], Gossip::BatchResponse(batch.clone()))));
+    node.advance_time(100);
+    assert!(node.is_serving(&batch));
+}
+
+#[test]
+fn request_above_the_size_of_a_block_is_malformed() {
+    let payload = Gossip::BatchRequest(vec![Hash::ZERO; 2049]).encode();
+    assert_eq!(Gossip::decode(&CHAIN_ID, &payload), Err(GossipError::TooManyDigests(2049)));
+}

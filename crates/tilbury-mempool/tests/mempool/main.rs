@@ -1,0 +1,8 @@
+//! The mempool with a real ledger, real signatures, scripted peers and virtual time.
+
+mod admission;
+mod blocks;
+mod dissemination;
+mod node;
+mod operations;
+mod selection;
