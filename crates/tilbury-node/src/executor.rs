@@ -8,7 +8,7 @@ use crossbeam_channel::Receiver;
 use tilbury_consensus::FinalizedTip;
 use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_storage::StoredBlock;
-use tilbury_types::{Batch, Block, BlockTemplate, FinalityProof, Hash, Slot};
+use tilbury_types::{Batch, Block, BlockTemplate, FinalityProof, Hash, Operation, Slot};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::context::{Context, ProvenState};
@@ -109,7 +109,7 @@ impl Executor {
         let duration = start_time.elapsed();
         // A gateway acts only on blocks that a quorum has attested, and a quorum verifies their signatures.
         if self.context.is_validator()
-            && let Err(reason) = self.verify_signatures(block, batches)
+            && let Err(reason) = self.verify_signatures(block, batches, &executed)
         {
             self.ledger.discard_blocks(&[executed.id.hash]);
             return Err(reason);
@@ -120,12 +120,21 @@ impl Executor {
         Ok(executed)
     }
 
-    fn verify_signatures(&self, block: &Block, batches: &[Arc<PooledBatch>]) -> Result<(), String> {
+    fn verify_signatures(
+        &self,
+        block: &Block,
+        batches: &[Arc<PooledBatch>],
+        executed: &ExecutedBlock,
+    ) -> Result<(), String> {
         if !verify_block_batches(&self.context.mempool, batches) {
             return Err("a transaction has an invalid signature".into());
         }
         let operations = &self.context.mempool.operations;
+        // Evidence costs a decompression per key, and only evidence that takes effect has a bounded number of keys.
         (block.body.operations.iter().filter(|operation| !operations.lock().contains(operation)))
+            .filter(|operation| {
+                !matches!(operation, Operation::Evidence(_)) || executed.applied_operations.contains(operation)
+            })
             .try_for_each(|operation| operation.verify(&self.context.chain_id))
             .map_err(|error| error.to_string())
     }

@@ -88,6 +88,10 @@ impl PeerTable {
         proofs.iter().filter(|(_, (_, proof))| is_match(&proof.vote_key)).map(|(peer, _)| *peer).collect()
     }
 
+    pub(crate) fn is_known(&self, peer: &NetworkKey) -> bool {
+        self.known_peers.lock().iter().any(|endpoint| endpoint.network_key == *peer)
+    }
+
     pub(crate) fn penalize_peer(&self, peer: NetworkKey) {
         self.insert_bounded(&mut self.penalty_times.lock(), peer, Instant::now());
     }

@@ -227,7 +227,8 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     let outbox = DriverOutbox { executor: executor_sender, storage: storage_sender.clone(), sync };
     let mut driver = Driver::new(context.clone(), consensus, inbox, outbox, blocks);
     let runtime = Builder::new_current_thread().enable_time().build().map_err(NodeError::Thread)?;
-    let result = runtime.block_on(driver.run_loop());
+    // An import waits for the storage thread, which never answers once it has failed.
+    let result = runtime.block_on(context.stop_token.run_until_cancelled(driver.run_loop())).unwrap_or(Ok(()));
     // The storage thread has ended already if it failed, and has recorded its error.
     let _ = storage_sender.send(StorageJob::Stop);
     let _ = storage_thread.join();

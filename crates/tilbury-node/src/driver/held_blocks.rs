@@ -20,7 +20,7 @@ const MAX_REQUEST_INTERVAL_MS: u64 = 800;
 struct Fetch {
     missing_digests: HashSet<Hash>,
     peers: Vec<NetworkKey>,
-    request_count: usize,
+    request_counts: HashMap<NetworkKey, usize>,
     next_request_ms: u64,
     /// Bounds the postponement of the next request, so that a peer cannot stall a block by trickling its batches.
     latest_request_ms: u64,
@@ -87,7 +87,7 @@ impl HeldBlocks {
         held.block.body.batch_digests.iter().filter(|digest| !held.batches.contains_key(digest)).copied().collect()
     }
 
-    /// Schedules requests to `peers` for the `missing_digests` of the block `hash`, or replaces the peers.
+    /// Schedules requests to `peers` for the `missing_digests` of the block `hash`, or adds the peers.
     pub(super) fn start_fetch(
         &mut self,
         hash: Hash,
@@ -98,12 +98,14 @@ impl HeldBlocks {
         let first_fetch = Fetch {
             missing_digests: HashSet::new(),
             peers: Vec::new(),
-            request_count: 0,
+            request_counts: HashMap::new(),
             next_request_ms: now_ms + FIRST_REQUEST_DELAY_MS,
             latest_request_ms: now_ms + REQUEST_INTERVAL_MS,
         };
         let fetch = self.fetches.entry(hash).or_insert(first_fetch);
-        (fetch.missing_digests, fetch.peers) = (missing_digests, peers);
+        let earlier_peers = std::mem::replace(&mut fetch.peers, peers.clone());
+        fetch.peers.extend(earlier_peers.into_iter().filter(|peer| !peers.contains(peer)));
+        fetch.missing_digests = missing_digests;
     }
 
     /// Gives `pooled` to the blocks that lack it.
@@ -136,14 +138,14 @@ impl HeldBlocks {
         results
     }
 
-    /// Returns the requests that are due at `now_ms`. Successive requests for a block go to successive peers.
+    /// Returns the requests that are due at `now_ms`. Each goes to the peer that has been asked least often.
     pub(super) fn take_due_requests(&mut self, now_ms: u64) -> Vec<(NetworkKey, Vec<Hash>)> {
         let due_fetches = self.fetches.values_mut().filter(|fetch| fetch.next_request_ms <= now_ms);
         let build_request = |fetch: &mut Fetch| {
             (fetch.next_request_ms, fetch.latest_request_ms) =
                 (now_ms + REQUEST_INTERVAL_MS, now_ms + MAX_REQUEST_INTERVAL_MS);
-            let peer = fetch.peers[fetch.request_count.checked_rem(fetch.peers.len())?];
-            fetch.request_count += 1;
+            let peer = *fetch.peers.iter().min_by_key(|peer| fetch.request_counts.get(peer))?;
+            *fetch.request_counts.entry(peer).or_default() += 1;
             Some((peer, fetch.missing_digests.iter().copied().collect()))
         };
         due_fetches.filter_map(build_request).collect()
@@ -217,6 +219,17 @@ mod tests {
         held.add_batch(&batches[2], 0);
         assert!(matches!(held.take_fetch_results(4)[..], [Input::BlockInvalid(hash)] if hash == oversized_hash));
         assert_eq!((Arc::strong_count(&batches[2]), held.collect_missing_digests().len()), (1, 0));
+    }
+
+    #[test]
+    fn requests_reach_every_peer_although_the_offered_peers_rotate_in_step() {
+        let mut held = HeldBlocks::default();
+        let request_once = |attempt_index: u8| {
+            let peers = (0..5).map(|index| NetworkKey([(index + 4 * attempt_index) % 5; 32])).collect();
+            held.start_fetch(Hash::ZERO, HashSet::from([Hash::ZERO]), peers, 0);
+            held.take_due_requests(1000 * u64::from(attempt_index + 1))[0].0
+        };
+        assert_eq!((0..5).map(request_once).collect::<HashSet<_>>().len(), 5);
     }
 
     #[test]

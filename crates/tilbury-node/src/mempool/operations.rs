@@ -15,7 +15,7 @@ use super::verifier::STOP_POLL_INTERVAL;
 use crate::context::Context;
 use crate::{NodeError, SubmitError, telemetry};
 
-/// Maximum number of operations, verified or not.
+/// Number of operations, verified or not, from which only the seats and the standby can add further ones.
 const MAX_OPERATION_COUNT: usize = 8 * MAX_SEAT_COUNT as usize;
 /// Maximum number of operations from one peer.
 const MAX_PEER_OPERATION_COUNT: usize = 32;
@@ -58,10 +58,10 @@ impl OperationPool {
         });
     }
 
-    fn queue_operation(&mut self, origin: NetworkKey, operation: Operation) {
+    fn queue_operation(&mut self, origin: NetworkKey, is_candidate: bool, operation: Operation) {
         let origins = self.verified.iter().chain(&self.unverified).map(|pooled| pooled.origin);
         let has_capacity = origins.filter(|other| *other == origin).count() < MAX_PEER_OPERATION_COUNT
-            && self.verified.len() + self.unverified.len() < MAX_OPERATION_COUNT;
+            && (is_candidate || self.verified.len() + self.unverified.len() < MAX_OPERATION_COUNT);
         if has_capacity && !self.contains(&operation) {
             self.unverified.push_back(PooledOperation { operation, origin, wait_count: 0 });
         }
@@ -86,7 +86,8 @@ pub(super) fn receive_operation(context: &Context, origin: NetworkKey, operation
         return;
     }
     if let Some(operation) = context.get_finalized_state().and_then(|state| screen_operation(&state, operation)) {
-        context.mempool.operations.lock().queue_operation(origin, operation);
+        let is_candidate = context.peers.is_known(&origin);
+        context.mempool.operations.lock().queue_operation(origin, is_candidate, operation);
         context.mempool.operation_signal.notify_one();
     }
 }

@@ -25,6 +25,7 @@ pub(crate) struct PooledBatch {
     pub(crate) arrival_ms: u64,
     /// Whether the origin asked this node to send the batch to the other peers.
     pub(crate) needs_relay: bool,
+    has_valid_keys: bool,
     has_valid_signatures: OnceLock<bool>,
     was_queued_for_verification: AtomicBool,
     /// Number of [`BatchClaim`]s.
@@ -35,8 +36,10 @@ pub(crate) struct PooledBatch {
 impl PooledBatch {
     pub(crate) fn new(batch: impl Into<Arc<Batch>>, origin: NetworkKey, arrival_ms: u64) -> Self {
         let (has_valid_signatures, was_queued_for_verification, claim_count, is_final) = Default::default();
+        let batch: Arc<Batch> = batch.into();
         Self {
-            batch: batch.into(),
+            has_valid_keys: batch.get_entries().iter().all(|entry| entry.get_transaction().body.check_keys().is_ok()),
+            batch,
             origin,
             arrival_ms,
             needs_relay: false,
@@ -146,8 +149,8 @@ impl OriginQueue {
 
 /// The pending batches, and the batches of the most recent final blocks.
 pub(crate) struct BatchPool {
-    /// Every batch that the pool or an unfinalized block holds. A peer may need any of them to execute that block.
-    batches: HashMap<Hash, Weak<PooledBatch>>,
+    /// Every copy of every batch that the pool or an unfinalized block holds. A peer may need any of them to execute that block.
+    batches: HashMap<Hash, Vec<Weak<PooledBatch>>>,
     queues: BTreeMap<NetworkKey, OriginQueue>,
     recent_blocks: VecDeque<Vec<Arc<PooledBatch>>>,
     max_transaction_count: usize,
@@ -164,16 +167,18 @@ impl BatchPool {
     }
 
     pub(crate) fn get_batch(&self, digest: &Hash) -> Option<Arc<PooledBatch>> {
-        self.batches.get(digest)?.upgrade()
+        self.batches.get(digest)?.iter().rev().find_map(Weak::upgrade)
     }
 
     /// Makes `pooled` available through [`Self::get_batch`] for as long as the caller holds it.
     pub(crate) fn index_batch(&mut self, pooled: &Arc<PooledBatch>) {
         if self.batches.len() >= self.batches.capacity() {
-            self.batches.retain(|_, batch| batch.strong_count() > 0);
+            self.batches.retain(|_, copies| copies.iter().any(|copy| copy.strong_count() > 0));
             self.batches.reserve(self.batches.len());
         }
-        self.batches.insert(pooled.batch.get_digest(), Arc::downgrade(pooled));
+        let copies = self.batches.entry(pooled.batch.get_digest()).or_default();
+        copies.retain(|copy| copy.strong_count() > 0 && copy.as_ptr() != Arc::as_ptr(pooled));
+        copies.push(Arc::downgrade(pooled));
     }
 
     /// Returns the copy of the batch `digest` that makes a further copy redundant.
@@ -254,7 +259,9 @@ impl BatchPool {
         max_transaction_count: usize,
     ) -> Vec<Arc<PooledBatch>> {
         let is_eligible = |pooled: &&Arc<PooledBatch>| {
-            pooled.get_validity() == Some(true) && !excluded.contains(&pooled.batch.get_digest())
+            pooled.has_valid_keys
+                && pooled.get_validity() == Some(true)
+                && !excluded.contains(&pooled.batch.get_digest())
         };
         let mut candidates: Vec<(usize, &Arc<PooledBatch>)> = Vec::new();
         for queue in self.queues.values() {
@@ -405,6 +412,15 @@ mod tests {
         assert_eq!((pool.count_backlog(), pool.get_batch(&digest).is_some()), (0, true));
         drop(evicted);
         assert!(pool.get_batch(&digest).is_none());
+    }
+
+    #[test]
+    fn batch_of_a_block_is_served_after_a_second_copy_of_it_is_evicted() {
+        let (mut pool, batch) = (BatchPool::new(1), Arc::new(Batch::new(build_entries(0, 0..2)).unwrap()));
+        let build_copy = |origin| Arc::new(PooledBatch::new(batch.clone(), NetworkKey([origin; 32]), 0));
+        let _claim = BatchClaim::new(pool.insert_batch(build_copy(1), false));
+        pool.insert_batch(build_copy(2), true);
+        assert!(pool.get_batch(&batch.get_digest()).is_some());
     }
 
     #[test]

@@ -72,6 +72,7 @@ fn verify_transactions(context: &Context, transactions: Vec<Transaction>) -> Vec
     let now_ms = get_time_ms();
     let check_transaction = |transaction: Transaction| {
         let entry = BatchEntry::new(&context.chain_id, transaction)?;
+        entry.get_transaction().body.check_keys()?;
         entry.get_transaction().body.check_window(now_ms).map(|()| entry)
     };
     let entries: Vec<_> = transactions.into_iter().map(check_transaction).collect();

@@ -2,11 +2,14 @@
 
 use std::ops::Range;
 
-use tilbury_api::{Refusal, paths};
+use tilbury_api::{ErrorCode, Refusal, paths};
 use tilbury_client::get_unix_time_ms;
 use tilbury_network::{Channel, NetworkConfig, Receivers};
 use tilbury_types::fixtures::{derive_account_key, derive_network_key};
-use tilbury_types::{Action, ChainId, Endpoint, NetworkKey, StakingAction, Transaction, decode, encode};
+use tilbury_types::{
+    Action, Address, Amount, AssetId, ChainId, Endpoint, Lane, NetworkKey, Reference, Transaction, Transfer, decode,
+    encode,
+};
 
 use crate::network::Network;
 use crate::node::{Node, RUNTIME, send_request};
@@ -44,14 +47,21 @@ impl TestPeer {
     }
 }
 
-fn sign_transaction(chain_id: &ChainId) -> Transaction {
-    let action = Action::Staking(StakingAction::Withdraw);
-    Transaction::sign(chain_id, &derive_account_key(0), 0, get_unix_time_ms() + 240_000, action)
+/// Returns a transfer of 1.00 USD from the funded account of `payer.key`.
+fn sign_transfer(network: &Network, chain_id: &ChainId, recipient: Address) -> Transaction {
+    let key = tilbury_keys::read_account_key(&network.workspace.get_path("payer.key")).unwrap();
+    let transfer =
+        Transfer { recipient, lane: Lane(0), asset: AssetId(1), amount: Amount(100), reference: Reference::None };
+    Transaction::sign(chain_id, &key, 0, get_unix_time_ms() + 240_000, Action::Transfer(transfer))
+}
+
+fn sign_transaction(network: &Network, chain_id: &ChainId) -> Transaction {
+    sign_transfer(network, chain_id, network.merchant.parse().unwrap())
 }
 
 /// Returns a well-formed batch with one invalid signature for each of `salts`, which must be above zero.
-fn encode_forged_batch(chain_id: &ChainId, salts: Range<u64>) -> Vec<u8> {
-    let mut transaction = sign_transaction(chain_id);
+fn encode_forged_batch(network: &Network, chain_id: &ChainId, salts: Range<u64>) -> Vec<u8> {
+    let mut transaction = sign_transaction(network, chain_id);
     let forge_transaction = |salt| {
         transaction.body.salt = salt;
         transaction.clone()
@@ -65,9 +75,11 @@ fn malformed_and_forged_batches_are_dropped_before_relay() {
     let network = Network::start_traced(&workspace, "", "");
     let (node, chain_id) = (&network.validators[0], network.gateway.fetch_status().chain_id);
     let [faulty_peer, honest_peer, mut observer] = [0, 1, 2].map(|key_index| TestPeer::connect_to(node, key_index));
-    let valid_bytes = encode(&vec![sign_transaction(&chain_id)]);
+    let valid_bytes = encode(&vec![sign_transaction(&network, &chain_id)]);
     faulty_peer.network.send(faulty_peer.node_key, Channel::Consensus, vec![0; 100].into());
-    for bytes in [&valid_bytes[..valid_bytes.len() - 1], &[255; 4], &[0; 4], &encode_forged_batch(&chain_id, 1..3)] {
+    for bytes in
+        [&valid_bytes[..valid_bytes.len() - 1], &[255; 4], &[0; 4], &encode_forged_batch(&network, &chain_id, 1..3)]
+    {
         faulty_peer.send_batch(RELAY_REQUEST_TAG, bytes);
     }
     wait_until("the node has counted five invalid messages", || {
@@ -93,7 +105,7 @@ fn forged_batches_do_not_make_a_gateway_refuse_submissions() {
     let (gateway, chain_id) = (&network.gateway, network.gateway.fetch_status().chain_id);
     let faulty_peer = TestPeer::connect_to(gateway, 0);
     for salts in [1..2049, 2049..4097] {
-        faulty_peer.send_batch(BATCH_TAG, &encode_forged_batch(&chain_id, salts));
+        faulty_peer.send_batch(BATCH_TAG, &encode_forged_batch(&network, &chain_id, salts));
     }
     wait_until("the gateway holds two blocks of forged transactions", || {
         gateway.fetch_metric("tilbury_mempool_backlog_transactions") == 4096.0
@@ -101,6 +113,26 @@ fn forged_batches_do_not_make_a_gateway_refuse_submissions() {
     gateway.wait_for_blocks(2);
 
     let url = format!("{}{}", gateway.get_gateway_url(), paths::TRANSACTIONS);
-    let (status_code, body) = send_request(&url, Some(encode(&vec![sign_transaction(&chain_id)]))).unwrap();
+    let (status_code, body) = send_request(&url, Some(encode(&vec![sign_transaction(&network, &chain_id)]))).unwrap();
     assert_eq!((status_code, decode::<Vec<Refusal>>(&body)), (200, Ok(Vec::new())));
+}
+
+#[test]
+fn payment_to_a_small_order_key_is_refused_by_a_gateway_and_not_proposed_from_gossip() {
+    let workspace = Workspace::create();
+    let network = Network::start_traced(&workspace, "", "");
+    let chain_id = network.gateway.fetch_status().chain_id;
+    let transaction = sign_transfer(&network, &chain_id, Address([0; 32]));
+    let (payer, batch_bytes) = (transaction.body.sender.to_string(), encode(&vec![transaction]));
+    let url = format!("{}{}", network.gateway.get_gateway_url(), paths::TRANSACTIONS);
+    let refusals: Vec<Refusal> = decode(&send_request(&url, Some(batch_bytes.clone())).unwrap().1).unwrap();
+    assert_eq!(Vec::from_iter(refusals.iter().map(|refusal| refusal.error.code)), [ErrorCode::InvalidTransaction]);
+
+    // A proposer takes one origin's batches in order, so it has passed over the first once the second is final.
+    let peer = TestPeer::connect_to(&network.validators[0], 0);
+    peer.send_batch(BATCH_TAG, &batch_bytes);
+    peer.send_batch(BATCH_TAG, &encode(&vec![sign_transaction(&network, &chain_id)]));
+    network.wait_for_balance(&network.merchant, "USD", "1.00", "");
+    let account = workspace.run_command(&format!("balance {} {payer}", network.format_chain_arguments())).remove(0);
+    assert_eq!(account["outgoing_sequence"], 1, "{account}");
 }

@@ -104,6 +104,23 @@ fn failed_write_stops_the_node_and_a_restart_needs_no_repair() {
 }
 
 #[test]
+fn node_that_must_sync_onto_a_full_disk_exits_with_an_error() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    network.validators[0].stop_process();
+    network.gateway.wait_for_blocks(24);
+    let node = &mut network.validators[0];
+    node.remove_config_key("testing");
+    // The failure races with the other work of a sync.
+    for _ in 0..5 {
+        let segment = node.list_data_files("blocks", "log").remove(0);
+        node.start_with_file_size_limit(segment.metadata().unwrap().len() + 512);
+        let error = node.wait_for_failure();
+        assert!(error.starts_with("storage failure") && error.contains("File too large"), "{error}");
+    }
+}
+
+#[test]
 fn sigterm_ends_a_node_that_waits_for_a_snapshot() {
     let workspace = Workspace::create();
     let mut network = Network::assemble_traced(&workspace, "", "");
