@@ -28,12 +28,11 @@ pub(crate) fn recover_fenced_signers(
         let vote_key = get_vote_key(node).get_public_key();
         let processes = cluster.get_machines().iter().filter_map(|machine| machine.process.as_ref());
         let signatures = processes.flat_map(|process| process.replica.get_engine().get_latest_signatures(&vote_key));
-        let own_statements: Vec<_> = signatures.map(|signed| signed.statement).collect();
         let round = cluster.find_process(node).expect("a fenced node is running").status.round;
         let disk = &cluster.get_machines()[node].hardware.disk;
         let mut signer_state = disk.read_signer_state().unwrap_or_default();
+        signatures.for_each(|signed| signer_state.raise_to(&signed.statement));
         signer_state.recover(&Recovery {
-            own_statements: &own_statements,
             round: RoundWatermark { term: round.term, round: round.round },
             finalized_height: disk.get_finalized_height(),
             transition_votes: None,

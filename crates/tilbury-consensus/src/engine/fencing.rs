@@ -49,6 +49,7 @@ pub(super) struct FencingState {
     is_duplicate: bool,
     /// Whether the seats that see another process with this key prevent the end of the wait.
     is_duplicate_reported: bool,
+    is_recovery_requested: bool,
 }
 
 impl FencingState {
@@ -66,6 +67,7 @@ impl FencingState {
             last_earlier_slot: None,
             is_duplicate: false,
             is_duplicate_reported: false,
+            is_recovery_requested: false,
         }
     }
 
@@ -85,6 +87,13 @@ impl Consensus {
     pub fn get_latest_signatures(&self, vote_key: &BlsPublicKey) -> Vec<StatementSignature> {
         let seats = self.terms.values().filter_map(|state| Some((state, state.find_seat(vote_key)?)));
         seats.flat_map(|(state, seat)| state.find_slashable(seat, |_| true)).collect()
+    }
+
+    /// Requests the end of the fence once the wait at start has ended, for `signer recover`. Without a new final block,
+    /// that wait lasts at least `connection_time_ms`.
+    pub fn request_recovery(&mut self, connection_time_ms: u64) {
+        self.fencing.is_recovery_requested = true;
+        self.timeouts.startup_wait_ms = self.timeouts.startup_wait_ms.max(connection_time_ms);
     }
 
     pub(super) fn get_signing_status(&self) -> SigningStatus {
@@ -215,6 +224,11 @@ impl Consensus {
         }
         while let Some(phase) = self.poll_startup_phase() {
             (self.fencing.phase, self.fencing.request_id) = (phase, None);
+        }
+        if self.fencing.phase == StartupPhase::Complete && std::mem::take(&mut self.fencing.is_recovery_requested) {
+            let attested = self.get_highest_attestation().map(|attestation| Statement::Vote(attestation.vote));
+            self.signer.recover(&attested, self.clock.get_slot());
+            self.fencing.forget_nonce();
         }
         match self.signer.fence {
             Some(Fence::AwaitingNonce) if self.sync.is_caught_up => self.submit_nonce(vote_key),

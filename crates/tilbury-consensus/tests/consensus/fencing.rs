@@ -104,13 +104,8 @@ fn recovered_signers_restart_a_chain_that_fences_had_halted() {
     cluster.run_for_slots(20);
     assert_eq!((cluster.get_finalized_height(), cluster.get_status(0).is_quorum_reachable), (5, false));
     for index in [1, 2] {
-        let peer = &cluster.nodes[0].process.as_ref().unwrap().consensus;
-        let signatures = peer.get_latest_signatures(&cluster.nodes[index].vote_key.as_ref().unwrap().get_public_key());
-        let attested = Statement::Vote(peer.get_highest_attestation().unwrap().vote);
-        let slot = cluster.chain.parameters.get_slot(cluster.now_ms);
-        let signer_state = cluster.nodes[index].disk.signer_state.as_mut().unwrap();
-        signer_state.recover(signatures.iter().map(|signed| &signed.statement).chain([&attested]), slot);
         cluster.start_node(index);
+        cluster.nodes[index].process.as_mut().unwrap().consensus.request_recovery(0);
     }
     cluster.wait_until(9000, |cluster| cluster.get_finalized_height() > 8);
 }

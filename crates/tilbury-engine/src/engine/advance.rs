@@ -60,6 +60,12 @@ impl Consensus {
             SignerEffect::Send { to, message } => Effect::Send { to, message: Message::Signer(message) },
             SignerEffect::SubmitOperation(operation) => Effect::SubmitOperation(operation),
         }));
+        if may_sign && self.signer.is_recovery_due() {
+            let votes: Vec<_> =
+                self.iterate_record().filter_map(|quorum| Some(quorum.to_attestation()?.vote)).collect();
+            let is_transition_term = self.tree.is_transition_root(self.tree.get_root());
+            self.signer.recover(finalized_height, is_transition_term.then_some(&votes));
+        }
         if self.sync.is_caught_up {
             self.effects.extend(self.checkpoint.poll(now_us, &self.signer).map(Effect::SubmitOperation));
         }

@@ -181,6 +181,12 @@ impl Consensus {
         self.witness.get_latest_signatures(vote_key)
     }
 
+    /// Requests the end of the fence once the wait at start has ended, for `signer recover`. Without a new final block,
+    /// that wait lasts at least `connection_time_us`.
+    pub fn request_recovery(&mut self, connection_time_us: u64) {
+        self.signer.request_recovery(connection_time_us);
+    }
+
     fn find_head(&self) -> BlockId {
         let base = self.base_round.as_ref().and_then(|round| round.find_base(&self.tree));
         let tips = [self.rounds.get_parent(), self.votes.get_decided()].into_iter().chain(base);

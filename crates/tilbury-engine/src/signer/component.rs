@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tilbury_types::{
-    BlsPublicKey, BlsSignature, Domain, Hash, Height, NetworkKey, Operation, Round, RoundBlock, Statement, Term,
+    BlsPublicKey, BlsSignature, Domain, Hash, Height, NetworkKey, Operation, Round, RoundBlock, Statement, Term, Vote,
     hash_value,
 };
 
@@ -11,7 +11,7 @@ use super::interface::{ChainView, SignerConfig, SignerEffect, SignerMessage, Sig
 use super::processes::{Answer, Processes};
 use super::rule::{SignerError, SignerRule, get_statement_term};
 use super::startup::{StartupTimeouts, StartupWait};
-use super::state::{Fence, SignerState};
+use super::state::{Fence, Recovery, SignerState};
 use super::watermark::RoundWatermark;
 use super::witness::{WITNESSED_KIND_COUNT, Witness, verify_signature};
 use crate::StatementSignature;
@@ -40,6 +40,7 @@ pub struct Signer {
     wait: Option<StartupWait>,
     processes: Processes,
     has_duplicate: bool,
+    is_recovery_requested: bool,
     pending_nonce: Option<PendingNonce>,
     random_count: u64,
     /// The time of the latest poll.
@@ -63,6 +64,7 @@ impl Signer {
             wait: None,
             processes: Processes::default(),
             has_duplicate: false,
+            is_recovery_requested: false,
             pending_nonce: None,
             random_count: 0,
             now_us,
@@ -199,12 +201,32 @@ impl Signer {
         self.pending_nonce = None;
     }
 
+    /// Requests the end of the fence, for `signer recover`. Without a new final block, peers are asked for the key's
+    /// statements no earlier than `connection_time_us` from now.
+    pub fn request_recovery(&mut self, connection_time_us: u64) {
+        self.is_recovery_requested = true;
+        self.wait.iter_mut().for_each(|wait| wait.postpone_requests(self.now_us + connection_time_us));
+    }
+
+    /// Returns whether a recovery is requested, and the wait has ended.
+    pub fn is_recovery_due(&self) -> bool {
+        self.is_recovery_requested && self.is_active()
+    }
+
+    /// Performs the recovery that is due, if the node is fenced. The arguments are as in [`Recovery`].
+    pub fn recover(&mut self, finalized_height: Height, transition_votes: Option<&[Vote]>) {
+        assert!(self.is_recovery_due(), "a recovery needs a request and the answers of a quorum");
+        self.is_recovery_requested = false;
+        if let Some(round) = self.round.filter(|_| self.get_status() == SigningStatus::Fenced) {
+            let mut state = self.get_state();
+            state.recover(&Recovery { round, finalized_height, transition_votes });
+            (self.rule, self.pending_nonce) = (SignerRule::new(state), None);
+        }
+    }
+
     /// Handles a new connection. `vote_key` is the key that `peer` has proved.
     pub fn connect_peer(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
-        match vote_key {
-            Some(vote_key) => self.processes.insert(peer, vote_key),
-            None => self.disconnect_peer(peer),
-        }
+        self.processes.insert(peer, vote_key);
     }
 
     /// Handles the end of a connection.
@@ -221,12 +243,12 @@ impl Signer {
         }
     }
 
-    /// Handles `message`. A peer without a vote key is ignored.
+    /// Handles a `message` from the connected `peer`.
     pub fn receive_message(&mut self, peer: NetworkKey, message: SignerMessage, witness: &Witness) {
         let Some(process) = self.processes.0.get_mut(&peer) else { return };
         match message {
             SignerMessage::SignatureRequest { request_id } => {
-                let vote_key = process.vote_key;
+                let Some(vote_key) = process.vote_key else { return };
                 let has_duplicate =
                     Some(vote_key) == self.own_key || self.processes.iterate_duplicates(&peer).next().is_some();
                 let statements = witness.get_latest_signatures(&vote_key);

@@ -1,4 +1,4 @@
-//! The connected processes that have a vote key, and what each has said about this node's key.
+//! The connected processes, and what each has said about this node's key.
 //!
 //! The network layer keeps one session per network key, and never lets another process replace a responsive one. So
 //! two processes with one vote key are either two peers here, or only one of them is connected.
@@ -18,7 +18,7 @@ pub(super) enum Answer {
 
 #[derive(Debug)]
 pub(super) struct Process {
-    pub(super) vote_key: BlsPublicKey,
+    pub(super) vote_key: Option<BlsPublicKey>,
     /// Whether its latest status says that it signs.
     pub(super) is_signing: bool,
     /// Whether a request to it is unanswered. One response is verified per request.
@@ -31,30 +31,32 @@ pub(super) struct Process {
 pub(super) struct Processes(pub(super) BTreeMap<NetworkKey, Process>);
 
 impl Processes {
-    pub(super) fn insert(&mut self, peer: NetworkKey, vote_key: BlsPublicKey) {
+    pub(super) fn insert(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
         self.0.insert(peer, Process { vote_key, is_signing: false, is_response_due: false, answer: None });
         if self.iterate_duplicates(&peer).next().is_some() {
-            tracing::warn!(%vote_key, %peer, "two connected processes have one vote key");
+            tracing::warn!(?vote_key, %peer, "two connected processes have one vote key");
         }
     }
 
     /// Iterates over the other processes that have the vote key of `peer`.
     pub(super) fn iterate_duplicates<'a>(&'a self, peer: &'a NetworkKey) -> impl Iterator<Item = &'a Process> {
-        let vote_key = self.0.get(peer).map(|process| &process.vote_key);
-        let is_duplicate =
-            move |(other_peer, other): &(_, &Process)| Some(&other.vote_key) == vote_key && *other_peer != peer;
+        let vote_key = self.0.get(peer).and_then(|process| process.vote_key);
+        let is_duplicate = move |(other_peer, other): &(_, &Process)| {
+            vote_key.is_some() && other.vote_key == vote_key && *other_peer != peer
+        };
         self.0.iter().filter(is_duplicate).map(|(_, process)| process)
     }
 
     /// Iterates over the processes that have `vote_key`.
     pub(super) fn iterate_with_key<'a>(&'a self, vote_key: &'a BlsPublicKey) -> impl Iterator<Item = &'a Process> {
-        self.0.values().filter(move |process| process.vote_key == *vote_key)
+        self.0.values().filter(move |process| process.vote_key.as_ref() == Some(vote_key))
     }
 
     /// Returns the stake in `set` of the keys whose answer is `answer`, and of `added_key`.
     pub(super) fn sum_stake(&self, set: &ValidatorSet, answer: Answer, added_key: Option<&BlsPublicKey>) -> Stake {
         let answered = self.0.values().filter(|process| process.answer == Some(answer));
-        let vote_keys: BTreeSet<_> = answered.map(|process| &process.vote_key).chain(added_key).collect();
+        let vote_keys: BTreeSet<_> =
+            answered.filter_map(|process| process.vote_key.as_ref()).chain(added_key).collect();
         set.sum_stake(vote_keys.into_iter().filter_map(|vote_key| set.find_seat(vote_key)))
     }
 

@@ -49,6 +49,10 @@ impl StartupWait {
         self.next_request_us
     }
 
+    pub(super) fn postpone_requests(&mut self, earliest_us: u64) {
+        self.next_request_us = self.next_request_us.max(earliest_us);
+    }
+
     fn has_new_final_block(&self, view: &ChainView<'_>) -> bool {
         self.first_contact.is_some_and(|(_, height)| view.finalized_height > height)
     }

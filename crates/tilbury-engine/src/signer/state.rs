@@ -44,16 +44,14 @@ pub struct SignerState {
     pub fence: Option<Fence>,
 }
 
-/// What `signer recover` has read from the node's own log and from its peers.
+/// The position of a node that has caught up, and whose watermarks cover every own statement that its peers show.
 #[derive(Clone, Copy, Debug)]
 pub struct Recovery<'a> {
-    /// The statements that the key has signed, alone or in a quorum. The caller has verified the signatures.
-    pub own_statements: &'a [Statement],
-    /// The round that the node's own log opens.
+    /// The node's round.
     pub round: RoundWatermark,
     /// The final height in the node's own log. A peer's height could halt the chain.
     pub finalized_height: Height,
-    /// In a term whose root is a version 1 block, the votes of the highest verified attestations. Otherwise `None`.
+    /// In a term whose root is a version 1 block, the votes of the node's highest attestations. Otherwise `None`.
     pub transition_votes: Option<&'a [Vote]>,
 }
 
@@ -78,11 +76,6 @@ impl SignerState {
         }
     }
 
-    /// Returns the lowest state of a key that may have signed `statement` under protocol version 1.
-    fn from_version_1_statement(statement: &Statement) -> Self {
-        Self { version_1_watermark: Version1Watermark::from_statement(statement), ..Self::default() }
-    }
-
     /// Returns the state that refuses whatever `self` or `other` refuses, with the stricter fence.
     #[must_use]
     pub fn merge(self, other: Self) -> Self {
@@ -102,7 +95,8 @@ impl SignerState {
     /// Returns whether the watermarks are at or above `statement`. If the key signed a statement that is not covered,
     /// this state is old or another process uses the key.
     pub fn covers(&self, statement: &Statement) -> bool {
-        let version_1_state = Self::from_version_1_statement(statement);
+        let version_1_state =
+            Self { version_1_watermark: Version1Watermark::from_statement(statement), ..Self::default() };
         self.merge(Self::from_statement(statement)) == *self
             || (version_1_state.version_1_watermark.is_some() && self.merge(version_1_state) == *self)
     }
@@ -114,14 +108,16 @@ impl SignerState {
 
     /// Ends the fence on an operator's command.
     ///
-    /// The watermarks rise to the key's own statements and the node's own round, and no higher: rounds and sources
+    /// The round watermark rises to the node's own round, and no higher: rounds and sources
     /// cannot be skipped without a quorum. An early vote that no node shows has a source of at most the final height
     /// plus 1, so votes from those heights are refused.
     pub fn recover(&mut self, recovery: &Recovery<'_>) {
-        recovery.own_statements.iter().for_each(|statement| self.raise_to(statement));
         if let Some(votes) = recovery.transition_votes {
-            let statements = votes.iter().copied().map(Statement::Vote).chain(recovery.own_statements.iter().copied());
-            *self = statements.map(|statement| Self::from_version_1_statement(&statement)).fold(*self, Self::merge);
+            // A shown direct link or commit may be from before the upgrade.
+            let own_watermark = self.vote_watermark.map(VoteWatermark::to_version_1);
+            let attested = votes.iter().filter_map(|vote| Version1Watermark::from_statement(&Statement::Vote(*vote)));
+            self.version_1_watermark =
+                attested.chain(own_watermark).chain(self.version_1_watermark).reduce(Version1Watermark::merge);
         }
         self.round_watermark = self.round_watermark.max(Some(recovery.round));
         self.recovered_height = self.recovered_height.max(recovery.finalized_height.next());

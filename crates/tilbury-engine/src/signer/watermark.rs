@@ -64,6 +64,11 @@ impl VoteWatermark {
         (self.term, self.source_height)
     }
 
+    pub(super) fn to_version_1(self) -> Version1Watermark {
+        let target_height = if self.target_hash.is_some() { self.source_height.next() } else { self.source_height };
+        Version1Watermark { term: self.term, source_height: self.source_height, target_height }
+    }
+
     /// Returns whether the statement whose watermark is `next` may be signed.
     pub(super) fn allows(&self, next: &Self) -> bool {
         let has_other_target = self.target_hash.zip(next.target_hash).is_some_and(|(first, second)| first != second);

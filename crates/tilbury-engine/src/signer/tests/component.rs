@@ -91,6 +91,9 @@ impl Network {
                 SignerEffect::SubmitOperation(operation) => self.operations.push(operation),
             }
         }
+        if self.signers[index].is_recovery_due() {
+            self.signers[index].recover(self.finalized_height, None);
+        }
         assert!(self.signers[index].get_next_deadline_us().is_none_or(|deadline_us| deadline_us > self.now_us));
     }
 
@@ -178,6 +181,23 @@ fn missing_file_fences_and_a_sync_replaces_the_nonce() {
     assert!(first == repeated && first != replacement && first.verify(&CHAIN_ID).is_ok());
     network.signers[0].observe_final_operation(first, Height(7));
     assert_eq!(network.signers[0].get_state().fence, Some(Fence::AwaitingNonce));
+}
+
+#[test]
+fn recovery_waits_for_a_quorum_and_keeps_the_shown_statements() {
+    let mut network = Network::new(None);
+    let vote = build_vote(0, 7, 1, 1);
+    network.witnesses[3].observe_signature(get_vote_key(0), &sign_statement(0, vote));
+    network.signers[0].request_recovery(5_000_000);
+    network.set_links(0, [2, 3], false);
+    network.run_for(6000);
+    assert_eq!(network.signers[0].get_status(), Fenced);
+    network.set_links(0, [3], true);
+    network.run_for(400);
+    let signer = &mut network.signers[0];
+    assert_eq!((signer.get_status(), signer.get_state().recovered_height), (Active, Height(6)));
+    assert_eq!(signer.get_state().vote_watermark, VoteWatermark::from_statement(&vote));
+    assert_eq!(signer.authorize(&RoundProposal(build_subject(0, 10, 1))), Err(SignerError::RestoredRound));
 }
 
 #[test]

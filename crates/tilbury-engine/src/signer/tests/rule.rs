@@ -115,7 +115,8 @@ fn recovery_rises_to_own_statements_and_skips_a_hidden_early_vote() {
     let own_statements = [Lock(build_subject(1, 10, 1)), build_vote(1, 5, 1, 1)];
     let (round, finalized_height) = (build_round(1, 9), Height(5));
     let mut state = SignerState::new_fenced();
-    state.recover(&Recovery { own_statements: &own_statements, round, finalized_height, transition_votes: None });
+    own_statements.iter().for_each(|statement| state.raise_to(statement));
+    state.recover(&Recovery { round, finalized_height, transition_votes: None });
     assert_eq!((state.round_watermark, state.fence), (Some(build_round(1, 11)), None));
     let rule = SignerRule::new(state);
     for term in [1, 2] {
@@ -128,15 +129,16 @@ fn recovery_rises_to_own_statements_and_skips_a_hidden_early_vote() {
 #[test]
 fn recovery_in_a_transition_term_raises_the_version_1_watermark() {
     let own_vote = Vote { term: Term(0), source: build_block(6, 1), target: build_block(9, 1) };
-    let attested_vote = Vote { term: Term(0), source: build_block(7, 1), target: build_block(8, 2) };
+    let attested_vote = Vote { term: Term(0), source: build_block(7, 1), target: build_block(11, 2) };
     let mut state = SignerState::new_fenced();
+    state.raise_to(&Statement::Vote(own_vote));
+    state.raise_to(&build_vote(0, 9, 1, 1));
     state.recover(&Recovery {
-        own_statements: &[Statement::Vote(own_vote)],
         round: build_round(0, 1),
         finalized_height: Height(2),
         transition_votes: Some(&[attested_vote]),
     });
-    let expected = Version1Watermark { term: Term(0), source_height: Height(7), target_height: Height(9) };
+    let expected = Version1Watermark { term: Term(0), source_height: Height(9), target_height: Height(11) };
     assert_eq!(state.version_1_watermark, Some(expected));
 }
 
