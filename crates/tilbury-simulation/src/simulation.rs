@@ -178,7 +178,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
                 }
             }
         }
-        self.adversary.route_message(&mut self.cluster, &self.faulty, message);
+        self.adversary.route_message(&mut self.cluster, &self.safety, &self.faulty, message);
         Ok(())
     }
 

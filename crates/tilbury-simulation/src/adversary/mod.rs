@@ -2,6 +2,8 @@
 //!
 //! Each runs the honest replica with its vote key, and the adversary decides what becomes of its messages.
 
+mod batches;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use tilbury_engine::Message;
 use tilbury_engine::{SignerMessage, SignerState, SigningStatus};
 use tilbury_types::encode;
 
+use self::batches::PrivateBatches;
 use crate::checks::Safety;
 use crate::cluster::Cluster;
 use crate::event_log::Logger;
@@ -24,12 +27,13 @@ pub(crate) struct Adversary<'a> {
     strategies: BTreeMap<usize, Strategy>,
     /// By node index: the process of each twin that the node does not talk to, if any. `true` is the second one.
     hidden_twins: BTreeMap<usize, bool>,
+    private_batches: PrivateBatches,
 }
 
 impl<'a> Adversary<'a> {
     pub(crate) fn new(scenario: &'a Scenario, random: Random) -> Self {
         let strategies = scenario.byzantine_validators.iter().copied().collect();
-        Self { scenario, random, strategies, hidden_twins: BTreeMap::new() }
+        Self { scenario, random, strategies, hidden_twins: BTreeMap::new(), private_batches: PrivateBatches::default() }
     }
 
     fn find_strategy(&self, cluster: &Cluster<'_>, node: usize) -> Option<Strategy> {
@@ -40,6 +44,7 @@ impl<'a> Adversary<'a> {
     pub(crate) fn route_message(
         &mut self,
         cluster: &mut Cluster<'_>,
+        safety: &Safety,
         faulty: &FaultyValidators,
         message: &SentMessage,
     ) {
@@ -48,6 +53,10 @@ impl<'a> Adversary<'a> {
             _ if message.get_kind() == MessageKind::Status => {}
             Some(Strategy::Withhold) => percentage = self.random.random_range(0..=100),
             Some(Strategy::ReleaseLate) => delay_us = self.draw_delay_us(),
+            Some(Strategy::WithholdBatches) => {
+                let Self { private_batches, random, .. } = self;
+                return private_batches.route_message(cluster, &safety.chain, faulty.controlled, message, random);
+            }
             Some(Strategy::Twins) | None => {}
         }
         for recipient in message.recipients.iter().copied() {
@@ -105,6 +114,9 @@ impl<'a> Adversary<'a> {
             {
                 let signer_state = machine.hardware.disk.read_signer_state().unwrap_or_default();
                 cluster.restart_with_signer(node, &SignerState { fence: None, ..signer_state });
+            }
+            if self.find_strategy(cluster, node) == Some(Strategy::WithholdBatches) {
+                self.private_batches.add_batch(cluster, &safety.chain, node, &mut self.random);
             }
             if self.random.random_ratio(1, 3) {
                 match self.random.random() {

@@ -29,6 +29,8 @@ struct NodeRecord {
     process: Option<ProcessId>,
     /// Since when the node is honest, running, unaffected by faults and not fenced.
     connected_since_ms: Option<u64>,
+    /// Time that it needs to execute the blocks that it lacked at `connected_since_ms`.
+    catch_up_ms: u64,
     up_since_ms: Option<u64>,
     /// When its finalized height last rose.
     progress_ms: u64,
@@ -92,7 +94,7 @@ impl<'a> Liveness<'a> {
     ) -> CheckResult {
         let now_ms = cluster.get_now_ms();
         let elapsed_ms = now_ms - std::mem::replace(&mut self.last_check_ms, now_ms);
-        (0..self.nodes.len()).for_each(|node| self.update_record(cluster, faulty, node));
+        (0..self.nodes.len()).for_each(|node| self.update_record(cluster, chain, faulty, node));
         if now_ms < GENESIS_TIME_MS || !self.has_quorum(chain, |record| record.up_since_ms.is_some()) {
             self.outage_ms = self.outage_ms.max(now_ms);
         } else {
@@ -106,7 +108,7 @@ impl<'a> Liveness<'a> {
         self.check_deadlock(now_ms, chain)
     }
 
-    fn update_record(&mut self, cluster: &Cluster<'_>, faulty: &FaultyValidators, node: usize) {
+    fn update_record(&mut self, cluster: &Cluster<'_>, chain: &FinalChain, faulty: &FaultyValidators, node: usize) {
         let (now_ms, machine, faults) = (cluster.get_now_ms(), &cluster.get_machines()[node], cluster.get_faults());
         let (record, process) = (&mut self.nodes[node], cluster.find_process(node));
         let max_error_ms = self.scenario.timing.clock_skew_ms.unsigned_abs() + MAX_CLOCK_ERROR_MS;
@@ -126,7 +128,11 @@ impl<'a> Liveness<'a> {
         if let Some(status) = status {
             let is_up =
                 status.is_caught_up && matches!(status.signing, SigningStatus::Active | SigningStatus::NoVoteKey);
-            record.connected_since_ms.get_or_insert(now_ms);
+            if record.connected_since_ms.is_none() {
+                let missing_count = chain.get_tip().height.0 - status.finalized.height.0;
+                record.catch_up_ms = missing_count * self.scenario.timing.execution_ms.end();
+                record.connected_since_ms = Some(now_ms);
+            }
             record.up_since_ms = record.up_since_ms.or(is_up.then_some(now_ms));
         }
         let is_silencing = |kind| {
@@ -173,7 +179,9 @@ impl<'a> Liveness<'a> {
     }
 
     fn check_startup(&self, now_ms: u64, chain: &FinalChain) -> CheckResult {
-        let is_due = |record: &NodeRecord| record.connected_since_ms.is_some_and(|it| it + STARTUP_TIMEOUT_MS < now_ms);
+        let is_due = |record: &NodeRecord| {
+            record.connected_since_ms.is_some_and(|it| it + STARTUP_TIMEOUT_MS + record.catch_up_ms < now_ms)
+        };
         match self.nodes.iter().position(|record| is_due(record) && record.up_since_ms.is_none()) {
             Some(node) if self.scenario.checks_liveness_bounds && self.has_quorum(chain, is_due) => {
                 Err(Violation::StartupStalled(node))

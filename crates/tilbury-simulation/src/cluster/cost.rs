@@ -100,13 +100,13 @@ impl Verifier for SubstituteVerifier {
     }
 
     fn verify_operation(&self, operation: &Operation) -> Result<(), OperationError> {
-        // No substitute is a point, so the real check fails at the first signature, after all other checks.
+        let is_valid = operation.to_signed_statements().iter().all(|signed| is_signed(&self.chain_id, signed));
+        if is_valid && !matches!(operation, Operation::Evidence(_)) {
+            return Ok(());
+        }
+        // No substitute is a point, so the real check fails at the first signature, after its other checks.
         match operation.verify(&self.chain_id) {
-            Err(OperationError::Signature(_))
-                if operation.to_signed_statements().iter().all(|signed| is_signed(&self.chain_id, signed)) =>
-            {
-                Ok(())
-            }
+            Err(OperationError::Signature(_)) if is_valid => Ok(()),
             result => result,
         }
     }

@@ -44,11 +44,39 @@ impl LinkQueue {
     }
 
     /// Queues `size` bytes, and returns the time at which the last of them has passed.
-    fn push_bytes(&mut self, now_us: u64, priority: Priority, size: usize, mbit_per_second: u64) -> u64 {
-        let duration_us = (8 * (size + size.div_ceil(PACKET_SIZE) * PACKET_OVERHEAD) as u64).div_ceil(mbit_per_second);
-        self.0[priority as usize..].iter_mut().for_each(|idle_us| *idle_us = now_us.max(*idle_us) + duration_us);
+    fn push_bytes(
+        &mut self,
+        now_us: u64,
+        priority: Priority,
+        size: usize,
+        mbit_per_second: u64,
+        limit: Option<Limit>,
+    ) -> u64 {
+        let bit_count = 8 * (size + size.div_ceil(PACKET_SIZE) * PACKET_OVERHEAD) as u64;
+        let duration_us = bit_count.div_ceil(mbit_per_second);
+        for idle_us in &mut self.0[priority as usize..] {
+            let start_us = now_us.max(*idle_us);
+            let limited_end_us =
+                limit.map_or(0, |it| (start_us + bit_count.div_ceil(it.mbit_per_second)).min(it.end_us));
+            *idle_us = limited_end_us.max(start_us + duration_us);
+        }
         self.0[priority as usize]
     }
+}
+
+/// The capacity to which a fault limits a link.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Limit {
+    mbit_per_second: u64,
+    end_us: u64,
+}
+
+/// Returns the lowest of the limits that `get_capacity` finds in the faults of `node`.
+fn find_limit(faults: &ActiveFaults, node: usize, get_capacity: fn(FaultKind) -> Option<u64>) -> Option<Limit> {
+    let to_limit = |fault: &ActiveFault| {
+        Some(Limit { mbit_per_second: get_capacity(fault.kind)?, end_us: fault.end_us.unwrap_or(u64::MAX) })
+    };
+    faults.iterate_faults().filter(|fault| fault.contains(node)).filter_map(to_limit).min()
 }
 
 /// What the faults do to one transmission.
@@ -80,18 +108,16 @@ impl<'a> Network<'a> {
     pub(crate) fn send_message(&mut self, message: &Transmission, faults: &ActiveFaults) -> ArrayVec<u64, 2> {
         let &Transmission { sender, recipient, priority, send_us, .. } = message;
         let timing = &self.scenario.timing;
-        let limits = faults.iterate_kinds(sender).filter_map(|kind| match kind {
-            FaultKind::LimitUpload(mbit_per_second) => Some(mbit_per_second),
-            _ => None,
-        });
-        let mbit_per_second = limits.fold(timing.link_mbit_per_second, u64::min);
+        let limit =
+            find_limit(faults, sender, |kind| if let FaultKind::LimitUpload(it) = kind { Some(it) } else { None });
         let mut impairment = Impairment::default();
         if self.uploads[sender].get_start_us(send_us, priority) > message.expiry_us
             || !faults.iterate_faults().all(|fault| self.apply_fault(message, fault, &mut impairment))
         {
             return ArrayVec::new();
         }
-        let departure_us = self.uploads[sender].push_bytes(send_us, priority, message.size, mbit_per_second);
+        let departure_us =
+            self.uploads[sender].push_bytes(send_us, priority, message.size, timing.link_mbit_per_second, limit);
         let delay_us = timing.get_link_delay_us(sender, recipient) + self.draw_delay_us(timing.jitter_ms);
         let last_arrival_us = &mut self.last_arrivals_us[sender * self.uploads.len() + recipient][priority as usize];
         *last_arrival_us = (departure_us + delay_us + impairment.ordered_delay_us).max(*last_arrival_us);
@@ -111,14 +137,11 @@ impl<'a> Network<'a> {
         size: usize,
         faults: &ActiveFaults,
     ) -> Option<u64> {
-        let limits = faults.iterate_kinds(node).filter_map(|kind| match kind {
-            FaultKind::LimitDownload(mbit_per_second) => Some(mbit_per_second),
-            _ => None,
-        });
-        let (limit, queue) = (limits.min(), &mut self.downloads[node]);
+        let limit =
+            find_limit(faults, node, |kind| if let FaultKind::LimitDownload(it) = kind { Some(it) } else { None });
+        let queue = &mut self.downloads[node];
         let start_us = queue.get_start_us(now_us, priority);
-        let end_us =
-            queue.push_bytes(now_us, priority, size, limit.unwrap_or(self.scenario.timing.link_mbit_per_second));
+        let end_us = queue.push_bytes(now_us, priority, size, self.scenario.timing.link_mbit_per_second, limit);
         Some(if limit.is_some() { end_us } else { start_us }).filter(|time_us| *time_us > now_us)
     }
 

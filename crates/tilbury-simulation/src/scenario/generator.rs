@@ -9,7 +9,8 @@ use super::{
 };
 use crate::Random;
 
-const STRATEGIES: [Strategy; 3] = [Strategy::Withhold, Strategy::ReleaseLate, Strategy::Twins];
+const STRATEGIES: [Strategy; 4] =
+    [Strategy::Withhold, Strategy::ReleaseLate, Strategy::Twins, Strategy::WithholdBatches];
 const DAMAGED_FILES: [DamagedFiles; 4] =
     [DamagedFiles::All, DamagedFiles::All, DamagedFiles::Log, DamagedFiles::Signer];
 

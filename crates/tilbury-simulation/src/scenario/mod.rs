@@ -61,6 +61,8 @@ pub enum Strategy {
     ReleaseLate,
     /// Runs the protocol in two processes with one key. Each talks to a changing part of the network.
     Twins,
+    /// Proposes batches that it sends only to a minimal quorum, twice. It serves none, and acks only those blocks.
+    WithholdBatches,
 }
 
 impl Scenario {

@@ -1,0 +1,37 @@
+//! Runs of the simulator that every build must pass.
+
+mod data_path;
+mod failure_cases;
+mod named_scenarios;
+mod seeds;
+
+use tilbury_simulation::{Fault, FaultKind, Report, Scenario, Trigger, run_scenario, run_seeds};
+use tilbury_types::Height;
+
+const SEAT_COUNT: usize = 7;
+
+/// Runs `seed_count` seeds of a network of 7 seats that `configure_scenario` changes.
+#[track_caller]
+fn run_variants(seed_count: u64, configure_scenario: impl Fn(&mut Scenario) + Sync) -> Report {
+    let build_scenario = |seed| {
+        let mut scenario = Scenario { certificate_sample_interval: 16, ..Scenario::new(seed, SEAT_COUNT) };
+        configure_scenario(&mut scenario);
+        scenario
+    };
+    let (report, failures) = run_seeds(0..seed_count, 0, build_scenario, |_| {}).unwrap();
+    assert_eq!(failures, []);
+    report
+}
+
+fn build_height_trigger(height: u64) -> Trigger {
+    Trigger::Proposal(Height(height))
+}
+
+#[track_caller]
+fn run_passing_scenario(scenario: &Scenario) -> Report {
+    run_scenario(scenario, None).unwrap_or_else(|failure| panic!("{failure}"))
+}
+
+fn build_fault(trigger: Trigger, duration_ms: u64, nodes: impl IntoIterator<Item = usize>, kind: FaultKind) -> Fault {
+    Fault { trigger, delay_ms: 0, duration_ms: Some(duration_ms), nodes: nodes.into_iter().collect(), kind }
+}
