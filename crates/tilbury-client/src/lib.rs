@@ -4,7 +4,7 @@
 //! |---|---|
 //! | receive the verified payments of a lane, in order | [`Subscription`] |
 //! | act on each exactly once, across crashes | [`Consumer`], with a [`PaymentHandler`] such as [`Terminal`] |
-//! | pay, and prove the fate of each transfer | [`payer::Payer`], with [`payment_file`] |
+//! | pay, and prove the fate of each transfer | [`payer::Payer`], with [`payment_file`] or a [`PaymentRequest`] |
 //! | submit signed transactions at a high rate | [`Submitter`] |
 //! | catch up, and prove an account or a receipt | [`QueryClient`] |
 //!
@@ -12,7 +12,6 @@
 
 #![forbid(unsafe_code)]
 
-mod action;
 mod bridge;
 mod consumer;
 mod database;
@@ -20,8 +19,10 @@ mod error;
 mod gateway;
 pub mod payer;
 pub mod payment_file;
+mod payment_request;
 mod query;
 mod reference;
+mod send_window;
 mod state_path;
 mod storage;
 mod submitter;
@@ -30,7 +31,6 @@ mod terminal;
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-pub use action::{ActionError, execute_action};
 pub use bridge::{Bridge, PartnerBalance};
 pub use consumer::{
     Consumer, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, read_consumer_role,
@@ -38,7 +38,8 @@ pub use consumer::{
 };
 pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, StorageError, describe_failures};
 pub use gateway::{Gateway, GatewayPool, limit_response_time};
-pub use query::{CatchUpStatistics, QueryClient, QueryConfig, ReceiptsResult};
+pub use payment_request::{PaymentRequest, PaymentRequestError};
+pub use query::{CatchUpStatistics, QueryClient, QueryConfig, ReceiptsResult, fetch_claim};
 pub use reference::{ReferenceTextError, parse_reference_text};
 pub use rusqlite;
 pub use state_path::{open_state_store, read_light_client};

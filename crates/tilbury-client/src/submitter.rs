@@ -7,34 +7,27 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tilbury_api::{ApiError, ErrorCode};
-use tilbury_types::{ChainParameters, Transaction, encode};
-use tokio::sync::{Semaphore, mpsc};
+use tilbury_api::{ApiError, ErrorCode, Status};
+use tilbury_types::{ChainParameters, Height, Transaction, encode};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::error::describe_refusal;
-use crate::gateway::{Gateway, GatewayPool, check_age, limit_response_time};
+use crate::gateway::{Gateway, GatewayPool, check_age, is_ahead, limit_response_time};
+use crate::send_window::SendWindow;
 use crate::{GatewayError, get_unix_time_ms};
 
-/// Maximum number of transactions in one request.
-const MAX_REQUEST_TRANSACTION_COUNT: usize = 1024;
-/// Maximum number of concurrent submission requests to one gateway.
-const MAX_CONCURRENT_REQUEST_COUNT: usize = 64;
-/// A request counts as one more concurrent request per this many transactions, which bounds a gateway's backlog.
-const TRANSACTION_COUNT_PER_PERMIT: usize = 256;
 /// Minimum time between two partly filled requests to one gateway. A transaction after a longer gap is sent at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(1);
 /// Time between status requests to a gateway that has unsettled transactions or is unavailable.
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
-/// Number of slots by which another gateway must be ahead for a gateway to count as behind.
-const MIN_LEAD_SLOT_COUNT: u64 = 2;
 /// Time before a retry when a gateway is overloaded or no gateway is available.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -45,7 +38,7 @@ pub struct SubmitterConfig {
     pub max_pending_count: usize,
     /// Number of retries of a transaction that gateways refuse because of overload, before it is reported as refused.
     pub max_overload_retry_count: u32,
-    /// Time after which a gateway that does not answer counts as unavailable.
+    /// Time without any answer after which a gateway counts as unavailable.
     pub response_timeout: Duration,
 }
 
@@ -108,10 +101,11 @@ struct Route {
     queue: mpsc::UnboundedSender<Submission>,
     /// Accepted transactions with their time of acceptance, oldest first.
     unsettled: Mutex<VecDeque<(u64, Vec<Submission>)>>,
-    is_available: AtomicBool,
+    window: SendWindow,
 }
 
 struct Shared {
+    pool: GatewayPool,
     routes: Vec<Route>,
     parameters: ChainParameters,
     config: SubmitterConfig,
@@ -130,15 +124,23 @@ impl Submitter {
     ) -> Self {
         let create_route = |gateway: &Arc<Gateway>| {
             let (queue, receiver) = mpsc::unbounded_channel();
-            let is_available = AtomicBool::new(true);
-            (Route { gateway: gateway.clone(), queue, unsettled: Mutex::default(), is_available }, receiver)
+            let window = SendWindow::new(config.response_timeout);
+            (Route { gateway: gateway.clone(), queue, unsettled: Mutex::default(), window }, receiver)
         };
         let (routes, receivers): (_, Vec<_>) = pool.get_gateways().iter().map(create_route).unzip();
         let cancellation = CancellationToken::new();
         let drop_guard = Arc::new(cancellation.clone().drop_guard());
         let report_refusal = Box::new(report_refusal);
         let pending_count = AtomicUsize::new(0);
-        let shared = Arc::new(Shared { routes, parameters, config, pending_count, report_refusal, cancellation });
+        let shared = Arc::new(Shared {
+            pool: pool.clone(),
+            routes,
+            parameters,
+            config,
+            pending_count,
+            report_refusal,
+            cancellation,
+        });
         for (index, receiver) in receivers.into_iter().enumerate() {
             shared.spawn_task(shared.clone().dispatch_requests(index, receiver));
             shared.spawn_task(shared.clone().monitor_gateway(index));
@@ -171,7 +173,7 @@ impl Submitter {
             refusal_count: 0,
         };
         let gateway_index = gateway_index % shared.routes.len();
-        shared.enqueue_submission(shared.find_available_route(gateway_index).unwrap_or(gateway_index), submission);
+        shared.enqueue_submission(shared.pool.find_available_index(gateway_index).unwrap_or(gateway_index), submission);
         Ok(())
     }
 
@@ -188,11 +190,6 @@ fn is_overload(error: &ApiError) -> bool {
 impl Shared {
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.cancellation.clone().run_until_cancelled_owned(task));
-    }
-
-    fn find_available_route(&self, first_index: usize) -> Option<usize> {
-        let mut indices = (0..self.routes.len()).map(|offset| (first_index + offset) % self.routes.len());
-        indices.find(|index| self.routes[*index].is_available.load(Ordering::Relaxed))
     }
 
     fn enqueue_submission(&self, index: usize, submission: Submission) {
@@ -213,22 +210,24 @@ impl Shared {
         let shared = self.clone();
         self.spawn_task(async move {
             let next_index = (failed_index + 1) % shared.routes.len();
-            sleep(if shared.find_available_route(next_index).is_some() { delay } else { RETRY_DELAY }).await;
-            let index = shared.find_available_route(next_index).unwrap_or(next_index);
-            let now_ms = get_unix_time_ms();
-            for submission in submissions {
-                if submission.valid_until_ms < now_ms {
-                    shared.refuse_submission(&submission, RefusalReason::Expired);
-                } else {
-                    shared.enqueue_submission(index, submission);
-                }
-            }
+            sleep(if shared.pool.find_available_index(next_index).is_some() { delay } else { RETRY_DELAY }).await;
+            let index = shared.pool.find_available_index(next_index).unwrap_or(next_index);
+            submissions.into_iter().for_each(|submission| shared.enqueue_submission(index, submission));
         });
+    }
+
+    /// Returns those of `submissions` that can still execute.
+    fn refuse_expired_submissions(&self, mut submissions: Vec<Submission>) -> Vec<Submission> {
+        let now_ms = get_unix_time_ms();
+        for submission in submissions.extract_if(.., |submission| submission.valid_until_ms < now_ms) {
+            self.refuse_submission(&submission, RefusalReason::Expired);
+        }
+        submissions
     }
 
     fn mark_unavailable(&self, index: usize, cause: GatewayError) {
         let route = &self.routes[index];
-        if route.is_available.swap(false, Ordering::Relaxed) {
+        if self.pool.set_available(index, false) {
             tracing::warn!(gateway = %route.gateway, %cause, "gateway is unavailable for submission");
         }
     }
@@ -243,23 +242,23 @@ impl Shared {
     }
 
     async fn dispatch_requests(self: Arc<Self>, index: usize, mut receiver: mpsc::UnboundedReceiver<Submission>) {
-        let request_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT));
-        while let Ok(permit) = request_permits.clone().acquire_owned().await {
-            let mut submissions = Vec::new();
-            receiver.recv_many(&mut submissions, MAX_REQUEST_TRANSACTION_COUNT).await;
-            if self.find_available_route(index).is_some_and(|available_index| available_index != index) {
+        let window = &self.routes[index].window;
+        loop {
+            let (capacity, mut submissions) = (window.wait_for_capacity().await, Vec::new());
+            receiver.recv_many(&mut submissions, capacity).await;
+            if self.pool.find_available_index(index).is_some_and(|available_index| available_index != index) {
                 self.resubmit_transactions(index, submissions, Duration::ZERO);
                 continue;
             }
-            let extra_permit_count = (submissions.len() / TRANSACTION_COUNT_PER_PERMIT) as u32;
-            let extra_permits = request_permits.clone().acquire_many_owned(extra_permit_count).await;
-            let next_request_time = Instant::now() + MIN_REQUEST_INTERVAL;
-            let is_full = submissions.len() == MAX_REQUEST_TRANSACTION_COUNT;
+            let (is_full, next_request_time) = (submissions.len() == capacity, Instant::now() + MIN_REQUEST_INTERVAL);
+            // On a slow link, a transaction can expire in the queue.
+            let submissions = self.refuse_expired_submissions(submissions);
+            if submissions.is_empty() {
+                continue;
+            }
+            window.reserve_capacity(submissions.len());
             let shared = self.clone();
-            self.spawn_task(async move {
-                shared.send_request(index, submissions).await;
-                drop((permit, extra_permits));
-            });
+            self.spawn_task(async move { shared.send_request(index, submissions).await });
             if !is_full {
                 sleep_until(next_request_time).await;
             }
@@ -270,7 +269,7 @@ impl Shared {
         let route = &self.routes[index];
         let encodings = submissions.iter().map(|submission| submission.bytes.as_slice());
         let request = route.gateway.submit_transactions(encodings);
-        let mut refusals: HashMap<_, _> = match limit_response_time(self.config.response_timeout, request).await {
+        let mut refusals: HashMap<_, _> = match route.window.await_response(submissions.len(), request).await {
             Ok(refusals) => refusals.into_iter().map(|refusal| (refusal.index as usize, refusal.error)).collect(),
             Err(GatewayError::Refused(error)) if is_overload(&error) => {
                 (0..submissions.len()).map(|submission_index| (submission_index, error.clone())).collect()
@@ -315,14 +314,14 @@ impl Shared {
         let route = &self.routes[index];
         loop {
             sleep(STATUS_INTERVAL).await;
-            if route.is_available.load(Ordering::Relaxed) && route.unsettled.lock().is_empty() {
+            if self.pool.find_available_index(index) == Some(index) && route.unsettled.lock().is_empty() {
                 continue;
             }
             match limit_response_time(self.config.response_timeout, route.gateway.fetch_status()).await {
                 Ok(status) => {
                     // In a stall of the whole chain every gateway is late, and a failover would only add duplicates.
-                    if let Err(cause) = self.settle_submissions(index, status.finalized_timestamp_ms)
-                        && self.is_other_gateway_ahead(index, status.finalized_timestamp_ms).await
+                    if let Err(cause) = self.settle_submissions(index, &status)
+                        && self.is_other_gateway_ahead(index, status.finalized_height).await
                     {
                         self.fail_over(index, cause);
                     }
@@ -332,21 +331,18 @@ impl Shared {
         }
     }
 
-    /// Returns whether another gateway claims a finalized block that is several slots later than `finalized_time_ms`.
-    async fn is_other_gateway_ahead(&self, index: usize, finalized_time_ms: u64) -> bool {
-        let is_ahead = |time_ms: u64| {
-            time_ms > finalized_time_ms.saturating_add(MIN_LEAD_SLOT_COUNT * self.parameters.slot_duration_ms)
-        };
+    /// Returns whether another gateway claims a finalized block that is several blocks above `finalized_height`.
+    async fn is_other_gateway_ahead(&self, index: usize, finalized_height: Height) -> bool {
         let other_routes = self.routes.iter().enumerate().filter(|(other_index, _)| *other_index != index);
         let mut statuses: FuturesUnordered<_> = other_routes
             .map(|(_, route)| limit_response_time(self.config.response_timeout, route.gateway.fetch_status()))
             .collect();
         while let Some(status) = statuses.next().await {
-            if status.is_ok_and(|status| is_ahead(status.finalized_timestamp_ms)) {
+            if status.is_ok_and(|status| is_ahead(status.finalized_height, finalized_height)) {
                 // When a stall ends, the gateways learn of the first final block at slightly different times.
                 sleep(STATUS_INTERVAL).await;
                 let own = limit_response_time(self.config.response_timeout, self.routes[index].gateway.fetch_status());
-                return !own.await.is_ok_and(|status| status.finalized_timestamp_ms > finalized_time_ms);
+                return !own.await.is_ok_and(|status| status.finalized_height > finalized_height);
             }
         }
         false
@@ -354,8 +350,8 @@ impl Shared {
 
     /// Releases the transactions that the gateway accepted at least one slot before its latest finalized block. Fails if
     /// one of the others is overdue.
-    fn settle_submissions(&self, index: usize, finalized_time_ms: u64) -> Result<(), GatewayError> {
-        let route = &self.routes[index];
+    fn settle_submissions(&self, index: usize, status: &Status) -> Result<(), GatewayError> {
+        let (route, finalized_time_ms) = (&self.routes[index], status.finalized_timestamp_ms);
         let slot_duration_ms = self.parameters.slot_duration_ms;
         let mut unsettled = route.unsettled.lock();
         while let Some((_, submissions)) =
@@ -369,8 +365,8 @@ impl Shared {
             check_age(&self.parameters, get_unix_time_ms().saturating_sub(time_ms), self.config.response_timeout)
         };
         oldest_accepted_ms.map_or(Ok(()), check_time)?;
-        if check_time(finalized_time_ms).is_ok() {
-            route.is_available.store(true, Ordering::Relaxed);
+        if status.is_caught_up && check_time(finalized_time_ms).is_ok() {
+            self.pool.set_available(index, true);
         }
         Ok(())
     }

@@ -1,81 +1,127 @@
-//! Matching of a file's rows with the attempts of earlier runs.
+//! Matching of a batch's rows with its attempts.
 //!
-//! A row is identified by the transfer that it describes, not by its line or its text, so sorting or saving the file in
-//! another format changes nothing. Equal rows are separate payments, and are counted.
+//! A row is identified by the action that it describes, not by its line or its text, so sorting or saving the file in
+//! another format changes nothing. Equal rows are separate payments, and each has its own occurrence number.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tilbury_types::encode;
 
+use super::guard::Guard;
 use super::journal::Attempt;
-use crate::payment_file::PaymentRow;
+use super::row::Row;
 
 /// The relation of one row to the attempts of its batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RowState {
-    /// The attempt at this index has paid the row or can still pay it.
+    /// The attempt at this index has paid the row, or is not proven not to.
     Live(usize),
-    /// The attempt at this index is proven not to have paid, so the row can be signed again.
-    Unpaid(usize),
-    /// The row has no attempt.
-    New,
+    /// The row needs a signature.
+    Payable {
+        occurrence: usize,
+        /// The index of the row's latest attempt, which is proven not to have paid.
+        unpaid_attempt: Option<usize>,
+    },
 }
 
-/// The result of matching rows with attempts.
+/// The result of matching rows with attempts. Every index of an attempt is in at most one field.
 pub(super) struct Plan {
-    /// For each row, its state and the number of earlier equal rows.
-    pub(super) rows: Vec<(RowState, usize)>,
-    /// The indices of the live attempts that match no row, in ascending order.
+    pub(super) rows: Vec<RowState>,
+    /// The live attempts that match no row, in ascending order.
     pub(super) orphaned_attempts: Vec<usize>,
+    /// The paid attempts whose row an earlier attempt has paid too.
+    pub(super) duplicate_attempts: Vec<usize>,
 }
 
-/// The attempts for one transfer.
+/// The attempts for one action.
 #[derive(Default)]
 struct Group {
     live_attempts: Vec<usize>,
-    unpaid_attempts: Vec<usize>,
-    /// The largest number of rows with this transfer in an earlier run.
-    known_row_count: usize,
+    live_occurrences: BTreeSet<usize>,
     row_count: usize,
+    next_occurrence: usize,
 }
 
 impl Plan {
-    pub(super) fn new(rows: &[PaymentRow], attempts: &[Attempt]) -> Self {
-        let mut groups: HashMap<Box<[u8]>, Group> = HashMap::new();
-        // Paid attempts take the first rows, so that an attempt that has lost its row is a pending one if possible.
+    pub(super) fn new(rows: &[Row], attempts: &[Attempt]) -> Self {
+        let mut group_indices = HashMap::new();
+        let mut find_group = |action| {
+            let group_count = group_indices.len();
+            *group_indices.entry(encode(action)).or_insert(group_count)
+        };
+        let attempt_groups: Vec<_> = attempts.iter().map(|attempt| find_group(attempt.get_action())).collect();
+        let row_groups: Vec<_> = rows.iter().map(|row| find_group(&row.action)).collect();
+        let mut groups: Vec<_> = std::iter::repeat_with(Group::default).take(group_indices.len()).collect();
+        let (mut unpaid_attempts, mut live_salts, mut duplicate_attempts) =
+            (HashMap::new(), HashSet::new(), Vec::new());
+        // Paid attempts come first. They take the first rows, and supersede a pending attempt with their salt.
         let (resolved, pending): (Vec<_>, Vec<_>) =
             (0..attempts.len()).partition(|index| attempts[*index].fate.is_some());
         for index in resolved.into_iter().chain(pending) {
-            let attempt = &attempts[index];
-            let group = groups.entry(encode(attempt.get_transfer()).into()).or_default();
-            group.known_row_count = group.known_row_count.max(attempt.occurrence + 1);
-            if attempt.is_live() { &mut group.live_attempts } else { &mut group.unpaid_attempts }.push(index);
+            let (attempt, group_index) = (&attempts[index], attempt_groups[index]);
+            if !attempt.is_live() {
+                unpaid_attempts.insert((group_index, attempt.occurrence), index);
+            } else if live_salts.insert((group_index, attempt.transaction.body.salt)) {
+                groups[group_index].live_attempts.push(index);
+                groups[group_index].live_occurrences.insert(attempt.occurrence);
+            } else if attempt.fate.is_some() {
+                duplicate_attempts.push(index);
+            }
         }
-        let match_row = |row: &PaymentRow| {
-            let group = groups.entry(encode(&row.transfer).into()).or_default();
-            let occurrence = group.row_count;
+        let match_row = |group_index: usize| {
+            let group = &mut groups[group_index];
             group.row_count += 1;
-            let state = match group.live_attempts.get(occurrence) {
-                Some(index) => RowState::Live(*index),
-                None if occurrence >= group.known_row_count => RowState::New,
-                None => group.unpaid_attempts.pop().map_or(RowState::New, RowState::Unpaid),
-            };
-            (state, occurrence)
+            if let Some(index) = group.live_attempts.get(group.row_count - 1) {
+                return RowState::Live(*index);
+            }
+            while group.live_occurrences.contains(&group.next_occurrence) {
+                group.next_occurrence += 1;
+            }
+            let occurrence = group.next_occurrence;
+            group.next_occurrence += 1;
+            RowState::Payable { occurrence, unpaid_attempt: unpaid_attempts.get(&(group_index, occurrence)).copied() }
         };
-        let rows = rows.iter().map(match_row).collect();
+        let rows = row_groups.into_iter().map(match_row).collect();
         let mut orphaned_attempts: Vec<_> =
-            groups.into_values().flat_map(|group| group.live_attempts.into_iter().skip(group.row_count)).collect();
+            groups.into_iter().flat_map(|group| group.live_attempts.into_iter().skip(group.row_count)).collect();
         orphaned_attempts.sort_unstable();
-        Self { rows, orphaned_attempts }
+        Self { rows, orphaned_attempts, duplicate_attempts }
     }
 
-    /// Iterates over the indices of the rows that have no attempt.
-    pub(super) fn iterate_new_rows(&self) -> impl Iterator<Item = usize> {
-        (0..self.rows.len()).filter(|index| self.rows[*index].0 == RowState::New)
+    /// Iterates over the live attempts that have a row.
+    pub(super) fn iterate_matched_attempts(&self) -> impl Iterator<Item = usize> {
+        self.rows.iter().filter_map(|state| if let RowState::Live(index) = state { Some(*index) } else { None })
     }
 
-    /// Iterates over the indices of the rows that need a new signature.
-    pub(super) fn iterate_payable_rows(&self) -> impl Iterator<Item = usize> {
-        (0..self.rows.len()).filter(|index| !matches!(self.rows[*index].0, RowState::Live(_)))
+    /// Returns the rows that need a signature.
+    pub(super) fn list_payable_rows<'a>(&self, rows: &'a [Row], attempts: &'a [Attempt]) -> Vec<PayableRow<'a>> {
+        let to_payable_row = |(row, state): (&'a Row, &RowState)| match *state {
+            RowState::Live(_) => None,
+            RowState::Payable { occurrence, unpaid_attempt } => {
+                Some(PayableRow { row, occurrence, unpaid_attempt: unpaid_attempt.map(|index| &attempts[index]) })
+            }
+        };
+        rows.iter().zip(&self.rows).filter_map(to_payable_row).collect()
     }
+
+    /// Returns an orphaned attempt, and one of `payable_rows` that can be an edit of its row. A row is no edit of an
+    /// attempt if it was itself signed with that attempt or after it.
+    pub(super) fn find_edit<'a>(
+        &self,
+        payable_rows: &[PayableRow<'a>],
+        attempts: &'a [Attempt],
+    ) -> Option<(&'a Attempt, &'a Row)> {
+        let orphan = &attempts[*self.orphaned_attempts.last()?];
+        let is_later = |attempt: &Attempt| attempt.round >= orphan.round || !Guard::RevertedEdit.is_enabled();
+        let edited_row = payable_rows.iter().find(|payable| !payable.unpaid_attempt.is_some_and(is_later))?;
+        Some((orphan, edited_row.row))
+    }
+}
+
+/// A row that needs a signature.
+pub(super) struct PayableRow<'a> {
+    pub(super) row: &'a Row,
+    pub(super) occurrence: usize,
+    /// The row's latest attempt, which is proven not to have paid.
+    pub(super) unpaid_attempt: Option<&'a Attempt>,
 }

@@ -3,7 +3,7 @@
 use tilbury_api::{AmountView, ReferenceView};
 use tilbury_types::AssetRecord;
 
-use super::{Fate, RowResult};
+use super::outcome::{Fate, RowResult};
 use crate::payment_file::PaymentRow;
 
 const COLUMN_NAMES: [&str; 10] =

@@ -1,135 +1,147 @@
-//! Sends the pending attempts of a batch, and proves the fate of each from the sender's outgoing receipts.
-//!
-//! The subscription yields every receipt of the sender from the batch's `next_sequence` on. An attempt whose ID is
-//! among them has executed. An audit proves that the receipts before its block are complete, so an attempt that is
-//! still pending then, and that expired before that block's timestamp, can never execute.
+//! Sends transactions, and follows the sender's receipts until the caller has the fate of each.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use tilbury_api::ReceiptStream;
-use tilbury_light::{VerifiedAccount, VerifiedReceipts};
-use tilbury_types::TransactionId;
+use tilbury_light::{LightClient, VerifiedAccount, VerifiedReceipts};
+use tilbury_types::{Address, Transaction, TransactionId};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, interval, sleep_until};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until};
 
-use super::journal::Batch;
-use super::{Fate, Payer, Progress};
+use super::chain::{Audit, FinalReceipt, Update};
+use super::config::PayerConfig;
 use crate::{
-    ClientError, EventKind, Refusal, Submitter, SubmitterConfig, Subscription, SubscriptionConfig, get_unix_time_ms,
+    ClientError, EventKind, GatewayPool, Refusal, RefusalReason, Submitter, SubmitterConfig, Subscription,
+    SubscriptionConfig, get_unix_time_ms,
 };
 
-/// Time between audits, and between writes of the proven fates. A fate that a crash loses is proven again.
+/// Time between audits, and between updates with receipts. A receipt that a crash loses is proven again.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Number of consecutive transactions that go to one gateway.
 const CHUNK_LENGTH: usize = 1024;
 
-struct Settlement<'a> {
-    batch: &'a mut Batch,
-    /// The index of each attempt without a fate.
-    pending_attempts: HashMap<TransactionId, usize>,
-    unsaved_attempts: Vec<usize>,
+pub(super) fn to_audit(account: &VerifiedAccount) -> Audit {
+    let (record, block) = (account.get_record().cloned().unwrap_or_default(), account.get_block());
+    Audit { record, height: block.get_height(), timestamp_ms: block.get_timestamp_ms() }
 }
 
-impl Settlement<'_> {
-    fn record_receipts(&mut self, verified: &VerifiedReceipts) {
-        for receipt in verified.get_receipts() {
-            if let Some(index) = self.pending_attempts.remove(&receipt.id) {
-                let height = verified.get_block().get_height();
-                self.batch.attempts[index].fate = Some(Fate::Executed { height, code: receipt.code });
-                self.unsaved_attempts.push(index);
-            }
-            self.batch.next_sequence = receipt.outgoing_sequence + 1;
-        }
-    }
-
-    fn record_audit(&mut self, account: &VerifiedAccount) {
-        self.pending_attempts.retain(|_, index| {
-            let attempt = &mut self.batch.attempts[*index];
-            if account.is_after_expiry(attempt.transaction.body.valid_until_ms) {
-                attempt.fate = Some(Fate::NeverExecuted { height: account.get_block().get_height() });
-                self.unsaved_attempts.push(*index);
-            }
-            attempt.fate.is_none()
-        });
-    }
-
-    /// Submits those of `indices` that can still execute. Each `round` shifts the assignment of gateways by one.
-    fn submit_attempts(&self, submitter: &Submitter, indices: &[usize], round: usize) {
-        let now_ms = get_unix_time_ms();
-        for (position, index) in indices.iter().enumerate() {
-            let attempt = &self.batch.attempts[*index];
-            if attempt.fate.is_none() && attempt.transaction.body.valid_until_ms >= now_ms {
-                // A transaction that does not fit in the queue is submitted in a later round.
-                let _ =
-                    submitter.submit_transaction(&attempt.transaction, round + position / CHUNK_LENGTH, *index as u64);
-            }
-        }
-    }
+pub(super) fn iterate_receipts(verified: &VerifiedReceipts) -> impl Iterator<Item = FinalReceipt> {
+    let (height, timestamp_ms) = (verified.get_block().get_height(), verified.get_block().get_timestamp_ms());
+    verified.get_receipts().iter().map(move |receipt| FinalReceipt { receipt: receipt.clone(), height, timestamp_ms })
 }
 
-impl Payer {
-    /// Sends the attempts at `sendable_indices`, and waits for all fates of `batch`, at most until `deadline`.
-    pub(super) async fn settle_batch(
-        &mut self,
-        batch: &mut Batch,
-        sendable_indices: &[usize],
-        deadline: Instant,
-        report_progress: &mut impl FnMut(Progress),
-    ) -> Result<(), ClientError> {
-        let attempts = batch.attempts.iter().enumerate();
-        let pending_attempts: HashMap<_, _> =
-            attempts.filter_map(|(index, attempt)| attempt.fate.is_none().then_some((attempt.id, index))).collect();
-        let total_count = pending_attempts.len();
-        if total_count == 0 {
-            return Ok(());
-        }
-        let stream = ReceiptStream::Outgoing { address: self.key.get_address() };
-        let config = SubscriptionConfig { audit_interval: Some(TICK_INTERVAL), ..self.config.subscription };
-        let mut subscription =
-            Subscription::new(self.pool.clone(), self.light_client.clone(), stream, batch.next_sequence, config);
-        let (refusal_sender, mut refusals) = mpsc::channel(1);
+pub(super) struct Settlement {
+    pool: GatewayPool,
+    subscription: Subscription,
+    submitter: Submitter,
+    refusals: mpsc::Receiver<RefusalReason>,
+    /// The transactions in the order of submission. One with a receipt is `None`.
+    transactions: Vec<Option<Transaction>>,
+    /// The index of each transaction without a receipt.
+    pending_indices: HashMap<TransactionId, usize>,
+    ticks: Interval,
+    /// Number of times that the pending transactions were submitted. Each shifts the assignment of gateways by one.
+    round_count: usize,
+    timeout: Duration,
+    /// When the settlement started, or one of its transactions last got a receipt.
+    progress_time: Instant,
+}
+
+impl Settlement {
+    pub(super) fn start(
+        pool: &GatewayPool,
+        light_client: LightClient,
+        sender: Address,
+        first_sequence: u64,
+        transactions: Vec<(TransactionId, Transaction)>,
+        config: &PayerConfig,
+    ) -> Self {
+        let (refusal_sender, refusals) = mpsc::channel(1);
         let report_refusal = move |refusal: Refusal| drop(refusal_sender.try_send(refusal.reason));
-        let parameters = *self.light_client.get_parameters();
-        let submitter = Submitter::start(&self.pool, parameters, SubmitterConfig::default(), report_refusal);
-        let mut settlement = Settlement { batch, pending_attempts, unsaved_attempts: Vec::new() };
-        let (mut ticks, mut round) = (interval(TICK_INTERVAL), 0);
-        let result = loop {
-            report_progress(Progress::Proven { count: total_count - settlement.pending_attempts.len(), total_count });
-            if settlement.pending_attempts.is_empty() {
-                break Ok(());
-            }
+        let submitter =
+            Submitter::start(pool, *light_client.get_parameters(), SubmitterConfig::default(), report_refusal);
+        let stream = ReceiptStream::Outgoing { address: sender };
+        let subscription_config = SubscriptionConfig { audit_interval: Some(TICK_INTERVAL), ..config.subscription };
+        let mut ticks = interval(TICK_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Self {
+            pool: pool.clone(),
+            subscription: Subscription::new(pool.clone(), light_client, stream, first_sequence, subscription_config),
+            submitter,
+            refusals,
+            pending_indices: transactions.iter().map(|(id, _)| *id).zip(0..).collect(),
+            transactions: transactions.into_iter().map(|(_, transaction)| Some(transaction)).collect(),
+            ticks,
+            round_count: 0,
+            timeout: config.timeout,
+            progress_time: Instant::now(),
+        }
+    }
+
+    pub(super) fn get_light_client(&self) -> &LightClient {
+        self.subscription.get_light_client()
+    }
+
+    /// Implements [`super::chain::Chain::receive_update`].
+    pub(super) async fn receive_update(&mut self) -> Result<Option<Update>, ClientError> {
+        let mut update = Update::default();
+        loop {
             tokio::select! {
-                () = sleep_until(deadline) => break Ok(()),
-                event = subscription.receive_event() => match event {
-                    Ok(event) => match event.kind {
-                        EventKind::Receipts(verified) => settlement.record_receipts(&verified),
-                        EventKind::Audited(account) => settlement.record_audit(&account),
-                        EventKind::Disconnected(error) | EventKind::Stalled(error) => {
-                            let gateway = self.pool.get_gateway(event.gateway_index);
-                            report_progress(Progress::Warning(format!("{gateway}: {error}")));
+                () = sleep_until(self.progress_time + self.timeout) => {
+                    return Ok(Some(update).filter(|update| !update.receipts.is_empty()));
+                }
+                event = self.subscription.receive_event() => {
+                    let event = event?;
+                    match event.kind {
+                        EventKind::Receipts(verified) => {
+                            update.receipts.extend(iterate_receipts(&verified));
+                            if self.remove_transactions(&verified) && self.pending_indices.is_empty() {
+                                return Ok(Some(update));
+                            }
+                        }
+                        EventKind::Audited(account) => {
+                            return Ok(Some(Update { audit: Some(to_audit(&account)), ..update }));
+                        }
+                        EventKind::Disconnected(error) => {
+                            update.warnings.push(format!("{}: {error}", self.pool.get_gateway(event.gateway_index)));
                         }
                         _ => {}
-                    },
-                    Err(error) => break Err(error),
-                },
-                _ = ticks.tick() => {
+                    }
+                }
+                _ = self.ticks.tick() => {
                     // A gateway can accept a transaction and discard it, so an idle submitter starts another round.
-                    if settlement.unsaved_attempts.is_empty() && submitter.get_pending_count() == 0 {
-                        settlement.submit_attempts(&submitter, sendable_indices, round);
-                        round += 1;
+                    let is_idle = self.submitter.get_pending_count() == 0 && self.progress_time.elapsed() >= TICK_INTERVAL;
+                    if is_idle || self.round_count == 0 {
+                        self.submit_transactions();
                     }
-                    if let Ok(reason) = refusals.try_recv() {
-                        report_progress(Progress::Warning(reason.to_string()));
-                    }
-                    if !settlement.unsaved_attempts.is_empty() {
-                        self.journal.save_batch(settlement.batch, settlement.unsaved_attempts.drain(..))?;
+                    update.warnings.extend(self.refusals.try_recv().ok().map(|reason| reason.to_string()));
+                    if !(update.receipts.is_empty() && update.warnings.is_empty()) {
+                        return Ok(Some(update));
                     }
                 }
             }
-        };
-        self.light_client = subscription.get_light_client().clone();
-        self.journal.save_batch(settlement.batch, settlement.unsaved_attempts)?;
-        result
+        }
+    }
+
+    /// Stops sending the transactions of `verified`, and returns whether there was one.
+    fn remove_transactions(&mut self, verified: &VerifiedReceipts) -> bool {
+        let pending_count = self.pending_indices.len();
+        for index in verified.get_receipts().iter().filter_map(|receipt| self.pending_indices.remove(&receipt.id)) {
+            (self.transactions[index], self.progress_time) = (None, Instant::now());
+        }
+        self.pending_indices.len() < pending_count
+    }
+
+    fn submit_transactions(&mut self) {
+        let now_ms = get_unix_time_ms();
+        for (index, transaction) in self.transactions.iter().enumerate() {
+            if let Some(transaction) = transaction.as_ref().filter(|pending| pending.body.valid_until_ms >= now_ms) {
+                // A transaction that does not fit in the queue is submitted in a later round.
+                let gateway_index = self.round_count + index / CHUNK_LENGTH;
+                let _ = self.submitter.submit_transaction(transaction, gateway_index, index as u64);
+            }
+        }
+        self.round_count += 1;
     }
 }

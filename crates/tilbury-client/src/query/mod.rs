@@ -1,6 +1,7 @@
 //! Verified requests with gateway failover: catch-up, accounts, receipts, checkpoint files and cross-checks.
 
 mod checkpoint;
+mod claim;
 mod cross_check;
 mod receipts;
 
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use checkpoint::can_start_from_checkpoint;
+pub use claim::fetch_claim;
 pub use receipts::ReceiptsResult;
 pub(crate) use receipts::{check_sequences, format_receipts_path};
 use serde::de::DeserializeOwned;

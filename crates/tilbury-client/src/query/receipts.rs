@@ -102,6 +102,25 @@ impl QueryClient {
         })
     }
 
+    /// Returns one page of the receipts of `stream` from `from_sequence` on, from the first gateway that answers. An
+    /// empty page is that gateway's claim.
+    pub(crate) async fn fetch_latest_receipts(
+        &mut self,
+        stream: ReceiptStream,
+        from_sequence: u64,
+    ) -> Result<Vec<VerifiedReceipts>, ClientError> {
+        let mut attempts = self.start_attempts().await?;
+        loop {
+            let gateway = self.selector.start_attempt().await;
+            let result = self.fetch_page(&gateway, stream, from_sequence, None).await;
+            match self.finish_attempt(&mut attempts, &gateway, result).await? {
+                Some(Answer::Page(page)) => return Ok(page),
+                Some(Answer::Pruned { .. }) => return Ok(Vec::new()),
+                None => {}
+            }
+        }
+    }
+
     async fn fetch_page(
         &mut self,
         gateway: &Gateway,

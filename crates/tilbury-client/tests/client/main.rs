@@ -3,10 +3,12 @@
 mod catch_up;
 mod consumer;
 mod group_commit;
+mod journal_format;
 mod mock_chain;
 mod mock_gateway;
 mod payer;
 mod payment_file;
+mod payment_request;
 mod submitter;
 mod subscription;
 

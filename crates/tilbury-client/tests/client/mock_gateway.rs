@@ -92,6 +92,7 @@ impl MockGateway {
             .route(paths::TRANSACTIONS, post(accept_transactions))
             .route(paths::CATCH_UP, get(serve_page))
             .route(paths::ACCOUNT_PROOF, get(serve_account))
+            .route(paths::RECEIPT_PROOFS, get(serve_receipts))
             .route(paths::FINALITY_PROOF, get(serve_finality))
             .route(paths::SUBSCRIPTION, get(accept_subscription))
             .with_state(server.clone());
@@ -193,6 +194,16 @@ async fn serve_page(State(server): SharedServer, Query(query): Query<CatchUpQuer
 async fn serve_account(State(server): SharedServer, Path(address): Path<Address>) -> Vec<u8> {
     let address = if server.fault == Fault::ForeignAccount { get_address(2) } else { address };
     encode(&Proof::Account(server.chain.lock().prove_account(address)))
+}
+
+async fn serve_receipts(State(server): SharedServer, Query(query): Query<tilbury_api::ReceiptsQuery>) -> Vec<u8> {
+    let (state, stream) = (server.chain.lock(), ReceiptStream::new(query.address, query.lane));
+    let proof = state.prove_receipts(stream, query.from_sequence).filter(|_| server.fault != Fault::WithheldReceipts);
+    let mut proofs = Vec::from_iter(proof);
+    for proof in &mut proofs {
+        proof.receipts.truncate(query.to_sequence.map_or(u64::MAX, |last| last + 1 - query.from_sequence) as usize);
+    }
+    encode(&tilbury_api::ReceiptPage { proofs, finalized_height: state.get_finalized_height() })
 }
 
 async fn serve_finality(State(server): SharedServer, Query(query): Query<FinalityQuery>) -> Response {

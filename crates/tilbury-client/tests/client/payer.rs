@@ -199,12 +199,22 @@ async fn checks_the_balance_and_lets_a_failed_row_be_edited() {
     assert_eq!(sender.chain.list_paid_amounts(), [7, 100]);
 }
 
-#[test]
-fn journal_belongs_to_one_process_and_sender() {
-    let (chain_id, directory) = (*MockChain::new().create_client().get_chain_id(), tempfile::tempdir().unwrap());
-    let open_journal = |index| Journal::open(&directory.path().join("journal"), &chain_id, &get_address(index));
-    let journal = open_journal(0).unwrap();
-    assert!(matches!(open_journal(0), Err(StorageError::Locked(_))));
-    drop(journal);
-    assert!(matches!(open_journal(1), Err(StorageError::Mismatch { name: "sender", .. })));
+#[tokio::test]
+async fn batch_belongs_to_one_run_and_the_journal_to_one_sender() {
+    let sender = Sender::start();
+    let gateway = MockGateway::start(&sender.chain, Fault::DiscardedTransactions);
+    let mut payer = sender.open_payer(create_pool([&gateway]), PayerConfig::default());
+    let (batch_name, rows) = (get_default_batch(), build_rows(&[1]));
+    let run_other_batches = async {
+        wait_until(|| gateway.get_received_count() > 0).await;
+        assert!(matches!(sender.pay_amounts(&[1]).await, Err(PayError::Storage(StorageError::Locked(_)))));
+        sender.pay_batch(BatchName::Explicit("other".into()), &[2]).await.unwrap();
+    };
+    tokio::select! {
+        result = payer.pay_rows(&batch_name, &rows, drop) => panic!("{result:?}"),
+        () = run_other_batches => assert_eq!(sender.chain.list_paid_amounts(), [2]),
+    }
+    let chain_id = *sender.chain.create_client().get_chain_id();
+    let journal = Journal::open(&sender.directory.path().join("journal"), &chain_id, &get_address(1));
+    assert!(matches!(journal, Err(StorageError::Mismatch { name: "sender", .. })));
 }

@@ -6,7 +6,9 @@ use tilbury_api::{AccountView, AmountView, LaneView};
 use tilbury_client::write_file_atomically;
 use tilbury_types::{Address, encode};
 
-use super::client_arguments::{GatewayArguments, GenesisArguments, TrustArguments, create_runtime, explain_error};
+use super::client_arguments::{GatewayArguments, GenesisArguments, create_runtime};
+use super::output_file::check_output_path;
+use super::trust_arguments::TrustArguments;
 use crate::output::Output;
 
 /// Show an account's balances and counters, verified against a final block.
@@ -28,10 +30,13 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { address, genesis, gateways, trust, proof: proof_path } = arguments;
-    let genesis = genesis.read_genesis()?;
-    let mut client = trust.open_client(&genesis, gateways.create_pool()?)?;
-    let (account, proof) = (create_runtime()?.block_on(client.fetch_settled_account(&address)))
-        .map_err(|error| explain_error(error, trust.state.as_deref()))?;
+    let (genesis, pool, runtime) = (genesis.read_genesis()?, gateways.create_pool()?, create_runtime()?);
+    proof_path.iter().try_for_each(|path| check_output_path("--proof", path, &[]))?;
+    let state = trust.load_state(&genesis, &pool)?;
+    let mut client = state.create_client();
+    let result = runtime.block_on(client.fetch_settled_account(&address));
+    state.save_state(client.get_light_client(), output);
+    let (account, proof) = result.map_err(|error| state.explain_error(error))?;
     if let Some(path) = proof_path {
         write_file_atomically(&path, &encode(&proof))?;
     }

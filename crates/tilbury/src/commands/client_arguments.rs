@@ -7,11 +7,8 @@ use anyhow::{Context, anyhow, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tilbury_api::FinalityMode;
 use tilbury_client::payment_file::{PaymentRow, ReadOptions, parse_typed_amount, read_payment_file_ignoring};
-use tilbury_client::{
-    ClientError, GatewayPool, QueryClient, QueryConfig, find_asset, open_state_store, read_light_client,
-    read_small_file,
-};
-use tilbury_light::{LightClient, VerifyError};
+use tilbury_client::{ClientError, GatewayPool, find_asset, read_light_client, read_small_file};
+use tilbury_light::VerifyError;
 use tilbury_types::{Address, Amount, AssetId, Genesis, Lane, MAX_LANE_COUNT, is_small_order_key};
 
 #[derive(clap::Args)]
@@ -39,32 +36,6 @@ pub(super) struct GatewayArguments {
 impl GatewayArguments {
     pub(super) fn create_pool(&self) -> anyhow::Result<GatewayPool> {
         Ok(GatewayPool::new(&self.urls)?)
-    }
-}
-
-/// The trusted state of a command that runs once.
-#[derive(clap::Args)]
-pub(super) struct TrustArguments {
-    /// A state file from `tilbury light init`, which the command advances. Without one, verification starts from the
-    /// genesis document, which works only during the chain's first trusting period.
-    #[arg(long, value_name = "FILE")]
-    pub(super) state: Option<PathBuf>,
-}
-
-impl TrustArguments {
-    /// Returns a client of the chain of `genesis`. It holds the lock of the state file until it is dropped.
-    pub(super) fn open_client(&self, genesis: &Genesis, pool: GatewayPool) -> anyhow::Result<QueryClient> {
-        let Some(path) = &self.state else {
-            return Ok(QueryClient::new(pool, LightClient::from_genesis(genesis)?, QueryConfig::default()));
-        };
-        let client = QueryClient::with_store(pool, open_state_store(path)?, QueryConfig::default())?;
-        let (chain_id, expected_chain_id) = (*client.get_light_client().get_chain_id(), genesis.compute_chain_id());
-        ensure!(
-            chain_id == expected_chain_id,
-            "{} is for chain {chain_id}, expected {expected_chain_id}",
-            path.display()
-        );
-        Ok(client)
     }
 }
 

@@ -12,6 +12,7 @@ use tilbury_types::{Amount, AssetRecord, Genesis, GenesisValidator, Stake};
 
 use super::client_arguments::GenesisArguments;
 use super::operator_arguments::{EndpointArguments, parse_stake};
+use super::output_file::write_output_file;
 use crate::output::Output;
 
 /// Sign a registration for a new chain, assemble the genesis document, or verify one.
@@ -85,7 +86,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
                 (tilbury_keys::read_account_key(&owner_key)?, tilbury_keys::read_vote_key(&vote_key)?);
             let validator =
                 GenesisValidator::sign(&draft.ceremony_id, &owner_key, &vote_key, endpoint.read_endpoint()?, stake);
-            write_file_atomically(&path, &serde_json::to_vec_pretty(&validator)?)?;
+            write_output_file("--output", &path, &serde_json::to_vec_pretty(&validator)?)?;
             let text = format!("Wrote {} for ceremony {}", path.display(), draft.ceremony_id);
             output.print_result(&json!({ "ceremony_id": draft.ceremony_id, "owner": validator.owner }), text)
         }

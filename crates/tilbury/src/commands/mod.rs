@@ -14,12 +14,15 @@ mod key;
 mod light;
 mod node;
 mod operator_arguments;
+mod output_file;
 mod payments;
+mod sender_arguments;
 mod signer;
 mod simulate;
 mod staking;
 mod terminal;
 mod transfer;
+mod trust_arguments;
 
 use crate::output::Output;
 

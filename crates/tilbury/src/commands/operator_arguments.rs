@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use tilbury_client::payment_file::parse_typed_amount;
 use tilbury_types::{Endpoint, Genesis, Stake};
 
@@ -12,15 +12,12 @@ pub(super) struct EndpointArguments {
     #[arg(long, value_name = "FILE")]
     network_key: PathBuf,
     /// The address at which peers reach the node.
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = tilbury_network::parse_peer_address)]
     address: String,
 }
 
 impl EndpointArguments {
     pub(super) fn read_endpoint(&self) -> anyhow::Result<Endpoint> {
-        let has_port =
-            self.address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-        ensure!(has_port, "--address {:?} is not of the form HOST:PORT", self.address);
         let network_key = tilbury_keys::read_network_key(&self.network_key)?.get_network_key();
         Ok(Endpoint { network_key, address: self.address.clone() })
     }

@@ -2,34 +2,28 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use serde_json::json;
-use tilbury_api::{ValidatorsView, paths};
-use tilbury_types::{Action, Address, Genesis, Hash, ProvenVoteKey, Registration, ResultCode, StakingAction};
+use tilbury_api::{ValidatorsView, format_amount, parse_amount, paths};
+use tilbury_client::QueryConfig;
+use tilbury_client::payer::{BatchName, Fate, Payer, RowResult};
+use tilbury_types::{
+    Action, Address, Amount, Genesis, Hash, ProvenVoteKey, Registration, ResultCode, Stake, StakingAction,
+};
 
-use super::client_arguments::{GatewayArguments, GenesisArguments, TrustArguments, create_runtime, explain_error};
+use super::client_arguments::{GatewayArguments, create_runtime};
 use super::operator_arguments::{EndpointArguments, parse_stake};
+use super::sender_arguments::{SenderArguments, print_progress};
 use crate::output::Output;
 
 /// Admit a candidate, or change one's stake, keys or address. Each action waits for its verified final receipt.
+///
+/// --key is the owner's account key; for `admit`, the authority's. An interrupted action can be run again.
 #[derive(clap::Args)]
 #[command(after_help = format_example("bond --amount 1000"))]
 pub(crate) struct Arguments {
     #[command(subcommand)]
     command: Command,
-}
-
-#[derive(clap::Args)]
-struct SenderArguments {
-    #[command(flatten)]
-    genesis: GenesisArguments,
-    #[command(flatten)]
-    gateways: GatewayArguments,
-    /// The owner's account key file; for `admit`, the authority's.
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
-    #[command(flatten)]
-    trust: TrustArguments,
 }
 
 #[derive(clap::Args)]
@@ -77,7 +71,13 @@ enum Command {
     Bond(AmountArguments),
     /// Start to unbond stake. It stays slashable for the unbonding period after its last term.
     #[command(after_help = format_example("unbond --amount 1000"))]
-    Unbond(AmountArguments),
+    Unbond {
+        #[command(flatten)]
+        arguments: AmountArguments,
+        /// Confirm that the remaining stake is below the chain's minimum_stake, so that the candidate loses its seat.
+        #[arg(long)]
+        allow_below_minimum: bool,
+    },
     /// Move stake whose unbonding is complete to the balance.
     #[command(after_help = format_example("withdraw"))]
     Withdraw(SenderArguments),
@@ -114,9 +114,14 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Command::Bond(AmountArguments { amount, sender }) => {
             sender.execute_action(output, |genesis, _| parse_stake(genesis, &amount).map(StakingAction::Bond))
         }
-        Command::Unbond(AmountArguments { amount, sender }) => {
-            sender.execute_action(output, |genesis, _| parse_stake(genesis, &amount).map(StakingAction::Unbond))
-        }
+        Command::Unbond { arguments: AmountArguments { amount, sender }, allow_below_minimum } => sender
+            .execute_action(output, |genesis, owner| {
+                let stake = parse_stake(genesis, &amount)?;
+                if !allow_below_minimum {
+                    check_remaining_stake(&sender.gateways, genesis, owner, stake)?;
+                }
+                Ok(StakingAction::Unbond(stake))
+            }),
         Command::Withdraw(sender) => sender.execute_action(output, |_, _| Ok(StakingAction::Withdraw)),
         Command::Unjail(sender) => sender.execute_action(output, |_, _| Ok(StakingAction::Unjail)),
         Command::RotateKey(VoteKeyArguments { vote_key, sender }) => sender.execute_action(output, |genesis, owner| {
@@ -140,45 +145,66 @@ impl SenderArguments {
         output: Output,
         build_action: impl FnOnce(&Genesis, &Address) -> anyhow::Result<StakingAction>,
     ) -> anyhow::Result<()> {
-        let (genesis, key) = (self.genesis.read_genesis()?, tilbury_keys::read_account_key(&self.key)?);
+        let (genesis, key) = (self.genesis.read_genesis()?, self.read_key()?);
         let action = Action::Staking(build_action(&genesis, &key.get_address())?);
-        let pool = self.gateways.create_pool()?;
-        let mut client = self.trust.open_client(&genesis, pool.clone())?;
-        let verified = (create_runtime()?.block_on(tilbury_client::execute_action(
-            &mut client,
-            &pool,
-            &genesis.assets,
-            &key,
-            action,
-        )))
-        .map_err(|error| match error {
-            tilbury_client::ActionError::Client(error) => explain_error(error, self.trust.state.as_deref()),
-            other => other.into(),
-        })?;
-        let (receipt, height) = (&verified.get_receipts()[0], verified.get_block().get_height());
-        ensure!(
-            receipt.code == ResultCode::SUCCESS,
-            "transaction {} failed at height {height}: {}",
-            receipt.id,
-            receipt.code
-        );
-        output.print_result(
-            &json!({ "id": receipt.id, "height": height }),
-            format_args!("Final at height {height}: {}", receipt.id),
-        )
+        let batch_name = self.get_explicit_batch().unwrap_or(BatchName::Unnamed);
+        let execute_action = async |payer: &mut Payer| {
+            payer.execute_action(&batch_name, action, |progress| print_progress(progress, output)).await
+        };
+        let run = self.run_payer(&genesis, key, (self.build_config(), false), output, execute_action);
+        let RowResult { id: Some(id), fate, is_from_earlier_run } = create_runtime()?.block_on(run)? else {
+            bail!("not sent: an earlier transaction of the batch has no proven fate yet");
+        };
+        let origin = if is_from_earlier_run { " (sent by an earlier run)" } else { "" };
+        match fate {
+            Some(Fate::Executed { height, code: ResultCode::SUCCESS }) => output.print_result(
+                &json!({ "id": id, "height": height, "is_from_earlier_run": is_from_earlier_run }),
+                format_args!("Final at height {height}: {id}{origin}"),
+            ),
+            Some(Fate::Executed { height, code }) => bail!("transaction {id} failed at height {height}: {code}"),
+            Some(Fate::NeverExecuted { .. }) => bail!("transaction {id} expired without executing"),
+            None => bail!("transaction {id} has no proven fate, and may have executed"),
+        }
     }
 }
 
+fn fetch_validators(gateways: &GatewayArguments) -> anyhow::Result<ValidatorsView> {
+    Ok(create_runtime()?.block_on(tilbury_client::fetch_claim(
+        gateways.create_pool()?,
+        paths::VALIDATORS,
+        QueryConfig::default(),
+    ))?)
+}
+
+/// Refuses to unbond `stake` if that leaves `owner` with a stake that cannot hold a seat. Unbonding all of it is how a
+/// candidate leaves.
+fn check_remaining_stake(
+    gateways: &GatewayArguments,
+    genesis: &Genesis,
+    owner: &Address,
+    stake: Stake,
+) -> anyhow::Result<()> {
+    let (view, asset, minimum) = (fetch_validators(gateways)?, &genesis.assets[0], genesis.parameters.minimum_stake.0);
+    let Some(candidate) = view.candidates.iter().find(|candidate| candidate.owner == *owner) else { return Ok(()) };
+    let bonded = parse_amount(&candidate.bonded_stake, asset.decimals)?.0;
+    let remaining = bonded.saturating_sub(stake.0);
+    let [remaining_text, minimum_text] = [remaining, minimum].map(|units| format_amount(Amount(units), asset.decimals));
+    ensure!(
+        bonded < minimum || !(1..minimum).contains(&remaining),
+        "the remaining stake of {remaining_text} {} would be below minimum_stake {minimum_text}, so the candidate \
+         could hold no seat after the next election; pass --allow-below-minimum to confirm",
+        asset.code
+    );
+    Ok(())
+}
+
 fn print_candidates(gateways: &GatewayArguments, output: Output) -> anyhow::Result<()> {
-    let gateway = gateways.create_pool()?.get_gateway(0).clone();
-    let timeout = tilbury_client::QueryConfig::default().response_timeout;
-    let request = async { tilbury_client::limit_response_time(timeout, gateway.fetch_json(paths::VALIDATORS)).await };
-    let view: ValidatorsView = create_runtime()?.block_on(request)?;
+    let view = fetch_validators(gateways)?;
     let mut text = format!("term {}, next election at height {}", view.term, view.next_election_height);
     for candidate in &view.candidates {
         let flags = [
-            (view.seats.iter().any(|seat| seat.vote_key == candidate.vote_key), " seated"),
-            (view.elected_seats.iter().any(|seat| seat.vote_key == candidate.vote_key), " elected"),
+            (candidate.seat.is_some(), " seated"),
+            (candidate.elected_seat.is_some(), " elected"),
             (candidate.is_ready, " ready"),
             (candidate.is_jailed, " jailed"),
         ];

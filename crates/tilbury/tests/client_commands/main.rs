@@ -2,6 +2,10 @@
 
 mod cluster;
 mod crashes;
+mod faulty_proxy;
 mod offline;
+mod payer_links;
+mod paying_once;
 mod payments;
+mod sender;
 mod workspace;

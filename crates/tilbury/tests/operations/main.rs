@@ -9,6 +9,7 @@ mod host_conditions;
 mod network;
 mod new_network;
 mod node;
+mod payer_history;
 mod signer_recovery;
 mod snapshot_sync;
 mod staking;

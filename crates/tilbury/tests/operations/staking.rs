@@ -42,6 +42,18 @@ fn leaving_validator_withdraws_its_stake_after_the_unbonding_period() {
 }
 
 #[test]
+fn unbonding_below_the_minimum_stake_needs_a_confirmation() {
+    let workspace = Workspace::create();
+    let network = Network::start_traced(&workspace, "parameters = { minimum_stake = '900' }", "");
+    let owner = &network.validators[0];
+    let error = workspace.run_failing_command(&network.format_staking_command(owner, "unbond --amount 100.01"));
+    assert!(error.starts_with("the remaining stake of 899.99 TIL would be below minimum_stake 900.00"), "{error}");
+    network.run_staking_command(owner, "unbond --amount 100");
+    network.run_staking_command(owner, "unbond --amount 0.01 --allow-below-minimum");
+    wait_until("the stake is reduced", || network.fetch_candidate(owner)["bonded_stake"] == "899.99");
+}
+
+#[test]
 fn second_node_takes_over_the_seat_after_a_key_rotation() {
     let workspace = Workspace::create();
     let mut network = Network::start_traced(&workspace, "", "");
@@ -65,6 +77,20 @@ fn second_node_takes_over_the_seat_after_a_key_rotation() {
     network.validators[1].stop_process();
     network.spare.wait_for_vote();
     network.assert_nobody_is_slashed();
+}
+
+#[test]
+fn status_shows_the_seat_that_a_replaced_key_still_holds() {
+    let workspace = Workspace::create();
+    let network = Network::start_traced(&workspace, "", "");
+    let (node, new_key) = (&network.validators[0], network.spare.show_key("vote.key"));
+    // No node runs with the new key, so it never takes over.
+    network.run_staking_command(node, "rotate-key --vote-key spare/vote.key");
+    wait_until("the new key is recorded", || network.fetch_candidate(node)["vote_key"] == new_key);
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_tilbury"));
+    let output = command.args(["staking", "status", "--gateway", &network.gateway.get_gateway_url()]).output().unwrap();
+    let (text, owner) = (String::from_utf8(output.stdout).unwrap(), node.show_key("owner.key"));
+    assert!(text.lines().any(|line| line.starts_with(&owner) && line.contains(" seated elected")), "{text}");
 }
 
 #[test]

@@ -121,7 +121,7 @@ fn write_fixture() {
     // The trusted states stay usable for a century.
     let periods = "parameters = { trusting_period_ms = 3_000_000_000_000, unbonding_period_ms = 3_000_000_000_001 }";
     let mut network = Network::prepare_ceremony(&workspace, 1, periods);
-    let registration = network.register_validator(&network.validators[0], "127.0.0.1:0");
+    let registration = network.register_validator(&network.validators[0], "127.0.0.1:1");
     workspace.run_command(&format!("genesis assemble --ceremony ceremony.toml --output-directory . {registration}"));
     let (validator, gateway) = (&mut network.validators[0], &mut network.gateway);
     validator.run_command("node --init");

@@ -8,7 +8,7 @@ use serde_json::json;
 use tilbury_api::FinalityMode;
 use tilbury_client::{
     GatewayPool, QueryClient, QueryConfig, StateFile, describe_failures, get_unix_time_ms, open_state_store,
-    read_light_client, read_small_file, to_finality_rule, write_file_atomically,
+    read_light_client, read_small_file, to_finality_rule,
 };
 use tilbury_light::{CheckpointFile, LightClient, Settings};
 use tilbury_types::{Address, BlockId, Hash, Height};
@@ -17,6 +17,7 @@ use super::report::print_state;
 use crate::commands::client_arguments::{
     GenesisArguments, check_chain, create_finality_parser, create_runtime, explain_error, parse_operator,
 };
+use crate::commands::output_file::write_output_file;
 use crate::output::Output;
 
 /// Create a state file that trusts a genesis document, and optionally a later checkpoint.
@@ -106,7 +107,7 @@ impl CreateArguments {
         let light_client = self.load_trusted_state()?;
         let file = light_client.export_checkpoint(&key, get_unix_time_ms())?;
         if let Some(path) = &self.output {
-            write_file_atomically(path, &file.to_bytes())?;
+            write_output_file("--output", path, &file.to_bytes())?;
         }
         if self.publish {
             let mut client = create_client(&self.gateways, &light_client)?;

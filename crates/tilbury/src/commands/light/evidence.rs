@@ -6,11 +6,12 @@ use std::path::Path;
 use anyhow::Context;
 use serde_json::json;
 use tilbury_api::paths;
-use tilbury_client::{GatewayPool, QueryConfig, limit_response_time, write_file_atomically};
+use tilbury_client::{GatewayPool, QueryConfig, limit_response_time};
 use tilbury_light::Conflict;
 use tilbury_types::{Evidence, encode};
 
 use crate::commands::client_arguments::create_runtime;
+use crate::commands::output_file::write_output_file;
 use crate::output::Output;
 
 /// The first field of an evidence file. The encoding of a `tilbury_light::Conflict` follows it.
@@ -27,7 +28,7 @@ pub(super) fn submit_evidence(conflict: &Conflict, gateway_url: String) -> anyho
 }
 
 pub(super) fn export_evidence(conflict: &Conflict, path: &Path, output: Output) -> anyhow::Result<()> {
-    write_file_atomically(path, &encode(&(EVIDENCE_FORMAT_VERSION, conflict)))?;
+    write_output_file("--output", path, &encode(&(EVIDENCE_FORMAT_VERSION, conflict)))?;
     let [trusted, conflicting] = [&conflict.trusted, &conflict.conflicting].map(|claim| claim.header.compute_id());
     let offenders: BTreeSet<_> = conflict.to_evidence().iter().flat_map(Evidence::get_offenders).collect();
     let offender_lines: String = offenders.iter().map(|key| format!("\n  vote key {key} signed both")).collect();

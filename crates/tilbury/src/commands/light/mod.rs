@@ -10,7 +10,7 @@ use anyhow::Context;
 use serde_json::json;
 use tilbury_client::{
     ClientError, QueryClient, QueryConfig, describe_failures, get_unix_time_ms, open_state_store, read_light_client,
-    read_small_file, write_file_atomically,
+    read_small_file,
 };
 use tilbury_light::{Recovery, Verified, VerifyError};
 use tilbury_types::{Proof, TransactionId, decode, encode};
@@ -18,6 +18,7 @@ use tilbury_types::{Proof, TransactionId, decode, encode};
 use self::evidence::{export_evidence, submit_evidence};
 use self::report::{print_state, print_verified};
 use super::client_arguments::{GatewayArguments, GenesisArguments, check_chain, create_runtime, explain_error};
+use crate::commands::output_file::write_output_file;
 use crate::output::Output;
 
 /// Run a light client with a state file.
@@ -113,7 +114,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Command::FetchProof { state, gateways, id, output: path, any_proof } => {
             let mut client = state.open_client(&gateways)?;
             let (receipts, proof) = state.run_query(client.fetch_receipt(&id))?;
-            write_file_atomically(&path, &encode(&proof))?;
+            write_output_file("--output", &path, &encode(&proof))?;
             print_verified(&Verified::Receipts(receipts), &[], any_proof, output)
         }
         Command::Status { state } => print_state(&read_light_client(&state.state)?, json!({}), output),

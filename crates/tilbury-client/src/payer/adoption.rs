@@ -1,0 +1,87 @@
+//! Finds the receipts of a batch among those that the journal cannot attribute, and turns them into attempts.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use rayon::prelude::*;
+use tilbury_types::{Action, ReceiptDetail, TransactionId, encode};
+
+use super::identity::{BatchSigner, Recognition};
+use super::journal::{Attempt, ForeignReceipt, ReceiptSummary};
+use super::outcome::Fate;
+use super::row::{Row, get_refunded_id, get_transfer};
+
+/// Returns an attempt of `round` for each of `receipts` that belongs to the batch of `signer`, which has `rows`.
+///
+/// A test costs about 1,000 hashes. So receipts that share neither a recipient nor an amount with a row are tested only
+/// if the batch is known to have run elsewhere.
+pub(super) fn find_own_receipts(
+    signer: &BatchSigner,
+    rows: &[Row],
+    receipts: &[ForeignReceipt],
+    round: u64,
+) -> Vec<Attempt> {
+    if receipts.is_empty() {
+        return Vec::new();
+    }
+    let mut row_counts = HashMap::<_, usize>::new();
+    rows.iter().for_each(|row| *row_counts.entry(encode(&row.action)).or_default() += 1);
+    let transfers = || rows.iter().filter_map(|row| get_transfer(&row.action));
+    let recipients: HashSet<_> = transfers().map(|transfer| transfer.recipient).collect();
+    let amounts: HashSet<_> = transfers().map(|transfer| transfer.amount).collect();
+    // A staking receipt does not say what its action was.
+    let staking_action = rows.iter().map(|row| &row.action).find(|action| get_transfer(action).is_none());
+    let mut groups = BTreeMap::new();
+    for ForeignReceipt { summary, detail } in receipts {
+        let action = match detail {
+            ReceiptDetail::Transfer { transfer, .. } => Some(Action::Transfer(transfer.clone())),
+            _ => staking_action.cloned(),
+        };
+        let Some(action) = action else { continue };
+        let key = encode(&action);
+        let row_count = row_counts.get(&key).copied().unwrap_or(0);
+        // The salt of a refund does not name its batch.
+        if row_count > 0 || get_refunded_id(&action).is_none() {
+            let group = groups.entry(key).or_insert(Group { action, row_count, receipts: HashMap::new() });
+            group.receipts.insert(summary.id, *summary);
+        }
+    }
+    let (related_groups, other_groups): (Vec<_>, Vec<_>) = groups.into_values().partition(|group| {
+        get_transfer(&group.action)
+            .is_none_or(|transfer| recipients.contains(&transfer.recipient) || amounts.contains(&transfer.amount))
+    });
+    let test_groups = |groups: &[Group]| -> Vec<_> {
+        groups.par_iter().flat_map_iter(|group| group.build_attempts(signer, round)).collect()
+    };
+    let mut attempts = test_groups(&related_groups);
+    if !attempts.is_empty() {
+        attempts.extend(test_groups(&other_groups));
+    }
+    attempts
+}
+
+/// The receipts that can have one action.
+struct Group {
+    action: Action,
+    /// Number of the batch's rows with that action.
+    row_count: usize,
+    receipts: HashMap<TransactionId, ReceiptSummary>,
+}
+
+impl Group {
+    fn build_attempts(&self, signer: &BatchSigner, round: u64) -> Vec<Attempt> {
+        let timestamps_ms = self.receipts.values().map(|receipt| (receipt.id, receipt.timestamp_ms)).collect();
+        let build_attempt = |Recognition { id, occurrence, valid_until_ms }| {
+            let ReceiptSummary { sequence, height, code, .. } = self.receipts[&id];
+            let transaction = signer.sign_row(&self.action, occurrence, valid_until_ms);
+            Attempt {
+                id,
+                transaction,
+                occurrence,
+                round,
+                first_sequence: sequence,
+                fate: Some(Fate::Executed { height, code }),
+            }
+        };
+        signer.recognize_receipts(&self.action, self.row_count, timestamps_ms).into_iter().map(build_attempt).collect()
+    }
+}

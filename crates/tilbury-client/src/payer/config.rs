@@ -1,0 +1,42 @@
+//! The settings of a payer.
+
+use std::time::Duration;
+
+use crate::{QueryConfig, SubscriptionConfig};
+
+/// Settings of a [`super::Payer`].
+#[derive(Clone, Copy, Debug)]
+pub struct PayerConfig {
+    /// Time for which a signed transaction can execute, which is rounded up to end at a whole second. It must be below
+    /// [`tilbury_types::MAX_VALIDITY_MS`].
+    pub validity: Duration,
+    /// Unix time after which no transaction may execute, such as the expiry of a payment request.
+    pub expiry_ms: Option<u64>,
+    /// Time without a new receipt of its transactions after which a run returns with unproven fates.
+    pub timeout: Duration,
+    /// Whether to refuse rows whose sum exceeds the proven balance, instead of paying some of them.
+    pub is_balance_checked: bool,
+    /// The user's confirmation to pay rows that another batch may have paid.
+    pub allows_repeats: bool,
+    /// The user's confirmation that the pruned receipts which the journal lacks need no comparison. The journal keeps it.
+    pub accepts_history_gap: bool,
+    /// Settings of the requests for the sender's account and earlier receipts.
+    pub query: QueryConfig,
+    /// Settings of the subscription to the sender's receipts.
+    pub subscription: SubscriptionConfig,
+}
+
+impl Default for PayerConfig {
+    fn default() -> Self {
+        Self {
+            validity: Duration::from_secs(60),
+            expiry_ms: None,
+            timeout: Duration::from_secs(150),
+            is_balance_checked: true,
+            allows_repeats: false,
+            accepts_history_gap: false,
+            query: QueryConfig::default(),
+            subscription: SubscriptionConfig::default(),
+        }
+    }
+}

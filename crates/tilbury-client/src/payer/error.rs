@@ -1,0 +1,139 @@
+//! The reasons for which a run stops.
+
+use tilbury_types::{Address, TransactionId};
+
+use crate::{ClientError, StorageError};
+
+/// A run stopped. The journal holds everything that was sent.
+#[derive(Debug, thiserror::Error)]
+pub enum PayError {
+    /// A sent row is gone and another row is unpaid, so the unpaid row can be an edit of the sent one.
+    #[error(
+        "batch {batch_name:?} has already sent {sent_payment} (transaction {sent_id}), which the input no longer \
+         contains, and line {line_number} was not in the input then; paying it could pay an edited row twice. Restore \
+         the sent rows, or use --batch with a new name to pay every row as a separate batch"
+    )]
+    EditedRow {
+        /// The batch.
+        batch_name: String,
+        /// The amount and recipient of a sent row that is gone.
+        sent_payment: String,
+        /// Its transaction.
+        sent_id: TransactionId,
+        /// The first row that can be its edit.
+        line_number: u64,
+    },
+    /// A row of a batch whose name is derived equals a payment of another batch, or the batches are similar.
+    #[error(
+        "line {line_number} has the recipient and amount of a payment of the earlier batch {batch_name:?}. Use --batch \
+         {batch_name:?} to continue that batch, or --batch with a new name to pay every row again"
+    )]
+    RepeatedRow {
+        /// The row.
+        line_number: u64,
+        /// The other batch.
+        batch_name: String,
+    },
+    /// A row may already be paid by a transaction that is not part of its batch.
+    #[error(
+        "line {line_number} may already be paid: transaction {id}, which is not part of this batch, has its recipient \
+         and amount. Remove the row, or pass --allow-repeat to pay it in addition"
+    )]
+    PaidElsewhere {
+        /// The row.
+        line_number: u64,
+        /// The other transaction.
+        id: TransactionId,
+    },
+    /// A row equals a transaction of a run that stopped before it reported the result.
+    #[error(
+        "line {line_number} equals transaction {id} of batch {batch_name:?}, which stopped without a result, and has \
+         executed or still may. Use --batch {batch_name:?} to continue that batch, or pass --allow-repeat to send \
+         the row in addition"
+    )]
+    UnreportedPayment {
+        /// The row.
+        line_number: u64,
+        /// The other transaction.
+        id: TransactionId,
+        /// Its batch.
+        batch_name: String,
+    },
+    /// Neither the journal nor a gateway has some of the sender's receipts.
+    #[error(
+        "cannot tell what is already paid: the journal lacks the sender's receipts {first_sequence} to \
+         {last_sequence}, and every gateway has pruned them. Use the journal that sent them, add a --gateway that \
+         retains them, or pass --accept-history-gap once to confirm that you will not repeat those payments"
+    )]
+    HistoryGap {
+        /// The first missing outgoing sequence number.
+        first_sequence: u64,
+        /// The last missing one.
+        last_sequence: u64,
+    },
+    /// The sender's account counts a receipt that no gateway serves or claims to have pruned.
+    #[error("cannot tell what is already paid: every gateway withholds the sender's receipt {0}")]
+    WithheldReceipt(u64),
+    /// A refund does not match the payment that it names.
+    #[error("line {line_number} cannot refund transaction {original_id}: {problem}")]
+    InvalidRefund {
+        /// The row.
+        line_number: u64,
+        /// The refunded transaction.
+        original_id: TransactionId,
+        /// The mismatch.
+        problem: RefundProblem,
+    },
+    /// Anyone can sign for the address that a row names.
+    #[error("line {line_number}: {address} is a small-order key, for which anyone can sign")]
+    SmallOrderKey {
+        /// The row.
+        line_number: u64,
+        /// The recipient, or the admitted owner.
+        address: Address,
+    },
+    /// The time until which the rows may execute has passed.
+    #[error("the payment request expired at Unix time {0} ms")]
+    Expired(u64),
+    /// The balance does not cover the unpaid rows.
+    #[error(
+        "insufficient_funds: the unpaid amounts and fees exceed the balance of {balance} {asset_code} by {shortfall}"
+    )]
+    InsufficientBalance {
+        /// The asset.
+        asset_code: String,
+        /// The proven balance.
+        balance: String,
+        /// The missing amount, limited to the largest amount.
+        shortfall: String,
+    },
+    /// The client cannot continue.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// The journal failed.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}
+
+/// Why a refund is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RefundProblem {
+    /// No gateway proved the original's receipt.
+    #[error("its receipt is not proven: {0}")]
+    Unproven(String),
+    /// The original failed, is no transfer, or paid another account.
+    #[error("it is not a successful payment to this account")]
+    NotReceived,
+    /// The refund's recipient is not the original's sender.
+    #[error("its sender is {0}, not the row's recipient")]
+    WrongRecipient(Address),
+    /// The refund has another asset, or a higher amount.
+    #[error("it paid {0}, and a refund must be in that asset and at most that amount")]
+    WrongAmount(String),
+    /// Another transaction has refunded the original, or still can.
+    #[error("transaction {0} already refunds it")]
+    AlreadyRefunded(TransactionId),
+    /// Another row refunds the original.
+    #[error("line {0} refunds it too")]
+    RepeatedInInput(u64),
+}

@@ -1,0 +1,111 @@
+//! The journal's copy of the sender's outgoing receipts.
+
+use std::ops::RangeInclusive;
+
+use rusqlite::{Connection, params};
+use tilbury_types::{Height, ReceiptDetail, ResultCode, TransactionId, decode, encode};
+
+use super::Journal;
+use crate::StorageError;
+use crate::payer::chain::FinalReceipt;
+
+/// The part of a receipt that decides an attempt's fate.
+#[derive(Clone, Copy)]
+pub(in crate::payer) struct ReceiptSummary {
+    pub(in crate::payer) sequence: u64,
+    pub(in crate::payer) id: TransactionId,
+    pub(in crate::payer) height: Height,
+    pub(in crate::payer) timestamp_ms: u64,
+    pub(in crate::payer) code: ResultCode,
+}
+
+/// A successful receipt whose transaction the journal does not hold.
+pub(in crate::payer) struct ForeignReceipt {
+    pub(in crate::payer) summary: ReceiptSummary,
+    pub(in crate::payer) detail: ReceiptDetail,
+}
+
+impl From<&FinalReceipt> for ReceiptSummary {
+    fn from(FinalReceipt { receipt, height, timestamp_ms }: &FinalReceipt) -> Self {
+        let (sequence, id, code) = (receipt.outgoing_sequence, receipt.id, receipt.code);
+        Self { sequence, id, height: *height, timestamp_ms: *timestamp_ms, code }
+    }
+}
+
+fn read_summary(row: &rusqlite::Row) -> rusqlite::Result<ReceiptSummary> {
+    let (sequence, id, height, timestamp_ms, code) = row.try_into()?;
+    Ok(ReceiptSummary { sequence, id: TransactionId(id), height: Height(height), timestamp_ms, code: ResultCode(code) })
+}
+
+/// Stores `receipt`, unless another run has. It is foreign until [`attribute_receipt`].
+pub(super) fn insert_receipt(database: &Connection, receipt: &FinalReceipt, is_own: bool) -> rusqlite::Result<()> {
+    let ReceiptSummary { sequence, id, height, timestamp_ms, code } = receipt.into();
+    let detail = (code == ResultCode::SUCCESS && !is_own).then(|| encode(&receipt.receipt.detail));
+    let mut statement = database.prepare_cached("INSERT OR IGNORE INTO receipts VALUES (?, ?, ?, ?, ?, ?)")?;
+    statement.execute(params![sequence, id.0, height.0, timestamp_ms, code.0, detail]).map(drop)
+}
+
+/// Records that the receipt with `sequence` belongs to an attempt.
+pub(super) fn attribute_receipt(database: &Connection, sequence: u64) -> rusqlite::Result<()> {
+    let query = "UPDATE receipts SET detail = NULL WHERE sequence = ? AND detail IS NOT NULL";
+    database.prepare_cached(query)?.execute([sequence]).map(drop)
+}
+
+impl Journal {
+    /// Returns the sequence number up to which no receipt needs to be fetched, and the one up to which pruned receipts
+    /// do not stop a run.
+    pub(in crate::payer) fn read_history_bounds(&self) -> Result<(u64, u64), StorageError> {
+        let query = "SELECT complete_sequence, accepted_sequence FROM sender";
+        Ok(self.database.query_row(query, [], |row| row.try_into())?)
+    }
+
+    /// Returns the highest sequence number of a stored receipt, or zero.
+    pub(in crate::payer) fn read_last_sequence(&self) -> Result<u64, StorageError> {
+        Ok(self.database.query_row("SELECT coalesce(max(sequence), 0) FROM receipts", [], |row| row.get(0))?)
+    }
+
+    /// Returns the sequence numbers in `range` that have no stored receipt, in ascending order.
+    pub(in crate::payer) fn list_missing_ranges(
+        &self,
+        range: RangeInclusive<u64>,
+    ) -> Result<Vec<RangeInclusive<u64>>, StorageError> {
+        let query = "SELECT sequence FROM receipts WHERE sequence BETWEEN ? AND ? ORDER BY sequence";
+        let mut statement = self.database.prepare_cached(query)?;
+        let sequences = statement.query_map([range.start(), range.end()], |row| row.get(0))?;
+        let (mut missing_ranges, mut next_sequence) = (Vec::new(), *range.start());
+        for sequence in sequences.chain([Ok(range.end() + 1)]) {
+            let sequence: u64 = sequence?;
+            if sequence > next_sequence {
+                missing_ranges.push(next_sequence..=sequence - 1);
+            }
+            next_sequence = sequence + 1;
+        }
+        Ok(missing_ranges)
+    }
+
+    /// Returns the stored receipts from `first_sequence` on whose blocks are not later than `last_timestamp_ms`.
+    pub(in crate::payer) fn list_receipts(
+        &self,
+        first_sequence: u64,
+        last_timestamp_ms: u64,
+    ) -> Result<Vec<ReceiptSummary>, StorageError> {
+        let mut statement =
+            self.database.prepare_cached("SELECT * FROM receipts WHERE sequence >= ? ORDER BY sequence")?;
+        let receipts = statement.query_map([first_sequence], read_summary)?;
+        let is_late = |receipt: &ReceiptSummary| receipt.timestamp_ms > last_timestamp_ms;
+        Ok(receipts.take_while(|receipt| !receipt.as_ref().is_ok_and(is_late)).collect::<Result<_, _>>()?)
+    }
+
+    /// Returns the foreign receipts from `first_sequence` on, in ascending order.
+    pub(in crate::payer) fn list_foreign_receipts(
+        &self,
+        first_sequence: u64,
+    ) -> Result<Vec<ForeignReceipt>, StorageError> {
+        let query = "SELECT * FROM receipts INDEXED BY foreign_receipts \
+                     WHERE sequence >= ? AND detail IS NOT NULL ORDER BY sequence";
+        let read_receipt = |row: &rusqlite::Row| {
+            Ok(ForeignReceipt { summary: read_summary(row)?, detail: decode(&row.get::<_, Vec<u8>>("detail")?)? })
+        };
+        self.database.prepare_cached(query)?.query_and_then([first_sequence], read_receipt)?.collect()
+    }
+}

@@ -1,0 +1,68 @@
+//! The journal's tables, and their migrations.
+
+use rusqlite::{Connection, params};
+use tilbury_types::{Transaction, decode};
+
+use crate::StorageError;
+use crate::database::DatabaseFormat;
+
+pub(super) const FORMAT: DatabaseFormat =
+    DatabaseFormat { application_id: 0x5449_4c4a, migrations: &[create_version_1, migrate_to_version_2] };
+
+/// An attempt without a `height` is pending. One with a `height` has executed only if it has a `result_code`.
+fn create_version_1(database: &Connection) -> Result<(), StorageError> {
+    Ok(database.execute_batch(
+        "CREATE TABLE sender (chain_id BLOB NOT NULL, address BLOB NOT NULL) STRICT;
+        CREATE TABLE batches (id INTEGER PRIMARY KEY, name TEXT NOT NULL UNIQUE, next_sequence INTEGER NOT NULL) STRICT;
+        CREATE TABLE attempts (
+            batch_id INTEGER NOT NULL, attempt_index INTEGER NOT NULL, transfer BLOB NOT NULL,
+            occurrence INTEGER NOT NULL, signed_transaction BLOB NOT NULL, height INTEGER, result_code INTEGER,
+            PRIMARY KEY (batch_id, attempt_index)
+        ) STRICT;
+        CREATE INDEX attempts_by_transfer ON attempts (transfer);",
+    )?)
+}
+
+/// Adds the copy of the sender's receipts.
+///
+/// - Every receipt up to `complete_sequence` is in `receipts`, or is pruned and accepted as such.
+/// - A receipt up to `accepted_sequence` may be pruned without stopping a run. A version 1 journal has recorded its
+///   batches itself, so that is the last sequence number which it saw.
+/// - A receipt is foreign until an attempt with its ID is known. Only a foreign one has its `detail`.
+fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
+    database.execute_batch(
+        "ALTER TABLE sender ADD complete_sequence INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE sender ADD accepted_sequence INTEGER NOT NULL DEFAULT 0;
+        UPDATE sender SET accepted_sequence = (SELECT coalesce(max(next_sequence) - 1, 0) FROM batches);
+        ALTER TABLE attempts RENAME transfer TO action_key;
+        ALTER TABLE attempts ADD round INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE attempts ADD first_sequence INTEGER NOT NULL DEFAULT 0;
+        UPDATE attempts SET first_sequence =
+            (SELECT next_sequence FROM batches WHERE id = batch_id) - (result_code IS NOT NULL);
+        ALTER TABLE batches DROP next_sequence;
+        ALTER TABLE batches ADD is_named INTEGER NOT NULL DEFAULT TRUE;
+        ALTER TABLE batches ADD is_adopted INTEGER NOT NULL DEFAULT FALSE;
+        ALTER TABLE batches ADD is_reported INTEGER NOT NULL DEFAULT FALSE;
+        UPDATE batches SET is_reported = NOT EXISTS (SELECT 1 FROM attempts WHERE batch_id = id AND height IS NULL);
+        CREATE INDEX unreported_batches ON batches (id) WHERE NOT is_reported;
+        CREATE INDEX pending_attempts ON attempts (batch_id) WHERE height IS NULL;
+        CREATE TABLE receipts (
+            sequence INTEGER PRIMARY KEY, id BLOB NOT NULL, height INTEGER NOT NULL, timestamp_ms INTEGER NOT NULL,
+            result_code INTEGER NOT NULL, detail BLOB
+        ) STRICT;
+        CREATE INDEX foreign_receipts ON receipts (sequence) WHERE detail IS NOT NULL;",
+    )?;
+    // Version 1 gave one expiry to the attempts that it signed together.
+    let query = "SELECT rowid, signed_transaction FROM attempts ORDER BY batch_id, attempt_index";
+    let read_expiry = |row: &rusqlite::Row| {
+        let (row_id, bytes): (i64, Vec<u8>) = row.try_into()?;
+        Ok((row_id, decode::<Transaction>(&bytes)?.body.valid_until_ms))
+    };
+    let expiries =
+        database.prepare(query)?.query_and_then([], read_expiry)?.collect::<Result<Vec<_>, StorageError>>()?;
+    let mut statement = database.prepare("UPDATE attempts SET round = ? WHERE rowid = ?")?;
+    for (round, attempts) in expiries.chunk_by(|first, second| first.1 == second.1).enumerate() {
+        attempts.iter().try_for_each(|(row_id, _)| statement.execute(params![round, row_id]).map(drop))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! The seeded model-based test. It runs the payer's own logic and journal against a ledger in virtual time.
+//!
+//! `PAYER_SEED_COUNT` selects another number of seeds.
+
+mod ledger;
+mod operator;
+
+use operator::Operator;
+use rayon::prelude::*;
+
+use super::guard::{DISABLED_GUARD, Guard};
+
+const DEFAULT_SEED_COUNT: u64 = 300;
+
+/// Returns the first violation of `seed`, with the events that led to it.
+fn find_violation(seed: u64) -> Option<String> {
+    let mut operator = Operator::new(seed);
+    let violation = operator.run_months().err()?;
+    Some(format!("seed {seed}: {violation}\n{}", operator.log.join("\n")))
+}
+
+#[test]
+fn nothing_is_paid_twice_or_skipped_silently() {
+    let seed_count = std::env::var("PAYER_SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
+    if let Some(violation) = (0..seed_count).into_par_iter().find_map_first(find_violation) {
+        panic!("{violation}");
+    }
+}
+
+#[test]
+fn disabling_any_guard_causes_a_violation() {
+    use Guard::*;
+    let guards = [
+        Adoption,
+        SingleUseSalt,
+        HistoryGap,
+        CompleteReceipts,
+        RevertedEdit,
+        LaterPayment,
+        UnreportedPayment,
+        SimilarBatch,
+        ForeignPayment,
+        UnnamedResumption,
+        SingleRefund,
+    ];
+    // The payer signs in parallel, so each guard gets a pool in whose only thread it is disabled.
+    for guard in guards {
+        let pool =
+            rayon::ThreadPoolBuilder::new().num_threads(1).start_handler(move |_| DISABLED_GUARD.set(Some(guard)));
+        let violation = pool.build().unwrap().install(|| (0..DEFAULT_SEED_COUNT).find_map(find_violation));
+        let violation = violation.unwrap_or_else(|| panic!("no seed fails without {guard:?}"));
+        println!("without {guard:?}, {}", violation.lines().next().unwrap());
+    }
+}

@@ -1,0 +1,84 @@
+//! What a run of the payer reports.
+
+use tilbury_types::{Height, ResultCode, TransactionId};
+
+/// What a proof shows about a transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It has a final receipt.
+    Executed {
+        /// The receipt's block.
+        height: Height,
+        /// The receipt's result. Every code except success means "not paid".
+        code: ResultCode,
+    },
+    /// It expired without a receipt.
+    NeverExecuted {
+        /// A final block after its expiry, before which the sender's receipts are all known.
+        height: Height,
+    },
+}
+
+impl Fate {
+    /// Returns whether the recipient has received the amount.
+    pub fn is_paid(self) -> bool {
+        self.get_code() == Some(ResultCode::SUCCESS)
+    }
+
+    /// Returns the height of the block that proves the fate.
+    pub fn get_height(self) -> Height {
+        let (Self::Executed { height, .. } | Self::NeverExecuted { height }) = self;
+        height
+    }
+
+    /// Returns the result of an executed transaction.
+    pub fn get_code(self) -> Option<ResultCode> {
+        match self {
+            Self::Executed { code, .. } => Some(code),
+            Self::NeverExecuted { .. } => None,
+        }
+    }
+}
+
+/// The state of one row after a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RowResult {
+    /// The row's latest transaction, or `None` if the run ended before it signed one.
+    pub id: Option<TransactionId>,
+    /// That transaction's fate, or `None` if it is not proven yet.
+    pub fate: Option<Fate>,
+    /// Whether another run signed that transaction, with this journal or without it.
+    pub is_from_earlier_run: bool,
+}
+
+impl RowResult {
+    /// Returns `paid`, `failed`, `never_executed`, `unknown` or `not_sent`.
+    pub fn get_status(&self) -> &'static str {
+        match (self.id, self.fate) {
+            (None, _) => "not_sent",
+            (_, None) => "unknown",
+            (_, Some(Fate::NeverExecuted { .. })) => "never_executed",
+            (_, Some(fate)) if fate.is_paid() => "paid",
+            (_, Some(Fate::Executed { .. })) => "failed",
+        }
+    }
+}
+
+/// A notification during a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// These transactions are in the journal, and are about to be sent.
+    Signed(Vec<TransactionId>),
+    /// The fates of `count` of the `total_count` pending transactions are proven.
+    Proven {
+        /// Number of proven fates.
+        count: usize,
+        /// Number of transactions that were pending.
+        total_count: usize,
+    },
+    /// These transactions have expired, and the receipts that would show their fates are pruned. They stay `unknown`, and
+    /// their rows are not signed again, until a gateway has those receipts.
+    Pruned(Vec<TransactionId>),
+    /// A gateway failed or refused a transaction. The payer continues.
+    Warning(String),
+}

@@ -1,0 +1,49 @@
+//! The input of a run.
+
+use tilbury_api::AmountView;
+use tilbury_types::{Action, Address, Amount, AssetId, AssetRecord, Reference, TransactionId, Transfer};
+
+/// The identity of a list of rows across runs, journals and machines.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum BatchName {
+    /// The user chose the name. The batch can repeat the payments of earlier batches.
+    Explicit(String),
+    /// The name comes from the path of a file, which can be a copy of an earlier file. The batch is refused if it
+    /// resembles earlier payments.
+    Derived(String),
+    /// Every run is a new batch, except that it continues the journal's latest run if that has the same rows and
+    /// stopped without a result.
+    Unnamed,
+}
+
+/// One transaction to execute once.
+#[derive(Clone, Debug)]
+pub(super) struct Row {
+    pub(super) line_number: u64,
+    pub(super) action: Action,
+}
+
+/// The part of a transfer that a spreadsheet does not rewrite.
+pub(super) type PaymentKey = (Address, AssetId, Amount);
+
+pub(super) fn get_transfer(action: &Action) -> Option<&Transfer> {
+    if let Action::Transfer(transfer) = action { Some(transfer) } else { None }
+}
+
+pub(super) fn get_payment_key(action: &Action) -> Option<PaymentKey> {
+    get_transfer(action).map(|transfer| (transfer.recipient, transfer.asset, transfer.amount))
+}
+
+pub(super) fn get_refunded_id(action: &Action) -> Option<TransactionId> {
+    if let Reference::Refund(id) = get_transfer(action)?.reference { Some(id) } else { None }
+}
+
+pub(super) fn describe_amount(assets: &[AssetRecord], transfer: &Transfer) -> String {
+    let amount = AmountView::new(assets, transfer.asset, transfer.amount);
+    format!("{} {}", amount.value, amount.asset)
+}
+
+pub(super) fn describe_action(assets: &[AssetRecord], action: &Action) -> String {
+    let describe_transfer = |transfer| format!("{} to {}", describe_amount(assets, transfer), transfer.recipient);
+    get_transfer(action).map_or_else(|| "a staking action".into(), describe_transfer)
+}

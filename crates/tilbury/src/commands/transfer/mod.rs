@@ -1,0 +1,231 @@
+//! `tilbury transfer`
+
+mod report;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use indicatif::{ProgressBar, ProgressStyle};
+use tilbury_api::FinalityMode;
+use tilbury_client::payer::{BatchName, Fate, Payer, PayerConfig, Progress, RowResult, format_results};
+use tilbury_client::payment_file::{DecimalSeparator, PaymentRow, ReadOptions};
+use tilbury_client::{PaymentRequest, QueryClient, QueryConfig, parse_reference_text, write_file_atomically};
+use tilbury_light::LightClient;
+use tilbury_types::{Address, Genesis, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
+
+use super::client_arguments::{
+    ColumnArguments, create_finality_parser, create_lane_parser, create_runtime, parse_price, select_asset,
+};
+use super::sender_arguments::{SenderArguments, print_progress};
+use crate::output::Output;
+
+/// Send one payment or a CSV file of payments, and prove the fate of each. It fails unless every payment is final.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:8080 --key payer.key --to til1... --amount 12.50
+  tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:8080 --key payer.key --file payroll.csv
+
+A file has a header with the columns recipient and amount, and optionally asset, lane, and one of reference,
+partner_address and refund per row. After a crash or a timeout, run the same command again: no row is paid twice.")]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    sender: SenderArguments,
+    /// The asset's code, for rows without one too. It is optional if the chain has one asset.
+    #[arg(long, value_name = "CODE")]
+    asset: Option<String>,
+    /// The certificates that count as proof of finality.
+    #[arg(long, default_value = "direct-child", value_parser = create_finality_parser())]
+    finality: FinalityMode,
+    /// Send even if the proven balance does not cover every payment. Each failed payment costs its fee.
+    #[arg(long)]
+    skip_balance_check: bool,
+    /// Check the payments, print those that a run would pay, and send nothing.
+    #[arg(long)]
+    dry_run: bool,
+
+    /// The recipient.
+    #[arg(
+        long,
+        value_name = "ADDRESS",
+        required_unless_present_any = ["file", "request"],
+        requires = "amount",
+        help_heading = "One payment"
+    )]
+    to: Option<Address>,
+    /// The amount, such as 12.50. The sender pays the asset's fee in addition.
+    #[arg(long, help_heading = "One payment")]
+    amount: Option<String>,
+    /// The recipient's lane.
+    #[arg(long, default_value = "0", value_parser = create_lane_parser(), help_heading = "One payment")]
+    lane: Lane,
+    /// The recipient's invoice identifier.
+    #[arg(long, visible_alias = "invoice", value_name = "TEXT", value_parser = parse_reference_text)]
+    #[arg(group = "purpose", help_heading = "One payment")]
+    reference: Option<ShortBytes>,
+    /// The account on the partner ledger that the bridge pays.
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text)]
+    #[arg(group = "purpose", help_heading = "One payment")]
+    partner_address: Option<ShortBytes>,
+    /// The payment to the sender that this one refunds. It must come from --to, and not be refunded yet.
+    #[arg(long, value_name = "ID", group = "purpose", help_heading = "One payment")]
+    refund: Option<TransactionId>,
+    /// A payment request from `tilbury invoice`, instead of --to. It is paid once, however often the command runs.
+    #[arg(long, value_name = "URI", conflicts_with_all = ["to", "amount", "asset", "lane", "purpose", "batch", "file"])]
+    #[arg(help_heading = "One payment")]
+    request: Option<String>,
+    /// Write the payment proof to this file, for `tilbury light verify`.
+    #[arg(long, value_name = "FILE", help_heading = "One payment")]
+    proof: Option<PathBuf>,
+
+    /// A CSV file with one payment per row. The default of --batch is its absolute path.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount", "lane", "purpose", "proof"])]
+    #[arg(help_heading = "A file")]
+    file: Option<PathBuf>,
+    /// The CSV file that receives each row's fate. The default is --file with the extension .results.csv.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "request"], help_heading = "A file")]
+    results: Option<PathBuf>,
+    /// The decimal separator of the amounts. It is needed only if they are ambiguous, as 1,250 is.
+    #[arg(long, conflicts_with_all = ["to", "request"], value_parser = create_separator_parser(), help_heading = "A file")]
+    decimal_separator: Option<DecimalSeparator>,
+    #[command(flatten, next_help_heading = "A file")]
+    columns: ColumnArguments,
+}
+
+fn create_separator_parser() -> impl TypedValueParser<Value = DecimalSeparator> {
+    PossibleValuesParser::new(["point", "comma"])
+        .map(|name| if name == "point" { DecimalSeparator::Point } else { DecimalSeparator::Comma })
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let genesis = arguments.sender.genesis.read_genesis()?;
+    let mut config =
+        PayerConfig { is_balance_checked: !arguments.skip_balance_check, ..arguments.sender.build_config() };
+    config.subscription.finality = arguments.finality;
+    let (batch_name, rows) = match &arguments.request {
+        Some(uri) => {
+            let request = PaymentRequest::parse_uri(uri, &genesis).context("--request is refused")?;
+            config.expiry_ms = request.expiry_ms;
+            (request.derive_batch_name(), vec![PaymentRow { line_number: 1, transfer: request.to_transfer() }])
+        }
+        None => {
+            let rows = arguments.read_rows(&genesis)?;
+            (arguments.get_batch_name()?, rows)
+        }
+    };
+    let results_path = arguments
+        .file
+        .as_ref()
+        .map(|file| arguments.results.clone().unwrap_or_else(|| file.with_extension("results.csv")));
+    let runtime = create_runtime()?;
+    if arguments.dry_run {
+        let results = runtime.block_on(arguments.check_rows(&genesis, config, &batch_name, &rows, output))?;
+        return report::print_dry_run(&genesis, &rows, &results, output);
+    }
+    for (option, path) in [("--results", &results_path), ("--proof", &arguments.proof)] {
+        path.iter().try_for_each(|path| arguments.sender.check_output_path(option, path, arguments.file.as_deref()))?;
+    }
+    let (results, light_client) = runtime.block_on(arguments.pay_rows(&genesis, config, &batch_name, &rows, output))?;
+    let Some(results_path) = results_path else {
+        report::print_result(results[0], output)?;
+        let written = runtime.block_on(arguments.write_proof(results[0], light_client));
+        written.context("the transfer has executed, but its --proof was not written")?;
+        return report::check_result(results[0]);
+    };
+    write_file_atomically(&results_path, &format_results(&genesis.assets, &rows, &results))
+        .context("cannot write the results; a rerun with another --results writes them, and pays no row twice")?;
+    report::report_file(&results, &results_path, output)
+}
+
+impl Arguments {
+    fn read_rows(&self, genesis: &Genesis) -> anyhow::Result<Vec<PaymentRow>> {
+        if let Some(path) = &self.file {
+            let default_asset = select_asset(genesis, self.asset.as_deref())?;
+            let options = ReadOptions { default_asset, decimal_separator: self.decimal_separator };
+            return self.columns.read_payment_rows(path, genesis, options);
+        }
+        let (recipient, amount) = self.to.zip(self.amount.as_deref()).context("--to and --amount are required")?;
+        let (asset, amount) = parse_price(genesis, self.asset.as_deref(), amount)?;
+        let reference = match (&self.reference, &self.partner_address, self.refund) {
+            (Some(bytes), ..) => Reference::Invoice(bytes.clone()),
+            (_, Some(bytes), _) => Reference::PartnerAddress(bytes.clone()),
+            (.., refund) => refund.map_or(Reference::None, Reference::Refund),
+        };
+        Ok(vec![PaymentRow {
+            line_number: 1,
+            transfer: Transfer { recipient, lane: self.lane, asset, amount, reference },
+        }])
+    }
+
+    fn get_batch_name(&self) -> anyhow::Result<BatchName> {
+        match (self.sender.get_explicit_batch(), &self.file) {
+            (Some(name), _) => Ok(name),
+            (None, Some(file)) => match file.canonicalize() {
+                Ok(path) => Ok(BatchName::Derived(path.display().to_string())),
+                Err(_) if self.dry_run => Ok(BatchName::Derived(file.display().to_string())),
+                Err(error) => Err(error).with_context(|| format!("{} needs --batch", file.display())),
+            },
+            (None, None) => Ok(BatchName::Unnamed),
+        }
+    }
+
+    /// Returns the state of each row. A file can be checked by someone who has neither the key nor a gateway.
+    async fn check_rows(
+        &self,
+        genesis: &Genesis,
+        mut config: PayerConfig,
+        batch_name: &BatchName,
+        rows: &[PaymentRow],
+        output: Output,
+    ) -> anyhow::Result<Vec<RowResult>> {
+        config.query.retry_timeout = Duration::ZERO;
+        let check_rows = async |payer: &mut Payer| {
+            Ok(payer.check_rows(batch_name, rows, |progress| print_progress(progress, output)).await)
+        };
+        let run_payer =
+            async { self.sender.run_payer(genesis, self.sender.read_key()?, (config, true), output, check_rows).await };
+        match run_payer.await {
+            Ok(results) => Ok(results?),
+            Err(error) => {
+                output.print_warning(format_args!("the rows were not compared with earlier payments: {error:#}"));
+                Ok(vec![RowResult { id: None, fate: None, is_from_earlier_run: false }; rows.len()])
+            }
+        }
+    }
+
+    async fn pay_rows(
+        &self,
+        genesis: &Genesis,
+        config: PayerConfig,
+        batch_name: &BatchName,
+        rows: &[PaymentRow],
+        output: Output,
+    ) -> anyhow::Result<(Vec<RowResult>, LightClient)> {
+        let progress_bar =
+            if self.file.is_some() && !output.is_json { ProgressBar::no_length() } else { ProgressBar::hidden() };
+        progress_bar.set_style(ProgressStyle::with_template("{wide_bar} {pos}/{len} proven, {elapsed}")?);
+        let show_progress = |progress| match progress {
+            Progress::Proven { count, total_count } => {
+                progress_bar.set_length(total_count as u64);
+                progress_bar.set_position(count as u64);
+            }
+            progress => progress_bar.suspend(|| print_progress(progress, output)),
+        };
+        let pay_rows = async |payer: &mut Payer| {
+            Ok((payer.pay_rows(batch_name, rows, show_progress).await?, payer.get_light_client().clone()))
+        };
+        let result = self.sender.run_payer(genesis, self.sender.read_key()?, (config, false), output, pay_rows).await;
+        progress_bar.finish_and_clear();
+        result
+    }
+
+    async fn write_proof(&self, result: RowResult, light_client: LightClient) -> anyhow::Result<()> {
+        if let (Some(path), Some(id), Some(Fate::Executed { .. })) = (&self.proof, result.id, result.fate) {
+            let mut client =
+                QueryClient::new(self.sender.gateways.create_pool()?, light_client, QueryConfig::default());
+            write_file_atomically(path, &encode(&client.fetch_receipt(&id).await?.1))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! A TCP proxy in front of a gateway, with one of the faults of real links and middleboxes.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ProxyFault {
+    /// Closes the connection instead of passing a submission on.
+    LostSubmissions,
+    /// Passes submissions on, and no subscription or request for one receipt.
+    LostReceipts,
+    /// Removes the `Upgrade` header.
+    DroppedUpgrade,
+    /// Routes the connection of the first submission to a gateway without peers, as a load balancer can.
+    PeerlessFirstBackend,
+    /// Limits what all connections upload to this many bytes per second.
+    SlowUpload(u32),
+}
+
+struct Shared {
+    fault: ProxyFault,
+    submission_count: AtomicUsize,
+    uploaded_size: AtomicUsize,
+    /// When the slow link has sent what it has accepted.
+    link_idle_time: Mutex<Instant>,
+    is_stopped: AtomicBool,
+}
+
+pub(crate) struct FaultyProxy {
+    pub(crate) url: String,
+    shared: Arc<Shared>,
+}
+
+impl FaultyProxy {
+    pub(crate) fn start(gateway_url: &str, fault: ProxyFault) -> Self {
+        let (listener, gateway_address) =
+            (TcpListener::bind("127.0.0.1:0").unwrap(), gateway_url.replace("http://", ""));
+        let (submission_count, uploaded_size, is_stopped) = Default::default();
+        let link_idle_time = Mutex::new(Instant::now());
+        let shared = Arc::new(Shared { fault, submission_count, uploaded_size, link_idle_time, is_stopped });
+        let proxy = Self { url: format!("http://{}", listener.local_addr().unwrap()), shared: shared.clone() };
+        std::thread::spawn(move || {
+            for client in listener.incoming().flatten().take_while(|_| !shared.is_stopped.load(Ordering::SeqCst)) {
+                let (shared, gateway) = (shared.clone(), TcpStream::connect(&gateway_address).unwrap());
+                let (mut downstream, mut upstream) = (client.try_clone().unwrap(), gateway.try_clone().unwrap());
+                std::thread::spawn(move || {
+                    let _ = io::copy(&mut upstream, &mut downstream);
+                    downstream.shutdown(Shutdown::Both)
+                });
+                std::thread::spawn(move || {
+                    let _ = shared.forward_requests(&client, &gateway);
+                    gateway.shutdown(Shutdown::Both)
+                });
+            }
+        });
+        proxy
+    }
+
+    pub(crate) fn get_submission_count(&self) -> usize {
+        self.shared.submission_count.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn get_uploaded_size(&self) -> usize {
+        self.shared.uploaded_size.load(Ordering::SeqCst)
+    }
+}
+
+impl Drop for FaultyProxy {
+    fn drop(&mut self) {
+        self.shared.is_stopped.store(true, Ordering::SeqCst);
+        let _ = TcpStream::connect(self.url.replace("http://", ""));
+    }
+}
+
+impl Shared {
+    /// A client writes a request's head at once and waits for the answer, so a request starts at the start of a read.
+    fn forward_requests(&self, mut client: &TcpStream, mut gateway: &TcpStream) -> io::Result<()> {
+        let (mut buffer, mut is_peerless) = ([0; 4096], false);
+        loop {
+            let size = client.read(&mut buffer)?;
+            let bytes = &mut buffer[..size];
+            let (is_submission, is_subscription) =
+                (bytes.starts_with(b"POST /v1/transactions"), bytes.starts_with(b"GET /v1/subscribe"));
+            let is_first_submission = is_submission && self.submission_count.fetch_add(1, Ordering::SeqCst) == 0;
+            self.uploaded_size.fetch_add(size, Ordering::SeqCst);
+            is_peerless |= self.fault == ProxyFault::PeerlessFirstBackend && is_first_submission;
+            match self.fault {
+                _ if size == 0 => return Ok(()),
+                ProxyFault::LostSubmissions if is_submission => return Ok(()),
+                ProxyFault::LostReceipts if is_subscription || bytes.starts_with(b"GET /v1/proofs/payment") => {
+                    return Ok(());
+                }
+                ProxyFault::DroppedUpgrade if is_subscription => {
+                    let offset = bytes.windows(9).position(|window| window.eq_ignore_ascii_case(b"\nupgrade:"));
+                    bytes[offset.unwrap() + 1] = b'x';
+                }
+                ProxyFault::PeerlessFirstBackend if is_peerless && !bytes.starts_with(b"GET ") => {
+                    let body = r#"{"code":"not_caught_up","message":"no peers"}"#;
+                    let response = format!("HTTP/1.1 503 Unavailable\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+                    client.write_all(if is_submission { response.as_bytes() } else { &[] })?;
+                    continue;
+                }
+                ProxyFault::SlowUpload(bytes_per_second) => {
+                    let mut idle_time = self.link_idle_time.lock().unwrap();
+                    *idle_time = Instant::now().max(*idle_time) + Duration::from_secs(size as u64) / bytes_per_second;
+                    let delay = idle_time.saturating_duration_since(Instant::now());
+                    drop(idle_time);
+                    std::thread::sleep(delay);
+                }
+                _ => {}
+            }
+            gateway.write_all(bytes)?;
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! The payer on a chain that is older than its trusting period and than the gateway's retention.
+
+use tilbury_api::paths;
+
+use crate::network::Network;
+use crate::node::send_request;
+use crate::workspace::{Workspace, wait_until};
+
+#[test]
+fn commands_keep_their_state_and_start_from_a_checkpoint_on_an_old_chain() {
+    const TRUSTING_PERIOD_MS: u64 = 20_000;
+    let workspace = Workspace::create();
+    let network =
+        Network::start_traced(&workspace, &format!("parameters.trusting_period_ms = {TRUSTING_PERIOD_MS}"), "");
+    let (chain, start_time_ms) = (network.format_chain_arguments(), tilbury_client::get_unix_time_ms());
+    let balance = format!("balance {chain} {}", network.merchant);
+    wait_until("the genesis block has expired", || {
+        workspace.run_command(&balance);
+        tilbury_client::get_unix_time_ms() > start_time_ms + TRUSTING_PERIOD_MS
+    });
+    network.pay_merchant("1");
+
+    let state_name = format!("state/tilbury/{}.state", network.gateway.fetch_status().chain_id);
+    std::fs::rename(workspace.get_path(&state_name), workspace.get_path("operator.state")).unwrap();
+    assert!(workspace.run_failing_command(&balance).contains("checkpoint"));
+    let url = network.gateway.get_gateway_url();
+    workspace.run_command(&format!(
+        "light create-checkpoint --key authority.key --state operator.state --gateway {url} --publish"
+    ));
+    let bond = network.format_staking_command(&network.validators[0], "bond --amount 1");
+    let transfer =
+        format!("transfer {chain} --key payer.key --to {} --asset USD --amount 2 --batch a", network.merchant);
+    for command in [&balance, &bond, &transfer] {
+        workspace.run_command(command);
+        std::fs::remove_file(workspace.get_path(&state_name)).unwrap();
+    }
+}
+
+#[test]
+fn pruned_receipts_never_cause_a_second_payment_and_do_not_stop_other_rows() {
+    let workspace = Workspace::create();
+    let mut network = Network::assemble_traced(&workspace, "", "");
+    network.gateway.set_config("gateway = { receipt_retention_s = 10, segment_bytes = 1024 }");
+    network.start_nodes();
+    let (merchant, payer) =
+        (&network.merchant, tilbury_keys::read_account_key(&workspace.get_path("payer.key")).unwrap());
+    std::fs::copy(workspace.get_path("payer.key"), workspace.get_path("copy.key")).unwrap();
+    let transfer = format!("transfer {} --asset USD --file payroll.csv", network.format_chain_arguments());
+    workspace.write_file("payroll.csv", format!("to,amount\n{merchant},1\n"));
+    // The journal is restored from a copy in which the transfer is pending.
+    let error = workspace.run_failing_command(&format!("{transfer} --key payer.key --validity-s 8 --timeout-s 0"));
+    assert!(error.contains("1 have no proven fate"), "{error}");
+    std::fs::copy(workspace.get_path("payer.key.journal"), workspace.get_path("backup")).unwrap();
+    workspace.run_command(&format!("{transfer} --key payer.key --journal backup"));
+    let url = format!(
+        "{}{}?address={}&from_sequence=1",
+        network.gateway.get_gateway_url(),
+        paths::RECEIPT_PROOFS,
+        payer.get_address()
+    );
+    wait_until("the receipt is pruned", || send_request(&url, None).unwrap().0 == 410);
+
+    workspace.write_file("payroll.csv", format!("to,amount\n{merchant},1\n{merchant},2\n"));
+    for key in ["copy.key", "payer.key"] {
+        let error = workspace.run_failing_command(&format!("{transfer} --key {key}"));
+        assert!(error.contains("lacks the sender's receipts 1 to 1"), "{error}");
+    }
+    for flag in ["--accept-history-gap", ""] {
+        let error = workspace.run_failing_command(&format!("{transfer} --key payer.key {flag}"));
+        assert!(error.contains("1 have no proven fate yet and 0 were not sent"), "{error}");
+    }
+    network.gateway.wait_for_blocks(2);
+    network.wait_for_balance(merchant, "USD", "3.00", "");
+}
