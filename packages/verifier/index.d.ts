@@ -1,9 +1,11 @@
 export type Bytes = Uint8Array | ArrayBuffer;
 
-/** A refusal. The trusted state is unchanged, unless a conflicting proof froze the client. */
+/** A refusal. The trusted state is unchanged, unless a conflicting proof froze the client or `code` is `unpaid`. */
 export class VerifierError extends Error {
   /** What to do next. `null` if the caller's own input is invalid. */
   recovery: "catch_up" | "request_ancestry" | "import_checkpoint" | "change_gateway" | null;
+  /** `unpaid` for a valid proof of a receipt that is no payment, or else the code of a gateway's refusal. */
+  code: string | null;
 }
 
 export interface Options {
@@ -15,7 +17,7 @@ export interface Options {
   finality?: "direct-child" | "commit";
   /** How far a header may be ahead of the local clock. The default is 60,000. */
   maxClockDriftMs?: number;
-  /** The address of the key that signs checkpoint files. */
+  /** The address of the key that signs checkpoint files. The default is the genesis document's authority. */
   operatorKey?: string;
 }
 
@@ -26,7 +28,13 @@ export interface Status {
   finalized_timestamp_ms: number;
   known_term: number;
   expiry_ms: number;
+  operator_key: string | null;
   is_frozen: boolean;
+}
+
+export interface VerifyOptions {
+  /** Return the receipts of failed transfers and of staking actions too. By default they are refused as `unpaid`. */
+  acceptsUnpaid?: boolean;
 }
 
 /** An exact decimal `value`, such as `"12.50"`, of the asset with the code `asset`. */
@@ -78,12 +86,18 @@ export class LightClient {
   /** Recovers an expired or frozen client, or provisions a new one, from a file that the operator signed. */
   importCheckpoint(file: Bytes, nowMs?: number): Status;
   /** Verifies a proof of any kind. The caller must check that the result is about what it asked for. */
-  verifyProof(proof: Bytes, nowMs?: number): VerifiedBlock;
+  verifyProof(proof: Bytes, nowMs?: number, options?: VerifyOptions): VerifiedBlock;
   /** Verifies a message of a WebSocket subscription. Returns `null` for a heartbeat or a catch-up page. */
-  verifyMessage(message: Bytes, nowMs?: number): VerifiedBlock | null;
+  verifyMessage(message: Bytes, nowMs?: number, options?: VerifyOptions): VerifiedBlock | null;
   verifyCatchUpPage(page: Bytes, nowMs?: number): { is_complete: boolean };
   /** Fetches and verifies catch-up pages up to the gateway's finalized block. */
   catchUp(gatewayUrl: string | URL): Promise<Status>;
+  /** As `importCheckpoint`, with the operator's latest file at the gateway. */
+  fetchCheckpoint(gatewayUrl: string | URL): Promise<Status>;
+  /** Returns the gateway's finalized block with the `account` of `address`. The block can be of any age. */
+  fetchAccount(gatewayUrl: string | URL, address: string): Promise<VerifiedBlock>;
+  /** Returns the payment from which the gateway claims to retain the lane. All lower ones are proven to exist. */
+  fetchFirstRetainedSequence(gatewayUrl: string | URL, lane: { address: string; lane: number }): Promise<number>;
   /** Returns the lane's next final payments, checked to be successful and consecutive from `fromSequence`. */
   fetchPayments(
     gatewayUrl: string | URL,

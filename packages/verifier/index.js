@@ -2,14 +2,15 @@
 
 const MAX_CATCH_UP_PAGE_SIZE = 48 * 1024;
 const MAX_RESPONSE_SIZE = 2 * 1024 * 1024;
-const REQUEST_TIMEOUT_MS = 30_000;
+const SILENCE_TIMEOUT_MS = 5_000;
 
 export class VerifierError extends Error {
   name = "VerifierError";
 
-  constructor({ message, recovery }) {
+  constructor({ message, recovery, code = null }) {
     super(message);
     this.recovery = recovery;
+    this.code = code;
   }
 }
 
@@ -23,28 +24,70 @@ async function compileModule() {
   );
 }
 
-function buildGatewayError(message) {
-  return new VerifierError({ message, recovery: "change_gateway" });
+function buildGatewayError(message, code) {
+  return new VerifierError({ message, recovery: "change_gateway", code });
+}
+
+/** Returns `url` without its credentials, which `fetch` refuses, and the headers that carry them. */
+function splitCredentials(url) {
+  if (!URL.canParse(url, globalThis.location)) throw new TypeError("the gateway URL is invalid");
+  const publicUrl = new URL(url, globalThis.location);
+  const credentials = `${publicUrl.username}:${publicUrl.password}`;
+  publicUrl.username = publicUrl.password = "";
+  const bytes = credentials.replace(/%([0-9a-f]{2})/gi, (_, hex) => String.fromCharCode(parseInt(hex, 16)));
+  return { publicUrl, headers: credentials === ":" ? {} : { authorization: `Basic ${btoa(bytes)}` } };
+}
+
+async function readErrorCode(body) {
+  try {
+    return JSON.parse(await body.text()).code;
+  } catch {
+    return null;
+  }
 }
 
 async function fetchBytes(url, maxSize) {
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const reader = response.body.getReader();
+  const { publicUrl, headers } = splitCredentials(url);
+  const controller = new AbortController();
+  let timer;
+  // The timeout measures silence, so that a slow link still completes a large response.
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(new Error(`no answer for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);
+  };
   const chunks = [];
-  for (let size = 0, chunk; (chunk = (await reader.read()).value); chunks.push(chunk)) {
-    size += chunk.length;
-    if (size > maxSize) {
-      await reader.cancel();
-      throw buildGatewayError(`response of ${url} exceeds ${maxSize} bytes`);
+  let response;
+  try {
+    restartTimer();
+    response = await fetch(publicUrl, { headers, signal: controller.signal });
+    const reader = response.body.getReader();
+    for (let size = 0, chunk; (chunk = (await reader.read()).value); chunks.push(chunk)) {
+      restartTimer();
+      size += chunk.length;
+      if (size > maxSize) throw new Error(`the response exceeds ${maxSize} bytes`);
     }
+  } catch (error) {
+    controller.abort();
+    throw buildGatewayError(`${publicUrl}: ${error.cause?.message ?? error.message}`);
+  } finally {
+    clearTimeout(timer);
   }
   const body = new Blob(chunks);
-  if (!response.ok) throw buildGatewayError(`${url} answered ${response.status}: ${await body.slice(0, 500).text()}`);
-  return new Uint8Array(await body.arrayBuffer());
+  if (response.ok) return new Uint8Array(await body.arrayBuffer());
+  const message = `${publicUrl} answered ${response.status}: ${await body.slice(0, 500).text()}`;
+  throw buildGatewayError(message, await readErrorCode(body));
+}
+
+/** Returns `block`, unless it has a receipt that is not a payment that was made. */
+function checkPaid(block, { acceptsUnpaid = false } = {}) {
+  const receipt = block?.receipts?.find(({ result, transfer }) => result !== "success" || !transfer);
+  if (!receipt || acceptsUnpaid) return block;
+  const cause = receipt.transfer ? `failed with ${receipt.result}` : "is not a transfer";
+  throw new VerifierError({ message: `transaction ${receipt.id} is final, but ${cause}`, recovery: null, code: "unpaid" });
 }
 
 function buildUrl(gatewayUrl, path, query) {
-  return `${String(gatewayUrl).replace(/\/$/, "")}${path}?${new URLSearchParams(query)}`;
+  return `${String(gatewayUrl).replace(/\/$/, "")}${path}${query ? `?${new URLSearchParams(query)}` : ""}`;
 }
 
 export class LightClient {
@@ -79,12 +122,12 @@ export class LightClient {
     return this.#callJson("import_checkpoint", file, nowMs);
   }
 
-  verifyProof(proof, nowMs) {
-    return this.#callJson("verify_proof", proof, nowMs);
+  verifyProof(proof, nowMs, options) {
+    return checkPaid(this.#callJson("verify_proof", proof, nowMs), options);
   }
 
-  verifyMessage(message, nowMs) {
-    return this.#callJson("verify_message", message, nowMs);
+  verifyMessage(message, nowMs, options) {
+    return checkPaid(this.#callJson("verify_message", message, nowMs), options);
   }
 
   verifyCatchUpPage(page, nowMs) {
@@ -99,16 +142,35 @@ export class LightClient {
     }
   }
 
+  async fetchCheckpoint(gatewayUrl) {
+    const url = buildUrl(gatewayUrl, `/v1/checkpoints/${this.getStatus().operator_key}`);
+    const file = await fetchBytes(url, MAX_RESPONSE_SIZE);
+    try {
+      return this.importCheckpoint(file);
+    } catch (error) {
+      throw buildGatewayError(error.message);
+    }
+  }
+
+  async fetchAccount(gatewayUrl, address) {
+    const url = buildUrl(gatewayUrl, `/v1/proofs/account/${address}`);
+    const block = await this.#fetchVerified(gatewayUrl, "verify_proof", () => url);
+    if (block.account?.address !== address.toLowerCase()) throw buildGatewayError(`proof is not of account ${address}`);
+    return block;
+  }
+
+  async fetchFirstRetainedSequence(gatewayUrl, { address, lane }) {
+    const body = await fetchBytes(buildUrl(gatewayUrl, "/v1/stream-range", { address, lane }), MAX_RESPONSE_SIZE);
+    const match = /"first_sequence":\s*(\d+)/.exec(new TextDecoder().decode(body));
+    if (!match) throw buildGatewayError("answer has no first_sequence");
+    const { account } = await this.fetchAccount(gatewayUrl, address);
+    return Math.min(Number(match[1]), (account.lanes.find((entry) => entry.lane === lane)?.incoming_sequence ?? 0) + 1);
+  }
+
   async fetchPayments(gatewayUrl, { address, lane, fromSequence }) {
-    const fetchBlocks = async () => {
+    const blocks = await this.#fetchVerified(gatewayUrl, "verify_receipt_page", () => {
       const query = { address, lane, from_sequence: fromSequence, anchor_height: this.getStatus().finalized_height };
-      const page = await fetchBytes(buildUrl(gatewayUrl, "/v1/proofs/receipts", query), MAX_RESPONSE_SIZE);
-      return this.#callJson("verify_receipt_page", page);
-    };
-    const blocks = await fetchBlocks().catch(async (error) => {
-      if (error.recovery !== "catch_up") throw error;
-      await this.catchUp(gatewayUrl);
-      return fetchBlocks();
+      return buildUrl(gatewayUrl, "/v1/proofs/receipts", query);
     });
     const receipts = blocks.flatMap((block) => block.receipts);
     receipts.forEach(({ result, transfer }, index) => {
@@ -119,6 +181,16 @@ export class LightClient {
       }
     });
     return receipts;
+  }
+
+  /** Verifies the response at `getUrl()` with `method`, and catches up first if a later set has signed it. */
+  async #fetchVerified(gatewayUrl, method, getUrl) {
+    const fetchOnce = async () => this.#callJson(method, await fetchBytes(getUrl(), MAX_RESPONSE_SIZE));
+    return fetchOnce().catch(async (error) => {
+      if (error.recovery !== "catch_up") throw error;
+      await this.catchUp(gatewayUrl);
+      return fetchOnce();
+    });
   }
 
   #callJson(method, input, nowMs) {

@@ -43,7 +43,7 @@ async function createLightClient() {
 async function verifyReceipt(client, id) {
   const { finalized_height } = await client.catchUp(location.origin);
   const response = await fetchResponse(`v1/proofs/payment/${id}?anchor_height=${finalized_height}`);
-  const block = client.verifyProof(await response.arrayBuffer());
+  const block = client.verifyProof(await response.arrayBuffer(), undefined, { acceptsUnpaid: true });
   const receipt = block.receipts?.find((candidate) => candidate.id === id);
   if (!receipt) throw new Error("the gateway's proof is for another transaction");
   return { receipt, block };

@@ -41,8 +41,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut fork = chain.clone();
     fork.append_edited_block(Vec::new(), |header| header.body_root = Hash::ZERO);
     fork.append_block(Vec::new());
-    chain.set_account(MERCHANT, AccountRecord { balances: vec![(AssetId(0), Amount(5))], ..AccountRecord::default() });
-    chain.append_block(vec![build_receipt(1, 1250)?, build_receipt(2, u64::MAX)?]);
+    let (balances, incoming_sequences) = (vec![(AssetId(0), Amount(5))], vec![(Lane(0), 2)]);
+    chain.set_account(MERCHANT, AccountRecord { balances, incoming_sequences, ..AccountRecord::default() });
+    let failed_receipt = Receipt { code: ResultCode::INSUFFICIENT_FUNDS, ..build_receipt(3, 1)? };
+    chain.append_block(vec![build_receipt(1, 1250)?, build_receipt(2, u64::MAX)?, failed_receipt]);
     chain.append_block(Vec::new());
 
     let head = chain.prove_finality(PAYMENT_HEIGHT);
@@ -53,6 +55,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     operator_client.verify_page(&page, now_ms)?;
     let operator_key = Ed25519SecretKey::from_seed([7; 32]);
     let payment = chain.prove_payment(HeaderProof::Finality(head.clone()), &[0, 1]);
+    let prove_receipt = |index| chain.prove_payment(HeaderProof::Finality(head.clone()), &[index]);
+    let second_page = ReceiptPage { proofs: vec![prove_receipt(1)], finalized_height: PAYMENT_HEIGHT };
+    let failure = prove_receipt(2);
     let addresses = serde_json::json!({ "merchant": MERCHANT, "operator": operator_key.get_address() });
     for (name, content) in [
         ("genesis.json", serde_json::to_vec(chain.get_genesis())?),
@@ -62,6 +67,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("payment-proof", encode(&Proof::Payment(payment.clone()))),
         ("payment-message", encode(&ServerMessage::Payment(payment.clone()))),
         ("receipt-page", encode(&ReceiptPage { proofs: vec![payment], finalized_height: PAYMENT_HEIGHT })),
+        ("receipt-page-2", encode(&second_page)),
+        ("failure-proof", encode(&Proof::Payment(failure.clone()))),
+        ("failure-message", encode(&ServerMessage::Payment(failure))),
         ("empty-receipt-page", encode(&ReceiptPage { proofs: Vec::new(), finalized_height: PAYMENT_HEIGHT })),
         ("account-proof", encode(&Proof::Account(chain.prove_account(HeaderProof::Finality(head), MERCHANT)))),
         ("conflicting-proof", encode(&Proof::Finality(fork.prove_finality(PAYMENT_HEIGHT)))),

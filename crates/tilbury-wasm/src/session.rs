@@ -93,7 +93,7 @@ impl Session {
                 FinalityMode::Commit => FinalityRule::Commit,
             },
             max_clock_drift_ms: options.max_clock_drift_ms.unwrap_or(Settings::default().max_clock_drift_ms),
-            operator_key: options.operator_key,
+            operator_key: options.operator_key.or(Some(genesis.authority)),
         };
         let client = LightClient::from_genesis(&genesis).map_err(CallError::from_input)?.with_settings(settings);
         Ok(Self { client, assets: genesis.assets })
@@ -118,6 +118,7 @@ impl Session {
             "finalized_timestamp_ms": finalized.get_timestamp_ms(),
             "known_term": self.client.get_known_term(),
             "expiry_ms": self.client.get_expiry_ms(),
+            "operator_key": self.client.get_settings().operator_key,
             "is_frozen": self.client.get_conflict().is_some(),
         })
     }

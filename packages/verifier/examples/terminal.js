@@ -1,42 +1,41 @@
 // Prints each final payment to lane 0 of an account, and resumes from its state file after a restart.
 // Usage: node terminal.js GENESIS_FILE STATE_FILE ADDRESS GATEWAY_URL...
-import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
-import { setTimeout as sleep } from "node:timers/promises";
+import { closeSync, existsSync, fsyncSync, openSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { dirname } from "node:path";
 import { LightClient } from "@tilbury/verifier";
+import { watchPayments } from "@tilbury/verifier/watch";
 
 const [genesisFile, stateFile, address, ...gatewayUrls] = process.argv.slice(2);
 if (gatewayUrls.length === 0) throw new Error("usage: terminal.js GENESIS_FILE STATE_FILE ADDRESS GATEWAY_URL...");
 
-const saved = existsSync(stateFile) ? JSON.parse(readFileSync(stateFile, "utf8")) : { fromSequence: 1 };
-let { fromSequence } = saved;
-const client = await LightClient.create({
-  genesis: readFileSync(genesisFile, "utf8"),
-  state: saved.state && Buffer.from(saved.state, "base64"),
-});
+const { state, fromSequence = 1, gaps = [] } = existsSync(stateFile) ? JSON.parse(readFileSync(stateFile, "utf8")) : {};
+const genesis = readFileSync(genesisFile, "utf8");
+const client = await LightClient.create({ genesis, state: state && Buffer.from(state, "base64") });
+let position = { fromSequence, gaps };
 
 function saveState() {
-  const state = Buffer.from(client.getState()).toString("base64");
-  writeFileSync(`${stateFile}.new`, JSON.stringify({ format_version: 1, fromSequence, state }), { flush: true });
+  const content = { format_version: 1, ...position, state: Buffer.from(client.getState()).toString("base64") };
+  writeFileSync(`${stateFile}.new`, JSON.stringify(content), { flush: true });
   renameSync(`${stateFile}.new`, stateFile);
+  const directory = openSync(dirname(stateFile));
+  fsyncSync(directory);
+  closeSync(directory);
 }
 
-for (let gatewayIndex = 0; ; await sleep(500)) {
-  const gatewayUrl = gatewayUrls[gatewayIndex % gatewayUrls.length];
-  try {
-    // Catching up renews the trusting period even if no payment arrives.
-    await client.catchUp(gatewayUrl);
-    const payments = await client.fetchPayments(gatewayUrl, { address, lane: 0, fromSequence });
-    fromSequence += payments.length;
+try {
+  for await (const update of watchPayments(client, gatewayUrls, { address, lane: 0, ...position })) {
+    const hasNewGap = update.position.gaps.length > position.gaps.length;
+    position = update.position;
     // A real terminal stores the release of goods in this same write.
     saveState();
-    for (const { transfer } of payments) {
+    for (const { transfer } of update.payments) {
       const { incoming_sequence, amount, reference } = transfer;
       console.log(`payment ${incoming_sequence}: ${amount.value} ${amount.asset} for ${JSON.stringify(reference?.text)}`);
     }
-  } catch (error) {
-    saveState();
-    if (error.recovery === "import_checkpoint") throw error;
-    console.error(`${gatewayUrl}: ${error.message}`);
-    gatewayIndex += 1;
+    if (hasNewGap) console.error(`no gateway retains the payments ${JSON.stringify(position.gaps)}`);
+    if (update.error) console.error(update.error.message);
   }
+} finally {
+  // A frozen state holds the evidence.
+  saveState();
 }

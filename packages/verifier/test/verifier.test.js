@@ -10,6 +10,7 @@ import { createInterface } from "node:readline";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { LightClient } from "@tilbury/verifier";
+import { watchPayments } from "@tilbury/verifier/watch";
 
 const packageDirectory = fileURLToPath(new URL("..", import.meta.url));
 const directory = mkdtempSync(join(tmpdir(), "tilbury-verifier-"));
@@ -28,9 +29,12 @@ async function createCurrentClient() {
   return client;
 }
 
-/** Starts a server that answers each request with `getBody(url)`, and returns its URL. */
+/** Starts a server that answers each request with `getBody(url, request, response)` unless that is null. Returns its URL. */
 async function startGateway(context, getBody) {
-  const server = createServer((request, response) => response.end(getBody(new URL(request.url, "http://localhost"))));
+  const server = createServer((request, response) => {
+    const body = getBody(new URL(request.url, "http://localhost"), request, response);
+    if (body !== null) response.end(body);
+  });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   return `http://127.0.0.1:${server.address().port}`;
@@ -38,6 +42,7 @@ async function startGateway(context, getBody) {
 
 function getHonestBody({ pathname, searchParams }) {
   if (pathname === "/v1/proofs/catch-up") return readTestFile("catch-up-page");
+  if (pathname.startsWith("/v1/proofs/account/")) return readTestFile("account-proof");
   return readTestFile(searchParams.get("from_sequence") === "1" ? "receipt-page" : "empty-receipt-page");
 }
 
@@ -107,6 +112,72 @@ test("catches up on demand, and refuses payments of another lane or sequence", a
 test("refuses an oversized page", async (context) => {
   const gatewayUrl = await startGateway(context, () => Buffer.alloc(48 * 1024 + 1));
   await assert.rejects((await LightClient.create({ genesis })).catchUp(gatewayUrl), /exceeds 49152 bytes/);
+});
+
+test("refuses the valid proof of a failed transfer unless the caller accepts it", async () => {
+  const [client, proof] = [await createCurrentClient(), readTestFile("failure-proof")];
+  assert.throws(() => client.verifyProof(proof), { code: "unpaid", message: /failed with insufficient_funds/ });
+  assert.throws(() => client.verifyMessage(readTestFile("failure-message")), { code: "unpaid" });
+  assert.equal(client.verifyProof(proof, undefined, { acceptsUnpaid: true }).receipts[0].result, "insufficient_funds");
+});
+
+test("sends the credentials of a URL, and keeps them out of errors", async (context) => {
+  const gatewayUrl = await startGateway(context, (url, request, response) => {
+    if (request.headers.authorization === `Basic ${btoa("till:se/cret")}`) return getHonestBody(url);
+    response.statusCode = 401;
+    return "";
+  });
+  const client = await LightClient.create({ genesis });
+  await client.catchUp(gatewayUrl.replace("//", "//till:se%2Fcret@"));
+  const isRedacted = ({ message }) => message.includes("401") && !message.includes("wrong");
+  await assert.rejects(client.catchUp(gatewayUrl.replace("//", "//till:wrong@")), isRedacted);
+});
+
+/** Returns the first `count` payments' sequence numbers, the errors before them, and the last position. */
+async function watchSequences(gatewayUrls, count, options) {
+  const client = await LightClient.create({ genesis });
+  const [sequences, errors] = [[], []];
+  const lane = { address: merchant, lane: 0, maxAgeMs: Infinity, ...options };
+  for await (const { payments, error, position } of watchPayments(client, gatewayUrls, lane)) {
+    sequences.push(...payments.map(({ transfer }) => transfer.incoming_sequence));
+    if (error) errors.push(error.message);
+    if (sequences.length >= count) return { sequences, errors, position };
+  }
+}
+
+test("leaves a gateway that hangs, withholds or is behind", { timeout: 60_000 }, async (context) => {
+  const hangingUrl = await startGateway(context, () => null);
+  const emptyUrl = await startGateway(context, (url) =>
+    url.pathname === "/v1/proofs/receipts" ? readTestFile("empty-receipt-page") : getHonestBody(url),
+  );
+  const { sequences, errors } = await watchSequences([hangingUrl, emptyUrl, await startGateway(context, getHonestBody)], 2);
+  assert.deepEqual(sequences, [1, 2]);
+  assert.match(errors.join("\n"), /no answer for 5000 ms\n.*withheld/);
+  const lane = { address: merchant, lane: 0, fromSequence: 3, maxAgeMs: -Infinity };
+  const { value } = await watchPayments(await createCurrentClient(), [emptyUrl], lane).next();
+  assert.match(value.error.message, /finalized block is -?\d+ ms old/);
+});
+
+test("continues after a pruned payment, and fills the gap once", { timeout: 60_000 }, async (context) => {
+  const prunedUrl = await startGateway(context, (url, _request, response) => {
+    const fromSequence = url.searchParams.get("from_sequence");
+    if (url.pathname === "/v1/stream-range") return JSON.stringify({ first_sequence: 2, last_sequence: 2 });
+    if (fromSequence !== "1") return fromSequence === "2" ? readTestFile("receipt-page-2") : getHonestBody(url);
+    response.statusCode = 410;
+    return JSON.stringify({ code: "pruned", message: "" });
+  });
+  const first = await watchSequences([prunedUrl], 1);
+  assert.deepEqual([first.sequences, first.position], [[2], { fromSequence: 3, gaps: [[1, 1]] }]);
+  const second = await watchSequences([prunedUrl, await startGateway(context, getHonestBody)], 1, first.position);
+  assert.deepEqual([second.sequences, second.position], [[1], { fromSequence: 3, gaps: [] }]);
+});
+
+test("starts from the checkpoint file at a gateway", async (context) => {
+  const gatewayUrl = await startGateway(context, ({ pathname }) =>
+    pathname === `/v1/checkpoints/${operator}` ? readTestFile("checkpoint-file") : "",
+  );
+  const client = await LightClient.create({ genesis, operatorKey: operator });
+  assert.equal((await client.fetchCheckpoint(gatewayUrl)).finalized_height, HEAD_HEIGHT);
 });
 
 test("the terminal example fails over and prints each payment", { timeout: 60_000 }, async (context) => {

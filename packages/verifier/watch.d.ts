@@ -1,0 +1,35 @@
+import type { LightClient, Receipt, VerifierError } from "./index.js";
+
+/** Which payments of a lane have been yielded. */
+export interface Position {
+  /** The payment after the highest one that was yielded or recorded as a gap. */
+  fromSequence: number;
+  /** The first and last sequence number of each range that no gateway has served yet. */
+  gaps: [number, number][];
+}
+
+export interface WatchOptions extends Partial<Position> {
+  address: string;
+  lane: number;
+  /** The age of a gateway's finalized block at which the next gateway is tried. The default is 8,000. */
+  maxAgeMs?: number;
+}
+
+export interface Update {
+  /** New final payments. They are in sequence order, except those that fill a gap. */
+  payments: Receipt[];
+  /** The position after `payments`. Store it with their effect and with the client's state. */
+  position: Position;
+  /** Why a gateway was left. */
+  error?: VerifierError;
+}
+
+/**
+ * Yields each final payment of a lane once, from the first of `gatewayUrls` that works. It throws only if the state is
+ * expired or frozen, or an argument is invalid. Store the client's state then too.
+ */
+export function watchPayments(
+  client: LightClient,
+  gatewayUrls: (string | URL)[],
+  options: WatchOptions,
+): AsyncGenerator<Update, never>;
