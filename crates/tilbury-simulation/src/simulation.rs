@@ -17,7 +17,7 @@ use crate::fault_schedule::FaultSchedule;
 use crate::keys::{FaultyValidators, get_registration};
 use crate::latency::LatencyMeter;
 use crate::message::SentMessage;
-use crate::operator::recover_fenced_signers;
+use crate::operator::Operator;
 use crate::workload::{ACCOUNT_COUNT, STANDBY_STAKE, Workload};
 use crate::{EventLog, GENESIS_TIME_MS, Random, Report, Scenario, Trigger, Violation};
 
@@ -33,6 +33,7 @@ pub(crate) struct Simulation<'scenario, 'log> {
     faulty: FaultyValidators,
     adversary: Adversary<'scenario>,
     workload: Workload<'scenario>,
+    operator: Operator,
     safety: Safety,
     liveness: Liveness<'scenario>,
     latency: LatencyMeter,
@@ -68,6 +69,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             faulty: FaultyValidators { controlled, ever_controlled: controlled, ..FaultyValidators::default() },
             adversary: Adversary::new(scenario, fork_random()),
             workload: Workload::new(scenario, &genesis, fork_random()),
+            operator: Operator::default(),
             safety: Safety::new(scenario, &genesis, ledger, fork_random()),
             liveness: Liveness::new(scenario, cluster.get_machines().len()),
             latency: LatencyMeter::default(),
@@ -120,7 +122,9 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
         self.workload.submit_staking_transactions(&mut self.cluster, tip.height);
         if self.faults.get_next_time_us().is_none() {
             let validator_count = self.scenario.stakes.len();
-            for node in recover_fenced_signers(&mut self.cluster, &mut self.safety, &self.faulty, validator_count) {
+            for node in
+                self.operator.recover_fenced_signers(&mut self.cluster, &mut self.safety, &self.faulty, validator_count)
+            {
                 self.logger.log_event(self.cluster.get_now_us(), format_args!("n{node} is recovered by its operator"));
                 self.report.operator_recovery_count += 1;
             }

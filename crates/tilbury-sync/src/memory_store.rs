@@ -20,6 +20,7 @@ struct Content {
     headers: Vec<Header>,
     terms: Vec<TermRecord>,
     snapshots: BTreeMap<Height, Arc<Vec<u8>>>,
+    first_listed_snapshot_height: Height,
     download: Option<(Header, Vec<u8>)>,
 }
 
@@ -83,6 +84,11 @@ impl MemoryStore {
         let mut bytes = Vec::new();
         snapshot.write_to(&mut bytes).expect("a vector accepts every write");
         self.content.write().snapshots.insert(snapshot.get_header().height, Arc::new(bytes));
+    }
+
+    /// Stops listing the snapshots below `first_height`. They stay readable, as an open file does after its removal.
+    pub fn unlist_snapshots(&self, first_height: Height) {
+        self.content.write().first_listed_snapshot_height = first_height;
     }
 
     /// Removes the blocks and the snapshots below `first_height`.
@@ -171,7 +177,8 @@ impl SyncStore for MemoryStore {
     }
 
     fn list_snapshots(&self) -> StoreResult<Vec<Height>> {
-        Ok(self.content.read().snapshots.keys().copied().collect())
+        let content = self.content.read();
+        Ok(content.snapshots.range(content.first_listed_snapshot_height..).map(|(height, _)| *height).collect())
     }
 
     fn get_snapshot_size(&self, height: Height) -> StoreResult<Option<u64>> {

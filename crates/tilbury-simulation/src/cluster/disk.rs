@@ -16,6 +16,8 @@ use crate::{DamagedFiles, DiskDamage, Random};
 
 /// Number of snapshots that a node keeps.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
+/// Number of blocks that a node keeps below its oldest snapshot. They outlast a peer's download of that snapshot.
+const RETENTION_MARGIN: u64 = 6;
 
 enum Record {
     Block(Hash, Arc<StoredBlock>),
@@ -122,7 +124,9 @@ impl Disk {
     pub(super) fn write_snapshot(&mut self, snapshot: &Snapshot) -> Height {
         self.data.store.write_snapshot(snapshot);
         let heights = self.data.store.list_snapshots().expect("memory is readable");
-        heights[heights.len().saturating_sub(RETAINED_SNAPSHOT_COUNT)]
+        let oldest_height = heights[heights.len().saturating_sub(RETAINED_SNAPSHOT_COUNT)];
+        self.data.store.unlist_snapshots(oldest_height);
+        oldest_height
     }
 
     /// Interrupts `running_jobs` at a random operation, and keeps a random prefix of the unsynced records.
@@ -237,7 +241,8 @@ impl Storage for Disk {
 
     fn prune_log(&mut self, first_required_height: Height) -> Result<(), StorageError> {
         self.start_operation()?;
-        self.data.store.prune_blocks(first_required_height.min(self.get_finalized_height()));
+        let first_height = first_required_height.min(self.get_finalized_height()).0.saturating_sub(RETENTION_MARGIN);
+        self.data.store.prune_blocks(Height(first_height));
         Ok(())
     }
 

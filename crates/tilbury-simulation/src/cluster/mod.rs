@@ -65,7 +65,12 @@ impl<'a> Cluster<'a> {
             let is_rollback = |fault: &Fault| matches!(fault.kind, FaultKind::Crash(DiskDamage::Rollback(_)));
             let keeps_backups = scenario.faults.iter().any(|fault| is_rollback(fault) && fault.nodes.contains(&node));
             let clock_skew_ms = random.random_range(-skew_ms..=skew_ms);
-            let hardware = Hardware { disk: Disk::new(&genesis, keeps_backups), clock_skew_ms, max_slot_clock_ms: 0 };
+            let hardware = Hardware {
+                disk: Disk::new(&genesis, keeps_backups),
+                clock_skew_ms,
+                max_slot_clock_ms: 0,
+                is_recovery_requested: false,
+            };
             Machine { validator, hardware, process: None, start_count: 0 }
         };
         let machines: Vec<Machine> =
@@ -226,6 +231,14 @@ impl<'a> Cluster<'a> {
         if is_running {
             self.start_process(node);
         }
+    }
+
+    /// Restarts the running `node` as `signer recover` does.
+    pub(crate) fn restart_for_recovery(&mut self, node: usize) -> ProcessId {
+        self.crash_process(node);
+        self.machines[node].hardware.is_recovery_requested = true;
+        self.start_process(node);
+        ProcessId { node, start_count: self.machines[node].start_count }
     }
 
     /// Cuts the power of `node`. Each peer notices after a random delay, and receives nothing from it afterwards.

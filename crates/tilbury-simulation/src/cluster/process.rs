@@ -34,6 +34,8 @@ pub(crate) struct Hardware {
     pub(super) clock_skew_ms: i64,
     /// The highest time that the slot clock of any of its processes has shown.
     pub(crate) max_slot_clock_ms: u64,
+    /// Whether its next process is that of `signer recover`.
+    pub(super) is_recovery_requested: bool,
 }
 
 pub(crate) struct Process {
@@ -87,7 +89,10 @@ impl Process {
             state: hardware.disk.read_state_record(),
             signer_state: hardware.disk.read_signer_state(),
         };
-        let engine = Consensus::new(engine_config, engine_state, time);
+        let mut engine = Consensus::new(engine_config, engine_state, time);
+        if std::mem::take(&mut hardware.is_recovery_requested) {
+            engine.request_recovery(0);
+        }
         let role = if validator.is_some() { Role::Validator } else { Role::Gateway };
         let replay_window_ms = if role.is_gateway() { u64::MAX } else { 0 };
         let sync_config =
