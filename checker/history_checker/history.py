@@ -4,6 +4,7 @@ import json
 from collections.abc import Iterator
 from contextlib import suppress
 from enum import IntEnum
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -94,7 +95,11 @@ class History:
                     yield decode(fields, Reader.read_bytes)
 
     def read_trace(self, node_name: str) -> list[JsonObject]:
-        return read_json_lines(self.directory / "traces" / f"{node_name}.jsonl")
+        """The times rise strictly, so they keep the order after a backward step of the clock."""
+        trace = read_json_lines(self.directory / "traces" / f"{node_name}.jsonl")
+        for previous, event in pairwise(trace):
+            event["time_us"] = max(event["time_us"], previous["time_us"] + 1)
+        return trace
 
     def read_consumer(self, name: str) -> JsonObject:
         consumer: JsonObject = json.loads((self.directory / f"consumers/{name}.json").read_bytes())

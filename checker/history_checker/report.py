@@ -22,6 +22,7 @@ class Rule(StrEnum):
     LAG = "P4/lag"
     STALL = "P4/stall"
     TRAILING_NODE = "P4/trailing_node"
+    NOT_CAUGHT_UP = "P4/not_caught_up"
     NO_RECOVERY = "P4/no_recovery"
     UNJUSTIFIED_FENCE = "P4/unjustified_fence"
     FINALITY_WITHOUT_QUORUM = "P4/finality_without_quorum"

@@ -1,7 +1,10 @@
 """P4 binds the nodes that the fault record shows to be up, whatever their flags claim."""
 
+import json
+
 import pytest
 
+from history_checker.history import read_json_lines
 from history_checker.report import Rule
 
 from .tampering import FAULT_FILE, HistoryEditor
@@ -93,3 +96,13 @@ def test_rejects_empty_traces(editor: HistoryEditor) -> None:
         with editor.edit_lines(f"traces/{name}.jsonl") as trace:
             trace.clear()
     assert editor.find_violated_rules() == {Rule.STALL}
+
+
+def test_backward_clock_step_causes_no_violation(editor: HistoryEditor) -> None:
+    for name in editor.history.node_names:
+        path = editor.directory / f"traces/{name}.jsonl"
+        trace = read_json_lines(path)
+        for event in trace:
+            event["time_us"] -= 2_000_000 * (event["time_us"] > editor.get_time_us(16))
+        path.write_text("".join(json.dumps(event) + "\n" for event in trace))
+    assert editor.find_violated_rules() == set()

@@ -156,6 +156,14 @@ pub(crate) struct FaultEvent {
     pub(crate) index: Option<usize>,
 }
 
+impl FaultEvent {
+    /// Returns whether this fault ended the process `name`.
+    pub(crate) fn is_kill_of(&self, name: ProcessName) -> bool {
+        use FaultAction::{Kill, Restart, RestartAll, Wipe};
+        matches!(self.action, Kill | Restart | RestartAll | Wipe) && self.nodes.contains(&name)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -26,11 +26,14 @@ fn get_conflict_group(statement: &Statement) -> Option<ConflictGroup> {
 }
 
 /// Summarizes the `records` of the node `name`, which span all its restarts and wipes.
+///
+/// The times of the result rise strictly, so they keep the order of the records after a backward step of the clock.
 pub(super) fn summarize_trace(name: ProcessName, records: Vec<TraceRecord>) -> NodeSummary {
     let mut summary = NodeSummary::default();
     let mut signed: BTreeMap<ConflictGroup, BTreeSet<Statement>> = BTreeMap::new();
     let mut previous_record_us = 0;
     for TraceRecord { time_us, event } in records {
+        let time_us = time_us.max(previous_record_us + 1);
         match event {
             TraceEvent::Started { finalized } => {
                 summary.starts.push(StartRecord { time_us, previous_record_us, finalized, first_vote_us: None });
@@ -81,6 +84,17 @@ mod tests {
             TraceRecord { time_us: 1, event }
         };
         summarize_trace(ProcessName::Validator(0), votes.iter().map(build_record).collect()).violations.0.len()
+    }
+
+    #[test]
+    fn times_keep_the_order_of_the_trace_after_a_backward_clock_step() {
+        let build_record = |(height, time_us)| {
+            let block = BlockId { height: Height(height), hash: Hash::ZERO };
+            TraceRecord { time_us, event: TraceEvent::Committed { block } }
+        };
+        let records = (1..).zip([100, 200, 50, 150, 250]).map(build_record).collect();
+        let summary = summarize_trace(ProcessName::Validator(0), records);
+        assert!(summary.committed.iter().map(|(time_us, _)| *time_us).eq([100, 200, 201, 202, 250]));
     }
 
     #[test]

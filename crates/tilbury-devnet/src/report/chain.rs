@@ -3,15 +3,13 @@
 use std::ops::Range;
 
 use serde::Serialize;
+use tilbury_promises::{GRACE_US, MAX_LAG};
 use tilbury_types::{Height, Seat, Term};
 
-use super::availability::{
-    GRACE_US, MAX_FINALITY_LAG, QuorumCondition, find_quorum_intervals, find_quorum_losses, is_kill_of,
-};
 use super::measurements::Measurements;
 use crate::faults::FaultAction;
 use crate::histogram::INFINITE_MS;
-use crate::plan::{ClusterPlan, ProcessName};
+use crate::plan::ProcessName;
 use crate::results::FinalizedRecord;
 
 /// One change of term within the measurement.
@@ -88,7 +86,7 @@ pub(super) fn list_handoffs(measurements: &Measurements) -> Vec<HandoffFigures> 
         if term == parameters.get_term(root_height) || !chain.contains_key(&root_height.next()) {
             return None;
         }
-        let mut blocks = chain.range(Height(root_height.0 - 1)..=Height(root_height.0 + MAX_FINALITY_LAG + 1));
+        let mut blocks = chain.range(Height(root_height.0 - 1)..=Height(root_height.0 + MAX_LAG + 1));
         let (first, last) = (blocks.next()?.1, blocks.next_back()?.1);
         Some(HandoffFigures {
             term,
@@ -105,7 +103,7 @@ pub(super) fn list_restarts(measurements: &Measurements) -> Vec<RestartFigures> 
     let mut restarts = Vec::new();
     for (&name, summary) in &measurements.nodes {
         for (index, start) in summary.starts.iter().enumerate().skip(1) {
-            let mut faults = measurements.faults.iter().filter(|event| is_kill_of(event, name));
+            let mut faults = measurements.faults.iter().filter(|event| event.is_kill_of(name));
             let fault =
                 faults.rfind(|event| (summary.starts[index - 1].time_us..start.time_us).contains(&event.time_us));
             let restart_us =
@@ -115,7 +113,7 @@ pub(super) fn list_restarts(measurements: &Measurements) -> Vec<RestartFigures> 
                 summary.statuses.iter().find(|status| status.is_caught_up && lifetime.contains(&status.time_us));
             // A power loss is not logged, so only the next start shows that it ended the process.
             let has_ended = index + 1 < summary.starts.len()
-                || measurements.faults.iter().any(|event| is_kill_of(event, name) && lifetime.contains(&event.time_us));
+                || measurements.faults.iter().any(|event| event.is_kill_of(name) && lifetime.contains(&event.time_us));
             let chain_tip = measurements.chain.values().rfind(|record| record.time_us <= restart_us);
             restarts.push(RestartFigures {
                 name,
@@ -133,11 +131,7 @@ pub(super) fn list_restarts(measurements: &Measurements) -> Vec<RestartFigures> 
     restarts
 }
 
-pub(super) fn list_quorum_losses(plan: &ClusterPlan, measurements: &Measurements) -> Vec<QuorumLossFigures> {
-    let losses = find_quorum_losses(
-        &find_quorum_intervals(plan, measurements, QuorumCondition::CAUGHT_UP),
-        &measurements.period,
-    );
+pub(super) fn list_quorum_losses(losses: &[Range<u64>], measurements: &Measurements) -> Vec<QuorumLossFigures> {
     let describe_loss = |loss: &Range<u64>| {
         let next_block = measurements.chain.values().find(|record| record.time_us >= loss.end);
         let deadline_us = next_block.map_or(u64::MAX, |record| record.time_us).min(loss.end + GRACE_US);

@@ -1,11 +1,13 @@
 //! The report of a run. `docs/benchmarking.md` explains each key.
 
-mod availability;
 mod chain;
+mod liveness;
+#[cfg(test)]
+mod liveness_tests;
 mod measurements;
 mod phases;
 mod plot;
-mod promises;
+mod safety;
 mod stages;
 mod text;
 mod transfers;
@@ -151,9 +153,9 @@ pub struct FaultFigures {
 pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
     let measurements = &Measurements::read_directories(plan, directories)?;
     let windows = TransferWindows::new(measurements);
-    let mut violations = promises::check_safety(measurements);
-    let liveness = promises::check_liveness(plan, measurements, &mut violations);
-    promises::check_catch_up(plan, measurements, &mut violations);
+    let mut violations = safety::check_safety(measurements);
+    let liveness = liveness::check_liveness(&plan.cluster, measurements);
+    liveness::describe_violations(&plan.cluster, measurements, &liveness, &mut violations);
     windows.check_payments(&mut violations);
     let (transfers, verified_latency_ms) = windows.compute_figures(|key| !key.is_burst);
     let (slot_fill_ratio, late_attestation_ratio) = chain::compute_block_ratios(measurements);
@@ -176,8 +178,11 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
         verified_latency_ms,
         rejection_counts,
         max_finality_lag: liveness.max_lag,
-        max_unconditional_lag: measured_statuses.map(promises::get_lag).max().unwrap_or(0),
-        max_finality_gap_ms: liveness.max_gap_us / 1000,
+        max_unconditional_lag: measured_statuses
+            .map(|it| it.head_height.0.saturating_sub(it.finalized_height.0))
+            .max()
+            .unwrap_or(0),
+        max_finality_gap_ms: liveness.max_stall_us / 1000,
         liveness_checked_ratio: liveness.checked_us as f64
             / (plan.duration_ms * 1000) as f64
             / plan.cluster.nodes.len() as f64,
@@ -198,7 +203,7 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
         phases: phases::list_phases(plan, &windows),
         faults: list_faults(measurements, &windows),
         restarts: chain::list_restarts(measurements),
-        quorum_losses: chain::list_quorum_losses(&plan.cluster, measurements),
+        quorum_losses: chain::list_quorum_losses(&liveness.quorum_losses, measurements),
         seed: plan.seed,
         duration_ms: plan.duration_ms,
         cluster: plan.cluster.options.clone(),

@@ -1,0 +1,87 @@
+//! The check of P4: it turns a run's faults and traces into the input of [`tilbury_promises::check_run`].
+
+use tilbury_promises::{Event, Members, Rule, Run, Verdict, Violation, check_run};
+use tilbury_types::Seat;
+
+use super::measurements::Measurements;
+use crate::faults::{FaultAction, FaultEvent};
+use crate::plan::{ClusterPlan, ProcessName};
+use crate::results::{NodeSummary, Promise, StatusRecord, Violations};
+
+/// Returns what `fault` does to the node `name`, whose votes are always delayed by `base_delay_ms`.
+fn list_fault_events(fault: &FaultEvent, name: ProcessName, base_delay_ms: u64) -> Vec<Event> {
+    let is_named = fault.nodes.contains(&name);
+    match fault.action {
+        FaultAction::Partition => vec![Event::Side(is_named.into())],
+        FaultAction::Heal => vec![Event::Side(0), Event::VoteDelay(base_delay_ms * 1000)],
+        _ if !is_named => Vec::new(),
+        FaultAction::Kill | FaultAction::Restart | FaultAction::RestartAll | FaultAction::Wipe => vec![Event::Stopped],
+        FaultAction::Pause | FaultAction::Resume => vec![Event::Paused(fault.action == FaultAction::Pause)],
+        FaultAction::DelayVotes => vec![Event::VoteDelay((base_delay_ms + fault.delay_ms.unwrap_or(0)) * 1000)],
+    }
+}
+
+fn list_node_events(
+    name: ProcessName,
+    summary: &NodeSummary,
+    faults: &[FaultEvent],
+    base_delay_ms: u64,
+) -> Vec<(u64, Event)> {
+    let mut events = vec![(0, Event::VoteDelay(base_delay_ms * 1000))];
+    for fault in faults {
+        events.extend(list_fault_events(fault, name, base_delay_ms).into_iter().map(|event| (fault.time_us, event)));
+    }
+    for pair in summary.starts.windows(2) {
+        // A process that no logged fault ended, as in a power loss, was up until its last record.
+        if !faults.iter().any(|it| it.is_kill_of(name) && (pair[0].time_us..=pair[1].time_us).contains(&it.time_us)) {
+            events.push((pair[1].previous_record_us, Event::Stopped));
+        }
+    }
+    events.extend(summary.starts.iter().map(|start| (start.time_us, Event::Started(start.finalized.height))));
+    events.extend(summary.statuses.iter().map(|status| {
+        let &StatusRecord { time_us, head_height, finalized_height, is_caught_up, is_fenced, .. } = status;
+        (time_us, Event::Status { head_height, finalized_height, is_caught_up, is_fenced })
+    }));
+    events
+}
+
+/// Checks P4. The verdict's indices are those of the plan's nodes, whose validators come first.
+pub(super) fn check_liveness(plan: &ClusterPlan, measurements: &Measurements) -> Verdict {
+    let mut events = Vec::new();
+    for (index, node) in plan.nodes.iter().enumerate() {
+        let Some(summary) = measurements.nodes.get(&node.name) else { continue };
+        let node_events = list_node_events(node.name, summary, &measurements.faults, plan.options.vote_delay_ms);
+        events.extend(node_events.into_iter().map(|(time_us, event)| (time_us, index, event)));
+    }
+    // A seat whose key is not of the plan belongs to a further node, which is never up.
+    let to_members = |seats: &Vec<Seat>| -> Members {
+        seats.iter().map(|it| (plan.find_validator(&it.vote_key).unwrap_or(plan.nodes.len()), it.stake)).collect()
+    };
+    check_run(Run {
+        parameters: measurements.parameters,
+        period: measurements.period.clone(),
+        node_count: plan.nodes.len() + 1,
+        sets: measurements.validator_sets.iter().map(to_members).collect(),
+        events,
+    })
+}
+
+/// Adds the violations of `verdict` to `violations`.
+pub(super) fn describe_violations(
+    plan: &ClusterPlan,
+    measurements: &Measurements,
+    verdict: &Verdict,
+    violations: &mut Violations,
+) {
+    for (&(index, rule), &Violation { start_us, value, limit }) in &verdict.violations {
+        let (name, offset_ms) = (plan.nodes[index].name, measurements.get_offset_ms(start_us));
+        let duration = format!("for {} ms from {offset_ms} ms, above the limit of {} ms,", value / 1000, limit / 1000);
+        let observation = match rule {
+            Rule::Lag => format!("had a lag of {value} at {offset_ms} ms"),
+            Rule::Stall => format!("finalized nothing {duration}"),
+            Rule::Trailing => format!("trailed another node {duration}"),
+            Rule::CatchUp => format!("was not caught up {duration}"),
+        };
+        violations.add_violation(Promise::P4, format!("{name} {observation} with a quorum up"));
+    }
+}
