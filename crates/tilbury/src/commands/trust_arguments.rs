@@ -34,7 +34,8 @@ pub(super) struct TrustedState {
 
 /// Returns the directory of the files that commands keep by default, if the user has one.
 pub(super) fn find_state_directory() -> Option<PathBuf> {
-    Some(dirs::state_dir().or_else(dirs::data_local_dir)?.join("tilbury"))
+    let configured_directory = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    Some(configured_directory.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("tilbury"))
 }
 
 impl TrustArguments {
