@@ -14,15 +14,15 @@ pub(crate) enum ProxyFault {
     LostReceipts,
     /// Removes the `Upgrade` header.
     DroppedUpgrade,
-    /// Routes the connection of the first submission to a gateway without peers, as a load balancer can.
-    PeerlessFirstBackend,
+    /// Routes the first four connections that submit to a gateway without peers, as a load balancer can.
+    PeerlessBackend,
     /// Limits what all connections upload to this many bytes per second.
     SlowUpload(u32),
 }
 
 struct Shared {
     fault: ProxyFault,
-    submission_count: AtomicUsize,
+    submitting_connection_count: AtomicUsize,
     uploaded_size: AtomicUsize,
     /// When the slow link has sent what it has accepted.
     link_idle_time: Mutex<Instant>,
@@ -38,9 +38,9 @@ impl FaultyProxy {
     pub(crate) fn start(gateway_url: &str, fault: ProxyFault) -> Self {
         let (listener, gateway_address) =
             (TcpListener::bind("127.0.0.1:0").unwrap(), gateway_url.replace("http://", ""));
-        let (submission_count, uploaded_size, is_stopped) = Default::default();
+        let (submitting_connection_count, uploaded_size, is_stopped) = Default::default();
         let link_idle_time = Mutex::new(Instant::now());
-        let shared = Arc::new(Shared { fault, submission_count, uploaded_size, link_idle_time, is_stopped });
+        let shared = Arc::new(Shared { fault, submitting_connection_count, uploaded_size, link_idle_time, is_stopped });
         let proxy = Self { url: format!("http://{}", listener.local_addr().unwrap()), shared: shared.clone() };
         std::thread::spawn(move || {
             for client in listener.incoming().flatten().take_while(|_| !shared.is_stopped.load(Ordering::SeqCst)) {
@@ -59,8 +59,8 @@ impl FaultyProxy {
         proxy
     }
 
-    pub(crate) fn get_submission_count(&self) -> usize {
-        self.shared.submission_count.load(Ordering::SeqCst)
+    pub(crate) fn get_submitting_connection_count(&self) -> usize {
+        self.shared.submitting_connection_count.load(Ordering::SeqCst)
     }
 
     pub(crate) fn get_uploaded_size(&self) -> usize {
@@ -78,15 +78,16 @@ impl Drop for FaultyProxy {
 impl Shared {
     /// A client writes a request's head at once and waits for the answer, so a request starts at the start of a read.
     fn forward_requests(&self, mut client: &TcpStream, mut gateway: &TcpStream) -> io::Result<()> {
-        let (mut buffer, mut is_peerless) = ([0; 4096], false);
+        let (mut buffer, mut is_peerless) = ([0; 4096], None);
         loop {
             let size = client.read(&mut buffer)?;
             let bytes = &mut buffer[..size];
             let (is_submission, is_subscription) =
                 (bytes.starts_with(b"POST /v1/transactions"), bytes.starts_with(b"GET /v1/subscribe"));
-            let is_first_submission = is_submission && self.submission_count.fetch_add(1, Ordering::SeqCst) == 0;
+            if is_submission && is_peerless.is_none() {
+                is_peerless = Some(self.submitting_connection_count.fetch_add(1, Ordering::SeqCst) < 4);
+            }
             self.uploaded_size.fetch_add(size, Ordering::SeqCst);
-            is_peerless |= self.fault == ProxyFault::PeerlessFirstBackend && is_first_submission;
             match self.fault {
                 _ if size == 0 => return Ok(()),
                 ProxyFault::LostSubmissions if is_submission => return Ok(()),
@@ -97,7 +98,7 @@ impl Shared {
                     let offset = bytes.windows(9).position(|window| window.eq_ignore_ascii_case(b"\nupgrade:"));
                     bytes[offset.unwrap() + 1] = b'x';
                 }
-                ProxyFault::PeerlessFirstBackend if is_peerless && !bytes.starts_with(b"GET ") => {
+                ProxyFault::PeerlessBackend if is_peerless == Some(true) && !bytes.starts_with(b"GET ") => {
                     let body = r#"{"code":"not_caught_up","message":"no peers"}"#;
                     let response = format!("HTTP/1.1 503 Unavailable\r\ncontent-length: {}\r\n\r\n{body}", body.len());
                     client.write_all(if is_submission { response.as_bytes() } else { &[] })?;

@@ -34,12 +34,12 @@ fn result_is_proven_through_a_proxy_that_drops_upgrades() {
 #[test]
 fn refused_submission_is_retried_on_a_new_connection() {
     let sender = Sender::create();
-    let proxy = sender.start_proxy(ProxyFault::PeerlessFirstBackend);
+    let proxy = sender.start_proxy(ProxyFault::PeerlessBackend);
     assert_eq!(
         sender.workspace.run_command(&sender.format_transfer_through(&proxy.url, ONE_PAYMENT))[0]["status"],
         "paid"
     );
-    assert!(proxy.get_submission_count() >= 2);
+    assert!(proxy.get_submitting_connection_count() > 4);
 }
 
 #[test]

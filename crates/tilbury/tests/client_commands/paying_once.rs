@@ -21,12 +21,13 @@ fn journal_file_is_complete_by_itself_after_any_signal() {
         wait_until("the payer has exited", || process.poll_success() == Some(false));
         sender.copy_file("payer.key", "copy.key");
         sender.copy_file("payer.key.journal", "copy.key.journal");
+        assert_eq!(sender.run_transfer("--key copy.key --file payroll.csv")["paid_earlier_count"], 2);
+        sender.copy_file("payer.key.journal", "copy.key.journal");
         // Without a gateway, only the journal can know of the rows.
         let dry_run =
             sender.format_transfer_through("http://127.0.0.1:0", "--key copy.key --file payroll.csv --dry-run");
         let expected = json!({ "row_count": 2, "paid_earlier_count": 0, "unknown_count": 2 });
         assert_eq!(sender.workspace.run_command(&dry_run), [expected]);
-        assert_eq!(sender.run_transfer("--key copy.key --file payroll.csv")["paid_earlier_count"], 2);
         assert_eq!(sender.fetch_balance(), "3.00");
     }
 }
