@@ -1,16 +1,18 @@
-// The live part of the page: heights, latency, blocks and validators.
+// The live part of the page: health, heights, blocks and validators.
 
-import { fetchJson, formatInteger, renderRows, setText } from "./common.js";
+import { fetchJson, fetchResponse, formatInteger, getElement, renderRows, setText } from "./common.js";
+import { CHECKING, HealthTracker, UNAVAILABLE } from "./health.js";
 
 const POLL_INTERVAL_MS = 250;
 const SHOWN_BLOCK_COUNT = 10;
-const STALLED_SLOT_COUNT = 10;
+/** Number of blocks at the start of a term in which running validators put their checkpoint signatures on chain. */
+const READINESS_BLOCK_COUNT = 16;
 
-let slotDurationMs = null;
-let shownBlocks = [];
+/** What the page knows about the chain that the gateway serves. */
+let chain = null;
 
 function abbreviate(text) {
-  return { text: `${text.slice(0, 10)}…${text.slice(-6)}`, title: text };
+  return { text: `${text.slice(0, 6)}…${text.slice(-4)}`, title: text };
 }
 
 function formatLatency(latencyMs) {
@@ -18,76 +20,94 @@ function formatLatency(latencyMs) {
   return latencyMs < 60_000 ? `${formatInteger(latencyMs)} ms` : "> 1 min";
 }
 
-function renderHealth(text, level) {
-  setText("health", text);
-  document.getElementById("health").className = `badge ${level}`;
+function renderHealth({ label, level, isStale, notice }) {
+  setText("health", label);
+  setText("notice", notice);
+  getElement("health").className = `badge ${level}`;
+  Object.assign(getElement("notice"), { className: level, hidden: !notice });
+  document.body.classList.toggle("stale", isStale);
+  // These two describe a chain that advances.
+  getElement("countdown").hidden = isStale;
+  if (isStale) setText("latency", "–");
 }
 
-function renderStatus(status) {
+function renderStatus(status, health) {
   setText("network-name", status.network_name);
   setText("chain-id", status.chain_id);
   setText("head-height", formatInteger(status.head_height));
   setText("justified-height", formatInteger(status.justified_height));
   setText("finalized-height", formatInteger(status.finalized_height));
-  setText("latency", formatLatency(status.finality_latency_ms));
+  setText("lag", formatInteger(status.head_height - status.finalized_height));
+  if (!health.isStale) setText("latency", formatLatency(status.finality_latency_ms));
   setText("term", formatInteger(status.term));
   setText("subscriber-count", formatInteger(status.subscriber_count));
-  const ageMs = Date.now() - status.finalized_timestamp_ms;
-  if (!status.is_caught_up) renderHealth("Syncing", "warning");
-  else if (ageMs <= STALLED_SLOT_COUNT * slotDurationMs) renderHealth("Live", "success");
-  else renderHealth(`Latest final block is ${formatInteger(Math.round(ageMs / 1000))} s old`, "warning");
+  renderHealth(health);
 }
 
 function renderBlocks(blocks) {
-  const formatTime = (block) => new Date(block.timestamp_ms).toISOString().slice(11, 23);
-  const toCells = (block) => [formatInteger(block.height), abbreviate(block.hash), block.proposer_seat, formatTime(block)];
+  const formatClock = (block) => new Date(block.timestamp_ms).toISOString().slice(11, 21);
+  const toCells = (block) => [formatInteger(block.height), abbreviate(block.hash), block.proposer_seat, formatClock(block)];
   renderRows("blocks", blocks.map(toCells));
 }
 
-function describeCandidate(candidate, isElected) {
+function describeCandidate(candidate, view) {
+  const { epoch_length: epochLength, switch_delay: switchDelay } = chain.parameters;
   const isSeated = candidate.seat !== null;
   let role = isSeated ? "seated" : "standby";
-  if (isElected && isSeated !== (candidate.elected_seat !== null)) {
+  if (view.elected_term > view.term && isSeated !== (candidate.elected_seat !== null)) {
     role = isSeated ? "leaving" : `joining seat ${candidate.elected_seat}`;
   }
-  return role + (candidate.is_jailed ? ", jailed" : candidate.is_ready ? "" : ", not ready");
+  if (candidate.is_jailed) return `${role}, jailed`;
+  if (isSeated && view.seats[candidate.seat].vote_key !== candidate.vote_key) return `${role}, changing key`;
+  const termStart = view.term === 0 ? 1 : view.next_rotation_height - epochLength;
+  const isReadinessDue = view.height - termStart >= Math.min(READINESS_BLOCK_COUNT, epochLength - switchDelay - 1);
+  return candidate.is_ready || !isReadinessDue ? role : `${role}, not ready`;
 }
 
 function renderValidators(view) {
-  const isElected = view.elected_term > view.term;
   const swapCount = view.elected_seats.filter((seat, index) => seat.vote_key !== view.seats[index]?.vote_key).length;
-  const remainingSeconds = Math.round(((view.next_rotation_height - view.height) * slotDurationMs) / 1000);
-  const election = isElected
-    ? `It changes ${swapCount} of ${view.seats.length} seats.`
-    : `Its election is at height ${formatInteger(view.next_election_height)}.`;
-  const start = `height ${formatInteger(view.next_rotation_height)}, in about ${remainingSeconds} s`;
-  setText("rotation", `Term ${view.term + 1} starts at ${start}. ${election}`);
+  const remainingMs = (view.next_rotation_height - view.height) * chain.parameters.slot_duration_ms;
+  setText("next-term", `Term ${view.term + 1} starts at height ${formatInteger(view.next_rotation_height)}`);
+  setText("countdown", `, in about ${Math.round(remainingMs / 1000)} s`);
+  setText(
+    "election",
+    view.elected_term > view.term
+      ? `. It changes ${swapCount} of ${view.seats.length} seats.`
+      : `. Its election is at height ${formatInteger(view.next_election_height)}.`,
+  );
   const getRank = (candidate) => candidate.seat ?? view.seats.length + (candidate.elected_seat ?? view.candidates.length);
   const toCells = (candidate) => [
     candidate.seat ?? "–",
     abbreviate(candidate.owner),
     candidate.bonded_stake,
-    describeCandidate(candidate, isElected),
+    describeCandidate(candidate, view),
   ];
   renderRows("validators", view.candidates.toSorted((first, second) => getRank(first) - getRank(second)).map(toCells));
 }
 
 async function refreshPage() {
-  slotDurationMs ??= (await fetchJson("v1/genesis")).parameters.slot_duration_ms;
-  const status = await fetchJson("v1/status");
-  renderStatus(status);
-  if (!status.is_caught_up || status.finalized_hash === shownBlocks[0]?.hash) return;
-  const length = Math.min(SHOWN_BLOCK_COUNT, status.finalized_height + 1);
-  const heights = Array.from({ length }, (_, index) => status.finalized_height - index);
-  const getBlock = (height) => shownBlocks.find((block) => block.height === height) ?? fetchJson(`v1/blocks/${height}`);
-  const [validators, ...blocks] = await Promise.all([fetchJson("v1/validators"), ...heights.map(getBlock)]);
-  shownBlocks = blocks;
-  renderBlocks(blocks);
-  renderValidators(validators);
+  const { body: status, headers } = await fetchResponse("v1/status", (response) => response.json());
+  if (chain?.id !== status.chain_id) {
+    const { parameters } = await fetchJson("v1/genesis");
+    chain = { id: status.chain_id, parameters, health: new HealthTracker(parameters.slot_duration_ms), blocks: [] };
+  }
+  const health = chain.health.assessStatus(status, Date.parse(headers.get("date")));
+  // The tables come first, so that no health is shown above tables that could not be updated.
+  if (status.is_caught_up && status.finalized_hash !== chain.blocks[0]?.hash) {
+    const length = Math.min(SHOWN_BLOCK_COUNT, status.finalized_height + 1);
+    const heights = Array.from({ length }, (_, index) => status.finalized_height - index);
+    const getBlock = (height) => chain.blocks.find((block) => block.height === height) ?? fetchJson(`v1/blocks/${height}`);
+    const [validators, ...blocks] = await Promise.all([fetchJson("v1/validators"), ...heights.map(getBlock)]);
+    chain.blocks = blocks;
+    renderBlocks(blocks);
+    renderValidators(validators);
+  }
+  renderStatus(status, health);
 }
 
 async function pollGateway() {
-  if (!document.hidden) await refreshPage().catch((error) => renderHealth(`Unavailable: ${error.message}`, "failure"));
+  if (document.hidden) renderHealth({ ...CHECKING, isStale: true });
+  else await refreshPage().catch(() => renderHealth(UNAVAILABLE));
   setTimeout(pollGateway, POLL_INTERVAL_MS);
 }
 

@@ -2,21 +2,42 @@
 
 const REQUEST_TIMEOUT_MS = 5000;
 
-/** Fetches `path` relative to the page. Throws an error with the gateway's message if the request is refused. */
-export async function fetchResponse(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  if (!response.ok) throw new Error((await response.json()).message);
-  return response;
+/** A request failed. `code` is the gateway's error code, or `null` if no gateway answered. */
+export class RequestError extends Error {
+  constructor(code) {
+    super(code ?? "unavailable");
+    this.code = code;
+  }
+}
+
+/** Fetches `path` relative to the page. Returns the `body` that `readBody` extracts, and the `headers`. */
+export async function fetchResponse(path, readBody) {
+  let code = null;
+  try {
+    const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    if (response.ok) return { body: await readBody(response), headers: response.headers };
+    code = (await response.json()).code ?? null;
+  } catch {
+    // The network failed, or a proxy answered with a page of its own.
+  }
+  throw new RequestError(code);
 }
 
 export async function fetchJson(path) {
-  return (await fetchResponse(path)).json();
+  return (await fetchResponse(path, (response) => response.json())).body;
+}
+
+export async function fetchBytes(path) {
+  return (await fetchResponse(path, (response) => response.arrayBuffer())).body;
+}
+
+export function getElement(id) {
+  return document.getElementById(id);
 }
 
 /** Sets the text of element `id`. An unchanged text keeps the user's selection. */
 export function setText(id, value) {
-  const element = document.getElementById(id);
-  if (element.textContent !== String(value)) element.textContent = value;
+  if (getElement(id).textContent !== String(value)) getElement(id).textContent = value;
 }
 
 /** Fills table `id` with `rows`. A cell is a value, or `{ text, title }` for one with a tooltip. */
@@ -28,10 +49,14 @@ export function renderRows(id, rows) {
       Object.assign(row.insertCell(), { textContent: cell.text ?? cell, title: cell.title ?? "" });
     }
   }
-  const previousBody = document.getElementById(id).tBodies[0];
+  const previousBody = getElement(id).tBodies[0];
   if (!previousBody.isEqualNode(body)) previousBody.replaceWith(body);
 }
 
 export function formatInteger(value) {
   return value.toLocaleString("en-US");
+}
+
+export function formatTime(timeMs) {
+  return `${new Date(timeMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
 }

@@ -1,75 +1,132 @@
-// The transfer look-up. With a checkpoint or genesis file, it shows only the receipt that the verifier returns.
+// The transaction look-up. A verdict is shown only while the form holds the values that it was made for.
 
-import { fetchJson, fetchResponse, formatInteger, renderRows } from "./common.js";
+import { RequestError, fetchJson, formatInteger, formatTime, getElement, renderRows, setText } from "./common.js";
+import { ExplainedError, createLightClient, verifyReceipt } from "./verification.js";
 
-const getElement = (id) => document.getElementById(id);
+const REFRESH_INTERVAL_MS = 1000;
+const ID_LENGTH = 64;
+const FAILURE_CAUSES = {
+  insufficient_funds: "The sender's balance was too low.",
+  zero_amount: "The amount was zero.",
+  salt_used: "It repeats another transfer, which was paid.",
+};
+const REFERENCE_LABELS = { invoice: "Invoice", partner_address: "Partner account", refund: "Refund of" };
 
-function renderVerdict(text, level) {
-  Object.assign(getElement("lookup-verdict"), { textContent: text, className: level, hidden: false });
+/** Counts the changes of the form. A look-up that began before the last change shows nothing. */
+let formVersion = 0;
+
+function renderVerdict(verdict) {
+  getElement("lookup-verdict").hidden = !verdict;
+  getElement("lookup-verdict").className = verdict?.level ?? "";
+  setText("verdict-title", verdict?.title ?? "");
+  setText("verdict-detail", verdict?.detail ?? "");
+  setText("verdict-id", verdict?.id ? `Transaction ${verdict.id}` : "");
+  getElement("receipt").hidden = !verdict?.rows;
+  renderRows("receipt", verdict?.rows ?? []);
 }
 
-function renderReceipt(receipt, block) {
+function listReceiptRows({ transfer, sender, fee, result }, block) {
   const formatAmount = (amount) => `${amount.value} ${amount.asset}`;
-  const { transfer } = receipt;
   const reference = transfer?.reference;
   const rows = [
-    ["Result", receipt.result],
-    ["Block", `${formatInteger(block.height)} at ${new Date(block.timestamp_ms).toISOString()}`],
-    ["Sender", receipt.sender],
+    transfer && [result === "success" ? "Amount" : "Amount not paid", formatAmount(transfer.amount)],
     transfer && ["Recipient", `${transfer.recipient}, lane ${transfer.lane}`],
-    transfer && ["Amount", formatAmount(transfer.amount)],
-    ["Fee", formatAmount(receipt.fee)],
-    reference && [`Reference (${reference.kind})`, reference.text ?? `0x${reference.hex}`],
+    ["Sender", sender],
+    ["Time", `${formatTime(block.timestamp_ms)}, block ${formatInteger(block.height)}`],
+    ["Fee", formatAmount(fee)],
+    reference && [REFERENCE_LABELS[reference.kind], (reference.kind !== "refund" && reference.text) || reference.hex],
   ];
-  renderRows("receipt", rows.filter(Boolean));
-  getElement("receipt").hidden = false;
+  return rows.filter(Boolean);
 }
 
-/** Returns a light client that trusts the user's files, or `null` if the user chose none. */
-async function createLightClient() {
-  const [checkpointFile] = getElement("checkpoint-file").files;
-  const [genesisFile] = getElement("genesis-file").files;
-  if (!checkpointFile && !genesisFile) return null;
-  const operatorKey = getElement("operator-address").value.trim() || undefined;
-  if (checkpointFile && !operatorKey) throw new Error("enter the address that signed the checkpoint file");
-  // A checkpoint is signed for one chain ID, so it authenticates a genesis document that comes from the gateway.
-  const genesis = await (genesisFile ?? (await fetchResponse("v1/genesis"))).text();
-  const { LightClient } = await import("./verifier/index.js");
-  const client = await LightClient.create({ genesis, operatorKey });
-  if (checkpointFile) client.importCheckpoint(await checkpointFile.arrayBuffer());
-  return client;
-}
-
-async function verifyReceipt(client, id) {
-  const { finalized_height } = await client.catchUp(location.origin);
-  const response = await fetchResponse(`v1/proofs/payment/${id}?anchor_height=${finalized_height}`);
-  const block = client.verifyProof(await response.arrayBuffer(), undefined, { acceptsUnpaid: true });
-  const receipt = block.receipts?.find((candidate) => candidate.id === id);
-  if (!receipt) throw new Error("the gateway's proof is for another transaction");
-  return { receipt, block };
-}
-
-async function lookUpTransaction(id) {
-  const status = await fetchJson(`v1/transactions/${encodeURIComponent(id)}`);
-  if (status.state === "unknown") {
-    return renderVerdict("No block that this gateway retains has this transaction. It may still execute.", "warning");
+function describeReceipt({ receipt, block }, isVerified) {
+  const source = isVerified ? "This browser verified the proof." : "This is the gateway's word; the proof was not verified.";
+  const [isSuccess, rows] = [receipt.result === "success", listReceiptRows(receipt, block)];
+  if (!receipt.transfer) {
+    const detail = `It is a validator's staking action, which ${isSuccess ? "succeeded" : "failed"}. ${source}`;
+    return { level: "warning", title: "Final, not a payment", detail, rows };
   }
-  if (status.state === "pending") return renderVerdict("Executed in a block that is not final yet.", "warning");
-  const client = await createLightClient();
-  const { receipt, block } = client ? await verifyReceipt(client, id) : { receipt: status.receipt, block: status };
-  const isPaid = receipt.result === "success";
-  const outcome = isPaid ? "Final and paid" : "Final and not paid";
-  renderReceipt(receipt, block);
-  if (client) renderVerdict(`${outcome}. This browser verified the proof.`, isPaid ? "success" : "failure");
-  else renderVerdict(`${outcome}, according to this gateway. The proof was not verified.`, "warning");
+  if (isSuccess) return { level: isVerified ? "success" : "claim", title: "Final and paid", detail: source, rows };
+  const cause = FAILURE_CAUSES[receipt.result] ?? `It failed: ${receipt.result.replaceAll("_", " ")}.`;
+  return { level: "failure", title: "Final and not paid", detail: `${cause} ${source}`, rows };
 }
 
-getElement("lookup-form").addEventListener("submit", async (event) => {
+async function describeUnknownTransaction() {
+  const status = await fetchJson("v1/status");
+  let detail = "Check the ID. If it was just sent, the result will appear here.";
+  if (status.first_receipt_height > 1) {
+    const lastMissing = await fetchJson(`v1/blocks/${status.first_receipt_height - 1}`);
+    detail +=
+      ` This gateway lacks payments from ${formatTime(lastMissing.timestamp_ms)} and earlier,` +
+      " so an older one may have been paid: ask another gateway.";
+  }
+  return { level: "warning", title: "Not found", detail, isProvisional: true };
+}
+
+function describeError(error) {
+  if (error instanceof ExplainedError) return { level: "warning", title: "Not verified", detail: error.message };
+  if (!(error instanceof RequestError)) console.warn(error);
+  const cause = error.code === "not_caught_up" ? "is behind the chain" : "does not answer";
+  const detail = `This gateway ${cause}, so the result is unknown. The page keeps trying.`;
+  return { level: "warning", title: "Gateway unavailable", detail, isProvisional: true };
+}
+
+async function lookUpTransaction(id, trust) {
+  const client = await createLightClient(trust);
+  const status = await fetchJson(`v1/transactions/${id}`);
+  if (status.state === "unknown") return describeUnknownTransaction();
+  if (status.state === "pending") {
+    return { level: "warning", title: "Not final yet", detail: "Wait: the result will appear here.", isProvisional: true };
+  }
+  return describeReceipt(client ? await verifyReceipt(client, id) : { receipt: status.receipt, block: status }, !!client);
+}
+
+/** Returns why `id` is not a transaction ID, or `null`. */
+function findIdError(id) {
+  if (id.startsWith("til1")) return "This is an account's address. Ask the payer for the transaction ID.";
+  const [invalidCharacter] = /[^0-9a-f]/u.exec(id) ?? [];
+  if (invalidCharacter) return `An ID has only the digits 0 to 9 and the letters a to f, but this has "${invalidCharacter}".`;
+  return id.length === ID_LENGTH ? null : `An ID has ${ID_LENGTH} characters, but this has ${id.length}.`;
+}
+
+async function followTransaction(id, version) {
+  const trust = {
+    checkpointFile: getElement("checkpoint-file").files[0],
+    genesisFile: getElement("genesis-file").files[0],
+    operatorKey: getElement("operator-address").value.trim().toLowerCase() || undefined,
+  };
+  for (let isFirst = true; version === formVersion; isFirst = false) {
+    const verdict = await lookUpTransaction(id, trust).catch(describeError);
+    if (version !== formVersion) return;
+    renderVerdict({ ...verdict, id });
+    if (isFirst) getElement("lookup-verdict").scrollIntoView({ block: "nearest" });
+    if (!verdict.isProvisional) return;
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+  }
+}
+
+function handleFormChange() {
+  formVersion += 1;
+  renderVerdict(null);
+  for (const button of document.querySelectorAll("[data-clears]")) {
+    button.hidden = getElement(button.dataset.clears).files.length === 0;
+  }
+}
+
+getElement("lookup-form").addEventListener("input", handleFormChange);
+for (const button of document.querySelectorAll("[data-clears]")) {
+  button.addEventListener("click", () => {
+    getElement(button.dataset.clears).value = "";
+    handleFormChange();
+  });
+}
+getElement("lookup-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  getElement("receipt").hidden = getElement("lookup-button").disabled = true;
-  renderVerdict("Looking up…", "");
-  await lookUpTransaction(getElement("transaction-id").value.trim().toLowerCase()).catch((error) =>
-    renderVerdict(`Not verified: ${error.message}`, "failure"),
-  );
-  getElement("lookup-button").disabled = false;
+  handleFormChange();
+  const id = getElement("transaction-id").value.replace(/\s/g, "").toLowerCase().replace(/^0x/, "");
+  const idError = findIdError(id);
+  renderVerdict(idError ? { level: "warning", title: "Not a transaction ID", detail: idError } : { title: "Looking up…", id });
+  getElement("lookup-verdict").scrollIntoView({ block: "nearest" });
+  if (!idError) followTransaction(id, formVersion);
 });
+handleFormChange();

@@ -11,11 +11,13 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self' 'wa
 const SCRIPT_MEDIA_TYPE: &str = "text/javascript; charset=utf-8";
 
 /// The path, media type and content of each file.
-const FILES: [(&str, &str, &[u8]); 7] = [
+const FILES: [(&str, &str, &[u8]); 9] = [
     ("/", "text/html; charset=utf-8", include_bytes!("../../status_page/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_bytes!("../../status_page/style.css")),
     ("/common.js", SCRIPT_MEDIA_TYPE, include_bytes!("../../status_page/common.js")),
     ("/chain.js", SCRIPT_MEDIA_TYPE, include_bytes!("../../status_page/chain.js")),
+    ("/health.js", SCRIPT_MEDIA_TYPE, include_bytes!("../../status_page/health.js")),
+    ("/verification.js", SCRIPT_MEDIA_TYPE, include_bytes!("../../status_page/verification.js")),
     ("/lookup.js", SCRIPT_MEDIA_TYPE, include_bytes!("../../status_page/lookup.js")),
     ("/verifier/index.js", SCRIPT_MEDIA_TYPE, include_bytes!("../../../../packages/verifier/index.js")),
     ("/verifier/verifier.wasm", "application/wasm", include_bytes!("../../../../packages/verifier/verifier.wasm")),

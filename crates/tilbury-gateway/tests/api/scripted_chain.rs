@@ -184,13 +184,16 @@ impl ScriptedChain {
     }
 
     pub(crate) fn sign_transfer(&mut self, sender: usize, recipient: usize, amount: u64, invoice: &str) -> Transaction {
-        self.next_salt += 1;
         let reference = Reference::Invoice(ShortBytes::new(invoice.as_bytes()).unwrap());
         let recipient = get_address(recipient);
         let transfer = Transfer { recipient, lane: Lane(0), asset: PAYMENT_ASSET, amount: Amount(amount), reference };
+        self.sign_action(derive_account_key(sender), Action::Transfer(transfer))
+    }
+
+    pub(crate) fn sign_action(&mut self, key: Ed25519SecretKey, action: Action) -> Transaction {
+        self.next_salt += 1;
         let valid_until_ms = self.genesis.parameters.get_slot_start_ms(Slot(self.head.height.0)) + 60_000;
-        let key = derive_account_key(sender);
-        Transaction::sign(&self.node.chain_id, &key, self.next_salt, valid_until_ms, Action::Transfer(transfer))
+        Transaction::sign(&self.node.chain_id, &key, self.next_salt, valid_until_ms, action)
     }
 
     /// Returns `count` transfers from account 0 to account 1.

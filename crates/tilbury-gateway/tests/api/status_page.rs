@@ -1,11 +1,18 @@
 use std::process::Stdio;
 
+use futures_util::future::join_all;
 use serde_json::json;
-use tilbury_light::CatchUpPage;
+use tilbury_gateway::GatewayConfig;
+use tilbury_ledger::fixture::derive_owner_key;
+use tilbury_light::{CatchUpPage, LightClient};
 use tilbury_types::fixtures::derive_account_key;
+use tilbury_types::{Action, Genesis, Stake, StakingAction};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::scripted_chain::{ScriptedChain, get_address};
+
+/// A desktop, and the narrowest phone.
+const WIDTHS: [u32; 2] = [1240, 320];
 
 #[tokio::test]
 async fn page_allows_only_its_own_scripts() {
@@ -16,39 +23,76 @@ async fn page_allows_only_its_own_scripts() {
     assert!(policy.starts_with("default-src 'none'; script-src 'self' 'wasm-unsafe-eval';"), "{policy}");
 }
 
-#[tokio::test]
-#[ignore = "needs Node.js, Chromium, and `npm ci` in tests/browser"]
-async fn browser_follows_the_chain_and_verifies_a_payment() {
-    let (mut chain, invoice, now_ms) = (ScriptedChain::start(), "<img src=x onerror=alert(1)>", 13_000);
-    let transactions = [chain.sign_transfer(0, 1, 125_075, invoice), chain.sign_transfer(0, 1, u64::MAX / 2, "")];
+/// Runs `script_name` of `tests/browser` in a window of `width` pixels. Each line that it prints advances the chain.
+async fn run_browser_script(script_name: &str, width: u32) {
+    let config = GatewayConfig { checkpoint_operators: vec![get_address(3)], ..GatewayConfig::default() };
+    let (mut chain, invoice, now_ms) = (ScriptedChain::start_with(config), "<img src=x onerror=alert(1)>", 100_000);
+    let pruned = chain.sign_payments(1);
+    chain.sends_events = false;
+    chain.execute_block(&pruned).await;
+    chain.finalize_blocks(1).await;
+    chain.sends_events = true;
+    let transactions = [
+        chain.sign_transfer(0, 1, 125_075, invoice),
+        chain.sign_transfer(0, 1, u64::MAX / 2, ""),
+        chain.sign_action(derive_owner_key(0), Action::Staking(StakingAction::Unbond(Stake(1)))),
+    ];
     chain.execute_block(&transactions).await;
     chain.finalize_blocks(1).await;
-    chain.produce_blocks(11, 0).await;
+    chain.produce_blocks(10, 0).await;
     let mut light_client = chain.create_light_client();
     light_client.verify_page(&chain.get_binary::<CatchUpPage>("/v1/proofs/catch-up?term=0").await, now_ms).unwrap();
     chain.produce_blocks(3, 0).await;
+    let pending = chain.sign_payments(1);
 
     let directory = tempfile::TempDir::new().unwrap();
-    let (genesis_file, checkpoint_file) = (directory.path().join("genesis.json"), directory.path().join("checkpoint"));
-    std::fs::write(&genesis_file, serde_json::to_vec(&*chain.genesis).unwrap()).unwrap();
-    let checkpoint = light_client.export_checkpoint(&derive_account_key(3), now_ms).unwrap();
-    std::fs::write(&checkpoint_file, checkpoint.to_bytes()).unwrap();
+    let write_file = |name: &str, bytes: Vec<u8>| {
+        std::fs::write(directory.path().join(name), bytes).unwrap();
+        directory.path().join(name)
+    };
+    let other_genesis = Genesis { network_name: "Rehearsal".into(), ..Genesis::clone(&chain.genesis) };
+    let sign_checkpoint =
+        |client: &LightClient| client.export_checkpoint(&derive_account_key(3), now_ms).unwrap().to_bytes();
     let scenario = json!({
         "url": format!("http://{}/", chain.address),
+        "width": width,
         "now_ms": now_ms,
         "invoice": invoice,
         "paid_id": chain.get_id(&transactions[0]),
         "failed_id": chain.get_id(&transactions[1]),
-        "genesis_file": genesis_file,
-        "checkpoint_file": checkpoint_file,
+        "staking_id": chain.get_id(&transactions[2]),
+        "pruned_id": chain.get_id(&pruned[0]),
+        "pending_id": chain.get_id(&pending[0]),
+        "genesis_file": write_file("genesis.json", serde_json::to_vec(&*chain.genesis).unwrap()),
+        "other_genesis_file": write_file("other.json", serde_json::to_vec(&other_genesis).unwrap()),
+        "checkpoint_file": write_file("checkpoint", sign_checkpoint(&light_client)),
+        "other_checkpoint_file": write_file("other", sign_checkpoint(&LightClient::from_genesis(&other_genesis).unwrap())),
         "operator_address": get_address(3),
         "other_address": get_address(2),
     });
     let mut command = tokio::process::Command::new("node");
-    command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/browser/status_page.js")).arg(scenario.to_string());
+    command.arg(format!("{}/tests/browser/{script_name}", env!("CARGO_MANIFEST_DIR"))).arg(scenario.to_string());
     let mut script = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
-    let first_line = BufReader::new(script.stdout.take().unwrap()).lines().next_line().await.unwrap();
-    assert_eq!(first_line.as_deref(), Some("loaded"));
-    chain.produce_blocks(1, 0).await;
+    let mut lines = BufReader::new(script.stdout.take().unwrap()).lines();
+    while let Some(line) = lines.next_line().await.unwrap() {
+        match line.as_str() {
+            "produce" => chain.produce_blocks(1, 0).await,
+            "execute" => chain.execute_block(&pending).await,
+            "finalize" => chain.finalize_blocks(1).await,
+            _ => panic!("unknown command {line}"),
+        }
+    }
     assert!(script.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Chromium and `npm ci`"]
+async fn browser_shows_only_true_verdicts() {
+    join_all(WIDTHS.map(|width| run_browser_script("lookup.js", width))).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Chromium and `npm ci`"]
+async fn browser_shows_only_true_health() {
+    join_all(WIDTHS.map(|width| run_browser_script("health.js", width))).await;
 }

@@ -1,0 +1,40 @@
+// Opens the status page in headless Chromium. `tests/api/status_page.rs` starts the gateway and passes the scenario.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { chromium } from "playwright-core";
+
+export const scenario = JSON.parse(process.argv[2]);
+
+/** Makes the scripted chain `produce` an empty block, `execute` the pending payment, or `finalize` its block. */
+export function advanceChain(command) {
+  console.log(command);
+}
+
+/** Runs `test` with a page whose clock shows `scenario.now_ms`. */
+export async function runWithPage(test) {
+  const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  const browser = await chromium.launch({ executablePath });
+  try {
+    const page = await browser.newPage({ viewport: { width: scenario.width, height: scenario.width < 400 ? 568 : 900 } });
+    const scriptErrors = [];
+    page.on("pageerror", (error) => scriptErrors.push(error));
+    await page.clock.setFixedTime(scenario.now_ms);
+    await test(page);
+    assert.deepEqual(scriptErrors, []);
+  } finally {
+    await browser.close();
+  }
+}
+
+/** Asserts that nothing is cut off at the side. With `SCREENSHOT_DIRECTORY` set, it saves the page as `name`. */
+export async function checkLayout(page, name) {
+  const overflowing = await page.evaluate(() =>
+    [...document.querySelectorAll("html, section, .scroll, .figures div")]
+      .filter((element) => element.scrollWidth > element.clientWidth)
+      .map((element) => element.outerHTML.slice(0, 80)),
+  );
+  assert.deepEqual(overflowing, [], name);
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: `${directory}/${name}-${scenario.width}.png`, fullPage: true });
+}
