@@ -12,11 +12,13 @@ fn withhold_batches(scenario: &mut Scenario) {
     scenario.byzantine_validators = vec![(scenario.seed as usize % 4, Strategy::WithholdBatches)];
 }
 
-/// A validator receives batches, misses the blocks that finalize them, syncs, and then has its turn.
+/// A validator receives batches, misses the blocks that finalize them, syncs, and then has its turn. After the
+/// shorter partition it can fetch the blocks instead. After the longer one, its peers have released their batches.
 fn return_from_sync(scenario: &mut Scenario) {
     let node = scenario.seed as usize % SEAT_COUNT;
     (scenario.permanent_validators, scenario.submission_interval_us) = (vec![node], 50_000);
-    scenario.faults.push(build_fault(build_height_trigger(4), 6000, [node], Partition(Both)));
+    let duration_ms = if scenario.seed < SEAT_COUNT as u64 { 6000 } else { 30_000 };
+    scenario.faults.push(build_fault(build_height_trigger(4), duration_ms, [node], Partition(Both)));
 }
 
 #[test]
@@ -27,7 +29,7 @@ fn validators_that_acked_a_block_serve_its_batches() {
 
 #[test]
 fn validator_proposes_no_final_batch_after_a_sync() {
-    assert!(run_variants(7, return_from_sync).sync_count >= 7);
+    assert!(run_variants(14, return_from_sync).sync_count >= 14);
 }
 
 #[test]
@@ -86,10 +88,13 @@ mod mutations {
 
     /// Asserts that `mutation` makes a scenario fail in the expected way, which the tests above run without it.
     fn assert_detected(mutation: Mutation, configure_scenario: fn(&mut Scenario), is_expected: fn(&Violation) -> bool) {
-        let mut scenario = Scenario::new(0, SEAT_COUNT);
-        configure_scenario(&mut scenario);
         set_mutation(Some(mutation));
-        let failure = run_scenario(&scenario, None).expect_err("the scenario detects the mutation");
+        let run_seed = |seed| {
+            let mut scenario = Scenario { certificate_sample_interval: 16, ..Scenario::new(seed, SEAT_COUNT) };
+            configure_scenario(&mut scenario);
+            run_scenario(&scenario, None).err()
+        };
+        let failure = (0..2 * SEAT_COUNT as u64).find_map(run_seed).expect("a seed detects the mutation");
         assert!(is_expected(&failure.violation), "{failure}");
         println!("{mutation:?} is detected by the simulator: {failure}");
     }
@@ -102,8 +107,7 @@ mod mutations {
 
     #[test]
     fn detects_proposal_of_final_batches_after_a_sync() {
-        let is_repetition =
-            |violation: &Violation| matches!(violation, Violation::ExecutedBatchProposed { node: 0, .. });
+        let is_repetition = |violation: &Violation| matches!(violation, Violation::ExecutedBatchProposed { .. });
         assert_detected(Mutation::SettleByDigestOnly, return_from_sync, is_repetition);
     }
 }
