@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey};
+use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey, Outbound, Priority};
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -130,6 +130,21 @@ impl Network {
 
     fn get_session(&self, peer: &NetworkKey) -> Option<Arc<Session>> {
         self.shared.peers.read().sessions.get(peer).cloned()
+    }
+
+    /// Queues `messages`, each with a delay that a test network injects and during which later messages overtake it.
+    /// `now_us` is the current time on the clock of [`Outbound::expiry_us`]. Pass all that one input causes in one call.
+    ///
+    /// A message may be lost or reordered. [`Priority::Fetch`] and [`Priority::Gossip`] arrive in [`Receivers::bulk`].
+    pub fn send_messages(&self, now_us: u64, messages: impl IntoIterator<Item = (Outbound, Duration)>) {
+        for (message, extra_delay) in messages.into_iter().filter(|(message, _)| message.expiry_us >= now_us) {
+            let channel = match message.priority {
+                Priority::Consensus => Channel::Consensus,
+                Priority::Fetch | Priority::Gossip => Channel::Bulk,
+                Priority::Sync => Channel::Sync,
+            };
+            message.to.iter().for_each(|peer| self.send_delayed(*peer, channel, message.payload.clone(), extra_delay));
+        }
     }
 
     /// Queues `payload` for `peer`. It is dropped if `peer` is not connected or a limit is exceeded.
