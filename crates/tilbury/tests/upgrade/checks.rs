@@ -1,0 +1,60 @@
+//! The promises of an upgrade, checked against the traces of both binaries.
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+use tilbury_types::{Statement, decode};
+
+use crate::cluster::{Node, Version};
+
+const VERSIONS: [Version; 2] = [Version::Released, Version::Current];
+
+fn get_number(value: &Value) -> u64 {
+    value.as_u64().unwrap()
+}
+
+/// Every node reports the same block at each height, and restarts at or above its last final block.
+pub(crate) fn check_final_blocks(nodes: &[Node]) {
+    let mut hashes = BTreeMap::new();
+    for node in nodes {
+        for event in VERSIONS.into_iter().flat_map(|version| node.read_events(version, "finalized")) {
+            let (height, hash) = (get_number(&event["block"]["height"]), &event["block"]["hash"]);
+            assert_eq!(hashes.entry(height).or_insert_with(|| hash.clone()), hash, "{} at height {height}", node.name);
+        }
+        let last_height =
+            get_number(&node.read_events(Version::Released, "finalized").last().unwrap()["block"]["height"]);
+        let restored_height = get_number(&node.read_events(Version::Current, "started")[0]["finalized"]["height"]);
+        assert!(restored_height >= last_height, "{} restored height {restored_height} of {last_height}", node.name);
+    }
+}
+
+/// No validator is fenced by the upgrade, or signs a slashable pair across it.
+pub(crate) fn check_signatures(validators: &[Node]) {
+    for node in validators {
+        let [released, current] = VERSIONS.map(|version| {
+            let decode_statement =
+                |event: &Value| decode(&hex::decode(event["statement"].as_str().unwrap()).unwrap()).unwrap();
+            node.read_events(version, "signed").iter().map(decode_statement).collect::<Vec<Statement>>()
+        });
+        assert!(!current.is_empty(), "{} has signed nothing since the upgrade", node.name);
+        for statement in &current {
+            let conflict = released.iter().chain(&current).find(|other| other.conflicts_in_version_2(statement));
+            assert_eq!(conflict, None, "{} has signed {statement:?}", node.name);
+        }
+        assert!(node.read_events(Version::Current, "status").iter().all(|status| status["is_fenced"] == false));
+    }
+}
+
+/// Returns the time from the start of the current binary on `node` to its first block above `released_height`.
+pub(crate) fn measure_pause_ms(node: &Node, released_height: u64) -> u64 {
+    let events = node.read_events(Version::Current, "finalized");
+    let first = events.iter().find(|event| get_number(&event["block"]["height"]) > released_height).unwrap();
+    (get_number(&first["time_us"]) - get_number(&node.read_events(Version::Current, "started")[0]["time_us"])) / 1000
+}
+
+/// Returns the largest finality lag of the current binary while the final height was at least `first_height`.
+pub(crate) fn measure_max_lag(nodes: &[Node], first_height: u64) -> u64 {
+    let statuses = nodes.iter().flat_map(|node| node.read_events(Version::Current, "status"));
+    let heights = statuses.map(|status| (get_number(&status["head_height"]), get_number(&status["finalized_height"])));
+    heights.filter(|(_, finalized)| *finalized >= first_height).map(|(head, finalized)| head - finalized).max().unwrap()
+}
