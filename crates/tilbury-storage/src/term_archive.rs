@@ -219,9 +219,8 @@ impl TermArchive {
     /// Returns [`StorageError::Gap`] if the previous term is incomplete.
     pub fn append_record(&mut self, term: Term, record: &TermRecord) -> Result<()> {
         self.append_election(term, &record.election)?;
-        let Some(root) = &record.root else { return Ok(()) };
-        self.append_root(term, root)?;
-        self.append_signatures(term, &record.signatures)
+        record.root.iter().try_for_each(|root| self.append_root(term, root))?;
+        if record.signatures.is_empty() { Ok(()) } else { self.append_signatures(term, &record.signatures) }
     }
 
     /// Makes all appends durable.

@@ -98,5 +98,7 @@ pub(crate) enum Response {
     },
     /// The page is valid, and the query's `last_proof` is not.
     InvalidOffer,
+    /// The page and the query's `last_proof` show different chains, and either may be false.
+    DisputedOffer,
     Chunk(Vec<u8>),
 }

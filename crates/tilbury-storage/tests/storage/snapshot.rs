@@ -60,3 +60,41 @@ fn reports_damaged_and_truncated_snapshot() {
     modify_file(&path, |bytes| bytes.truncate(bytes.len() - 1));
     assert!(matches!(store.open_reader(Height(1)), Err(StorageError::Corrupt { .. })));
 }
+
+#[test]
+fn discarded_writer_does_not_disturb_another_of_the_same_height() {
+    let directory = tempdir().unwrap();
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    let mut writer = store.create_writer(Height(8)).unwrap();
+    writer.write_all(b"state").unwrap();
+    drop(store.create_writer(Height(8)).unwrap());
+    writer.publish().unwrap();
+    assert_eq!(store.open_reader(Height(8)).unwrap().unwrap().read_chunk(0).unwrap().unwrap(), b"state");
+    assert_eq!(list_file_names(directory.path()), ["000000000008.snapshot", "lock"]);
+}
+
+#[test]
+fn pruned_snapshot_stays_readable_for_a_peer_that_is_reading_it() {
+    let directory = tempdir().unwrap();
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    (1..=8).for_each(|height| write_snapshot(&store, height, b"state"));
+    (2..=6).for_each(|height| drop(store.open_shared_reader(Height(height)).unwrap()));
+    store.prune(2).unwrap();
+    let is_readable = |height: &u64| store.open_shared_reader(Height(*height)).unwrap().is_some();
+    assert_eq!(Vec::from_iter((1..=6).filter(is_readable)), [3, 4, 5, 6]);
+    assert_eq!(store.list_heights().unwrap(), [Height(7), Height(8)]);
+}
+
+#[test]
+fn thinning_keeps_a_snapshot_for_every_period_in_logarithmic_space() {
+    let directory = tempdir().unwrap();
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    for newest_index in 1..=100u64 {
+        write_snapshot(&store, 1000 * newest_index, b"state");
+        store.thin(2).unwrap();
+        let ages: Vec<_> = store.list_heights().unwrap().iter().map(|height| newest_index - height.0 / 1000).collect();
+        assert!(ages.len() as u32 <= newest_index.ilog2() + 3, "{ages:?}");
+        assert_eq!(ages[0], newest_index - 1);
+        assert!(ages.windows(2).all(|pair| pair[0] <= 4 * pair[1].max(1)), "{ages:?}");
+    }
+}

@@ -124,6 +124,9 @@ impl Run {
         if session.finalized.height == self.start_height {
             failed_peers.extend(self.claimants);
         }
+        // Where every peer has failed, the rotation still lets another one go first next time.
+        let rotation = session.connected_peers.len().min(1);
+        session.connected_peers.rotate_left(rotation);
         session.connected_peers.sort_by_key(|peer| failed_peers.contains(peer));
         failed_peers.into_iter().collect()
     }

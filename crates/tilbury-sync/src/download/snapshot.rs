@@ -72,6 +72,10 @@ impl SnapshotDownload {
                 Step::Import
             }
             (step @ (Step::Load(..) | Step::Import | Step::Ended(_)), _) => step,
+            (_, Event::Response(_, peer, Response::DisputedOffer)) => {
+                session.requests.fail_peer(peer, &"its headers contradict an offered snapshot");
+                Step::Ended(Ending::Abandoned)
+            }
             (_, Event::Loss(..) | Event::Response(_, _, Response::InvalidOffer)) => Step::Ended(Ending::Abandoned),
             (Step::Offer, Event::Response(_, _, Response::Offer(offer))) => {
                 // An empty append reports the extent of the store.

@@ -18,6 +18,8 @@ const MIN_SNAPSHOT_LEAD: u64 = 4;
 #[derive(Debug)]
 pub(super) struct Survey {
     start_us: u64,
+    /// Whether this survey repeats one that has waited for further peers.
+    is_repeated: bool,
     /// The peers that were asked, in order of preference.
     peers: Vec<NetworkKey>,
     awaited_peers: BTreeSet<NetworkKey>,
@@ -34,6 +36,7 @@ impl Survey {
         session.change_stage(Vec::new());
         let mut survey = Self {
             start_us: session.time.monotonic_us,
+            is_repeated: false,
             peers: Vec::new(),
             awaited_peers: BTreeSet::new(),
             inventories: BTreeMap::new(),
@@ -75,8 +78,13 @@ impl Survey {
         let answers = self.peers.iter().filter_map(|peer| Some((*peer, self.inventories.get(peer)?.clone())));
         let (trusted, untrusted): (Vec<_>, Vec<_>) = answers.partition(|(_, it)| it.finalized_height <= limit);
         let plans = rank_plans(&needs, &trusted);
-        if !plans.first().map_or(is_complete, |plan| plan.skipped_count == 0 || !is_open) {
+        if !plans.first().map_or(is_complete, |plan| plan.skipped_count == 0 || !is_open || self.is_repeated) {
             return None;
+        }
+        // The plan that skips the fewest blocks has the oldest snapshot, which its peer may have pruned during the wait.
+        if !self.is_repeated && plans.first().is_some_and(|plan| plan.skipped_count > 0) {
+            *self = Self { is_repeated: true, ..Self::start(session, &self.peers) };
+            return self.advance(session);
         }
         session.is_beyond_trust = plans.is_empty() && !untrusted.is_empty();
         if plans.is_empty() && needs.max_snapshot_height < needs.min_snapshot_height && session.config.is_archive {

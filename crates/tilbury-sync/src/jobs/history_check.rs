@@ -29,15 +29,20 @@ pub(super) fn check_history(checker: &Checker, query: &HistoryQuery, page: Histo
     check_count("headers", headers.len(), headers.len() as u64 == missing_count.min(HISTORY_PAGE_LENGTH))?;
     let chain = PageChain { checker, first_height: query.first_height, headers: &headers };
     checker.check_continuation(&chain.read_header(Height(query.first_height.0 - 1))?, &headers)?;
-    check_connection(&headers, end, end_link.as_ref())?;
     query.anchor.into_iter().try_for_each(|anchor| check_connection(&headers, anchor, anchor_link.as_ref()))?;
+    match check_connection(&headers, end, end_link.as_ref()) {
+        Err(_) if last_proof.is_some() => return Ok(Response::DisputedOffer),
+        result => result?,
+    }
     if missing_count > HISTORY_PAGE_LENGTH {
         return Ok(Response::History { headers, terms: Vec::new(), is_last: false });
     }
 
+    if last_proof.is_some() && chain.read_header(end.height)?.compute_id() != end {
+        return Ok(Response::InvalidOffer);
+    }
     // Retired keys can sign a handoff to a set that never served, and let that set sign a true header.
-    for proof in handoffs.iter().map(|handoff| &handoff.finality).chain(last_proof) {
-        let proven = proof.get_proven_header();
+    for proven in handoffs.iter().map(|handoff| handoff.finality.get_proven_header()) {
         if chain.read_header(proven.height)? != *proven {
             return Err(InvalidResponse::ForeignHeader(proven.height).into());
         }

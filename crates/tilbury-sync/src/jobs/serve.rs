@@ -32,7 +32,12 @@ pub(super) fn read_response(store: &dyn SyncStore, request: Request) -> StoreRes
             let block = if first_index == 0 { Some(require!(store.read_block(height)?)) } else { None };
             let max_size = MIN_BATCH_PAGE_SIZE + MAX_BATCH_SIZE;
             let mut batches = require!(store.read_batch_bytes(height, first_index as usize, max_size)?);
-            batches.truncate(batch_count as usize);
+            let mut size = 0;
+            let is_needed = |bytes: &&Vec<u8>| {
+                size += bytes.len();
+                size - bytes.len() < MIN_BATCH_PAGE_SIZE
+            };
+            batches.truncate(batches.iter().take(batch_count as usize).take_while(is_needed).count());
             encode(&BatchPage { block, batches })
         }
         Request::Offer { height } => {

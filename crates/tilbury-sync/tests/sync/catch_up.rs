@@ -1,0 +1,144 @@
+//! Catching up with honest peers.
+
+use tilbury_sync::{ChainSync, Request, SyncConfig, SyncStore};
+use tilbury_types::{Height, Term};
+
+use crate::chain::{Chain, EPOCH_LENGTH, SLOT_MS};
+use crate::cluster::{Cluster, build_config};
+
+/// Returns a new node, and its chain with a snapshot at each of `snapshot_heights`.
+pub(crate) fn build_chains(snapshot_heights: &[u64]) -> (Chain, Chain) {
+    let (node, mut chain) = (Chain::new(), Chain::new());
+    snapshot_heights.iter().for_each(|height| chain.extend_to(*height));
+    (node, chain)
+}
+
+#[test]
+fn downloads_blocks_across_terms_from_several_peers() {
+    let (node, chain) = build_chains(&[100]);
+    let mut cluster = Cluster::new(&node, &[&chain, &chain]);
+    assert_eq!((cluster.run_sync(), &cluster.snapshot_heights), (vec![], &vec![]));
+    cluster.assert_equals_chain(&chain);
+    assert!(cluster.peers.iter().all(|peer| peer.requests.len() > 20 && !peer.requests.contains(&Request::Inventory)));
+}
+
+#[test]
+fn takes_a_snapshot_if_the_blocks_are_pruned_or_many() {
+    for (first_height, last_height) in [(40, 60), (1, 600)] {
+        let (node, chain) = build_chains(&[last_height - 10, last_height]);
+        let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(first_height)]);
+        assert_eq!((cluster.run_sync(), &cluster.snapshot_heights), (vec![], &vec![last_height]));
+        cluster.assert_equals_chain(&chain);
+    }
+}
+
+#[test]
+fn snapshot_at_any_height_of_an_epoch_yields_every_term() {
+    for height in 3 * EPOCH_LENGTH..4 * EPOCH_LENGTH {
+        let (node, mut chain) = build_chains(&[height]);
+        let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(height)]);
+        cluster.run_sync();
+        chain.extend_to(6 * EPOCH_LENGTH);
+        let mut cluster = Cluster::new(&cluster.node, &[&chain]);
+        cluster.run_sync();
+        cluster.assert_equals_chain(&chain);
+    }
+}
+
+#[test]
+fn history_of_a_term_spans_several_pages() {
+    let node = Chain::with_genesis(|builder| {
+        builder.parameters.epoch_length = 9000;
+        builder.parameters.trusting_period_ms = 20_000 * SLOT_MS;
+    });
+    let mut chain = Chain::clone(&node);
+    chain.proof_interval = 500;
+    chain.extend_to(9100);
+    let mut cluster = Cluster::new(&node, &[&chain]);
+    assert_eq!((cluster.run_sync(), &cluster.snapshot_heights), (vec![], &vec![9100]));
+    cluster.assert_equals_chain(&chain);
+}
+
+#[test]
+fn join_continues_from_headers_and_terms_of_different_ages() {
+    let (node, chain) = build_chains(&[300]);
+    for (header_count, term_count) in [(1, 30), (20, 38), (250, 2), (301, 1), (301, 38)] {
+        let interrupted = node.clone();
+        let headers: Vec<_> =
+            (0..=300).map(|height| chain.store.read_header(Height(height)).unwrap().unwrap()).collect();
+        let terms: Vec<_> =
+            (0..38).map(|term| (Term(term), chain.store.read_term(Term(term)).unwrap().unwrap())).collect();
+        interrupted.store.append_history(&headers[..header_count], &terms[..term_count]).unwrap();
+        let mut cluster = Cluster::new(&interrupted, &[&chain.prune_blocks(300)]);
+        assert_eq!(cluster.run_sync(), []);
+        cluster.assert_equals_chain(&chain);
+    }
+}
+
+#[test]
+fn node_without_a_ledger_obtains_a_snapshot_by_itself() {
+    let (node, chain) = build_chains(&[20]);
+    let create_sync = |time| ChainSync::without_ledger(build_config(&node, None), node.get_tip(), Height(1), time);
+    let mut cluster = Cluster::with_sync(&node, &[&node, &chain], create_sync);
+    cluster.run_until(|cluster| cluster.snapshot_heights == [20]);
+    cluster.assert_equals_chain(&chain);
+}
+
+fn build_cluster(node: &Chain, peers: &[&Chain], replay_block_count: u64, is_archive: bool) -> Cluster {
+    let config = SyncConfig { replay_window_ms: replay_block_count * SLOT_MS, is_archive, ..build_config(node, None) };
+    Cluster::with_sync(node, peers, |time| ChainSync::new(config, node.get_tip(), time))
+}
+
+#[test]
+fn new_gateway_executes_only_the_blocks_whose_receipts_it_retains() {
+    let (node, chain) = build_chains(&[300, 780, 890, 900]);
+    let mut cluster = build_cluster(&node, &[&chain.prune_blocks(890), &chain], 100, false);
+    cluster.run_sync();
+    assert_eq!((&cluster.snapshot_heights, cluster.imported_block_count), (&vec![780], 121));
+    cluster.assert_equals_chain(&chain);
+}
+
+#[test]
+fn archive_takes_blocks_from_the_only_holder_and_never_a_snapshot() {
+    let (_, mut chain) = build_chains(&[5]);
+    let node = chain.clone();
+    chain.extend_to(600);
+    let pruned = chain.prune_blocks(600);
+    let mut cluster = build_cluster(&node, &[&pruned, &pruned], 0, true);
+    assert_eq!((cluster.run_sync(), cluster.imported_block_count), (vec![0, 1], 0));
+    let mut cluster = build_cluster(&node, &[[&pruned; 20].as_slice(), &[&chain]].concat(), 0, true);
+    cluster.run_sync();
+    assert_eq!((&cluster.snapshot_heights, cluster.imported_block_count), (&vec![], 595));
+}
+
+#[test]
+fn block_above_every_response_limit_is_downloaded_in_pages() {
+    let (node, mut chain) = build_chains(&[1]);
+    chain.append_large_block(70);
+    let mut cluster = Cluster::new(&node, &[&chain, &chain]);
+    assert_eq!(cluster.run_sync(), []);
+    cluster.assert_equals_chain(&chain);
+    assert!(cluster.peers.iter().map(|peer| peer.sent_size).sum::<u64>() > 16 << 20);
+    assert!(cluster.peers.iter().all(|peer| peer.sent_size > 4 << 20), "both peers supply pages");
+}
+
+#[test]
+fn node_serves_what_it_has_downloaded() {
+    let (node, chain) = build_chains(&[50]);
+    let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(50)]);
+    cluster.run_sync();
+    let mut cluster = Cluster::new(&node, &[&cluster.node]);
+    cluster.run_sync();
+    cluster.assert_equals_chain(&chain);
+    assert_eq!(cluster.node.store.read_term(Term(3)).unwrap(), chain.store.read_term(Term(3)).unwrap());
+}
+
+#[test]
+fn gateway_does_not_plan_with_a_snapshot_that_was_pruned_while_it_waited_for_peers() {
+    let (node, chain) = build_chains(&[40, 50, 60]);
+    let mut cluster = build_cluster(&node, &[&chain.prune_blocks(40)], 100, false);
+    cluster.start_sync();
+    cluster.run_for(1000);
+    cluster.peers[0].chain.store.prune_blocks(Height(50));
+    assert_eq!((cluster.wait_for_end(), &cluster.snapshot_heights), (vec![], &vec![50]));
+}

@@ -1,0 +1,128 @@
+//! Peers that are silent, slow or lying.
+
+use std::cell::Cell;
+use std::mem::discriminant;
+use std::rc::Rc;
+
+use tilbury_light::LightClient;
+use tilbury_sync::{Request, SnapshotOffer, SyncInput, SyncStore};
+use tilbury_types::fixtures::derive_vote_key;
+use tilbury_types::{BlsSignature, Height, Term, decode, encode};
+
+use crate::catch_up::build_chains;
+use crate::chain::Chain;
+use crate::cluster::{Cluster, get_key};
+
+#[test]
+fn each_silent_peer_costs_one_hedge_delay_in_the_given_order() {
+    let (node, chain) = build_chains(&[2]);
+    let mut cluster = Cluster::new(&node, &[&chain; 4]);
+    cluster.peers[..2].iter_mut().for_each(|peer| peer.tamper = Box::new(|_, _| false));
+    cluster.start_sync();
+    cluster.run_for(1100);
+    assert_eq!(Vec::from_iter(cluster.peers.iter().map(|peer| peer.requests.len())), [1, 1, 1, 0]);
+    cluster.wait_for_end();
+    cluster.assert_equals_chain(&chain);
+    assert!(cluster.get_elapsed_ms() < 1300, "{} ms", cluster.get_elapsed_ms());
+}
+
+#[test]
+fn false_claim_ends_the_sync_and_fails_its_peer() {
+    let (_, chain) = build_chains(&[5]);
+    for (is_answering, max_duration_ms) in [(true, 500), (false, 4500)] {
+        let mut cluster = Cluster::new(&chain, &[&chain, &chain]);
+        cluster.peers[1].tamper = Box::new(move |_, _| is_answering);
+        cluster.push_input(SyncInput::Start { peers: vec![get_key(1)], target_height: Height(400) });
+        assert_eq!(cluster.wait_for_end(), [1]);
+        assert!(cluster.get_elapsed_ms() < max_duration_ms, "{} ms", cluster.get_elapsed_ms());
+    }
+}
+
+#[test]
+fn sole_claimant_that_sends_slowly_is_overtaken_by_other_peers() {
+    let (node, mut chain) = build_chains(&[1]);
+    (0..4).for_each(|_| chain.append_large_block(8));
+    let mut cluster = Cluster::new(&node, &[&chain, &chain]);
+    // It is never silent, and would need 400 s.
+    cluster.peers[0].bytes_per_second = 20_000;
+    cluster.push_input(SyncInput::Start { peers: vec![get_key(0)], target_height: chain.get_tip().height });
+    cluster.wait_for_end();
+    cluster.assert_equals_chain(&chain);
+    assert!(cluster.get_elapsed_ms() < 4000, "{} ms", cluster.get_elapsed_ms());
+}
+
+#[test]
+fn empty_snapshot_fails_only_its_peer() {
+    let (node, chain) = build_chains(&[30]);
+    let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(30); 2]);
+    cluster.peers[0].tamper = Box::new(|request, response| {
+        if let (Request::Offer { .. }, Some(bytes)) = (request, response) {
+            *bytes = encode(&SnapshotOffer { size: 0, ..decode(bytes).unwrap() });
+        }
+        true
+    });
+    assert_eq!(cluster.run_sync(), [0]);
+    cluster.assert_equals_chain(&chain);
+}
+
+#[test]
+fn invalid_checkpoint_signatures_are_not_stored() {
+    let (node, chain) = build_chains(&[30]);
+    let peer = chain.prune_blocks(30);
+    let mut record = chain.store.read_term(Term(1)).unwrap().unwrap();
+    record.signatures = vec![(derive_vote_key(1).get_public_key(), BlsSignature::ZERO)];
+    peer.store.append_history(&[], &[(Term(1), record)]).unwrap();
+    let mut cluster = Cluster::new(&node, &[&peer]);
+    cluster.run_sync();
+    let count_signatures = |term| cluster.node.store.read_term(Term(term)).unwrap().unwrap().signatures.len();
+    assert_eq!([1, 2, 3].map(count_signatures), [0, 1, 1]);
+}
+
+/// Runs one sync for every 23rd byte of the first response of the same kind as `kind`, with that byte changed.
+fn check_changed_responses(node: &Chain, chain: &Chain, kind: Request) {
+    for position in (0..).step_by(23) {
+        let (mut cluster, is_changed) = (Cluster::new(node, &[chain, chain]), Rc::new(Cell::new(false)));
+        let flag = is_changed.clone();
+        cluster.peers[0].tamper = Box::new(move |request, response| {
+            let byte = response.as_mut().and_then(|bytes| bytes.get_mut(position));
+            if let Some(byte) = byte.filter(|_| discriminant(request) == discriminant(&kind) && !flag.replace(true)) {
+                *byte ^= 1;
+            }
+            true
+        });
+        cluster.run_sync();
+        cluster.assert_equals_chain(chain);
+        let mut client = LightClient::from_genesis(&chain.genesis).unwrap();
+        for term in (1..chain.store.get_root_count()).map(Term) {
+            let [stored, expected] = [&cluster.node, chain].map(|it| it.store.read_term(term).unwrap().unwrap());
+            assert!(expected.signatures.starts_with(&stored.signatures));
+            client.verify_handoff(&stored.election.handoff.unwrap(), chain.get_time_ms()).unwrap();
+        }
+        if !is_changed.get() {
+            return assert!(position > 0, "no request is like {kind:?}");
+        }
+    }
+}
+
+#[test]
+fn no_changed_byte_of_any_response_reaches_the_store() {
+    let (node, chain) = build_chains(&[12]);
+    let (height, term) = (Height(0), Term(0));
+    check_changed_responses(
+        &node,
+        &chain,
+        Request::Range { first_height: height, last_height: height, anchor_height: None },
+    );
+    check_changed_responses(&node, &chain, Request::Batches { height, first_index: 0, batch_count: 0 });
+    let history = Request::History {
+        first_term: term,
+        last_term: term,
+        min_signed_slot: Default::default(),
+        first_height: height,
+        last_height: None,
+        anchor_height: None,
+    };
+    for kind in [Request::Inventory, Request::Offer { height }, history, Request::Chunk { height, index: 0 }] {
+        check_changed_responses(&node, &chain.prune_blocks(12), kind);
+    }
+}

@@ -1,0 +1,8 @@
+//! One syncing node and its peers, on links with limited bandwidth, in virtual time.
+
+mod catch_up;
+mod chain;
+mod cluster;
+mod faulty_peers;
+mod slow_links;
+mod trust;

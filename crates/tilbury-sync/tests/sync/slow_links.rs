@@ -1,0 +1,93 @@
+//! Large transfers over slow and interrupted links.
+
+use std::sync::LazyLock;
+
+use tilbury_sync::{SyncInput, SyncStore};
+use tilbury_types::Height;
+
+use crate::catch_up::build_chains;
+use crate::chain::Chain;
+use crate::cluster::{Cluster, get_key};
+
+const SNAPSHOT_HEIGHT: u64 = 10;
+
+/// A new node, and a chain that retains only a snapshot of about 10 MB.
+static CHAINS: LazyLock<(Chain, Chain)> = LazyLock::new(|| {
+    let node = Chain::with_genesis(|builder| builder.keyless_account_count = 200_000);
+    let mut chain = node.clone();
+    chain.extend_to(SNAPSHOT_HEIGHT);
+    (node, chain.prune_blocks(SNAPSHOT_HEIGHT))
+});
+
+fn get_snapshot_size() -> u64 {
+    CHAINS.1.store.get_snapshot_size(Height(SNAPSHOT_HEIGHT)).unwrap().unwrap()
+}
+
+fn start_join(peer_count: usize, bytes_per_second: u64) -> Cluster {
+    let mut cluster = Cluster::new(&CHAINS.0, &vec![&CHAINS.1; peer_count]);
+    cluster.bytes_per_second = bytes_per_second;
+    cluster.start_sync();
+    cluster
+}
+
+#[test]
+fn snapshot_completes_from_its_first_source_on_every_link() {
+    for bytes_per_second in [2_500_000, 625_000, 60_000] {
+        let mut cluster = start_join(4, bytes_per_second);
+        assert_eq!(cluster.wait_for_end(), []);
+        cluster.assert_equals_chain(&CHAINS.1);
+        let min_duration_ms = get_snapshot_size() * 1000 / bytes_per_second;
+        assert!(cluster.peers[0].sent_size >= get_snapshot_size());
+        assert!(cluster.get_elapsed_ms() < min_duration_ms * 3 / 2 + 1000, "{} ms", cluster.get_elapsed_ms());
+    }
+}
+
+#[test]
+fn snapshot_resumes_after_an_outage() {
+    let mut cluster = start_join(2, 625_000);
+    cluster.run_until(|cluster| cluster.peers[0].sent_size > get_snapshot_size() * 3 / 4);
+    cluster.is_link_down = true;
+    (0..2).for_each(|index| cluster.push_input(SyncInput::PeerDisconnected(get_key(index))));
+    cluster.run_for(15_000);
+    cluster.is_link_down = false;
+    (0..2).for_each(|index| cluster.push_input(SyncInput::PeerConnected(get_key(index))));
+    cluster.wait_for_end();
+    cluster.assert_equals_chain(&CHAINS.1);
+    assert!(cluster.peers[0].sent_size < get_snapshot_size() + (2 << 20), "{} bytes", cluster.peers[0].sent_size);
+    assert!(cluster.peers[1].sent_size < 3 << 20, "{} bytes", cluster.peers[1].sent_size);
+}
+
+#[test]
+fn slow_or_stopped_source_of_a_snapshot_is_replaced() {
+    for bytes_per_second in [20_000, 0] {
+        let mut cluster = start_join(2, 10_000_000);
+        cluster.run_until(|cluster| cluster.peers[0].sent_size > 1 << 20);
+        cluster.peers[0].bytes_per_second = bytes_per_second;
+        assert_eq!(cluster.wait_for_end(), [0]);
+        cluster.assert_equals_chain(&CHAINS.1);
+        assert!(cluster.get_elapsed_ms() < 9000, "{} ms", cluster.get_elapsed_ms());
+    }
+}
+
+#[test]
+fn only_source_of_a_snapshot_is_given_up_after_a_long_silence() {
+    let mut cluster = start_join(1, 625_000);
+    cluster.run_for(2000);
+    cluster.is_link_down = true;
+    assert_eq!((cluster.wait_for_end(), cluster.get_elapsed_ms() / 1000), (vec![0], 2 + 30));
+}
+
+#[test]
+fn large_blocks_complete_on_a_slow_link_with_few_duplicates() {
+    let (node, mut chain) = build_chains(&[1]);
+    (0..3).for_each(|_| chain.append_large_block(16));
+    let mut cluster = Cluster::new(&node, &[&chain]);
+    cluster.run_sync();
+    let needed_size = cluster.peers[0].sent_size;
+    let mut cluster = Cluster::new(&node, &[&chain; 8]);
+    cluster.bytes_per_second = 625_000;
+    assert_eq!(cluster.run_sync(), []);
+    cluster.assert_equals_chain(&chain);
+    let sent_size: u64 = cluster.peers.iter().map(|peer| peer.sent_size).sum();
+    assert!(sent_size < 2 * needed_size, "{sent_size} bytes for {needed_size}");
+}
