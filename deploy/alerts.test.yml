@@ -81,15 +81,15 @@ tests:
               summary: The node is behind its peers, or reaches no quorum.
   - interval: 1m
     input_series:
-      - { series: 'tilbury_synced_from_expired_state{instance="faulty"}', values: 1x30 }
-      - { series: 'tilbury_synced_from_expired_state{instance="healthy"}', values: 0x30 }
+      - { series: 'tilbury_needs_trusted_block{instance="faulty"}', values: 1x30 }
+      - { series: 'tilbury_needs_trusted_block{instance="healthy"}', values: 0x30 }
     alert_rule_test:
       - eval_time: 15m
-        alertname: TilburySyncedFromExpiredState
+        alertname: TilburyNeedsTrustedBlock
         exp_alerts:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
-              summary: The node's chain needs a second source. See "Sync from an expired state" in the runbook.
+              summary: The node's state has expired. See "Expired node" in the runbook.
   - interval: 1m
     input_series:
       - { series: 'tilbury_duplicate_vote_key{instance="faulty"}', values: 1x30 }

@@ -36,11 +36,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The node is behind its peers, or reaches no quorum.
-      - alert: TilburySyncedFromExpiredState
-        expr: tilbury_synced_from_expired_state == 1
+      - alert: TilburyNeedsTrustedBlock
+        expr: tilbury_needs_trusted_block == 1
         labels: { severity: warning }
         annotations:
-          summary: The node's chain needs a second source. See "Sync from an expired state" in the runbook.
+          summary: The node's state has expired. See "Expired node" in the runbook.
       - alert: TilburyDuplicateVoteKey
         expr: tilbury_duplicate_vote_key == 1
         labels: { severity: critical }

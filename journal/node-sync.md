@@ -22,13 +22,25 @@ streams to disk, and replaces the ledger only afterwards. A node briefly holds t
 Headers and term records are backfilled *before* the snapshot, not in the background. The stores are then always
 contiguous, and no reader has a "not yet" case. The cost grows with the chain's age: 348 bytes per block, 14.6 GB per year.
 
-## No trusting period
+## The trusting period
 
-A node accepts a proof of any age, because it must restart after a halt of any length. A node that starts from a state
-older than the unbonding period and hears only from an attacker with a quorum of retired keys can be led onto a false
-chain. That fools no light client, and such a validator is fenced. The node logs a warning and sets a gauge when it syncs from a state
-older than the trusting period. `/health` and `/ready` ignore it: every new node of an old chain starts that way, and nothing
-on the node can tell when the operator has compared hashes.
+The first release accepted proofs of any age, because a node must restart after a halt of any length, and only warned. A wiped
+validator that heard only retired keys then followed their chain, signed its checkpoint, and was slashed on the true one.
+
+| option | verdict |
+|---|---|
+| Warn, and set a gauge | What the first release did. The signature has left before anybody reads the warning |
+| Refuse every state older than the trusting period | After a long halt all operators would have to act at once, with nothing to compare |
+| **Bound the chain that an old state may follow, and require a named block at genesis** | A halt adds no blocks, so a stale node follows at most a trusting period's slots of them, and resumes unattended. A node at an expired genesis has no chain of its own, and waits |
+
+With a named block, every downloaded page must lead to it by an ancestry proof *before* it is stored. Checking only on arrival
+at that height would let a false chain fill the disk first.
+
+## A state machine instead of async code
+
+The first sync was async code that the simulator only modelled. Its faults were all of one kind, a fixed deadline or size applied
+to a transfer of unbounded size: 4 s per snapshot chunk, 16 MiB per response. Responses are now fragments of 64 KiB, timeouts
+measure the silence between them, and a slow peer is overtaken by a hedged request instead of being timed out.
 
 ## Mistakes
 
@@ -38,3 +50,6 @@ on the node can tell when the operator has compared hashes.
   three runs. The pool now indexes every batch that anything holds, by weak reference, so the two cannot differ.
 - **A peer that served one block just inside each timeout kept the sync for ever.** Found by reading. A peer now has 8 s of
   allowance against twice the chain's speed.
+- **A gateway planned with a snapshot that no longer existed.** It waits 2 s for a peer that retains more, and then takes the
+  oldest snapshot, which loses the fewest receipts and is also the next to be pruned. With a snapshot every 2 s it failed for
+  ever. The in-memory tests had peers that never change; real processes found it. The node now asks again after the wait.

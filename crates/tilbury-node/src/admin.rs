@@ -28,7 +28,6 @@ pub(crate) async fn start_admin_server(context: &Arc<Context>) -> Result<(), Nod
     let address = context.config.admin.listen_address;
     let listener =
         TcpListener::bind(address).await.map_err(|error| NodeError::Listen { address, reason: error.to_string() })?;
-    metrics::gauge!(crate::sync::EXPIRED_STATE_METRIC).set(0);
     let mut router = Router::new()
         .route(STATUS_PATH, get(get_status))
         .route(STAKING_PATH, get(get_staking))
@@ -86,6 +85,9 @@ async fn check_health(State(context): SharedContext) -> (StatusCode, String) {
 
 async fn check_readiness(State(context): SharedContext) -> (StatusCode, &'static str) {
     match &*context.status.borrow() {
+        NodeStatus { needs_trusted_block: true, is_caught_up: false, .. } => {
+            (StatusCode::SERVICE_UNAVAILABLE, "expired state; set sync.trusted_block or sync.checkpoint_file\n")
+        }
         NodeStatus { is_caught_up: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "not caught up\n"),
         NodeStatus { is_fenced: true, .. } => (StatusCode::SERVICE_UNAVAILABLE, "fenced\n"),
         NodeStatus { is_seat_reachable: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "no seat is reachable\n"),

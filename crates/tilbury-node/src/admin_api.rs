@@ -48,6 +48,9 @@ pub struct NodeStatus {
     /// Whether any seated validator, which may be this node, was heard from recently.
     #[serde(default)]
     pub is_seat_reachable: bool,
+    /// Whether its state has expired, so that it cannot catch up until its operator names a recent final block.
+    #[serde(default)]
+    pub needs_trusted_block: bool,
     /// Number of connected peers.
     pub peer_count: usize,
 }

@@ -7,11 +7,10 @@ use parking_lot::Mutex;
 use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::{
     BlockLog, BlockLogReader, HistoryReader, HistoryStore, RecoveredLog, SnapshotStore, StorageError, TermArchive,
-    TermArchiveReader, TermElection,
+    TermArchiveReader, TermElection, TermRecord,
 };
-use tilbury_types::{
-    ChainParameters, FinalityProof, Genesis, HandoffProof, Header, Height, Operation, SetDifference, Term, ValidatorSet,
-};
+use tilbury_sync::derive_term_records;
+use tilbury_types::{ChainParameters, FinalityProof, Genesis, Header, Height, Term, ValidatorSet};
 
 use crate::NodeError;
 
@@ -57,6 +56,16 @@ pub(crate) struct Archives {
 }
 
 impl Archives {
+    /// Items that are stored already have no effect.
+    pub(crate) fn append_history(
+        &mut self,
+        headers: &[Header],
+        terms: &[(Term, TermRecord)],
+    ) -> Result<(), StorageError> {
+        headers.iter().try_for_each(|header| self.history.append(header))?;
+        terms.iter().try_for_each(|(term, record)| self.terms.append_record(*term, record))
+    }
+
     pub(crate) fn sync_files(&mut self) -> Result<(), StorageError> {
         self.history.sync()?;
         self.terms.sync()
@@ -111,27 +120,9 @@ impl ChainWriter {
     /// # Errors
     /// Returns [`StorageError`] if a write fails or an earlier block is missing.
     pub fn archive_block(&self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
-        let Archives { history, terms } = &mut *self.archives.lock();
-        history.append(&block.header)?;
-        let signatures = block.applied_operations.iter().filter_map(|operation| match operation {
-            Operation::CheckpointSignature(signed) => Some((signed.vote_key, signed.signature)),
-            _ => None,
-        });
-        let signatures: Vec<_> = signatures.collect();
-        if !signatures.is_empty() {
-            terms.append_signatures(self.parameters.get_term(block.id.height), &signatures)?;
-        }
-        let elected_term = self.parameters.get_elected_term(block.id.height);
-        if let Some(proof) = proof.filter(|_| elected_term.0 == terms.get_reader().get_election_count()) {
-            let seats = block.elected_set.get_seats().to_vec();
-            let difference = SetDifference::compute(block.validator_set.get_seats(), &seats);
-            let handoff = Some(HandoffProof { finality: proof.clone(), difference });
-            terms.append_election(elected_term, &TermElection { seats, handoff })?;
-        }
-        if block.id.height == self.parameters.get_root_height(elected_term) {
-            terms.append_root(elected_term, &block.header)?;
-        }
-        Ok(())
+        let mut archives = self.archives.lock();
+        let terms = derive_term_records(&self.parameters, block, proof, self.stores.terms.get_election_count());
+        archives.append_history(std::slice::from_ref(&block.header), &terms)
     }
 
     /// Makes the archived blocks durable. It must precede the publication of a snapshot.

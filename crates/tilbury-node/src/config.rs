@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tilbury_network::parse_peer_address;
-use tilbury_types::Endpoint;
+use tilbury_types::{Address, BlockId, Endpoint};
 
 use crate::{NodeError, TestConditions};
 
@@ -37,6 +37,9 @@ pub struct NodeConfig {
     /// Retention and snapshots.
     #[serde(default)]
     pub storage: StorageSection,
+    /// How a node that is older than the trusting period recognizes the chain.
+    #[serde(default)]
+    pub sync: SyncSection,
     /// The client API. `tilbury-gateway` defines and checks its keys.
     pub gateway: Option<toml::Table>,
     /// Fault injection and tracing. A node refuses this section unless genesis has `is_test_network`.
@@ -80,6 +83,18 @@ pub struct StorageSection {
     pub segment_bytes: u64,
     /// Number of blocks between snapshots. A restart executes up to this many blocks.
     pub snapshot_interval_blocks: u64,
+}
+
+/// The `[sync]` section. A node signs and serves nothing until it has reached the blocks that it names.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct SyncSection {
+    /// The height and hash of a recent final block, from a source that the operator trusts.
+    pub trusted_block: Option<BlockId>,
+    /// A checkpoint file, which names such a block.
+    pub checkpoint_file: Option<PathBuf>,
+    /// The account that must have signed `checkpoint_file`. The default is the genesis authority.
+    pub checkpoint_operator: Option<Address>,
 }
 
 /// The `[testing]` section.
@@ -144,6 +159,7 @@ impl NodeConfig {
             ("data_directory", Some(&mut config.data_directory)),
             ("network_key_file", Some(&mut config.network_key_file)),
             ("vote_key_file", config.vote_key_file.as_mut()),
+            ("checkpoint_file", config.sync.checkpoint_file.as_mut()),
             ("trace_file", trace_file),
         ] {
             let Some(configured_path) = configured_path else { continue };

@@ -74,6 +74,15 @@ impl Context {
         self.chain_monitor.lock().get_stall_duration(finalized_age)
     }
 
+    pub(crate) fn publish_trust(&self, needs_trusted_block: bool) {
+        let replace_value = |status: &mut NodeStatus| {
+            std::mem::replace(&mut status.needs_trusted_block, needs_trusted_block) != needs_trusted_block
+        };
+        if self.status.send_if_modified(replace_value) && needs_trusted_block {
+            crate::sync::report_missing_trust();
+        }
+    }
+
     pub(crate) fn is_stalled(&self) -> bool {
         block_size::is_stalled(self.status.borrow().finalized_slot, self.genesis.parameters.get_slot(get_time_ms()))
     }

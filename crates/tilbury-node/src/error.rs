@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use tilbury_ledger::LedgerError;
 use tilbury_storage::StorageError;
-use tilbury_types::Height;
+use tilbury_types::{BlockId, Hash, Height};
 
 /// A node cannot start or continue. A failed node signs nothing.
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +56,18 @@ pub enum NodeError {
     /// The data directory lacks something that it must contain.
     #[error("data directory is inconsistent: {0}")]
     InconsistentData(String),
+    /// The stored chain contradicts the `[sync]` section.
+    #[error(
+        "the [sync] section names block {} at height {}, but the data directory holds block {stored} there",
+        trusted.hash,
+        trusted.height
+    )]
+    UntrustedChain {
+        /// The configured block.
+        trusted: BlockId,
+        /// The hash of the stored block at that height.
+        stored: Hash,
+    },
     /// The ledger rejects a block that a quorum has finalized.
     #[error("final block {height} is invalid: {cause}")]
     InvalidFinalBlock {

@@ -7,7 +7,7 @@
 //! | storage | owns the block log and the signer file, and reports finality after fsync |
 //! | verifiers | verify the signatures of batches and operations ahead of their block |
 //! | network | peer connections and batching |
-//! | the caller's Tokio runtime | sync and the admin API |
+//! | the caller's Tokio runtime | the jobs of sync, and the admin API |
 
 #![forbid(unsafe_code)]
 
@@ -27,6 +27,7 @@ mod handle;
 mod key_check;
 mod mempool;
 mod metric_descriptions;
+mod peer_queries;
 mod peers;
 mod prefault;
 mod priority;
@@ -49,5 +50,5 @@ pub use handle::{ChainEvent, NodeHandle, SubmitError};
 pub use priority::lower_thread_priority;
 pub use signer::{SignerExport, export_signer, get_signer_path, import_signer, init_signer};
 pub use signer_recovery::{RecoveryReport, recover_signer};
-pub use start::{read_genesis_file, start_node};
+pub use start::{GatewayRole, read_genesis_file, start_node};
 pub use trace::{TraceEvent, TraceRecord};

@@ -37,7 +37,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("seated", "1 if this node has a seat in the current term."),
     ("caught_up", "1 if this node holds the highest finality proof that its peers could show."),
     ("fenced", "1 if this validator refuses to sign."),
-    ("synced_from_expired_state", "1 if this process has synced from a state older than the trusting period."),
+    ("needs_trusted_block", "1 if this node's state has expired, and its operator must name a recent final block."),
     ("duplicate_vote_key", "1 if another process uses this vote key."),
     ("candidate_ready", "1 if this validator's checkpoint signature of the current term is on chain."),
     ("candidate_jailed", "1 if this validator was slashed."),

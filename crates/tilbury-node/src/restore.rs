@@ -5,11 +5,15 @@ use std::sync::Arc;
 
 use tilbury_consensus::FinalizedTip;
 use tilbury_ledger::{ExecutedBlock, Ledger};
+use tilbury_network::Message;
 use tilbury_storage::StoredBlock;
+use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{BlockId, Height};
+use tokio::sync::mpsc;
 
+use crate::clock::read_time;
 use crate::context::Context;
-use crate::sync::{DownloadedSnapshot, bootstrap_from_snapshot};
+use crate::sync::{DownloadedSnapshot, SyncRunner, download_snapshot};
 use crate::{ChainEvent, ChainWriter, NodeError};
 
 /// A ledger at the log's finalized block.
@@ -19,14 +23,22 @@ pub(crate) struct RestoredLedger {
     pub(crate) snapshot_height: Height,
 }
 
+/// What the download of a first state needs.
+pub(crate) struct Join<'a> {
+    pub(crate) config: SyncConfig,
+    pub(crate) runner: &'a SyncRunner,
+    pub(crate) messages: &'a mut mpsc::UnboundedReceiver<Message>,
+}
+
 /// Waits for a peer's snapshot if the node has neither a usable one nor the genesis allocations with all blocks.
 pub(crate) fn restore_or_download_ledger(
     context: &Arc<Context>,
     writer: &mut ChainWriter,
+    join: Join,
 ) -> Result<RestoredLedger, NodeError> {
     let mut restored = match load_base_state(context)? {
         Some(restored) => restored,
-        None => download_base_state(context, writer)?,
+        None => download_base_state(context, writer, join)?,
     };
     let last_height = context.stores.blocks.get_retained_range().map_or(0, |range| range.end().0);
     for height in (restored.snapshot_height.0.max(1)..=last_height).map(Height) {
@@ -44,13 +56,22 @@ pub(crate) fn restore_or_download_ledger(
     Ok(restored)
 }
 
-fn download_base_state(context: &Arc<Context>, writer: &mut ChainWriter) -> Result<RestoredLedger, NodeError> {
-    let retained_range = context.stores.blocks.get_retained_range();
-    let min_height = retained_range.as_ref().and_then(|range| range.start().previous()).unwrap_or_default();
-    let DownloadedSnapshot { ledger, finalization } = bootstrap_from_snapshot(context, &writer.archives, min_height)?;
-    let StoredBlock { block, batches } = &finalization.blocks[0].stored;
-    if retained_range.is_none_or(|range| *range.end() < block.header.height) {
-        writer.log.reset(block, batches, &finalization.proof)?;
+fn download_base_state(context: &Context, writer: &mut ChainWriter, join: Join) -> Result<RestoredLedger, NodeError> {
+    tracing::info!(
+        "there is no usable snapshot and no allocations_file with all blocks; waiting for a peer's snapshot"
+    );
+    let (first_height, last_height) =
+        writer.stores.blocks.get_retained_range().unwrap_or(Height(1)..=Height(0)).into_inner();
+    let finalized =
+        writer.stores.blocks.read_block(last_height)?.map_or(context.genesis.build_header(), |it| it.header);
+    let sync = ChainSync::without_ledger(join.config, &finalized, first_height, read_time());
+    let report_trust = |needs_trusted_block| context.publish_trust(needs_trusted_block);
+    let download = download_snapshot(sync, join.runner, &context.network, join.messages, report_trust);
+    let result = context.runtime.block_on(context.stop_token.run_until_cancelled(download));
+    let DownloadedSnapshot { ledger, block: StoredBlock { block, batches }, proof } =
+        result.ok_or(NodeError::Stopped)??;
+    if last_height < block.header.height {
+        writer.log.reset(&block, &batches, &proof)?;
     }
     Ok(RestoredLedger { ledger, snapshot_height: block.header.height })
 }
@@ -58,7 +79,12 @@ fn download_base_state(context: &Arc<Context>, writer: &mut ChainWriter) -> Resu
 fn load_base_state(context: &Context) -> Result<Option<RestoredLedger>, NodeError> {
     let stores = &context.stores;
     let retained_range = stores.blocks.get_retained_range();
-    for height in stores.snapshots.list_heights()?.into_iter().rev() {
+    // The replay from a snapshot continues the headers and the terms, so they must reach it. They can be older in a copy.
+    let is_reached = |height: &Height| {
+        height.0 <= stores.history.get_header_count()
+            && context.genesis.parameters.get_term(*height).0 < stores.terms.get_root_count()
+    };
+    for height in stores.snapshots.list_heights()?.into_iter().rev().filter(is_reached) {
         let load_snapshot = || -> Result<Ledger, Box<dyn std::error::Error>> {
             let block = stores.blocks.read_block(height)?.ok_or("its block is not in the log")?;
             let reader = stores.snapshots.open_reader(height)?.ok_or("the file is missing")?;

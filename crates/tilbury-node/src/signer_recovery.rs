@@ -14,12 +14,13 @@ use serde::Serialize;
 use tilbury_consensus::SignerState;
 use tilbury_light::LightClient;
 use tilbury_network::Network;
+use tilbury_sync::{BlsVerifier, TermRoot};
 use tilbury_types::{
     Attestation, BlsPublicKey, CommitVote, NetworkKey, SignedStatement, Statement, Term, Vote, encode,
 };
 
 use crate::clock::get_time_ms;
-use crate::sync::{SignatureReport, create_light_client, request_handoff, request_signatures};
+use crate::peer_queries::{SignatureReport, request_handoff, request_signatures};
 use crate::{ChainStores, ChainWriter, NodeConfig, NodeError, read_genesis_file, signer, start};
 
 /// Maximum number of statements in a report. An honest node holds three for each of its few open terms.
@@ -74,7 +75,9 @@ pub async fn recover_signer(config: &NodeConfig, connection_time: Duration) -> R
     };
 
     let root_term = Term(stores.terms.get_root_count() - 1);
-    let light_client = create_light_client(&stores, chain_id, genesis.parameters, root_term)?;
+    let root = stores.read_header(genesis.parameters.get_root_height(root_term))?;
+    let term_root = TermRoot { root, set: stores.read_validator_set(root_term)? };
+    let light_client = BlsVerifier::new(chain_id, genesis.parameters).create_client(&term_root);
     let verifier = ReportVerifier { stores: &stores, network: &network, light_client, vote_key };
     let results = join_all(reports.iter().map(|(peer, report)| verifier.verify_report(*peer, report))).await;
     let (mut statements, mut responder_keys, mut ignored_peers) = (Vec::new(), vec![vote_key], Vec::new());

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use crossbeam_channel::Sender;
 use parking_lot::Mutex;
 use tilbury_ledger::{Ledger, Snapshot};
-use tilbury_storage::StorageError;
+use tilbury_storage::{SnapshotStore, StorageError};
 use tilbury_types::Height;
 use tokio::sync::oneshot;
 
@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::storage_worker::StorageJob;
 use crate::{ChainEvent, NodeError};
 
-/// Number of snapshots on disk. The older one lets peers finish a download, and survives damage to the newer.
+/// Number of snapshots on disk. The older one survives damage to the newer.
 const RETAINED_SNAPSHOT_COUNT: usize = 2;
 
 /// Writes one snapshot at a time, in the background.
@@ -49,8 +49,7 @@ impl SnapshotScheduler {
         let write_files = move |context: &Arc<Context>| {
             crate::lower_thread_priority();
             write_snapshot(context, snapshot, &archives)?;
-            context.stores.snapshots.prune(RETAINED_SNAPSHOT_COUNT)?;
-            let oldest_height = context.stores.snapshots.list_heights()?.first().copied().unwrap_or(height);
+            let oldest_height = prune_snapshots(&context.stores.snapshots, context.config.storage.archive)?;
             storage.send(StorageJob::Prune(oldest_height)).map_err(|_| NodeError::Stopped)
         };
         self.thread = Some(context.spawn_thread("snapshot", write_files)?);
@@ -58,8 +57,15 @@ impl SnapshotScheduler {
     }
 }
 
+/// Removes old snapshots, and returns the height of the oldest that remains. An archive keeps a few of every age, from
+/// which a new gateway can replay just the blocks whose receipts it retains.
+pub(crate) fn prune_snapshots(snapshots: &SnapshotStore, is_archive: bool) -> Result<Height, StorageError> {
+    if is_archive { snapshots.thin(RETAINED_SNAPSHOT_COUNT) } else { snapshots.prune(RETAINED_SNAPSHOT_COUNT) }?;
+    Ok(snapshots.list_heights()?.first().copied().unwrap_or_default())
+}
+
 /// Reports the failed write of a snapshot as a storage failure.
-pub(crate) fn convert_write_error(context: &Context, error: std::io::Error) -> NodeError {
+fn convert_write_error(context: &Context, error: std::io::Error) -> NodeError {
     let path = context.config.data_directory.clone();
     let wrap_cause = |cause| StorageError::Io { operation: "write a snapshot in", path, cause };
     error.downcast::<StorageError>().unwrap_or_else(wrap_cause).into()

@@ -7,21 +7,23 @@ use parking_lot::Mutex;
 use tilbury_consensus::{Consensus, RestoredState, SignerState};
 use tilbury_network::{Network, NetworkConfig, Receivers, StartError};
 use tilbury_storage::{RecoveredLog, SignerFile};
+use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{BlsSecretKey, ChainId, Ed25519SecretKey, Genesis, Header, Height, Term, decode};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::block_size::BlockSizeLimiter;
-use crate::clock::get_time_ms;
+use crate::clock::{get_time_ms, read_time};
 use crate::context::Context;
 use crate::driver::{Driver, DriverInbox, DriverOutbox};
 use crate::executor::{self, Executor};
 use crate::mempool::{self, Mempool, PooledBatch};
-use crate::restore::{self, RestoredLedger};
+use crate::peer_queries::{SignatureQuery, serve_queries};
+use crate::restore::{self, Join, RestoredLedger};
 use crate::snapshots::SnapshotScheduler;
 use crate::storage_worker::{StorageJob, StorageWorker};
-use crate::sync::{self, SignatureQuery, SyncTask};
+use crate::sync::{SyncRunner, build_sync_config};
 use crate::trace::TraceFile;
 use crate::{
     ChainEvent, ChainWriter, NodeConfig, NodeError, NodeHandle, NodeStatus, TraceEvent, admin, peers, signer, telemetry,
@@ -43,13 +45,19 @@ pub fn read_genesis_file(path: &Path) -> Result<Genesis, NodeError> {
     Ok(genesis)
 }
 
+/// What a gateway needs from its node.
+pub struct GatewayRole {
+    /// The gateway must start to consume these without waiting for the node to catch up.
+    pub events: mpsc::Sender<ChainEvent>,
+    /// Age up to which it retains receipts. The node prefers blocks to a snapshot within that age.
+    pub receipt_retention_ms: u64,
+}
+
 /// Starts a node on the current multi-threaded Tokio runtime. The ledger loads in the background.
-///
-/// A gateway passes `events`, and must start to consume them without waiting for the node to catch up.
 ///
 /// # Errors
 /// Returns [`NodeError`] if a file, a key or a listener is unusable.
-pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEvent>>) -> Result<NodeHandle, NodeError> {
+pub async fn start_node(config: NodeConfig, gateway: Option<GatewayRole>) -> Result<NodeHandle, NodeError> {
     let genesis = Arc::new(read_genesis_file(&config.genesis_file)?);
     if config.testing.is_some() && !genesis.is_test_network {
         return Err(NodeError::TestingOnProductionNetwork);
@@ -60,6 +68,8 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
     let vote_key = config.vote_key_file.as_deref().map(tilbury_keys::read_vote_key).transpose()?;
     let (writer, recovered) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
     let signer = vote_key.as_ref().map(|_| signer::open_signer(&config)).transpose()?;
+    let (events, replay_window_ms) = gateway.map(|role| (role.events, role.receipt_retention_ms)).unzip();
+    let sync_config = build_sync_config(&config, &genesis, &writer.stores, replay_window_ms.unwrap_or(0))?;
     LazyLock::force(&telemetry::RECORDER);
 
     let stop_token = CancellationToken::new();
@@ -95,11 +105,21 @@ pub async fn start_node(config: NodeConfig, events: Option<mpsc::Sender<ChainEve
     });
     admin::apply_conditions(&context, &testing.conditions);
     admin::start_admin_server(&context).await?;
-    context.spawn_task(sync::serve_requests(context.clone(), receivers.requests, signature_query_sender));
+    context.spawn_task(serve_queries(context.stores.terms.clone(), receivers.requests, signature_query_sender));
     mempool::start_mempool(&context, &network_runtime, receivers.bulk)?;
 
-    let network_events = receivers.events;
-    let parts = ChainParts { writer, recovered, signer, vote_key, network_events, awaited_batches, signature_queries };
+    let (network_events, sync_messages) = (receivers.events, receivers.sync);
+    let parts = ChainParts {
+        writer,
+        recovered,
+        signer,
+        vote_key,
+        sync_config,
+        network_events,
+        sync_messages,
+        awaited_batches,
+        signature_queries,
+    };
     let driver_thread = context.spawn_thread("driver", move |context| run_chain(context, parts))?;
     Ok(NodeHandle { context, driver_thread: Arc::new(Mutex::new(Some(driver_thread))) })
 }
@@ -161,6 +181,7 @@ fn build_initial_status(
         is_fenced: false,
         is_quorum_reachable: false,
         is_seat_reachable: false,
+        needs_trusted_block: false,
         peer_count: 0,
     }
 }
@@ -171,6 +192,8 @@ struct ChainParts {
     recovered: RecoveredLog,
     signer: Option<(SignerFile, Option<SignerState>)>,
     vote_key: Option<BlsSecretKey>,
+    sync_config: SyncConfig,
+    sync_messages: mpsc::UnboundedReceiver<tilbury_network::Message>,
     network_events: mpsc::UnboundedReceiver<tilbury_network::Event>,
     awaited_batches: mpsc::UnboundedReceiver<Arc<PooledBatch>>,
     signature_queries: mpsc::Receiver<SignatureQuery>,
@@ -178,9 +201,20 @@ struct ChainParts {
 
 /// Loads the ledger, starts the executor and storage threads, and runs the driver until the node stops.
 fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError> {
-    let ChainParts { mut writer, recovered, signer, vote_key, network_events, awaited_batches, signature_queries } =
-        parts;
-    let RestoredLedger { ledger, snapshot_height } = restore::restore_or_download_ledger(context, &mut writer)?;
+    let ChainParts {
+        mut writer,
+        recovered,
+        signer,
+        vote_key,
+        sync_config,
+        network_events,
+        mut sync_messages,
+        awaited_batches,
+        signature_queries,
+    } = parts;
+    let sync_runner = SyncRunner::new(context.genesis.clone(), &writer, context.runtime.clone());
+    let join = Join { config: sync_config, runner: &sync_runner, messages: &mut sync_messages };
+    let RestoredLedger { ledger, snapshot_height } = restore::restore_or_download_ledger(context, &mut writer, join)?;
     let tip = restore::build_tip(context, &ledger)?;
     executor::publish_state(context, &ledger, tip.proof.clone().map(Arc::new));
     context.publish_finalized_header(&tip.header);
@@ -194,8 +228,8 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
     let (result_sender, executor_results) = mpsc::unbounded_channel();
     let (storage_sender, storage_jobs) = crossbeam_channel::bounded(STORAGE_QUEUE_LENGTH);
     let (persisted_sender, persisted_ids) = mpsc::unbounded_channel();
-    let (sync_sender, sync_events) = mpsc::channel(1);
-    let sync = SyncTask { context: context.clone(), archives: writer.archives.clone(), events: sync_sender };
+    let (sync_sender, sync_results) = mpsc::unbounded_channel();
+    let sync = ChainSync::new(sync_config, &tip.header, read_time());
     let snapshots = SnapshotScheduler::new(writer.archives.clone(), storage_sender.clone(), snapshot_height);
     let executor = Executor { context: context.clone(), ledger, snapshots, results: result_sender };
     context.spawn_thread("executor", |_| executor.run_jobs(executor_jobs))?;
@@ -221,11 +255,17 @@ fn run_chain(context: &Arc<Context>, parts: ChainParts) -> Result<(), NodeError>
         awaited_batches,
         executor_results,
         persisted_ids,
-        sync_events,
+        sync_messages,
+        sync_results,
         signature_queries,
     };
-    let outbox = DriverOutbox { executor: executor_sender, storage: storage_sender.clone(), sync };
-    let mut driver = Driver::new(context.clone(), consensus, inbox, outbox, blocks);
+    let outbox = DriverOutbox {
+        executor: executor_sender,
+        storage: storage_sender.clone(),
+        sync_runner,
+        sync_results: sync_sender,
+    };
+    let mut driver = Driver::new(context.clone(), consensus, sync, inbox, outbox, blocks);
     let runtime = Builder::new_current_thread().enable_time().build().map_err(NodeError::Thread)?;
     // An import waits for the storage thread, which never answers once it has failed.
     let result = runtime.block_on(context.stop_token.run_until_cancelled(driver.run_loop())).unwrap_or(Ok(()));

@@ -70,6 +70,7 @@ pub(crate) fn render_metrics(context: &Context) -> String {
     for (name, value) in [
         ("tilbury_finalized_height", status.finalized.height.0),
         ("tilbury_largest_seat_stake", seat_stakes.max().unwrap_or(0)),
+        ("tilbury_needs_trusted_block", status.needs_trusted_block.into()),
         ("tilbury_caught_up", status.is_caught_up.into()),
         ("tilbury_fenced", status.is_fenced.into()),
         ("tilbury_candidate_ready", candidate.is_some_and(|candidate| candidate.is_ready).into()),

@@ -104,6 +104,7 @@ impl Cluster {
                 snapshot_interval_blocks: self.plan.options.snapshot_interval,
                 ..StorageSection::default()
             },
+            sync: Default::default(),
             gateway: (!is_validator).then(|| self.build_gateway_section((listen_ip, node.api_port).into())),
             testing: Some(TestingSection {
                 trace_file: self.is_traced.then(|| self.get_trace_file(node.name)),

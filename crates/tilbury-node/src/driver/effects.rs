@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tilbury_consensus::{Effect, Message};
 use tilbury_network::Channel;
+use tilbury_sync::SyncInput;
 use tilbury_types::{Block, BlockId, BlsSignature, FinalityProof, Hash, NetworkKey, Operation, Statement, encode};
 
 use super::Driver;
@@ -70,7 +71,9 @@ impl Driver {
                 }
                 mempool::submit_own_operation(&self.context, operation);
             }
-            Effect::Sync { peers, target_height } => self.outbox.sync.start_sync(peers, target_height),
+            Effect::Sync { peers, target_height } => {
+                self.sync_inputs.push_back(SyncInput::Start { peers, target_height })
+            }
             Effect::DiscardBlocks(hashes) => {
                 hashes.iter().for_each(|hash| drop(self.held.remove_block(hash)));
                 self.context.mempool.set_awaited_digests(self.held.collect_missing_digests());

@@ -1,31 +1,24 @@
 //! Applies what sync has downloaded and verified. Consensus receives no input while the ledger and the log move.
 
+use std::sync::Arc;
+
 use tilbury_consensus::Input;
+use tilbury_ledger::Ledger;
+use tilbury_storage::StoredBlock;
+use tilbury_types::FinalityProof;
 use tokio::sync::oneshot;
 
 use super::Driver;
 use crate::NodeError;
 use crate::executor::{ExecutorJob, ExecutorResult};
-use crate::storage_worker::{Finalization, StorageJob};
-use crate::sync::{DownloadedSnapshot, SyncEvent, VerifiedBlocks};
+use crate::storage_worker::{FinalBlock, Finalization, StorageJob};
 
 impl Driver {
-    pub(super) async fn handle_sync_event(&mut self, event: SyncEvent) -> Result<(), NodeError> {
-        match event {
-            SyncEvent::Blocks(verified, reply) => {
-                self.import_blocks(verified).await?;
-                let _ = reply.send(());
-            }
-            SyncEvent::Snapshot(snapshot, reply) => {
-                self.import_snapshot(*snapshot).await?;
-                let _ = reply.send(());
-            }
-            SyncEvent::Finished { failed_peers } => self.inputs.push_back(Input::SyncFinished { failed_peers }),
-        }
-        Ok(())
-    }
-
-    async fn import_blocks(&mut self, VerifiedBlocks { mut blocks, proof }: VerifiedBlocks) -> Result<(), NodeError> {
+    pub(super) async fn import_blocks(
+        &mut self,
+        mut blocks: Vec<StoredBlock>,
+        proof: Arc<FinalityProof>,
+    ) -> Result<(), NodeError> {
         // The ledger must have seen every earlier finalization before it executes the next blocks.
         self.wait_for_storage().await?;
         let finalized_height = self.consensus.get_status().finalized.height;
@@ -36,23 +29,32 @@ impl Driver {
         for stored in &blocks {
             self.context.mempool.finalize_batches(self.context.mempool.index_stored_batches(&stored.batches));
         }
-        let (reply, imported) = oneshot::channel();
-        self.send_to_executor(ExecutorJob::Import { blocks, reply })?;
-        let blocks = imported.await.map_err(|_| NodeError::Stopped)?;
+        let blocks = self.execute_final_blocks(blocks).await?;
         self.send_to_storage(StorageJob::Finalize(Finalization { blocks, proof }))?;
         self.adopt_tip().await
     }
 
-    async fn import_snapshot(&mut self, snapshot: DownloadedSnapshot) -> Result<(), NodeError> {
+    async fn execute_final_blocks(&self, blocks: Vec<StoredBlock>) -> Result<Vec<FinalBlock>, NodeError> {
+        let (reply, imported) = oneshot::channel();
+        self.send_to_executor(ExecutorJob::Import { blocks, reply })?;
+        imported.await.map_err(|_| NodeError::Stopped)
+    }
+
+    pub(super) async fn import_snapshot(
+        &mut self,
+        ledger: Box<Ledger>,
+        block: StoredBlock,
+        proof: Arc<FinalityProof>,
+    ) -> Result<(), NodeError> {
         self.wait_for_storage().await?;
-        let DownloadedSnapshot { ledger, finalization } = snapshot;
-        if finalization.proof.get_proven_header().height <= self.consensus.get_status().finalized.height {
+        if proof.get_proven_header().height <= self.consensus.get_status().finalized.height {
             return Ok(());
         }
         // The skipped blocks contain an unknown part of the pending batches. Their origins resend the others.
         self.context.mempool.clear_batches();
-        self.send_to_executor(ExecutorJob::Replace(Box::new(ledger)))?;
-        self.send_to_storage(StorageJob::Reset(finalization))?;
+        self.send_to_executor(ExecutorJob::Replace(ledger))?;
+        let blocks = self.execute_final_blocks(vec![block]).await?;
+        self.send_to_storage(StorageJob::Reset(Finalization { blocks, proof }))?;
         self.adopt_tip().await
     }
 

@@ -7,6 +7,7 @@ mod held_blocks;
 mod idle_period;
 mod import;
 mod status;
+mod sync;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,23 +16,27 @@ use std::time::Duration;
 use crossbeam_channel::Sender;
 use tilbury_consensus::{Consensus, Input, Message, PersistId, Status};
 use tilbury_network::{Channel, Event};
-use tilbury_storage::StoredBlock;
-use tilbury_types::{Block, NetworkKey, Slot, decode, encode};
+use tilbury_storage::{StorageError, StoredBlock};
+use tilbury_sync::{ChainSync, SyncInput, SyncJobId, SyncJobResult};
+use tilbury_types::{Block, Height, NetworkKey, Slot, decode, encode};
 use tokio::sync::mpsc;
 
 use self::broadcasts::PendingBroadcasts;
 use self::clock_offset::ClockOffsetEstimator;
 use self::held_blocks::HeldBlocks;
-use crate::clock::{get_time_ms, get_time_us};
+use crate::clock::{get_time_ms, get_time_us, read_time};
 use crate::context::Context;
 use crate::executor::{ExecutorJob, ExecutorResult};
 use crate::mempool::PooledBatch;
+use crate::peer_queries::{SignatureQuery, SignatureReport};
 use crate::storage_worker::StorageJob;
-use crate::sync::{SignatureQuery, SignatureReport, SyncEvent, SyncTask};
+use crate::sync::SyncRunner;
 use crate::{ChainEvent, NodeError};
 
 /// Longest sleep. It bounds the delay of a timer after the wall clock jumps forward.
 const MAX_SLEEP: Duration = Duration::from_millis(250);
+
+type SyncResult = (SyncJobId, Result<SyncJobResult, StorageError>);
 
 /// The queues from which the driver reads.
 pub(crate) struct DriverInbox {
@@ -39,7 +44,8 @@ pub(crate) struct DriverInbox {
     pub(crate) awaited_batches: mpsc::UnboundedReceiver<Arc<PooledBatch>>,
     pub(crate) executor_results: mpsc::UnboundedReceiver<ExecutorResult>,
     pub(crate) persisted_ids: mpsc::UnboundedReceiver<PersistId>,
-    pub(crate) sync_events: mpsc::Receiver<SyncEvent>,
+    pub(crate) sync_messages: mpsc::UnboundedReceiver<tilbury_network::Message>,
+    pub(crate) sync_results: mpsc::UnboundedReceiver<SyncResult>,
     pub(crate) signature_queries: mpsc::Receiver<SignatureQuery>,
 }
 
@@ -47,12 +53,17 @@ pub(crate) struct DriverInbox {
 pub(crate) struct DriverOutbox {
     pub(crate) executor: Sender<ExecutorJob>,
     pub(crate) storage: Sender<StorageJob>,
-    pub(crate) sync: SyncTask,
+    pub(crate) sync_runner: SyncRunner,
+    pub(crate) sync_results: mpsc::UnboundedSender<SyncResult>,
 }
 
 pub(crate) struct Driver {
     context: Arc<Context>,
     consensus: Consensus,
+    sync: ChainSync,
+    sync_inputs: VecDeque<SyncInput>,
+    /// The finalized height that `sync` was last told.
+    sync_height: Height,
     inbox: DriverInbox,
     outbox: DriverOutbox,
     held: HeldBlocks,
@@ -70,6 +81,7 @@ impl Driver {
     pub(crate) fn new(
         context: Arc<Context>,
         consensus: Consensus,
+        sync: ChainSync,
         inbox: DriverInbox,
         outbox: DriverOutbox,
         restored_blocks: Vec<StoredBlock>,
@@ -82,6 +94,9 @@ impl Driver {
         Self {
             context,
             consensus,
+            sync,
+            sync_inputs: [SyncInput::Timer].into(),
+            sync_height: Height(0),
             inbox,
             outbox,
             held,
@@ -102,6 +117,8 @@ impl Driver {
             let deadline_ms =
                 other_deadlines_ms.into_iter().flatten().fold(self.consensus.get_next_deadline_ms(), u64::min);
             let timeout = Duration::from_micros(deadline_ms.saturating_mul(1000).saturating_sub(get_time_us()));
+            let sync_deadline_us = self.sync.get_next_deadline_us().unwrap_or(u64::MAX);
+            let timeout = timeout.min(Duration::from_micros(sync_deadline_us.saturating_sub(read_time().monotonic_us)));
             let inbox = &mut self.inbox;
             tokio::select! {
                 biased;
@@ -115,21 +132,32 @@ impl Driver {
                     self.held.add_batch(&pooled, get_time_ms());
                     self.report_fetch_results();
                 }
-                Some(event) = inbox.sync_events.recv() => self.handle_sync_event(event).await?,
+                Some((id, result)) = inbox.sync_results.recv() => self.sync_inputs.push_back(SyncInput::Done(id, result?)),
                 () = std::future::ready(()), if timeout.is_zero() => self.handle_timer(),
                 Some(event) = inbox.network_events.recv() => self.handle_network_event(event),
                 Some(query) = inbox.signature_queries.recv() => self.answer_signature_query(query),
+                Some(message) = inbox.sync_messages.recv() => {
+                    self.sync_inputs.push_back(SyncInput::Received(message.peer, message.payload));
+                }
                 () = tokio::time::sleep(timeout.min(MAX_SLEEP)) => self.handle_timer(),
             }
-            while let Some(input) = self.inputs.pop_front() {
-                for effect in self.consensus.handle(get_time_ms(), input) {
-                    self.execute_effect(effect)?;
-                }
-                let due_broadcasts = self.broadcasts.take_due(get_time_ms());
-                self.context.network.broadcast_together(Channel::Consensus, &due_broadcasts);
-                self.publish_status();
+            while !self.inputs.is_empty() || !self.sync_inputs.is_empty() {
+                self.run_consensus()?;
+                self.run_sync().await?;
             }
         }
+    }
+
+    fn run_consensus(&mut self) -> Result<(), NodeError> {
+        while let Some(input) = self.inputs.pop_front() {
+            for effect in self.consensus.handle(get_time_ms(), input) {
+                self.execute_effect(effect)?;
+            }
+            let due_broadcasts = self.broadcasts.take_due(get_time_ms());
+            self.context.network.broadcast_together(Channel::Consensus, &due_broadcasts);
+            self.publish_status();
+        }
+        Ok(())
     }
 
     fn handle_timer(&mut self) {
@@ -137,6 +165,7 @@ impl Driver {
             crate::mempool::request_batches(&self.context, peer, digests);
         }
         self.inputs.push_back(Input::Timer);
+        self.sync_inputs.push_back(SyncInput::Timer);
     }
 
     fn handle_network_event(&mut self, event: Event) {
@@ -144,9 +173,14 @@ impl Driver {
         let input = match event {
             Event::Connected(hello) => {
                 let vote_key = context.peers.verify_hello(&context.chain_id, &hello);
+                self.sync_inputs.push_back(SyncInput::PeerConnected(hello.peer));
                 Input::PeerConnected { peer: hello.peer, vote_key }
             }
-            Event::Disconnected(peer) => Input::PeerDisconnected(peer),
+            Event::Disconnected(peer) => {
+                self.sync_inputs.push_back(SyncInput::PeerDisconnected(peer));
+                Input::PeerDisconnected(peer)
+            }
+            Event::Message(_) if !self.sync.is_consensus_allowed() => return,
             Event::Message(inbound) => match decode(&inbound.payload) {
                 Ok(message) => Input::Message { from: inbound.peer, message },
                 Err(error) => return crate::telemetry::report_invalid_message(inbound.peer, &error.to_string()),
@@ -168,7 +202,7 @@ impl Driver {
     fn answer_signature_query(&self, (vote_key, responder): SignatureQuery) {
         let statements = self.consensus.get_latest_signatures(&vote_key);
         let report = SignatureReport { statements, highest_attestation: self.consensus.get_highest_attestation() };
-        responder.respond(encode(&Some(report)).into());
+        responder.respond(encode(&report).into());
     }
 
     fn handle_executor_result(&mut self, result: ExecutorResult) -> Result<(), NodeError> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tilbury_gateway::{Gateway, GatewayConfig};
-use tilbury_node::NodeConfig;
+use tilbury_node::{GatewayRole, NodeConfig};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::logging::run_with_logging;
@@ -59,12 +59,14 @@ async fn run_node(config: NodeConfig, gateway_config: Option<GatewayConfig>) -> 
     for kind in [SignalKind::hangup(), SignalKind::user_defined1(), SignalKind::user_defined2()] {
         drop(signal(kind)?);
     }
-    let open_gateway = |gateway_config| -> anyhow::Result<_> {
+    let open_gateway = |gateway_config: GatewayConfig| -> anyhow::Result<_> {
         let genesis = Arc::new(tilbury_node::read_genesis_file(&config.genesis_file)?);
-        Ok(Gateway::open(gateway_config, genesis, &config.data_directory)?)
+        let receipt_retention_ms = gateway_config.get_retention(&genesis.parameters).max_age_ms.unwrap_or(u64::MAX);
+        let gateway = Gateway::open(gateway_config, genesis, &config.data_directory)?;
+        Ok((GatewayRole { events: gateway.get_event_sender(), receipt_retention_ms }, gateway))
     };
-    let mut gateway = gateway_config.map(open_gateway).transpose()?;
-    let node = tilbury_node::start_node(config, gateway.as_ref().map(Gateway::get_event_sender)).await?;
+    let (role, mut gateway) = gateway_config.map(open_gateway).transpose()?.unzip();
+    let node = tilbury_node::start_node(config, role).await?;
     let run_gateway = async {
         let Some(gateway) = &mut gateway else { return std::future::pending().await };
         let address = gateway.serve(Arc::new(node.clone()))?;

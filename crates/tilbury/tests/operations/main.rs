@@ -1,6 +1,7 @@
 //! The procedures of `docs/operations.md` and `docs/runbook.md`, on real processes and without `devnet`.
 
 mod deployment;
+mod expired_nodes;
 mod faulty_peers;
 mod fencing;
 mod frozen_bridge;

@@ -16,7 +16,7 @@ fn encode_forged_report(term: Term) -> Vec<u8> {
     let vote = Vote { term, source: build_block(FORGED_HEIGHT), target: build_block(FORGED_HEIGHT + 1) };
     let signature =
         QuorumSignature { signers: SignerBitmap::from_signers(4, []), aggregate: derive_vote_key(0).sign(b"") };
-    encode(&Some((Vec::<u8>::new(), Some(Attestation { vote, signature }))))
+    encode(&(Vec::<u8>::new(), Some(Attestation { vote, signature })))
 }
 
 #[test]

@@ -9,8 +9,6 @@ use crate::network::{EPOCH_LENGTH, Network, SHORT_RETENTION};
 use crate::node::{Node, parse_file_number, send_request};
 use crate::workspace::{Workspace, wait_until};
 
-const EXPIRED_STATE_METRIC: &str = "tilbury_synced_from_expired_state";
-
 /// Waits until every node of `peers` has deleted the segments that it holds now.
 fn wait_for_pruning<'a>(peers: impl IntoIterator<Item = &'a Node<'a>>) {
     let get_newest_segment = |node: &'a Node<'a>| (node, node.list_data_files("blocks", "log").pop().unwrap());
@@ -36,7 +34,7 @@ fn assert_loads_peer_snapshot(node: &mut Node) {
     node.wait_for_status("is caught up", |status| status.is_caught_up);
     node.wait_for_blocks(2);
     assert_ne!(node.find_log_entries("downloading a snapshot").len(), 0);
-    assert_eq!(node.fetch_metric(EXPIRED_STATE_METRIC), 0.0);
+    assert_eq!(node.fetch_metric("tilbury_needs_trusted_block"), 0.0);
 }
 
 /// Verifies every handoff from genesis, one by one.
@@ -207,19 +205,4 @@ fn validator_with_a_corrupt_log_keeps_its_signer_file_and_is_not_fenced() {
     node.wait_for_vote();
     assert_eq!(node.find_log_entries("fenced").len(), 0);
     network.assert_nobody_is_slashed();
-}
-
-#[test]
-fn sync_from_a_state_older_than_the_trusting_period_is_reported() {
-    let workspace = Workspace::create();
-    let mut network = Network::start_traced(&workspace, "parameters.trusting_period_ms = 10000", "");
-    network.gateway.wait_for_status("is older than the trusting period", |status| status.finalized_slot.0 > 40);
-    let node = &mut network.spare;
-    node.remove_config_key("vote_key_file");
-    node.start_process();
-    node.wait_for_blocks(2);
-    assert_eq!(
-        (node.fetch_metric(EXPIRED_STATE_METRIC), node.find_log_entries("older than the trusting period").len()),
-        (1.0, 1)
-    );
 }

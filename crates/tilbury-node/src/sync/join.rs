@@ -1,0 +1,75 @@
+//! Obtains the first state of a node that has no ledger, and so cannot run consensus yet.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tilbury_ledger::Ledger;
+use tilbury_network::{Channel, Message, Network};
+use tilbury_storage::StoredBlock;
+use tilbury_sync::{ChainSync, Import, SyncEffect, SyncInput};
+use tilbury_types::{FinalityProof, NetworkKey};
+use tokio::sync::mpsc;
+
+use super::runner::SyncRunner;
+use crate::NodeError;
+use crate::clock::read_time;
+
+/// Time between the checks for due timeouts and new peers. The connection events are left queued for consensus.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A verified ledger at the parent of `block`. Its snapshot, and the headers and terms up to `block`, are on disk.
+pub(crate) struct DownloadedSnapshot {
+    pub(crate) ledger: Ledger,
+    pub(crate) block: StoredBlock,
+    pub(crate) proof: Arc<FinalityProof>,
+}
+
+/// Drives `sync`, which was created without a ledger, until it has a snapshot. `report_trust` receives the initial value
+/// and every change of [`ChainSync::needs_trusted_block`].
+pub(crate) async fn download_snapshot(
+    mut sync: ChainSync,
+    runner: &SyncRunner,
+    network: &Network,
+    messages: &mut mpsc::UnboundedReceiver<Message>,
+    mut report_trust: impl FnMut(bool),
+) -> Result<DownloadedSnapshot, NodeError> {
+    let (result_sender, mut results) = mpsc::unbounded_channel();
+    let (mut peers, mut needs_trusted_block) = (BTreeSet::new(), None);
+    let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
+    loop {
+        if needs_trusted_block.replace(sync.needs_trusted_block()) != Some(sync.needs_trusted_block()) {
+            report_trust(sync.needs_trusted_block());
+        }
+        let inputs = tokio::select! {
+            _ = poll_timer.tick() => update_peers(&mut peers, network),
+            Some((id, result)) = results.recv() => vec![SyncInput::Done(id, Result::map_err(result, NodeError::from)?)],
+            Some(message) = messages.recv() => vec![SyncInput::Received(message.peer, message.payload)],
+        };
+        for effect in inputs.into_iter().flat_map(|input| sync.handle(read_time(), input)) {
+            match effect {
+                SyncEffect::Send(message) => {
+                    message.to.iter().for_each(|peer| network.send(*peer, Channel::Sync, message.payload.clone()));
+                }
+                SyncEffect::Run(id, job) => {
+                    let result_sender = result_sender.clone();
+                    runner.spawn_job(job, move |result| drop(result_sender.send((id, result))));
+                }
+                SyncEffect::Import(Import::Snapshot { ledger, block, proof }) => {
+                    return Ok(DownloadedSnapshot { ledger: *ledger, block: *block, proof });
+                }
+                SyncEffect::Import(Import::Blocks { .. }) | SyncEffect::Finished { .. } => {
+                    unreachable!("a sync without a ledger imports no blocks, and receives no Start")
+                }
+            }
+        }
+    }
+}
+
+/// Returns the inputs that report the changes since `peers` were connected, and the time.
+fn update_peers(peers: &mut BTreeSet<NetworkKey>, network: &Network) -> Vec<SyncInput> {
+    let previous_peers = std::mem::replace(peers, network.get_peers().into_iter().collect());
+    let connections = peers.difference(&previous_peers).copied().map(SyncInput::PeerConnected);
+    let disconnections = previous_peers.difference(peers).copied().map(SyncInput::PeerDisconnected);
+    connections.chain(disconnections).chain([SyncInput::Timer]).collect()
+}

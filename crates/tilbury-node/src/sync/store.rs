@@ -1,0 +1,107 @@
+//! The data directory as a [`SyncStore`].
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tilbury_ledger::{Ledger, SnapshotError};
+use tilbury_storage::TermRecord;
+use tilbury_sync::{StoreResult, SyncStore};
+use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Header, Height, Term};
+
+use super::snapshot_loader::SnapshotLoader;
+use crate::chain_store::Archives;
+use crate::{ChainStores, ChainWriter};
+
+pub(super) struct DiskStore {
+    genesis: Arc<Genesis>,
+    stores: ChainStores,
+    archives: Arc<Mutex<Archives>>,
+    download: Mutex<Option<SnapshotLoader>>,
+}
+
+impl DiskStore {
+    pub(super) fn new(genesis: Arc<Genesis>, writer: &ChainWriter) -> Self {
+        Self { genesis, stores: writer.stores.clone(), archives: writer.archives.clone(), download: Mutex::default() }
+    }
+}
+
+impl SyncStore for DiskStore {
+    fn get_retained_range(&self) -> Option<RangeInclusive<Height>> {
+        self.stores.blocks.get_retained_range()
+    }
+
+    fn read_block(&self, height: Height) -> StoreResult<Option<Block>> {
+        self.stores.blocks.read_block(height)
+    }
+
+    fn read_batch_bytes(
+        &self,
+        height: Height,
+        first_index: usize,
+        max_size: usize,
+    ) -> StoreResult<Option<Vec<Vec<u8>>>> {
+        self.stores.blocks.read_batch_bytes(height, first_index, max_size)
+    }
+
+    fn read_proof(&self, height: Height) -> StoreResult<Option<FinalityProof>> {
+        self.stores.blocks.read_proof(height)
+    }
+
+    fn get_header_count(&self) -> u64 {
+        self.stores.history.get_header_count()
+    }
+
+    fn read_header(&self, height: Height) -> StoreResult<Option<Header>> {
+        self.stores.history.read_header(height)
+    }
+
+    fn build_ancestry_proof(&self, height: Height, descendant_height: Height) -> StoreResult<Option<AncestryProof>> {
+        self.stores.history.build_ancestry_proof(height, descendant_height)
+    }
+
+    fn get_root_count(&self) -> u64 {
+        self.stores.terms.get_root_count()
+    }
+
+    fn read_term(&self, term: Term) -> StoreResult<Option<TermRecord>> {
+        self.stores.terms.read_record(term)
+    }
+
+    fn list_snapshots(&self) -> StoreResult<Vec<Height>> {
+        self.stores.snapshots.list_heights()
+    }
+
+    fn get_snapshot_size(&self, height: Height) -> StoreResult<Option<u64>> {
+        Ok(self.stores.snapshots.open_shared_reader(height)?.map(|reader| reader.get_size()))
+    }
+
+    fn read_snapshot_chunk(&self, height: Height, index: u64) -> StoreResult<Option<Vec<u8>>> {
+        self.stores.snapshots.open_shared_reader(height)?.map_or(Ok(None), |reader| reader.read_chunk(index))
+    }
+
+    fn append_history(&self, headers: &[Header], terms: &[(Term, TermRecord)]) -> StoreResult<()> {
+        let mut archives = self.archives.lock();
+        archives.append_history(headers, terms)?;
+        archives.sync_files()
+    }
+
+    fn begin_snapshot(&self, trusted: &Header) -> StoreResult<()> {
+        self.discard_snapshot();
+        let writer = self.stores.snapshots.create_writer(trusted.height)?;
+        *self.download.lock() = Some(SnapshotLoader::start(self.genesis.clone(), trusted.clone(), writer)?);
+        Ok(())
+    }
+
+    fn append_snapshot(&self, bytes: Vec<u8>) -> StoreResult<Result<(), SnapshotError>> {
+        self.download.lock().as_mut().expect("a download has begun").append_bytes(bytes)
+    }
+
+    fn finish_snapshot(&self) -> StoreResult<Result<Ledger, SnapshotError>> {
+        self.download.lock().take().expect("a download has begun").finish()
+    }
+
+    fn discard_snapshot(&self) {
+        self.download.lock().take();
+    }
+}

@@ -1,0 +1,39 @@
+//! Nodes whose state is older than the trusting period.
+
+use tilbury_types::{BlockId, Hash};
+
+use crate::network::Network;
+use crate::node::Node;
+use crate::workspace::Workspace;
+
+pub(crate) fn set_trusted_block(node: &Node, block: BlockId) {
+    node.set_config(&format!("sync.trusted_block = {{ height = {}, hash = '{}' }}", block.height, block.hash));
+}
+
+#[test]
+fn wiped_validator_of_an_old_chain_follows_nothing_until_its_operator_names_a_block() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "parameters.trusting_period_ms = 10000", "");
+    network.gateway.wait_for_status("is older than the trusting period", |status| status.finalized_slot.0 > 40);
+    let node = &mut network.validators[0];
+    node.wipe_disk();
+    node.start_process();
+    node.wait_for_status("has peers", |status| status.peer_count > 0);
+    let trusted_block = network.gateway.wait_for_blocks(8).finalized;
+    let status = node.fetch_status();
+    assert_eq!((status.finalized.height.0, status.is_caught_up), (0, false));
+    assert_eq!(node.fetch_metric("tilbury_needs_trusted_block"), 1.0);
+    assert!(node.fetch_admin_page("/ready").unwrap().1.contains("sync.trusted_block"));
+
+    node.stop_process();
+    set_trusted_block(node, trusted_block);
+    node.start_process();
+    node.wait_for_vote();
+    assert_eq!(node.fetch_metric("tilbury_needs_trusted_block"), 0.0);
+    network.assert_nobody_is_slashed();
+
+    let node = &mut network.validators[0];
+    node.stop_process();
+    set_trusted_block(node, BlockId { hash: Hash::ZERO, ..trusted_block });
+    assert!(node.run_failing_command("node").contains(&format!("holds block {}", trusted_block.hash)));
+}
