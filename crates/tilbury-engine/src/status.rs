@@ -41,7 +41,7 @@ pub struct Status {
     pub justified: BlockId,
     /// The last block passed to [`crate::Effect::Finalize`] or received from sync.
     pub finalized: BlockId,
-    /// Whether the lag rule bounds the next block. It is `false` only during an upgrade.
+    /// Whether the lag rule bounds the lag of `head`. It is `false` only during an upgrade.
     pub is_lag_rule_active: bool,
     /// The open term, whose set votes.
     pub term: Term,

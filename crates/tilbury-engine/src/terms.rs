@@ -1,9 +1,9 @@
 //! The validator sets that a node knows: those of the previous term, the open term, and the elected ones.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tilbury_types::{BlsPublicKey, SeatIndex, Stake, Term, ValidatorSet};
+use tilbury_types::{BlsPublicKey, MAX_SEAT_COUNT, SeatIndex, Stake, Term, ValidatorSet};
 
 /// One term's set, with an index of its keys.
 #[derive(Debug)]
@@ -33,9 +33,11 @@ impl TermSet {
         self.set.get_seats()[usize::from(seat.0)].vote_key
     }
 
-    /// Returns the stake of `seats`, which may repeat.
+    /// Returns the stake of `seats`, which are in the set and may repeat.
     pub(crate) fn sum_stake(&self, seats: impl IntoIterator<Item = SeatIndex>) -> Stake {
-        self.set.sum_stake(seats.into_iter().collect::<BTreeSet<_>>())
+        let mut is_counted = [false; MAX_SEAT_COUNT as usize];
+        self.set
+            .sum_stake(seats.into_iter().filter(|seat| !std::mem::replace(&mut is_counted[usize::from(seat.0)], true)))
     }
 
     /// Returns whether `stake` is at least a third of the total, so that its seats include an honest one.

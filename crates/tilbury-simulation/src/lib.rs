@@ -20,6 +20,7 @@ mod format;
 mod keys;
 mod latency;
 mod message;
+mod old_chain;
 mod operator;
 mod report;
 mod runner;

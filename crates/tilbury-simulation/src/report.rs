@@ -57,6 +57,8 @@ macro_rules! define_report {
             $($(#[$attribute])* pub $counter: u64,)*
             /// The highest finality lag of any honest node at any time.
             pub max_finality_lag: u64,
+            /// The highest finality lag during an upgrade, before the lag rule starts.
+            pub max_upgrade_lag: u64,
             /// The longest time without a new final block on a node, while the condition of P4 held.
             pub max_stall_ms: u64,
             /// From the submission of a transfer to its finality at each gateway, by the direct-child rule.
@@ -70,6 +72,7 @@ macro_rules! define_report {
             pub fn merge_runs(&mut self, other: &Self) {
                 $(self.$counter += other.$counter;)*
                 self.max_finality_lag = self.max_finality_lag.max(other.max_finality_lag);
+                self.max_upgrade_lag = self.max_upgrade_lag.max(other.max_upgrade_lag);
                 self.max_stall_ms = self.max_stall_ms.max(other.max_stall_ms);
                 self.latency_ms.merge_values(&other.latency_ms);
                 self.commit_latency_ms.merge_values(&other.commit_latency_ms);
@@ -81,6 +84,7 @@ macro_rules! define_report {
                 $(writeln!(formatter, "{:28}{}", stringify!($counter), self.$counter)?;)*
                 writeln!(formatter, "{:28}{:.3}", "slot_fill_ratio", self.compute_slot_fill_ratio())?;
                 writeln!(formatter, "{:28}{}", "max_finality_lag", self.max_finality_lag)?;
+                writeln!(formatter, "{:28}{}", "max_upgrade_lag", self.max_upgrade_lag)?;
                 writeln!(formatter, "{:28}{}", "max_stall_ms", self.max_stall_ms)?;
                 writeln!(formatter, "{:28}{}", "latency_ms", self.latency_ms)?;
                 write!(formatter, "{:28}{}", "commit_latency_ms", self.commit_latency_ms)

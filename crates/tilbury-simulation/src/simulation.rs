@@ -9,22 +9,21 @@ use tilbury_ledger::Ledger;
 use tilbury_replica::ChainUpdate;
 use tilbury_types::{Genesis, Statement, fixtures, to_version_2_allocations_hash};
 
-use crate::adversary::Adversary;
+use crate::adversary::{Adversary, Colluders, Stimulus};
 use crate::checks::{CheckResult, Liveness, Safety, StatementNews};
-use crate::cluster::{Cluster, Observation};
+use crate::cluster::{Cluster, Disk, Observation};
 use crate::event_log::Logger;
 use crate::fault_schedule::FaultSchedule;
 use crate::keys::{FaultyValidators, get_registration};
 use crate::latency::LatencyMeter;
 use crate::message::SentMessage;
+use crate::old_chain::OldChain;
 use crate::operator::Operator;
 use crate::workload::{ACCOUNT_COUNT, STANDBY_STAKE, Workload};
-use crate::{EventLog, GENESIS_TIME_MS, Random, Report, Scenario, Trigger, Violation};
+use crate::{EventLog, GENESIS_TIME_MS, Random, Report, STARTUP_MS, Scenario, Trigger, Violation};
 
 /// Time between the periodic checks.
 const CHECK_INTERVAL_US: u64 = 25_000;
-/// Time from the start of the nodes to the genesis time. It covers the wait of a starting validator.
-const STARTUP_MS: u64 = 4500;
 
 pub(crate) struct Simulation<'scenario, 'log> {
     scenario: &'scenario Scenario,
@@ -32,6 +31,7 @@ pub(crate) struct Simulation<'scenario, 'log> {
     faults: FaultSchedule<'scenario>,
     faulty: FaultyValidators,
     adversary: Adversary<'scenario>,
+    colluders: Option<Colluders<'scenario>>,
     workload: Workload<'scenario>,
     operator: Operator,
     safety: Safety,
@@ -41,7 +41,7 @@ pub(crate) struct Simulation<'scenario, 'log> {
     report: Report,
 }
 
-/// Returns the genesis of a chain that starts with protocol version 2, and its ledger.
+/// Returns the genesis of `scenario`, and its ledger.
 fn build_genesis(scenario: &Scenario) -> (Genesis, Ledger) {
     let seat_count = usize::from(scenario.parameters.seat_count);
     let registrations = (scenario.stakes.iter().enumerate()).map(|(validator, stake)| {
@@ -49,7 +49,9 @@ fn build_genesis(scenario: &Scenario) -> (Genesis, Ledger) {
     });
     let (mut genesis, allocations) =
         fixtures::build_genesis_with_validators(scenario.parameters, registrations.collect(), ACCOUNT_COUNT);
-    genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
+    if scenario.version_1_slot_count.is_none() {
+        genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
+    }
     let ledger = Ledger::from_genesis(&genesis, &allocations).expect("the scenario has a valid genesis");
     (genesis, ledger)
 }
@@ -59,18 +61,29 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
         let (genesis, ledger) = build_genesis(scenario);
         let (genesis, mut random) = (Arc::new(genesis), Random::seed_from_u64(scenario.seed));
         let mut fork_random = || Random::from_rng(&mut random);
+        let [cluster_random, adversary_random, workload_random, safety_random] = [(); 4].map(|()| fork_random());
         let (start_us, traced_node) =
-            (1000 * (GENESIS_TIME_MS - STARTUP_MS), log.as_ref().and_then(|it| it.traced_node));
-        let cluster = Cluster::start(scenario, genesis.clone(), ledger.clone(), start_us, fork_random(), traced_node);
+            (1000 * (scenario.get_first_slot_ms() - STARTUP_MS), log.as_ref().and_then(|it| it.traced_node));
         let controlled = scenario.byzantine_validators.iter().map(|(validator, _)| *validator).collect();
+        let faulty = FaultyValidators { controlled, ever_controlled: controlled, ..FaultyValidators::default() };
+        let mut safety = Safety::new(scenario, &genesis, ledger.clone(), safety_random);
+        let old_chain = scenario.version_1_slot_count.map(|_| {
+            OldChain::generate(scenario, &mut safety, &faulty, &mut fork_random()).expect("version 1's rules are safe")
+        });
+        let write_files = |node, disk: &mut Disk| {
+            old_chain.iter().for_each(|it| it.write_files(&safety.chain, node, disk).expect("the disk has power"));
+        };
+        let cluster =
+            Cluster::start(scenario, genesis.clone(), ledger, start_us, cluster_random, traced_node, write_files);
         Self {
             scenario,
             faults: FaultSchedule::new(&scenario.faults),
-            faulty: FaultyValidators { controlled, ever_controlled: controlled, ..FaultyValidators::default() },
-            adversary: Adversary::new(scenario, fork_random()),
-            workload: Workload::new(scenario, &genesis, fork_random()),
+            faulty,
+            adversary: Adversary::new(scenario, adversary_random),
+            workload: Workload::new(scenario, &genesis, workload_random),
             operator: Operator::default(),
-            safety: Safety::new(scenario, &genesis, ledger, fork_random()),
+            safety,
+            colluders: Colluders::new(scenario, fork_random()),
             liveness: Liveness::new(scenario, cluster.get_machines().len()),
             latency: LatencyMeter::default(),
             logger: Logger(log),
@@ -85,7 +98,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
 
     /// Runs until all faults have ended, every honest node has recovered and enough handoffs are final.
     pub(crate) fn run_to_completion(&mut self) -> CheckResult<Report> {
-        let (mut check_us, mut slot_us) = (self.cluster.get_now_us(), 1000 * GENESIS_TIME_MS);
+        let (mut check_us, mut slot_us) = (self.cluster.get_now_us(), 1000 * self.scenario.get_first_slot_ms());
         let mut observations = Vec::new();
         loop {
             let fault_us = self.faults.get_next_time_us().unwrap_or(u64::MAX);
@@ -118,6 +131,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
     fn start_slot(&mut self) -> CheckResult {
         let tip = self.safety.chain.get_tip();
         self.adversary.start_slot(&mut self.cluster, &self.safety, &mut self.faulty, &mut self.logger);
+        self.notify_colluders(Stimulus::SlotStart)?;
         self.workload.retry_submissions(&mut self.cluster);
         self.workload.submit_staking_transactions(&mut self.cluster, tip.height);
         if self.faults.get_next_time_us().is_none() {
@@ -170,28 +184,40 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
 
     fn route_message(&mut self, message: &SentMessage) -> CheckResult {
         let (now_us, node) = (self.cluster.get_now_us(), message.sender);
+        if self.colluders.as_mut().is_some_and(|it| it.replace_message(&mut self.cluster, &self.faulty, message)) {
+            return Ok(());
+        }
         self.logger.log_message(now_us, message);
         if let Some(validator) = self.cluster.get_machines()[node].validator {
             for statement in message.list_own_statements(&self.safety.chain.chain_id, validator) {
                 let news = self.safety.observe_statement(&self.cluster, &self.faulty, node, statement)?;
-                if let Statement::Vote(vote) = statement
-                    && news != StatementNews::Repeated
-                    && self.faulty.is_honest(Some(validator))
-                {
+                if news == StatementNews::Repeated || !self.faulty.is_honest(Some(validator)) {
+                    continue;
+                }
+                if let Statement::Vote(vote) = statement {
                     self.faults.count_vote(now_us, vote.term);
                 }
+                self.notify_colluders(Stimulus::Statement(statement, message))?;
             }
         }
         self.adversary.route_message(&mut self.cluster, &self.safety, &self.faulty, message);
         Ok(())
     }
 
+    fn notify_colluders(&mut self, stimulus: Stimulus<'_>) -> CheckResult {
+        let Some(colluders) = &mut self.colluders else { return Ok(()) };
+        colluders.handle_stimulus(&mut self.cluster, &mut self.safety, &self.faulty, stimulus)
+    }
+
     fn observe_status(&mut self, node: usize, previous: &Status) -> CheckResult {
+        self.notify_colluders(Stimulus::StatusChange(node, previous))?;
         let status = &self.cluster.find_process(node).expect("the node has just handled an input").status;
         self.safety.check_status(node, previous, status)?;
         self.liveness.check_status(self.cluster.get_now_ms(), &self.faulty, node, previous, status)?;
         let report = &mut self.report;
-        report.max_finality_lag = report.max_finality_lag.max(status.get_lag());
+        let max_lag =
+            if status.is_lag_rule_active { &mut report.max_finality_lag } else { &mut report.max_upgrade_lag };
+        *max_lag = status.get_lag().max(*max_lag);
         report.fallback_round_count += status.counters.fallback_round_count - previous.counters.fallback_round_count;
         report.yield_count += u64::from(status.is_yielding && !previous.is_yielding);
         report.sync_count += u64::from(status.is_syncing && !previous.is_syncing);

@@ -17,7 +17,7 @@ use tilbury_types::{
 
 use crate::checks::{CheckResult, Violation};
 use crate::cluster::{Cluster, ProcessId, VALID_AUTHORIZATION};
-use crate::{BASE_STAKE, GENESIS_TIME_MS, Random, Scenario};
+use crate::{BASE_STAKE, Random, Scenario};
 
 /// Number of user accounts.
 pub(crate) const ACCOUNT_COUNT: usize = 4;
@@ -84,7 +84,7 @@ impl<'a> Workload<'a> {
             chain_id: genesis.compute_chain_id(),
             owners: genesis.validators.iter().map(|validator| validator.owner).collect(),
             random,
-            next_submission_us: 1000 * (GENESIS_TIME_MS + scenario.parameters.slot_duration_ms),
+            next_submission_us: 1000 * (scenario.get_first_slot_ms() + scenario.parameters.slot_duration_ms),
             submission_count: 0,
             pending_submissions: BTreeMap::new(),
             transactions: HashMap::new(),

@@ -7,6 +7,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::mutation::{self, Mutation};
 use crate::{Attestation, ChainParameters, Header, Height, PROTOCOL_VERSION_2, Term, Vote};
 
 /// Maximum distance from a valid block to the highest block that its branch records as final.
@@ -85,7 +86,7 @@ impl LagState {
                 recorded_final_height.max(vote.get_finalized_height(parameters).unwrap_or_default());
         }
         let required_height = self.get_required_final_height(parameters, root, height);
-        if recorded_final_height < required_height {
+        if recorded_final_height < required_height && !mutation::is_enabled(Mutation::NoLagRule) {
             return Err(LagRuleError::LagTooLarge { recorded_final_height, required_height });
         }
         let is_root_recorded = is_version_2_root && recorded_final_height >= root.height;

@@ -43,6 +43,14 @@ pub enum Mutation {
     VoteBelowVersion1Target,
     /// The signer allows the ack of a base below the source of its version 1 watermark.
     BaseBelowVersion1Source,
+    /// A block is valid without the attestation that the lag rule requires.
+    NoLagRule,
+    /// A validator votes early although the parent of its source is not final.
+    EarlyVoteWithoutFinalParent,
+    /// The source of votes can be more than two above the final block.
+    NoSourceLimit,
+    /// The new set votes from the term's root.
+    NewSetVotesFromRoot,
 }
 
 /// Returns whether `mutation` is enabled on the current thread.

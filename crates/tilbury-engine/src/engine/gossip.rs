@@ -25,6 +25,12 @@ impl Consensus {
             self.verifier.reset_budget();
             self.peers.reset_response_counts();
         }
+        if is_interval_over || self.status.is_none_or(|status| status.round != self.rounds.get_id()) {
+            self.send_next_proposers();
+        }
+    }
+
+    fn send_next_proposers(&mut self) {
         let next_proposers = predict_proposers(&self.rounds, self.time, &self.tree, &self.terms, &self.peers);
         if next_proposers != self.next_proposers {
             self.effects.push(Effect::NextProposers(next_proposers.clone()));

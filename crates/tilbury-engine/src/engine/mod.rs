@@ -34,6 +34,8 @@ pub struct Consensus {
     deadline_us: u64,
     effects: Vec<Effect>,
     counters: Counters,
+    /// The result of the last [`Self::advance`]. Drivers read it after every input.
+    status: Option<Status>,
     next_proposers: Vec<(Slot, NetworkKey)>,
 
     terms: Terms,
@@ -73,6 +75,7 @@ impl Consensus {
             deadline_us: time.monotonic_us,
             effects: Vec::new(),
             counters: Counters::default(),
+            status: None,
             next_proposers: Vec::new(),
             terms: Terms::new(signer.get_vote_key()),
             verifier: Verifier::new(chain_id, signature_scheme.clone()),
@@ -103,6 +106,7 @@ impl Consensus {
         self.time = time;
         if self.route_input(input) || time.monotonic_us >= self.deadline_us {
             self.advance();
+            self.status = Some(self.compute_status());
         }
         std::mem::take(&mut self.effects)
     }
@@ -148,10 +152,15 @@ impl Consensus {
         }
     }
 
-    /// Returns the state as of the last input.
+    /// Returns the state as of the last input. Only `reachable_stake` can be older, by at most one status interval.
     pub fn get_status(&self) -> Status {
+        Status { counters: self.counters, ..self.status.unwrap_or_else(|| self.compute_status()) }
+    }
+
+    fn compute_status(&self) -> Status {
         let (term, signing) = (self.tree.get_open_term(), self.signer.get_status());
         let (set, head) = (self.terms.get_set(term), self.find_head());
+        let parent = self.tree.find_entry(head).map_or(head, Entry::get_parent);
         let own_seat = set.own_seat.filter(|_| self.signer.is_signing(term));
         let reachable_stake = self.peers.sum_reachable_stake(self.time.monotonic_us, set, own_seat);
         Status {
@@ -160,7 +169,7 @@ impl Consensus {
             decided: self.votes.get_decided(),
             justified: find_source(&self.votes, &self.tree).unwrap_or(self.tree.get_finalized()),
             finalized: self.tree.get_finalized(),
-            is_lag_rule_active: self.tree.find_lag_state(head).is_some_and(|state| state.is_lag_rule_active),
+            is_lag_rule_active: self.tree.find_lag_state(parent).is_some_and(|state| state.is_lag_rule_active),
             term,
             round: self.rounds.get_id(),
             seat: set.own_seat,

@@ -1,5 +1,6 @@
 //! What a validator of the open term tries to sign. The signer refuses a second vote from one height.
 
+use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{BlockId, CommitVote, Height, Statement, Vote};
 
 use super::state::Votes;
@@ -12,7 +13,8 @@ const MAX_SOURCE_DISTANCE: u64 = 2;
 /// Returns the highest decided block whose parent is committed, within the limit. It is never the term's root, because
 /// a vote from the root could differ from the validator's early vote in the old set.
 pub(crate) fn find_source(votes: &Votes, tree: &BlockTree) -> Option<BlockId> {
-    let limit = Height(tree.get_finalized().height.0 + MAX_SOURCE_DISTANCE).min(votes.get_committed().height.next());
+    let max_distance = MAX_SOURCE_DISTANCE + u64::from(mutation::is_enabled(Mutation::NoSourceLimit));
+    let limit = Height(tree.get_finalized().height.0 + max_distance).min(votes.get_committed().height.next());
     let height = votes.get_decided().height.min(limit);
     tree.find_ancestor(votes.get_decided(), height).filter(|source| source.height > tree.get_root().height)
 }
@@ -43,7 +45,8 @@ pub(crate) fn list_votes(
     let commit = is_committable.then_some(Statement::Commit(CommitVote { term, block: source }));
 
     // If early votes split, the next link must not: so they need the previous link to have succeeded.
-    let is_parent_final = source.height <= finalized_height.next();
+    let is_parent_final =
+        source.height <= finalized_height.next() || mutation::is_enabled(Mutation::EarlyVoteWithoutFinalParent);
     let tips = [votes.get_decided()].into_iter().chain(early_blocks.into_iter().filter(|_| is_parent_final));
     let mut children = tips.filter_map(|tip| tree.find_ancestor(tip, source.height.next()));
     let child = children.find(|child| tree.extends(*child, source));

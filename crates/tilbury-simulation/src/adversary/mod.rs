@@ -1,8 +1,12 @@
 //! The Byzantine validators. One adversary controls them all, and sees every message when it is sent.
 //!
 //! Each runs the honest replica with its vote key, and the adversary decides what becomes of its messages.
+//! [`Colluders`] replace them by forged ones.
 
+mod attacks;
 mod batches;
+mod colluders;
+mod forger;
 
 use std::collections::BTreeMap;
 
@@ -13,6 +17,7 @@ use tilbury_engine::{SignerMessage, SignerState, SigningStatus};
 use tilbury_types::encode;
 
 use self::batches::PrivateBatches;
+pub(crate) use self::colluders::{Colluders, Stimulus};
 use crate::checks::Safety;
 use crate::cluster::Cluster;
 use crate::event_log::Logger;
@@ -57,7 +62,7 @@ impl<'a> Adversary<'a> {
                 let Self { private_batches, random, .. } = self;
                 return private_batches.route_message(cluster, &safety.chain, faulty.controlled, message, random);
             }
-            Some(Strategy::Twins) | None => {}
+            _ => {}
         }
         for recipient in message.recipients.iter().copied() {
             let is_selected = percentage == 100 || self.random.random_ratio(percentage, 100);
@@ -110,6 +115,7 @@ impl<'a> Adversary<'a> {
             let machine = &cluster.get_machines()[node];
             let signing = machine.process.as_ref().map(|process| process.status.signing);
             if !faulty.is_honest(machine.validator)
+                && !self.find_strategy(cluster, node).is_some_and(Strategy::is_forging)
                 && matches!(signing, Some(SigningStatus::Fenced | SigningStatus::DuplicateKey))
             {
                 let signer_state = machine.hardware.disk.read_signer_state().unwrap_or_default();

@@ -52,7 +52,11 @@ fn find_missing_data(chain: &FinalChain, disk: &Disk, statement: &Statement) -> 
     if !block.is_none_or(is_stored) {
         return Some("the block or one of its ancestors");
     }
-    // The source's parent must stay committed, or the validator could not repeat a lost vote.
+    // The source's parent must stay committed, or the validator could not repeat a lost vote. A transition term's
+    // votes need only a decided block.
+    if term.is_some_and(|term| chain.is_transition_term(term)) {
+        return None;
+    }
     let parent_height = block.filter(|_| term.is_some())?.height.previous()?;
     let commits_parent = |claim: Claim| match claim {
         Claim::Attestation(vote) => vote.source.height >= parent_height,

@@ -3,8 +3,11 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tilbury_ledger::{Ledger, StakingView};
-use tilbury_types::{Amount, BlockId, ChainId, FinalityProof, Genesis, Height, Statement, Term};
+use tilbury_ledger::{ExecutedBlock, Ledger, StakingView};
+use tilbury_types::{
+    Amount, Block, BlockId, BlockTemplate, ChainId, FinalityProof, Genesis, Height, Operation, PROTOCOL_VERSION_1,
+    Statement, Term,
+};
 
 use super::block_store::BlockStore;
 use super::violation::{CheckResult, Violation};
@@ -19,6 +22,8 @@ pub(crate) struct FinalChain {
     blocks: Vec<BlockId>,
     ledger: Ledger,
     supplies: Vec<Amount>,
+    /// Whether the chain started with protocol version 1.
+    pub(super) is_upgraded: bool,
 }
 
 impl FinalChain {
@@ -28,6 +33,7 @@ impl FinalChain {
             chain_id: genesis.compute_chain_id(),
             store: BlockStore::new(genesis),
             blocks: vec![genesis.build_header().compute_id()],
+            is_upgraded: !ledger.get_finalized_state().get_lag_state().is_lag_rule_active,
             ledger,
             supplies: genesis.assets.iter().map(|asset| asset.supply).collect(),
         }
@@ -50,6 +56,13 @@ impl FinalChain {
         let height = self.store.parameters.get_election_height(term).previous().unwrap_or_default();
         let block = self.blocks[height.min(self.get_tip().height).0 as usize];
         &self.store.get_block(&block.hash).child_elected_set
+    }
+
+    /// Returns whether the final root of `term` is a block from before an upgrade.
+    pub(crate) fn is_transition_term(&self, term: Term) -> bool {
+        let root = self.blocks.get(self.store.parameters.get_root_height(term).0 as usize);
+        self.is_upgraded
+            && root.is_some_and(|root| self.store.get_header(&root.hash).protocol_version == PROTOCOL_VERSION_1)
     }
 
     /// Returns the sets that propose or finalize the blocks within `distance` of the final block.
@@ -88,6 +101,23 @@ impl FinalChain {
             self.blocks.push(id);
         }
         Ok(())
+    }
+
+    /// Builds a block without batches. Returns `None` if it would be invalid, or would not extend the final block.
+    pub(crate) fn build_block(
+        &self,
+        template: BlockTemplate,
+        operations: Vec<Operation>,
+    ) -> Option<(Block, Arc<ExecutedBlock>)> {
+        let mut ledger = self.ledger.clone();
+        let branch: Vec<_> =
+            self.store.iterate_chain(&template.parent.hash).take_while(|it| !self.contains(it.id)).collect();
+        branch
+            .into_iter()
+            .rev()
+            .try_for_each(|stored| ledger.execute_block(&stored.block, &stored.batches).map(drop))
+            .ok()?;
+        ledger.build_block(template, operations, &[]).ok()
     }
 
     /// Checks that the block of a `proof` from `node` is final, and that the proof shows it.

@@ -95,7 +95,11 @@ impl<'a> Liveness<'a> {
         let now_ms = cluster.get_now_ms();
         let elapsed_ms = now_ms - std::mem::replace(&mut self.last_check_ms, now_ms);
         (0..self.nodes.len()).for_each(|node| self.update_record(cluster, chain, faulty, node));
-        if now_ms < GENESIS_TIME_MS || !self.has_quorum(chain, |record| record.up_since_ms.is_some()) {
+        let is_in_transition = chain.is_transition_term(self.scenario.parameters.get_open_term(chain.get_tip().height));
+        if now_ms < GENESIS_TIME_MS
+            || is_in_transition
+            || !self.has_quorum(chain, |record| record.up_since_ms.is_some())
+        {
             self.outage_ms = self.outage_ms.max(now_ms);
         } else {
             self.checked_ms += elapsed_ms * u64::from(self.scenario.checks_liveness_bounds);
@@ -168,8 +172,12 @@ impl<'a> Liveness<'a> {
         let stall_ms = cluster.get_now_ms() - start_ms;
         self.max_stall_ms = self.max_stall_ms.max(stall_ms);
         let disturbing = self.select_validators(|record| record.disturbance_ms >= start_ms);
-        let bounds_ms = chain.list_nearby_sets(MAX_LAG).map(|set| compute_stall_bound_ms(set, disturbing));
-        let bound_ms = bounds_ms[0].max(bounds_ms[1]);
+        // No bound is shorter than a slot, so most checks need not compute one.
+        if stall_ms <= self.scenario.parameters.slot_duration_ms {
+            return Ok(());
+        }
+        let up = self.select_validators(|record| record.up_since_ms.is_some_and(|since_ms| since_ms <= start_ms));
+        let bound_ms = compute_stall_bound_ms(self.scenario, chain, up, disturbing);
         match cluster.find_process(node) {
             Some(process) if stall_ms > bound_ms && self.scenario.checks_liveness_bounds => {
                 Err(Violation::FinalityStalled { node, finalized_height: process.status.finalized.height, bound_ms })

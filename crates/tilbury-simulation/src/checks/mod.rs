@@ -16,7 +16,7 @@ use std::sync::Arc;
 use tilbury_engine::Status;
 use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_replica::{ChainUpdate, Warning};
-use tilbury_types::{Address, Batch, Block, BlockId, Genesis, Statement};
+use tilbury_types::{Address, Batch, Block, BlockId, Genesis, Statement, Vote};
 
 pub(crate) use self::final_chain::FinalChain;
 use self::light_clients::LightClients;
@@ -26,7 +26,7 @@ pub(crate) use self::statements::StatementRecord;
 pub(crate) use self::violation::CheckResult;
 pub use self::violation::Violation;
 use crate::cluster::Cluster;
-use crate::keys::FaultyValidators;
+use crate::keys::{FaultyValidators, ValidatorMask};
 use crate::{Random, Report, Scenario};
 
 /// The checks of everything but time limits. They see what every node sends and publishes.
@@ -103,6 +103,29 @@ impl Safety {
             self.statements.check_history(validator, statement)?;
             durability::check_statement(&self.chain, node, &machine.hardware.disk, &statement)?;
         }
+        self.certify_statement(cluster.get_now_ms(), faulty, statement, signers)
+    }
+
+    /// Records that `voters` have sent `vote` under protocol version 1.
+    pub(crate) fn observe_old_vote(
+        &mut self,
+        faulty: &FaultyValidators,
+        vote: Vote,
+        voters: ValidatorMask,
+    ) -> CheckResult {
+        voters.iter().for_each(|validator| self.statements.insert_old_vote(validator, vote));
+        let now_ms = self.chain.store.parameters.get_slot_start_ms(self.chain.store.get_header(&vote.target.hash).slot);
+        self.certify_statement(now_ms, faulty, Statement::Vote(vote), voters).map(drop)
+    }
+
+    /// Applies what `signers` and the Byzantine keys could prove with `statement`.
+    fn certify_statement(
+        &mut self,
+        now_ms: u64,
+        faulty: &FaultyValidators,
+        statement: Statement,
+        signers: ValidatorMask,
+    ) -> CheckResult<StatementNews> {
         let signers = signers.union(faulty.controlled);
         let set = self.chain.store.find_certifying_set(&statement).filter(|set| set.is_quorum(signers)).cloned();
         let Some(set) = set.filter(|_| self.statements.mark_certified(statement)) else {
@@ -116,7 +139,7 @@ impl Safety {
             self.chain.finalize_block(block)?;
             self.check_jailed_validators(faulty)?;
         }
-        self.light_clients.serve_certificate(&self.chain, cluster.get_now_ms(), &statement, &set, signers)?;
+        self.light_clients.serve_certificate(&self.chain, now_ms, &statement, &set, signers)?;
         Ok(StatementNews::Certified)
     }
 
@@ -158,7 +181,9 @@ impl Safety {
             return Err(Violation::FinalityRegression { node, previous_height, block });
         }
         match status.get_lag() {
-            lag if lag > bounds::MAX_LAG => Err(Violation::LagExceeded { node, lag, finalized_height: block.height }),
+            lag if lag > bounds::MAX_LAG && (status.is_lag_rule_active || !self.chain.is_upgraded) => {
+                Err(Violation::LagExceeded { node, lag, finalized_height: block.height })
+            }
             _ => Ok(()),
         }
     }

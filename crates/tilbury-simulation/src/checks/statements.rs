@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tilbury_types::{Round, Statement, Term};
+use tilbury_types::{Round, Statement, Term, Vote};
 
 use super::violation::{CheckResult, Violation};
 use crate::keys::ValidatorMask;
@@ -18,6 +18,8 @@ struct Tally {
 struct History {
     /// Votes, commits and checkpoints.
     statements: Vec<Statement>,
+    /// The votes from before the upgrade. A later term may vote for other blocks at their heights.
+    old_votes: Vec<Statement>,
     /// Proposals, acks and locks, which can conflict only within their round.
     rounds: BTreeMap<(Term, Round), Vec<Statement>>,
 }
@@ -69,6 +71,12 @@ impl StatementRecord {
         })
     }
 
+    /// Records the `vote` of `validator` under protocol version 1.
+    pub(super) fn insert_old_vote(&mut self, validator: usize, vote: Vote) {
+        self.insert_signer(Statement::Vote(vote), validator);
+        self.histories.entry(validator).or_default().old_votes.push(Statement::Vote(vote));
+    }
+
     /// Records that a certificate of the sent `statement` exists. Returns whether that is new.
     pub(super) fn mark_certified(&mut self, statement: Statement) -> bool {
         !std::mem::replace(&mut self.tallies.entry(statement).or_default().is_certified, true)
@@ -77,13 +85,16 @@ impl StatementRecord {
     /// Checks a new `statement` of the honest `validator` against its earlier ones.
     pub(super) fn check_history(&mut self, validator: usize, statement: Statement) -> CheckResult {
         let history = self.histories.entry(validator).or_default();
+        let old_conflict = history.old_votes.iter().find(|vote| vote.conflicts_in_version_2(&statement));
         let earlier_statements = match statement {
             Statement::RoundProposal(subject) | Statement::RoundAck(subject) | Statement::Lock(subject) => {
                 history.rounds.entry((subject.term, subject.round)).or_default()
             }
             _ => &mut history.statements,
         };
-        if let Some(earlier) = earlier_statements.iter().find(|earlier| is_forbidden_pair(earlier, &statement)) {
+        if let Some(earlier) =
+            old_conflict.or(earlier_statements.iter().find(|earlier| is_forbidden_pair(earlier, &statement)))
+        {
             return Err(Violation::ConflictingStatements { validator, statements: Box::new([*earlier, statement]) });
         }
         earlier_statements.push(statement);

@@ -83,14 +83,19 @@ pub(crate) struct Disk {
 
 impl Disk {
     /// Returns the disk of a node after `init`.
-    pub(super) fn new(genesis: &Arc<Genesis>, keeps_backups: bool) -> Self {
+    pub(super) fn new(genesis: &Arc<Genesis>) -> Self {
         Self {
             data: DataDirectory::new(genesis),
             signer_file: Some(encode(&SignerState::default())),
             unsynced_records: Vec::new(),
-            backups: keeps_backups.then(Vec::new),
+            backups: None,
             remaining_operation_count: None,
         }
+    }
+
+    /// Keeps the content before each later fsync, so that a fault can roll the disk back.
+    pub(super) fn start_backups(&mut self) {
+        self.backups = Some(Vec::new());
     }
 
     pub(super) fn get_store(&self) -> &MemoryStore {

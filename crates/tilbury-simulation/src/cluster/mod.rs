@@ -17,7 +17,7 @@ use rand::{RngExt, SeedableRng};
 use tilbury_engine::SignerState;
 use tilbury_ledger::Ledger;
 use tilbury_replica::{NetworkEvent, ReplicaInput};
-use tilbury_types::Genesis;
+use tilbury_types::{Genesis, Priority};
 
 use self::cost::SubstituteVerifier;
 pub(crate) use self::cost::VALID_AUTHORIZATION;
@@ -51,7 +51,7 @@ pub(crate) struct Cluster<'a> {
 }
 
 impl<'a> Cluster<'a> {
-    /// Starts every node of `scenario` at `now_us`, from `genesis_ledger`.
+    /// Starts every node of `scenario` at `now_us`, from `genesis_ledger` and from what `write_files` adds to its disk.
     pub(crate) fn start(
         scenario: &'a Scenario,
         genesis: Arc<Genesis>,
@@ -59,18 +59,19 @@ impl<'a> Cluster<'a> {
         now_us: u64,
         mut random: Random,
         traced_node: Option<usize>,
+        write_files: impl Fn(usize, &mut Disk),
     ) -> Self {
         let skew_ms = scenario.timing.clock_skew_ms;
         let build_machine = |(node, validator)| {
             let is_rollback = |fault: &Fault| matches!(fault.kind, FaultKind::Crash(DiskDamage::Rollback(_)));
             let keeps_backups = scenario.faults.iter().any(|fault| is_rollback(fault) && fault.nodes.contains(&node));
             let clock_skew_ms = random.random_range(-skew_ms..=skew_ms);
-            let hardware = Hardware {
-                disk: Disk::new(&genesis, keeps_backups),
-                clock_skew_ms,
-                max_slot_clock_ms: 0,
-                is_recovery_requested: false,
-            };
+            let mut disk = Disk::new(&genesis);
+            write_files(node, &mut disk);
+            if keeps_backups {
+                disk.start_backups();
+            }
+            let hardware = Hardware { disk, clock_skew_ms, max_slot_clock_ms: 0, is_recovery_requested: false };
             Machine { validator, hardware, process: None, start_count: 0 }
         };
         let machines: Vec<Machine> =
@@ -192,6 +193,14 @@ impl<'a> Cluster<'a> {
             let packet = Packet { sender, priority: message.priority, payload: payload.clone() };
             self.environment.schedule_event(arrival_us, recipient, ProcessEvent::Arrived(packet));
         }
+    }
+
+    /// Delivers the consensus message `payload` after `delay_us`, whatever the links and their faults.
+    pub(crate) fn inject_message(&mut self, sender: usize, recipient: usize, payload: &Bytes, delay_us: u64) {
+        let Some(process) = self.find_process(sender) else { return };
+        let (sender, Some(recipient)) = (process.id, process.peers[recipient]) else { return };
+        let packet = Packet { sender, priority: Priority::Consensus, payload: payload.clone() };
+        self.environment.schedule_event(self.get_now_us() + delay_us, recipient, ProcessEvent::Downloaded(packet));
     }
 
     /// Starts the scenario's `fault` with `index`.

@@ -9,8 +9,18 @@ use super::{
 };
 use crate::Random;
 
-const STRATEGIES: [Strategy; 4] =
-    [Strategy::Withhold, Strategy::ReleaseLate, Strategy::Twins, Strategy::WithholdBatches];
+const STRATEGIES: [Strategy; 10] = [
+    Strategy::Withhold,
+    Strategy::ReleaseLate,
+    Strategy::Twins,
+    Strategy::WithholdBatches,
+    Strategy::Equivocate,
+    Strategy::Forge,
+    Strategy::Forge,
+    Strategy::Forge,
+    Strategy::Prolong,
+    Strategy::SplitVotes,
+];
 const DAMAGED_FILES: [DamagedFiles; 4] =
     [DamagedFiles::All, DamagedFiles::All, DamagedFiles::Log, DamagedFiles::Signer];
 
@@ -59,6 +69,10 @@ impl Scenario {
         if random.random_ratio(1, 3) {
             let fault = draw_gray_failure(random, &scenario);
             scenario.faults.push(fault);
+        }
+        if random.random_ratio(1, 6) {
+            scenario.version_1_slot_count = Some(random.random_range(0..2 * scenario.parameters.epoch_length));
+            scenario.handoff_count += 2;
         }
         scenario
     }

@@ -7,11 +7,13 @@ mod timing;
 
 pub use fault::*;
 pub use named::{NAMED_SCENARIOS, NamedScenario};
-use tilbury_types::{ChainParameters, Stake};
+use tilbury_types::{ChainParameters, Slot, Stake};
 pub use timing::Timing;
 
 /// Unix time of slot 0 in every scenario.
 pub const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
+/// Time from the start of the nodes to their first slot. It covers the wait of a starting validator.
+pub(crate) const STARTUP_MS: u64 = 4500;
 /// The stake of a seat in a set with equal stakes, and the lowest stake of a seat in any other.
 pub const BASE_STAKE: Stake = Stake(1000);
 
@@ -46,6 +48,8 @@ pub struct Scenario {
     pub snapshot_interval_blocks: u64,
     /// Light clients receive one in this many ordinary certificates, and all others.
     pub certificate_sample_interval: u32,
+    /// Number of slots of protocol version 1, after which all nodes are upgraded. `None` for a new chain.
+    pub version_1_slot_count: Option<u64>,
     /// The run lasts until at least this many handoffs are final.
     pub handoff_count: u64,
     /// Whether the time limits of P4 apply. If not, the run requires safety, the lag bound and that finality resumes.
@@ -63,6 +67,21 @@ pub enum Strategy {
     Twins,
     /// Proposes batches that it sends only to a minimal quorum, twice. It serves none, and acks only those blocks.
     WithholdBatches,
+    /// Sends two blocks to halves of the network at its turn, and signs whatever any honest validator signs.
+    Equivocate,
+    /// Sends any proposals, signatures and hidden quorums to random nodes at random times, and lies in its statuses.
+    Forge,
+    /// Prevents the decision of every round in which it is first, as late as it can.
+    Prolong,
+    /// Wastes one honest early vote, and then prolongs rounds with repeats, so that finality needs more decisions.
+    SplitVotes,
+}
+
+impl Strategy {
+    /// Returns whether the adversary forges the validator's messages. All such validators of a run collude.
+    pub(crate) fn is_forging(self) -> bool {
+        matches!(self, Self::Equivocate | Self::Forge | Self::Prolong | Self::SplitVotes)
+    }
 }
 
 impl Scenario {
@@ -83,9 +102,17 @@ impl Scenario {
             submission_size: 1,
             snapshot_interval_blocks: 1000,
             certificate_sample_interval: 1,
+            version_1_slot_count: None,
             handoff_count: 2,
             checks_liveness_bounds: true,
         }
+    }
+
+    /// Returns the start of the first slot in which the nodes have had the time to end their wait at start.
+    pub(crate) fn get_first_slot_ms(&self) -> u64 {
+        let startup_slot_count = STARTUP_MS.div_ceil(self.parameters.slot_duration_ms);
+        self.parameters
+            .get_slot_start_ms(Slot(self.version_1_slot_count.map_or(0, |count| count + 1 + startup_slot_count)))
     }
 
     /// Returns the indices of all validators and gateways.

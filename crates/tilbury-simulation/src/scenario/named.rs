@@ -2,7 +2,7 @@
 
 use tilbury_types::{ChainParameters, Height, Term};
 
-use super::{Direction, DiskDamage, Fault, FaultKind, Scenario, Timing, Trigger};
+use super::{Direction, DiskDamage, Fault, FaultKind, Scenario, Strategy, Timing, Trigger};
 
 const SEAT_COUNT: usize = 45;
 const MAX_FAULTY_COUNT: usize = 14;
@@ -33,6 +33,16 @@ pub const NAMED_SCENARIOS: &[NamedScenario] = &[
     }),
     NamedScenario::new("late-proposals", |scenario| {
         impair_seats(scenario, MAX_FAULTY_COUNT, 1, FaultKind::DelayProposals(600));
+    }),
+    NamedScenario::new("equivocator", |scenario| corrupt_neighbours(scenario, 1, Strategy::Equivocate)),
+    NamedScenario::new("forging-neighbours", |scenario| {
+        corrupt_neighbours(scenario, MAX_FAULTY_COUNT, Strategy::Forge)
+    }),
+    NamedScenario::new("prolonging-neighbours", |scenario| {
+        corrupt_neighbours(scenario, MAX_FAULTY_COUNT, Strategy::Prolong)
+    }),
+    NamedScenario::new("splitting-neighbours", |scenario| {
+        corrupt_neighbours(scenario, MAX_FAULTY_COUNT, Strategy::SplitVotes)
     }),
     NamedScenario::new("slow-disks", |scenario| impair_seats(scenario, SLOW_COUNT, 1, FaultKind::DelayFsync(1000))),
     NamedScenario::new("slow-links", |scenario| impair_seats(scenario, SLOW_COUNT, 1, FaultKind::DelayMessages(400))),
@@ -82,6 +92,14 @@ impl NamedScenario {
         (self.configure_scenario)(&mut scenario);
         scenario
     }
+}
+
+/// Makes `count` consecutive seats Byzantine. The seed selects the first, and short terms make handoffs frequent.
+fn corrupt_neighbours(scenario: &mut Scenario, count: usize, strategy: Strategy) {
+    scenario.permanent_validators = (0..count).map(|index| (scenario.seed as usize + index) % SEAT_COUNT).collect();
+    scenario.byzantine_validators =
+        scenario.permanent_validators.iter().map(|validator| (*validator, strategy)).collect();
+    (scenario.parameters.epoch_length, scenario.handoff_count) = (17, 3);
 }
 
 /// Gives `count` seats a permanent fault, just before the first of them proposes.

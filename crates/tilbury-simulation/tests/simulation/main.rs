@@ -1,5 +1,6 @@
 //! Runs of the simulator that every build must pass.
 
+mod byzantine;
 mod data_path;
 mod failure_cases;
 mod named_scenarios;

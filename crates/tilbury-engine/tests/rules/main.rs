@@ -1,0 +1,11 @@
+//! One scripted scenario per rule of the protocol. Each runs one real engine against scripted peers.
+
+mod blocks;
+mod chain;
+mod handoff;
+mod migration;
+mod node;
+mod peers;
+mod restart;
+mod rounds;
+mod votes;
