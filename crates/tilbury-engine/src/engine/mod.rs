@@ -214,7 +214,6 @@ impl Consensus {
     }
 
     fn is_yielding(&self) -> bool {
-        let term = self.rounds.get_id().term;
-        self.peers.is_listed_by_quorum(self.time.monotonic_us, term, self.terms.get_set(term))
+        self.peers.is_listed_by_quorum(self.time.monotonic_us, &self.terms, self.rounds.get_id().term)
     }
 }

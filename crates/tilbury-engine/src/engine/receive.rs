@@ -195,7 +195,7 @@ impl Consensus {
         };
         let quorums: Vec<Quorum> = self.iterate_record().filter(|quorum| is_due(&quorum.claim)).cloned().collect();
         quorums.into_iter().for_each(|quorum| self.send_response(peer, Message::Quorum(quorum)));
-        self.peers.record_status(self.time, self.rounds.get_id(), peer, status) || !self.sync.is_caught_up
+        self.peers.record_status(self.time, self.rounds.get_finished_id(), peer, status) || !self.sync.is_caught_up
     }
 
     fn receive_block(&mut self, peer: NetworkKey, block: Arc<Block>) -> Outcome {

@@ -6,7 +6,7 @@ use tilbury_types::{BlsPublicKey, Height, NetworkKey, SeatIndex, SignerBitmap, S
 
 use crate::message::PeerStatus;
 use crate::quorum::RoundId;
-use crate::terms::TermSet;
+use crate::terms::{TermSet, Terms};
 use crate::timing::Timeouts;
 
 /// Maximum number of responses to one peer per status interval.
@@ -63,12 +63,18 @@ impl Peers {
         self.peers_by_vote_key.range(range).map(|(_, key)| (*key, &self.peers[key]))
     }
 
-    /// Records `status` at a node in `round`. Returns whether it changes a rank or the peer's list.
-    pub(crate) fn record_status(&mut self, time: Time, round: RoundId, key: NetworkKey, status: PeerStatus) -> bool {
+    /// Records `status` at a node that has left `finished_round`. Returns whether it changes a rank or the peer's list.
+    pub(crate) fn record_status(
+        &mut self,
+        time: Time,
+        finished_round: Option<RoundId>,
+        key: NetworkKey,
+        status: PeerStatus,
+    ) -> bool {
         let (now_us, silence_us) = (time.monotonic_us, self.timeouts.get_silence_us());
         let Some(peer) = self.peers.get_mut(&key) else { return false };
         let is_delayed = time.slot_clock_ms.abs_diff(status.clock_ms) > self.timeouts.rank_us / 1000;
-        let is_behind = status.stored_round.is_some_and(|stored| stored.term == round.term && stored.next() < round);
+        let is_behind = status.stored_round.is_some() && status.stored_round < finished_round;
         if is_delayed || is_behind {
             peer.late_at_us = Some(now_us);
         }
@@ -134,11 +140,13 @@ impl Peers {
         SignerBitmap::from_signers(set.get_seat_count(), seats.into_iter().filter(|_| is_plausible))
     }
 
-    /// Returns whether a quorum of `set`, the set of `term`, lists this node as late.
-    pub(crate) fn is_listed_by_quorum(&self, now_us: u64, term: Term, set: &TermSet) -> bool {
-        let Some(own_seat) = set.own_seat else { return false };
+    /// Returns whether a quorum of the set of `term` lists this node as late. Each list refers to the set of
+    /// its sender's round, so a slow node keeps yielding during a handoff.
+    pub(crate) fn is_listed_by_quorum(&self, now_us: u64, terms: &Terms, term: Term) -> bool {
+        let set = terms.get_set(term);
         let is_listing = |(_, status): &(u64, PeerStatus)| {
-            status.progress.round.term == term && status.late_seats.contains(own_seat)
+            let own_seat = terms.find_set(status.progress.round.term).and_then(|set| set.own_seat);
+            own_seat.is_some_and(|seat| status.late_seats.contains(seat))
         };
         let seats = self.select_seats(now_us, set, |peer| peer.status.as_ref().is_some_and(is_listing));
         set.set.is_quorum(set.sum_stake(seats))

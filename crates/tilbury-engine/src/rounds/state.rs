@@ -58,6 +58,8 @@ struct RoundState {
 #[derive(Debug)]
 pub(crate) struct Rounds {
     id: RoundId,
+    /// The last round that a certificate has ended. In a term's first round, it is one of the old term.
+    finished_id: Option<RoundId>,
     /// `P`: the block of `certificate`, or the decided root in a term's first round.
     parent: BlockId,
     certificate: Option<Verified<Quorum>>,
@@ -74,6 +76,7 @@ impl Rounds {
     pub(crate) fn new(chain_id: &ChainId, term: Term, root: &Header, seat_count: usize) -> Self {
         let mut rounds = Self {
             id: RoundId { term, round: Round(root.slot.0).next() },
+            finished_id: None,
             parent: root.compute_id(),
             certificate: None,
             age: 0,
@@ -87,7 +90,7 @@ impl Rounds {
 
     /// Replaces the round by `first_round` of a later term, and keeps the proposals for that.
     pub(crate) fn enter_term(&mut self, first_round: Self) {
-        *self = Self { proposals: std::mem::take(&mut self.proposals), ..first_round };
+        *self = Self { proposals: std::mem::take(&mut self.proposals), finished_id: self.finished_id, ..first_round };
         self.reset_round();
     }
 
@@ -97,6 +100,7 @@ impl Rounds {
         let round = RoundId::from_statement(&ack);
         assert!(round >= self.id && round.term == self.id.term, "{round:?} cannot end {:?}", self.id);
         (self.id, self.parent, self.certificate) = (round.next(), ack.block, Some(certificate));
+        self.finished_id = Some(round);
         self.age += 1;
         self.reset_round();
     }
@@ -118,6 +122,10 @@ impl Rounds {
 
     pub(crate) fn get_id(&self) -> RoundId {
         self.id
+    }
+
+    pub(crate) fn get_finished_id(&self) -> Option<RoundId> {
+        self.finished_id
     }
 
     pub(crate) fn get_parent(&self) -> BlockId {

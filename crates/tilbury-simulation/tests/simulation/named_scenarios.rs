@@ -57,7 +57,7 @@ fn backups_replace_14_withheld_proposals() {
 #[test]
 fn seats_with_slow_disks_yield_their_turns() {
     let report = run_named("slow-disks");
-    assert!(report.yield_count >= 5, "{report}");
+    assert_eq!(report.yield_count, 5, "each seat yields without a break, also during the handoff: {report}");
     assert_p99_within(&report, 2000);
 }
 
