@@ -8,13 +8,15 @@ use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
 use borsh::BorshDeserialize;
-use tilbury_consensus::{
-    Config, Consensus, DurableState, Effect, FinalizedTip, Input, Message, PeerStatus, RestoredState, SignatureScheme,
-    SignerState, SigningStatus, VerificationKey,
+use tilbury_engine::{
+    Config, Consensus, Effect, Input, Message, PeerStatus, Progress, RestoredState, SignatureScheme, SignerMessage,
+    SignerState, SigningStatus, StateRecord, VerificationKey,
 };
 use tilbury_fuzz::{CHAIN, select_item};
 use tilbury_types::fixtures::derive_vote_key;
-use tilbury_types::{BlsPublicKey, BlsSecretKey, BlsSignature, Height, NetworkKey, encode};
+use tilbury_types::{
+    BlsPublicKey, BlsSecretKey, BlsSignature, FinalizedTip, Height, NetworkKey, SignerBitmap, Time, encode,
+};
 
 const STARTUP_DURATION_MS: u64 = 5000;
 
@@ -42,29 +44,48 @@ impl SignatureScheme for SingleKeyScheme {
     }
 }
 
+fn to_time(now_ms: u64) -> Time {
+    Time { monotonic_us: now_ms * 1000, slot_clock_ms: now_ms }
+}
+
 /// Submits `input` and the completions of its effects. Every block is valid.
 fn submit_input(consensus: &mut Consensus, now_ms: u64, input: Input) {
     let mut inputs = VecDeque::from([input]);
     while let Some(input) = inputs.pop_front() {
-        inputs.extend(consensus.handle(now_ms, input).into_iter().filter_map(|effect| match effect {
+        inputs.extend(consensus.handle(to_time(now_ms), input).into_iter().filter_map(|effect| match effect {
             Effect::Persist { id, .. } => Some(Input::Persisted(id)),
             Effect::FetchBatches { hash, .. } => Some(Input::BatchesAvailable(hash)),
             Effect::ExecuteBlock { hash, .. } => {
                 Some(Input::BlockExecuted { hash, child_elected_set: TIP.child_elected_set.clone() })
             }
-            Effect::Send { to, message: Message::SignatureRequest { request_id } } => Some(Input::Message {
-                from: to,
-                message: Message::SignatureResponse { request_id, statements: Vec::new(), has_duplicate: false },
-            }),
+            Effect::Send { to, message: Message::Signer(SignerMessage::SignatureRequest { request_id }) } => {
+                let response =
+                    SignerMessage::SignatureResponse { request_id, statements: Vec::new(), has_duplicate: false };
+                Some(Input::Message { from: to, message: Message::Signer(response) })
+            }
             _ => None,
         }));
     }
 }
 
 fn submit_statuses(consensus: &mut Consensus, now_ms: u64) {
-    let (slot, height) = (CHAIN.genesis.parameters.get_slot(now_ms), Height(0));
-    let status =
-        PeerStatus { is_active: true, slot, finalized_height: height, justified_height: height, vote_watermark: None };
+    let progress = Progress {
+        round: consensus.get_status().round,
+        decided_height: Height(0),
+        committed_height: Height(0),
+        finalized_height: Height(0),
+        needs_root_attestation: false,
+        base_height: None,
+    };
+    let status = PeerStatus {
+        is_signing: true,
+        is_caught_up: true,
+        is_yielding: false,
+        clock_ms: now_ms,
+        stored_round: None,
+        late_seats: SignerBitmap::from_signers(PEERS.len() + 1, []),
+        progress,
+    };
     for (from, _) in PEERS.iter().copied() {
         submit_input(consensus, now_ms, Input::Message { from, message: Message::Status(Box::new(status.clone())) });
     }
@@ -73,11 +94,11 @@ fn submit_statuses(consensus: &mut Consensus, now_ms: u64) {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&(from, vote_key), mut bytes)) = select_item(&PEERS, input) else { return };
     let config = Config { signature_scheme: Arc::new(SingleKeyScheme(vote_key)), ..CONFIG.clone() };
-    let (state, signer_state) = (DurableState::default(), Some(SignerState::default()));
+    let (state, signer_state) = (StateRecord::default(), Some(SignerState::default()));
     let restored = RestoredState { tip: TIP.clone(), blocks: Vec::new(), state, signer_state };
     let mut now_ms = CHAIN.genesis.parameters.genesis_time_ms;
     let start_ms = now_ms - STARTUP_DURATION_MS;
-    let consensus = &mut Consensus::new(config, restored, start_ms);
+    let consensus = &mut Consensus::new(config, restored, to_time(start_ms));
     for (peer, vote_key) in PEERS.iter().copied() {
         submit_input(consensus, start_ms, Input::PeerConnected { peer, vote_key: Some(vote_key) });
     }
@@ -88,7 +109,13 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let initial_bytes = bytes;
         let Ok(entry) = <(u16, Message)>::deserialize(&mut bytes) else { return };
         assert_eq!(encode(&entry), initial_bytes[..initial_bytes.len() - bytes.len()]);
-        let (delay_ms, message) = entry;
+        let (delay_ms, mut message) = entry;
+        // A fuzzer cannot compute hashes.
+        if let Message::Proposal(proposal) = &mut message
+            && let Some(block) = &proposal.block
+        {
+            proposal.content.block = block.header.compute_id();
+        }
         if delay_ms > 0 {
             now_ms += u64::from(delay_ms);
             submit_statuses(consensus, now_ms);
@@ -97,6 +124,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         submit_input(consensus, now_ms, Input::Timer);
         let status = consensus.get_status();
         assert_eq!((status.justified.height, status.signing), (Height(0), SigningStatus::Active));
-        assert!(status.is_caught_up);
+        assert!(status.is_caught_up && status.decided.height == Height(0));
     }
 });

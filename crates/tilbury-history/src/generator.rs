@@ -6,7 +6,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tilbury_consensus::rank_proposers;
 use tilbury_ledger::fixture::{SEATED_STAKE, STANDBY_STAKE, derive_owner_key};
 use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_node::{ChainWriter, StorageSection};
@@ -145,7 +144,7 @@ impl Generator {
         let (slot, root_distance) = (Slot(height.0), height.0 - self.checkpoint.root.height.0);
         let batches = if root_distance == STAKING_OFFSET { self.sign_staking_batch(slot)? } else { None };
         let operations = if root_distance == CHECKPOINT_OFFSET { self.sign_checkpoint() } else { Vec::new() };
-        let proposer = rank_proposers(slot, self.parameters.seat_count.into()).next().context("the set is empty")?;
+        let proposer = SeatIndex((slot.0 % u64::from(self.parameters.seat_count)) as u16);
         let attestations = std::mem::take(&mut self.unrecorded_attestations);
         let template = BlockTemplate {
             protocol_version: PROTOCOL_VERSION_1,
