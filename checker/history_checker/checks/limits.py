@@ -5,11 +5,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from ..protocol.genesis import Parameters
+from ..protocol.lag_rule import MAX_LAG
 from ..protocol.validator_set import ValidatorSet
 from ..report import Rule
 from .availability import Node
 
-MAX_LAG = 3
 GRACE_US = 3_000_000
 STALL_SLOT_COUNT = 4
 CATCH_UP_TIMEOUT_US = 60_000_000

@@ -2,15 +2,20 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import combinations
 
 from ..history import JsonObject
+from ..protocol.blocks import MAX_PROTOCOL_VERSION
 from ..protocol.encoding import decode
 from ..protocol.signatures import verify_statement
 from ..protocol.statements import (
     Commit,
     Statement,
     Vote,
+    get_block_claim,
     get_exclusive_position,
+    is_breaking_lock,
+    is_conflicting,
     is_surrounding,
     read_statement,
 )
@@ -49,7 +54,9 @@ class SignedStatements:
 
 
 def find_conflicts(statements: set[Statement]) -> list[tuple[Statement, Statement]]:
+    """Return the pairs that the newest protocol version forbids one key to sign."""
     conflicts = []
+    by_claim: defaultdict[tuple[object, ...], list[Statement]] = defaultdict(list)
     by_position: dict[tuple[object, ...], Statement] = {}
     by_term: defaultdict[int, list[Vote | Commit]] = defaultdict(list)
     for statement in statements:
@@ -58,6 +65,14 @@ def find_conflicts(statements: set[Statement]) -> list[tuple[Statement, Statemen
             conflicts.append((by_position[position], statement))
         if isinstance(statement, Vote | Commit):
             by_term[statement.term].append(statement)
+        if claim := get_block_claim(statement):
+            by_claim[claim[0]].append(statement)
+    for pair in (pair for group in by_claim.values() for pair in combinations(group, 2)):
+        is_new_conflict = is_conflicting(*pair, MAX_PROTOCOL_VERSION) and not is_conflicting(
+            *pair, 1
+        )
+        if is_new_conflict or is_breaking_lock(*pair):
+            conflicts.append(pair)
     for outer in statements:
         # Only a vote that skips a height can surround another statement.
         if isinstance(outer, Vote) and outer.target.height > outer.source.height + 1:

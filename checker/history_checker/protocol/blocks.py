@@ -20,7 +20,7 @@ from .statements import (
 from .transactions import Transaction, read_transaction
 from .validator_set import MAX_SEAT_COUNT, QuorumSignature, read_quorum_signature
 
-PROTOCOL_VERSION = 1
+MAX_PROTOCOL_VERSION = 2
 MAX_BATCH_COUNT = 2048
 MAX_BATCH_TRANSACTION_COUNT = 2048
 MAX_OPERATION_COUNT = 128
@@ -77,11 +77,11 @@ class Operation(NamedTuple):
     is_evidence: bool
     signed_statements: tuple[SignedStatement, ...]
 
-    def get_offenders(self) -> list[bytes]:
+    def get_offenders(self, protocol_version: int) -> list[bytes]:
         first, last = self.signed_statements[0], self.signed_statements[-1]
         if len(self.signed_statements) == 1:
             return list(first.signers) if isinstance(first.statement, Checkpoint) else []
-        if not is_conflicting(first.statement, last.statement):
+        if not is_conflicting(first.statement, last.statement, protocol_version):
             return []
         return [key for key in first.signers if key in last.signers]
 

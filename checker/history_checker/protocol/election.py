@@ -1,7 +1,11 @@
 """The election of the next validator set."""
 
+from bisect import bisect_left
+
 from .staking_state import Candidate, StakingState
 from .validator_set import Seat, ValidatorSet
+
+MIN_CAPPED_SEAT_COUNT = 4
 
 
 def _rank_contenders(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> list[Candidate]:
@@ -50,6 +54,18 @@ def _select_seats(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> dic
     return selected
 
 
+def cap_stakes(seats: list[Seat]) -> list[Seat]:
+    """Limit each stake to the highest value under which no seat holds a third of the total."""
+
+    def holds_a_third(limit: int) -> bool:
+        return 3 * limit >= sum(min(seat.stake, limit) for seat in seats)
+
+    limits = range(1, max(seat.stake for seat in seats) + 1)
+    # The index of the first limit that is too high equals the limit before it.
+    limit = bisect_left(limits, True, key=holds_a_third)
+    return [Seat(seat.vote_key, min(seat.stake, limit)) for seat in seats]
+
+
 def _elect_set(state: StakingState) -> ValidatorSet:
     incumbent_seats = {
         state.vote_keys[seat.vote_key].owner: seat
@@ -64,6 +80,8 @@ def _elect_set(state: StakingState) -> ValidatorSet:
         is_kept = owner in incumbent_seats and owner in selected
         positions.append(selected[owner] if is_kept else next(newcomers, None))
     seats = [seat for seat in positions if seat is not None] + list(newcomers)
+    if state.protocol_version >= 2 and len(seats) >= MIN_CAPPED_SEAT_COUNT:
+        seats = cap_stakes(seats)
     if seats:
         result = ValidatorSet(seats)
         if result.has_quorum(set(filter(state.is_ready, result.vote_keys))):

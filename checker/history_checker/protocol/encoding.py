@@ -47,6 +47,8 @@ class Domain(IntEnum):
     REPLAY_BUCKET = 22
     RECORD_PATH = 25
     RECORD_LEAF = 26
+    VERSION_2_ALLOCATIONS = 27
+    SINGLE_USE_SALT = 28
 
 
 def compute_hash(domain: Domain, message: bytes) -> bytes:

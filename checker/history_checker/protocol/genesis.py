@@ -3,7 +3,7 @@
 import struct
 from typing import NamedTuple
 
-from .blocks import HEADER_LAYOUT, PROTOCOL_VERSION, Header, decode_header
+from .blocks import HEADER_LAYOUT, Header, decode_header
 from .encoding import ZERO, Domain, Reader, compute_hash, decode, encode_list, encode_u16, require
 from .merkle import AppendOnlyTree
 from .signatures import verify_ed25519, verify_possession
@@ -87,7 +87,7 @@ def _build_header(chain_id: bytes, set_hash: bytes) -> Header:
     empty_list, empty_root = encode_list([]), AppendOnlyTree().compute_root()
     body_root = compute_hash(Domain.BODY, empty_list * 2)
     attestations_root = compute_hash(Domain.ATTESTATIONS, empty_list)
-    position = (PROTOCOL_VERSION, 0, 0, chain_id, 0, ZERO, 0)
+    position = (1, 0, 0, chain_id, 0, ZERO, 0)
     roots = (body_root, empty_root, ZERO, empty_root, set_hash, set_hash, ZERO, attestations_root)
     return decode_header(HEADER_LAYOUT.pack(*position, *roots))
 
@@ -115,11 +115,15 @@ def decode_genesis(encoding: bytes) -> Genesis:
     return decode(encoding, _read_genesis)
 
 
-def decode_allocations(genesis: Genesis, file_content: bytes) -> list[tuple[bytes, int, int]]:
-    """Return the address, asset and amount of each allocation in an allocations file."""
+def decode_allocations(
+    genesis: Genesis, file_content: bytes
+) -> tuple[int, list[tuple[bytes, int, int]]]:
+    """Return the first protocol version, and each allocation's address, asset and amount."""
+    digest = compute_hash(Domain.ALLOCATIONS, file_content[2:])
+    versions = {digest: 1, compute_hash(Domain.VERSION_2_ALLOCATIONS, digest): 2}
+    version = versions.get(genesis.allocations_hash, 0)
     require(
-        file_content[:2] == encode_u16(FORMAT_VERSION)
-        and compute_hash(Domain.ALLOCATIONS, file_content[2:]) == genesis.allocations_hash,
+        version > 0 and file_content[:2] in (encode_u16(FORMAT_VERSION), encode_u16(version)),
         "the allocations file does not match allocations_hash",
     )
-    return list(_ALLOCATION_LAYOUT.iter_unpack(file_content[6:]))
+    return version, list(_ALLOCATION_LAYOUT.iter_unpack(file_content[6:]))

@@ -13,6 +13,16 @@ STATEMENT_TAG = b"BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
 POSSESSION_TAG = b"BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
 MAX_CACHED_VERIFICATION_COUNT = 65_536
 
+_FIELD_PRIME = 2**255 - 19
+_ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+# The y coordinates of the eight points whose order divides 8.
+_SMALL_ORDER_YS = {y % _FIELD_PRIME for y in (0, 1, -1, _ORDER_8_Y, -_ORDER_8_Y)}
+
+
+def has_small_order(public_key: bytes) -> bool:
+    """Return whether the Ed25519 key is of small order, in any encoding that ZIP-215 accepts."""
+    return int.from_bytes(public_key, "little") % 2**255 % _FIELD_PRIME in _SMALL_ORDER_YS
+
 
 @cache
 def _decode_key(vote_key: bytes) -> G1Point:

@@ -148,7 +148,8 @@ class StakingExecutor:
         first, *others = operation.signed_statements
         if not others and any(term.checkpoint == first.statement for term in self._state.terms):
             return False
-        offenders = list(filter(self._state.is_slashable, operation.get_offenders()))
+        signers = operation.get_offenders(self._state.protocol_version)
+        offenders = list(filter(self._state.is_slashable, signers))
         for vote_key in offenders:
             self._slash_key(vote_key)
         return bool(offenders)

@@ -97,11 +97,12 @@ class OpenTerm:
 
 
 class StakingState:
-    """`timestamp_ms` is the timestamp of the block in execution."""
+    """`timestamp_ms` and `protocol_version` are those of the block in execution."""
 
     def __init__(self, genesis: Genesis) -> None:
         self.parameters = genesis.parameters
         self.timestamp_ms = 0
+        self.protocol_version = 1
         self.candidates: dict[bytes, Candidate] = {}
         self.vote_keys: dict[bytes, VoteKeyRecord] = {}
         self.network_key_owners: dict[bytes, bytes] = {}

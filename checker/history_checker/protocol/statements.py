@@ -1,6 +1,7 @@
 """The statements that validators sign, and the rule for conflicts between them."""
 
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import NamedTuple
 
 from .encoding import InvalidDataError, Reader, encode_u64
@@ -64,9 +65,27 @@ class Checkpoint:
         )
 
 
+class RoundKind(IntEnum):
+    PROPOSAL = 7
+    ACK = 8
+    LOCK = 9
+
+
+@dataclass(frozen=True, slots=True)
+class RoundStatement:
+    kind: RoundKind
+    term: int
+    round: int
+    block: BlockId
+
+    def encode(self) -> bytes:
+        position = encode_u64(self.term) + encode_u64(self.round)
+        return self.kind.to_bytes() + position + self.block.encode()
+
+
 @dataclass(frozen=True, slots=True)
 class OpaqueStatement:
-    """A fence nonce, an ack or a network key. None of them conflicts with any statement."""
+    """A fence nonce, a version 1 ack or a network key. None conflicts with any statement."""
 
     encoding: bytes
 
@@ -74,7 +93,7 @@ class OpaqueStatement:
         return self.encoding
 
 
-Statement = Vote | Commit | Proposal | Checkpoint | OpaqueStatement
+Statement = Vote | Commit | Proposal | Checkpoint | RoundStatement | OpaqueStatement
 
 FENCE_NONCE_TAG = 4
 _OPAQUE_LENGTHS = {FENCE_NONCE_TAG: 32, 5: 56, 6: 32}
@@ -104,6 +123,9 @@ def read_statement(reader: Reader) -> Statement:
             return Proposal(reader.read_u64(), reader.read_hash())
         case 3:
             return read_checkpoint(reader)
+        case RoundKind.PROPOSAL | RoundKind.ACK | RoundKind.LOCK:
+            term, round_number = reader.read_u64(), reader.read_u64()
+            return RoundStatement(RoundKind(tag), term, round_number, read_block_id(reader))
     if tag not in _OPAQUE_LENGTHS:
         raise InvalidDataError(f"unknown statement tag {tag}")
     return OpaqueStatement(tag.to_bytes() + reader.read_fixed(_OPAQUE_LENGTHS[tag]))
@@ -135,8 +157,42 @@ def is_surrounding(outer: Statement, inner: Statement) -> bool:
     )
 
 
-def is_conflicting(first: Statement, second: Statement) -> bool:
+def get_block_claim(statement: Statement) -> tuple[tuple[object, ...], BlockId] | None:
+    """Return the position that version 2's conflicts compare, and the block named for it."""
+    match statement:
+        case Vote():
+            return (Vote, statement.term, statement.source.height), statement.source
+        case Commit():
+            return (Vote, statement.term, statement.block.height), statement.block
+        case RoundStatement():
+            is_proposal = statement.kind == RoundKind.PROPOSAL
+            return (RoundStatement, is_proposal, statement.term, statement.round), statement.block
+    return None
+
+
+def _names_rival_blocks(first: Statement, second: Statement) -> bool:
+    claim, other = get_block_claim(first), get_block_claim(second)
+    return bool(claim and other and claim[0] == other[0] and claim[1] != other[1])
+
+
+def _get_kinds(*statements: Statement) -> set[object]:
+    return {s.kind if isinstance(s, RoundStatement) else type(s) for s in statements}
+
+
+def is_conflicting(first: Statement, second: Statement, protocol_version: int) -> bool:
+    """Return whether the pair is slashable in a block of `protocol_version`."""
     position = get_exclusive_position(first)
     if position is not None and position == get_exclusive_position(second):
         return first != second
+    is_new_pair = _get_kinds(first, second) in ({Vote, Commit}, {RoundKind.PROPOSAL})
+    if protocol_version >= 2 and is_new_pair and _names_rival_blocks(first, second):
+        return True
     return is_surrounding(first, second) or is_surrounding(second, first)
+
+
+def is_breaking_lock(first: Statement, second: Statement) -> bool:
+    """Return whether one is a lock, and the other locks or acks another block in its round.
+
+    The signer rule forbids that, although it is not slashable.
+    """
+    return RoundKind.LOCK in _get_kinds(first, second) and _names_rival_blocks(first, second)

@@ -10,7 +10,7 @@ LANE_COUNT = 256
 MAX_REFERENCE_LENGTH = 64
 MAX_ENDPOINT_ADDRESS_LENGTH = 255
 
-_BODY_PREFIX = struct.Struct("<4s32s8xQ")
+_BODY_PREFIX = struct.Struct("<4s32sQQ")
 _TRANSFER_PREFIX = struct.Struct("<32sHHQ")
 _RECEIPT_PREFIX = struct.Struct("<32s32sQQH")
 
@@ -32,6 +32,7 @@ class ResultCode(IntEnum):
     NOT_JAILED = 13
     VOTE_KEY_SLASHED = 14
     TOO_MANY_ACTIONS = 15
+    SALT_USED = 16
 
 
 class ReferenceKind(IntEnum):
@@ -85,9 +86,18 @@ class StakingAction(NamedTuple):
 class Transaction(NamedTuple):
     id: bytes
     sender: bytes
+    salt: int
     valid_until_ms: int
     action: Transfer | StakingAction
     signature: bytes
+
+    def list_ed25519_keys(self) -> list[bytes]:
+        """Return the sender, and any recipient, admitted owner or network key."""
+        action = self.action
+        if isinstance(action, Transfer):
+            return [self.sender, action.recipient]
+        named_key = action.endpoint.network_key if action.endpoint else action.owner
+        return [self.sender, named_key] if named_key else [self.sender]
 
 
 class Receipt(NamedTuple):
@@ -160,7 +170,8 @@ def _read_staking_action(reader: Reader) -> StakingAction:
 def read_transaction(reader: Reader, chain_id: bytes) -> Transaction:
     """Read a transaction, which must be well-formed for `chain_id`."""
     start = reader.offset
-    chain_prefix, sender, valid_until_ms = _BODY_PREFIX.unpack(reader.read_fixed(_BODY_PREFIX.size))
+    prefix = reader.read_fixed(_BODY_PREFIX.size)
+    chain_prefix, sender, salt, valid_until_ms = _BODY_PREFIX.unpack(prefix)
     require(chain_id.startswith(chain_prefix), "chain_prefix differs from the chain ID")
     action: Transfer | StakingAction
     if reader.read_tag(2) == 0:
@@ -170,7 +181,7 @@ def read_transaction(reader: Reader, chain_id: bytes) -> Transaction:
         action = _read_staking_action(reader)
     transaction_id = compute_hash(Domain.TRANSACTION_ID, chain_id + reader.get_bytes_since(start))
     reader.read_tag(1)
-    return Transaction(transaction_id, sender, valid_until_ms, action, reader.read_fixed(64))
+    return Transaction(transaction_id, sender, salt, valid_until_ms, action, reader.read_fixed(64))
 
 
 def read_receipt(reader: Reader) -> Receipt:
