@@ -3,23 +3,13 @@
 A node's own flags can add it to the nodes that P4 binds, but cannot keep it out of them.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ..history import JsonObject
 
 # At each start, a node asks its peers for its own messages, and waits for up to this long.
 STARTUP_WAIT_US = 3_000_000
 STOP_ACTIONS = ("kill", "restart", "restart_all", "wipe")
-GRAY_ACTIONS = (
-    "withhold_proposals",
-    "delay_proposals",
-    "delay_messages",
-    "delay_fsync",
-    "shift_clock",
-    "limit_upload",
-    "limit_download",
-    "limit_cpu",
-)
 
 
 @dataclass
@@ -31,7 +21,7 @@ class Node:
     is_running: bool = False
     is_paused: bool = False
     is_partitioned: bool = False
-    is_impaired: bool = False
+    gray_failures: set[str] = field(default_factory=set)
     vote_delay_ms: int = 0
     # The node lost its signer file, and has not been caught up without a fence since.
     is_wiped: bool = False
@@ -46,6 +36,10 @@ class Node:
     start_requested_us: int | None = None
     # The last term in which a fenced node could not, or did not need to, work to end its fence.
     fence_reference_term: int = 0
+
+    @property
+    def is_impaired(self) -> bool:
+        return bool(self.gray_failures)
 
     @property
     def is_available(self) -> bool:
@@ -66,7 +60,7 @@ class Node:
         if action == "partition":
             self.is_partitioned = is_named
         elif action == "heal":
-            self.is_partitioned, self.is_impaired, self.vote_delay_ms = False, False, 0
+            self.is_partitioned, self.gray_failures, self.vote_delay_ms = False, set(), 0
         elif not is_named:
             return
         elif action == "delay_votes":
@@ -80,8 +74,10 @@ class Node:
             self.is_running = self.is_paused = False
         elif action in ("pause", "resume"):
             self.is_paused = action == "pause"
+        elif action == "recover":
+            self.gray_failures.discard(fault["ended_action"])
         else:
-            self.is_impaired = action in GRAY_ACTIONS
+            self.gray_failures.add(action)
         self.has_caught_up = False
 
     def apply_trace_event(self, event: JsonObject) -> None:

@@ -17,9 +17,9 @@ use crate::cluster::{
     AdminClient, Cluster, GENESIS_FILE_NAME, PortLease, ProcessHandle, drive_elections, watch_chain,
     write_genesis_files, write_key_file,
 };
-use crate::faults::FaultAction;
-use crate::files::{create_directory, read_versioned_json, write_json};
-use crate::plan::{ClusterOptions, ClusterPlan, FORMAT_VERSION, LOCAL_HOST, NodePlan, Placement, ProcessName};
+use crate::files::{FORMAT_VERSION, create_directory, read_versioned_json, write_json};
+use crate::plan::FaultAction;
+use crate::plan::{ClusterOptions, ClusterPlan, LOCAL_HOST, NodePlan, Placement, ProcessName};
 
 const PLAN_FILE_NAME: &str = "devnet.json";
 const START_TIMEOUT: Duration = Duration::from_secs(300);

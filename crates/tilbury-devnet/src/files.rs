@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::plan::FORMAT_VERSION;
+/// The version of plan files, result files and history files.
+pub(crate) const FORMAT_VERSION: u16 = 1;
 
 /// Returns the content of `path`.
 pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>> {

@@ -11,8 +11,8 @@ use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use tilbury_types::{Height, ResultCode, TransactionId, encode};
 
+use crate::files::FORMAT_VERSION;
 use crate::files::{create_directory, open_for_append};
-use crate::plan::FORMAT_VERSION;
 
 const BUFFER_SIZE: usize = 1 << 20;
 /// The kind tag of [`HistoryRecord::Block`].

@@ -18,19 +18,22 @@ mod fleet;
 mod histogram;
 mod history;
 mod host;
+mod label;
 mod load;
+mod part;
 mod plan;
 mod report;
 mod results;
 
-pub use bench::{BenchConfig, BenchPhase, BenchProgress, Part, PartOptions, run_bench, run_part};
+pub use bench::{BenchConfig, BenchPhase, BenchProgress, run_bench, run_machine, run_part};
 pub use catch_up::{CatchUpCost, CatchUpOptions, CatchUpReport, HeapMeter, ReconnectReport, run_catch_up_bench};
 pub use cluster::{PortLease, ProcessGroup};
 pub use devnet::{Devnet, DevnetAccount, NodeState, NodeView};
-pub use faults::FaultAction;
 pub use histogram::{INFINITE_MS, Quantiles};
+pub use part::{Part, PartOptions};
 pub use plan::{
-    ClusterOptions, HostOptions, NameError, Plan, ProcessName, RateStep, StakeDistribution, WorkloadOptions,
+    ClusterOptions, FaultAction, HostOptions, NameError, Plan, ProcessName, RateStep, StakeDistribution,
+    WorkloadOptions,
 };
 pub use report::*;
 pub use results::{Promise, Violation};

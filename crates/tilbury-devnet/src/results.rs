@@ -11,7 +11,7 @@ use serde::Serialize;
 use tilbury_types::{Address, BlockId, Domain, Hash, Height, Seat, Slot, TransactionId, Transfer, hash_value};
 
 use crate::histogram::DurationHistogram;
-use crate::load::TransferLabel;
+use crate::label::TransferLabel;
 use crate::plan::ProcessName;
 
 /// Maximum number of violations of one promise in a list.

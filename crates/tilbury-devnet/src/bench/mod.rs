@@ -1,9 +1,8 @@
 //! A whole run on this machine. Each part is a child process, as it would be on separate machines.
 
-mod part;
+mod machine;
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,16 +11,14 @@ use sysinfo::Signal;
 use tilbury_types::{Height, Term};
 use tokio_util::sync::CancellationToken;
 
-use self::part::listen_for_stop_signals;
-pub(crate) use self::part::{PROGRESS_INTERVAL, PartContext, PartProgress};
-pub use self::part::{Part, PartOptions, run_part};
+pub use self::machine::{run_machine, run_part};
 use crate::clock::get_time_ms;
 use crate::cluster::{PortLease, ProcessGroup, ProcessHandle, TemporaryDirectory, write_genesis_files};
 use crate::files::{create_directory, create_empty_directory};
 use crate::histogram::Quantiles;
+use crate::part::{PROGRESS_INTERVAL, Part, PartOptions, PartProgress, listen_for_stop_signals};
 use crate::plan::{ClusterOptions, LOCAL_HOST, Placement, Plan, WorkloadOptions};
 use crate::report::{Report, build_report};
-use crate::results::RESULT_EXTENSION;
 
 /// Time for the nodes to finalize a block, and again for the terminals to subscribe.
 const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -153,21 +150,13 @@ impl Run<'_> {
     }
 
     fn has_result(&self, part: &Part) -> bool {
-        self.get_output_directory().join(format!("{}.{RESULT_EXTENSION}", part.get_name())).exists()
+        part.get_result_file(&self.get_output_directory()).exists()
     }
 
     fn start_part(&mut self, part: Part) -> Result<()> {
-        let mut command = Command::new(&self.config.executable);
-        command.arg("bench");
-        match &part {
-            Part::Nodes { host, directory, .. } => command.args(["nodes", "--host", host, "--dir"]).arg(directory),
-            Part::Load(shard_index) => command.args(["load", "--shard", &shard_index.to_string()]),
-            Part::Fleet(shard_index) => command.args(["fleet", "--shard", &shard_index.to_string()]),
-        };
-        command.arg("--plan").arg(self.get_plan_file()).arg("--output").arg(self.get_output_directory());
-        if let Some(history_directory) = &self.config.history_directory {
-            command.arg("--history").arg(history_directory);
-        }
+        let (plan, output_directory) = (self.get_plan_file(), self.get_output_directory());
+        let options = PartOptions { plan, output_directory, history_directory: self.config.history_directory.clone() };
+        let command = part.build_command(&self.config.executable, &options);
         create_directory(&self.directory.join(part.get_name()))?;
         self.get_handle(&part).spawn_process(command, self.group.get_id())?;
         self.parts.push(part);

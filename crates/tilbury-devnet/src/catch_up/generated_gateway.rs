@@ -17,8 +17,8 @@ use tilbury_types::{ChainParameters, Genesis, Height, Slot};
 use super::CatchUpOptions;
 use crate::clock::get_time_ms;
 use crate::cluster::{GENESIS_FILE_NAME, PortLease, ProcessGroup, ProcessHandle, TemporaryDirectory, write_key_file};
+use crate::files::FORMAT_VERSION;
 use crate::files::{create_empty_directory, read_json, read_versioned_json, write_file, write_json};
-use crate::plan::FORMAT_VERSION;
 
 const SEAT_COUNT: u16 = 45;
 const STANDBY_COUNT: usize = 45;

@@ -68,7 +68,7 @@ impl Cluster {
     /// Returns the conditions of `node` without faults.
     pub(crate) fn build_base_conditions(&self, node: &NodePlan) -> TestConditions {
         let get_link = |peer: &NodePlan| {
-            let delay_ms = self.plan.regions.get_delay_ms(node.name.get_index(), peer.name.get_index());
+            let delay_ms = self.plan.regions.get_injected_delay_ms(node.name.get_index(), peer.name.get_index());
             (delay_ms > 0.0 && peer.name != node.name).then_some((peer.network_key, delay_ms))
         };
         TestConditions {

@@ -4,7 +4,7 @@
 //! clusters exclude each other by blocks: a block is free only if nobody listens on any of its ports, and a lease
 //! listens on the first one.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, bail};
@@ -58,7 +58,10 @@ impl PortLease {
         for block_start in block_starts {
             let Ok(lock) = bind_port(block_start) else { continue };
             let block_ports = block_start + 1..=block_start + (BLOCK_LENGTH - 1);
-            if block_ports.clone().any(|port| bind_port(port).is_err()) {
+            if block_ports
+                .clone()
+                .any(|port| bind_port(port).is_err() || UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).is_err())
+            {
                 continue;
             }
             lease.locks.push(lock);

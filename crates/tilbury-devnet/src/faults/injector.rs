@@ -8,26 +8,27 @@ use futures_util::future::join_all;
 use sysinfo::Signal;
 use tilbury_node::TestConditions;
 
-use super::{Fault, FaultAction, FaultEvent, FaultTarget};
+use super::FaultEvent;
+use super::cpu_limiter::CpuLimiter;
+use super::network_state::NetworkState;
 use crate::clock::get_time_us;
 use crate::cluster::{AdminClient, ChainView, Cluster};
 use crate::files::{append_json_line, read_json_lines};
-use crate::plan::{NodePlan, ProcessName};
-
-/// The end of the name of every fault log.
-pub(crate) const FAULT_LOG_SUFFIX: &str = "faults.jsonl";
+use crate::plan::{Fault, FaultAction, FaultTarget, NodePlan, ProcessName};
 
 pub(crate) struct FaultInjector {
     cluster: Cluster,
     admin: AdminClient,
     log_file: PathBuf,
+    faults: Vec<Fault>,
     /// The faults that have not started, each with its index in the plan.
     pending: Vec<(usize, Fault)>,
     /// The process that a `kill` or `pause` of each seat hit, until a `restart` or `resume` of that seat.
     stopped_seats: BTreeMap<u16, ProcessName>,
     killed: BTreeSet<ProcessName>,
-    partition_side: BTreeSet<ProcessName>,
-    vote_delays_ms: BTreeMap<ProcessName, u64>,
+    paused: BTreeSet<ProcessName>,
+    network: NetworkState,
+    cpu_limiters: Vec<CpuLimiter>,
     /// The nodes that are running with other conditions than the current ones.
     outdated: BTreeSet<ProcessName>,
 }
@@ -41,11 +42,13 @@ impl FaultInjector {
             cluster,
             admin: AdminClient::default(),
             log_file,
+            faults: faults.into(),
             pending: faults.iter().cloned().enumerate().filter(is_pending).collect(),
             stopped_seats: BTreeMap::new(),
             killed: BTreeSet::new(),
-            partition_side: BTreeSet::new(),
-            vote_delays_ms: BTreeMap::new(),
+            paused: BTreeSet::new(),
+            network: NetworkState::default(),
+            cpu_limiters: Vec::new(),
             outdated: BTreeSet::new(),
         })
     }
@@ -58,6 +61,19 @@ impl FaultInjector {
     /// Returns the number of faults that have not started.
     pub(crate) fn get_pending_count(&self) -> usize {
         self.pending.len()
+    }
+
+    /// Executes the gray failures of height 0. Call it before the nodes start.
+    pub(crate) async fn execute_initial_faults(&mut self) -> Result<()> {
+        let is_initial = |(_, fault): &mut (_, Fault)| fault.action.is_gray() && fault.at_height == Some(0);
+        for (index, fault) in Vec::from_iter(self.pending.extract_if(.., is_initial)) {
+            let resolve_target = |target: &FaultTarget| match *target {
+                FaultTarget::Process(name) => name,
+                FaultTarget::Seat(seat) => ProcessName::Validator(seat.into()),
+            };
+            self.execute_fault(index, &fault, &Vec::from_iter(fault.nodes.iter().map(resolve_target)), 0).await?;
+        }
+        Ok(())
     }
 
     /// Executes the faults that are due `elapsed_ms` after the start of the measurement.
@@ -75,15 +91,7 @@ impl FaultInjector {
         for (index, fault) in due_faults {
             let names = fault.nodes.iter().map(|target| self.resolve_target(*target, fault.action, chain));
             let names = names.collect::<Result<Vec<_>>>()?;
-            self.execute_fault(index, &fault, &names).await?;
-            if let (Some(duration_ms), Some(action)) = (fault.duration_ms, fault.action.get_inverse()) {
-                let (at_ms, nodes) = (
-                    Some(elapsed_ms.saturating_add(duration_ms)),
-                    names.into_iter().map(FaultTarget::Process).collect(),
-                );
-                let inverse = Fault { at_ms, at_height: None, action, nodes, delay_ms: None, duration_ms: None };
-                self.pending.push((index, inverse));
-            }
+            self.execute_fault(index, &fault, &names, elapsed_ms).await?;
         }
         self.send_conditions().await;
         Ok(())
@@ -110,52 +118,67 @@ impl FaultInjector {
         Ok(name)
     }
 
-    async fn execute_fault(&mut self, index: usize, fault: &Fault, names: &[ProcessName]) -> Result<()> {
+    async fn execute_fault(
+        &mut self,
+        index: usize,
+        fault: &Fault,
+        names: &[ProcessName],
+        elapsed_ms: u64,
+    ) -> Result<()> {
         let Fault { action, delay_ms, .. } = *fault;
+        let all_names = Vec::from_iter(self.cluster.plan.nodes.iter().map(|node| node.name));
         let mut local_names = self.cluster.list_processes();
         if !(names.is_empty() || action == FaultAction::RestartAll) {
             local_names.retain(|name| names.contains(name));
         }
         let nodes = if action == FaultAction::Partition { names.to_vec() } else { local_names.clone() };
-        append_json_line(
-            &self.log_file,
-            &FaultEvent { time_us: get_time_us(), action, nodes, delay_ms, index: Some(index) },
-        )?;
-        match action {
-            FaultAction::Kill => {
-                self.cluster.kill_processes(&local_names).await?;
-                self.killed.extend(local_names);
-            }
-            FaultAction::Restart | FaultAction::RestartAll => {
-                self.cluster.restart_processes(&local_names).await?;
-                self.killed.retain(|name| !local_names.contains(name));
-            }
-            FaultAction::Pause => drop(self.cluster.signal_processes(&local_names, Signal::Stop)),
-            FaultAction::Resume => drop(self.cluster.signal_processes(&local_names, Signal::Continue)),
-            FaultAction::Wipe => self.cluster.wipe_nodes(&local_names).await?,
-            FaultAction::Partition => self.partition_side = names.iter().copied().collect(),
-            FaultAction::DelayVotes => {
-                self.vote_delays_ms.extend(local_names.iter().map(|name| (*name, delay_ms.unwrap_or_default())));
-            }
-            FaultAction::Heal => (self.partition_side, self.vote_delays_ms) = Default::default(),
-        }
-        if matches!(action, FaultAction::Partition | FaultAction::DelayVotes | FaultAction::Heal) {
+        let ended_action = (action == FaultAction::Recover).then(|| self.faults[index].action);
+        let event = FaultEvent::new(get_time_us(), action, nodes);
+        append_json_line(&self.log_file, &FaultEvent { delay_ms, ended_action, index: Some(index), ..event })?;
+        self.cpu_limiters.clear();
+        self.control_processes(action, &local_names).await?;
+        if self.network.apply_fault(fault, ended_action, if names.is_empty() { &all_names } else { names }) {
             for node in self.cluster.list_nodes() {
                 self.cluster.write_node_config(node, self.build_conditions(node))?;
                 self.outdated.insert(node.name);
             }
         }
+        for name in self.cluster.list_processes().into_iter().filter(|name| !self.paused.contains(name)) {
+            let core_count = self.network.get_fault(name, FaultAction::LimitCpu).and_then(|it| it.core_count);
+            self.cpu_limiters.extend(core_count.map(|count| CpuLimiter::start(self.cluster.get_handle(name), count)));
+        }
+        if let (Some(duration_ms), Some(action)) = (fault.duration_ms, action.get_inverse()) {
+            let inverse = Fault::new(action, names.iter().copied().map(FaultTarget::Process).collect());
+            self.pending.push((index, Fault { at_ms: Some(elapsed_ms.saturating_add(duration_ms)), ..inverse }));
+        }
+        Ok(())
+    }
+
+    /// Executes `action` if it stops, starts or signals the processes `names`.
+    async fn control_processes(&mut self, action: FaultAction, names: &[ProcessName]) -> Result<()> {
+        match action {
+            FaultAction::Kill => {
+                self.cluster.kill_processes(names).await?;
+                self.killed.extend(names);
+            }
+            FaultAction::Restart | FaultAction::RestartAll => {
+                self.cluster.restart_processes(names).await?;
+                self.killed.retain(|name| !names.contains(name));
+            }
+            FaultAction::Pause => {
+                self.paused.extend(self.cluster.signal_processes(names, Signal::Stop));
+                return Ok(());
+            }
+            FaultAction::Resume => drop(self.cluster.signal_processes(names, Signal::Continue)),
+            FaultAction::Wipe => self.cluster.wipe_nodes(names).await?,
+            _ => return Ok(()),
+        }
+        self.paused.retain(|name| !names.contains(name));
         Ok(())
     }
 
     fn build_conditions(&self, node: &NodePlan) -> TestConditions {
-        let mut conditions = self.cluster.build_base_conditions(node);
-        let is_blocked =
-            |peer: &&NodePlan| self.partition_side.contains(&peer.name) != self.partition_side.contains(&node.name);
-        conditions.blocked_peers =
-            self.cluster.plan.nodes.iter().filter(is_blocked).map(|peer| peer.network_key).collect();
-        conditions.vote_delay_ms += self.vote_delays_ms.get(&node.name).unwrap_or(&0);
-        conditions
+        self.network.add_faults(&self.cluster.plan, node, self.cluster.build_base_conditions(node))
     }
 
     /// Sends the conditions to the outdated nodes. One that is paused or still starting stays outdated.

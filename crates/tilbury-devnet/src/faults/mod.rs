@@ -1,10 +1,9 @@
-//! Fault schedules and their execution.
+//! The execution of fault schedules.
 
+mod cpu_limiter;
+mod event;
 mod injector;
-mod random;
-mod schedule;
+mod network_state;
 
-pub(crate) use self::injector::{FAULT_LOG_SUFFIX, FaultInjector};
-pub(crate) use self::random::generate_faults;
-pub use self::schedule::FaultAction;
-pub(crate) use self::schedule::{Fault, FaultEvent, FaultTarget, read_fault_file};
+pub(crate) use self::event::{FAULT_LOG_SUFFIX, FaultEvent};
+pub(crate) use self::injector::FaultInjector;

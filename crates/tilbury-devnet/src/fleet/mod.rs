@@ -20,11 +20,11 @@ use tilbury_types::Lane;
 use tokio::task::JoinSet;
 
 use self::terminal::FleetTerminal;
-use crate::bench::{PROGRESS_INTERVAL, PartContext, PartProgress};
 use crate::clock::{get_time_us, sleep_until};
 use crate::histogram::DurationHistogram;
 use crate::history::HistoryWriter;
 use crate::load::build_gateway_pool;
+use crate::part::{PROGRESS_INTERVAL, PartContext, PartProgress};
 use crate::plan::Plan;
 use crate::results::FleetResult;
 

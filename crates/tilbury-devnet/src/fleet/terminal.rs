@@ -11,7 +11,7 @@ use tilbury_types::{Address, Height, decode};
 use super::Recorder;
 use crate::clock::{sleep_until, to_unix_time_us};
 use crate::history::HistoryRecord;
-use crate::load::TransferLabel;
+use crate::label::TransferLabel;
 use crate::plan::ProcessName;
 use crate::results::{Promise, compute_fingerprint};
 

@@ -14,9 +14,9 @@ use tilbury_types::{Address, TransactionId, encode};
 
 use crate::clock::get_time_us;
 use crate::cluster::{Cluster, GENESIS_FILE_NAME};
-use crate::files::{create_directory, open_for_append, read_json_lines, write_json};
-use crate::load::TransferLabel;
-use crate::plan::{BRIDGE_ACCOUNT, FORMAT_VERSION, Plan, ProcessName};
+use crate::files::{FORMAT_VERSION, create_directory, open_for_append, read_json_lines, write_json};
+use crate::label::TransferLabel;
+use crate::plan::{BRIDGE_ACCOUNT, Plan, ProcessName};
 use crate::results::{Deliveries, Promise, compute_fingerprint};
 
 /// The fields that are read from a line of a consumer's standard output.
@@ -46,7 +46,9 @@ fn get_state_file(cluster: &Cluster, name: ProcessName) -> PathBuf {
 }
 
 fn rank_gateways(plan: &Plan, name: ProcessName) -> Vec<usize> {
-    plan.cluster.regions.rank_gateways(name.get_index(), plan.cluster.get_gateways().len())
+    // All consumers run on the first gateway's machine, whose region has the index 0.
+    let regions = &plan.cluster.regions;
+    regions.rank_gateways(name.get_index() * regions.get_external_count(), plan.cluster.get_gateways().len())
 }
 
 /// Returns the command-line arguments of the consumer `name`.
@@ -139,7 +141,8 @@ impl ConsumerMonitor {
             }
         }
         // The commands have no injected delay, so the delay of the link to the nearest gateway is added here.
-        let link_delay_us = plan.cluster.regions.get_delay_ms(name.get_index(), rank_gateways(plan, name)[0]) * 1000.0;
+        let link_delay_us =
+            plan.cluster.regions.get_injected_delay_ms(name.get_index(), rank_gateways(plan, name)[0]) * 1000.0;
         for (sequence, PaymentRecord { payment, outcome }) in (1..).zip(&records) {
             let label = TransferLabel::from_reference(&payment.transfer.reference);
             let Some(label) = label.filter(|_| payment.sequence == sequence && *outcome == Outcome::Fulfilled) else {

@@ -5,7 +5,7 @@ mod observer;
 mod trace_summary;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,15 +18,15 @@ use tokio::sync::watch;
 use self::consumers::{ConsumerMonitor, build_consumer_arguments};
 use self::observer::ChainObserver;
 use self::trace_summary::summarize_trace;
-use crate::bench::{PROGRESS_INTERVAL, PartContext, PartProgress};
 use crate::clock::{get_time_us, sleep_until};
 use crate::cluster::{
     ALLOCATIONS_FILE_NAME, AdminClient, ChainView, Cluster, GENESIS_FILE_NAME, ProcessGroup, ProcessSample,
     drive_elections, watch_chain,
 };
 use crate::faults::{FAULT_LOG_SUFFIX, FaultInjector};
-use crate::files::{create_directory, read_json_lines, write_file, write_json};
-use crate::plan::{FORMAT_VERSION, ProcessName};
+use crate::files::{FORMAT_VERSION, create_directory, read_json_lines, write_file, write_json};
+use crate::part::{PROGRESS_INTERVAL, PartContext, PartProgress};
+use crate::plan::ProcessName;
 use crate::results::{HostResult, Promise};
 
 /// It bounds the lateness of a fault, and of the time at which a consumer's payment is noted.
@@ -54,16 +54,19 @@ pub(crate) async fn run_host(
     let first_node_index =
         first_node_index.with_context(|| format!("the plan has no node on the host {host_name:?}"))?;
     let group = ProcessGroup::create()?;
-    let host =
-        Host::start(context, build_cluster(context, host_name, directory, log_directory, &group)?, first_node_index)
-            .await?;
+    let cluster = build_cluster(context, host_name, directory, log_directory, &group)?;
+    cluster.prepare_files()?;
+    let log_file = get_fault_log_file(context, &context.output_directory);
+    let mut injector = FaultInjector::new(cluster.clone(), &plan.faults, log_file)?;
+    injector.execute_initial_faults().await?;
+    let host = Host::start(context, cluster, first_node_index).await?;
     let (cluster_plan, is_lead) = (&host.cluster.plan, plan.cluster.get_lead_host() == host_name);
     let mut observer =
         is_lead.then(|| ChainObserver::new(cluster_plan.clone(), context.open_history()?)).transpose()?;
     let has_elections = is_lead && cluster_plan.options.get_swap_count() > 0;
     let mut result = HostResult::default();
     let outcome = tokio::select! {
-        outcome = host.supervise_processes(&mut result) => outcome,
+        outcome = host.supervise_processes(injector, &mut result) => outcome,
         Err(error) = host.follow_consumers() => Err(error),
         Err(error) = host.report_progress() => Err(error),
         Err(error) = drive_elections(cluster_plan.clone(), host.chain.clone()), if has_elections => Err(error),
@@ -77,6 +80,10 @@ pub(crate) async fn run_host(
     host.cluster.kill_processes(&host.cluster.list_processes()).await?;
     host.collect_results(outcome?, &mut result)?;
     Ok(result)
+}
+
+fn get_fault_log_file(context: &PartContext, directory: &Path) -> PathBuf {
+    directory.join(format!("{}.{FAULT_LOG_SUFFIX}", context.name))
 }
 
 /// Returns the nodes of `host_name` and, on the lead host, the consumers.
@@ -104,7 +111,6 @@ impl<'a> Host<'a> {
     async fn start(context: &'a PartContext, cluster: Cluster, first_node_index: usize) -> Result<Self> {
         // Nodes inherit the limit, and a gateway needs one file per terminal.
         rlimit::increase_nofile_limit(u64::MAX)?;
-        cluster.prepare_files()?;
         let consumer_names = cluster.list_processes().into_iter().filter(|name| !name.is_node());
         let consumers = consumer_names.map(|name| ConsumerMonitor::open(&cluster, name)).collect::<Result<_>>()?;
         cluster.restart_processes(&cluster.list_processes()).await?;
@@ -128,14 +134,13 @@ impl<'a> Host<'a> {
     }
 
     /// Injects the faults and samples the processes. It returns the start of the measurement when the run stops.
-    async fn supervise_processes(&self, result: &mut HostResult) -> Result<u64> {
+    async fn supervise_processes(&self, mut injector: FaultInjector, result: &mut HostResult) -> Result<u64> {
         let context = self.context;
         let start_us = tokio::select! {
             start_us = context.wait_for_start_time() => start_us?,
             Err(error) = self.watch_for_exit() => return Err(error),
         };
-        let log_file = context.output_directory.join(format!("{}.{FAULT_LOG_SUFFIX}", context.name));
-        let mut injector = FaultInjector::new(self.cluster.clone(), &context.plan.faults, log_file.clone())?;
+        let log_file = get_fault_log_file(context, &context.output_directory);
         let mut sampler = Sampler::default();
         let end_us = start_us + context.plan.get_run_length_ms() * 1000;
         context.stop.run_until_cancelled(sleep_until(start_us)).await;
@@ -153,7 +158,7 @@ impl<'a> Host<'a> {
             result.warnings.push(format!("the run ended before {} faults were due", injector.get_pending_count()));
         }
         if let (Some(directory), true) = (&context.history_directory, log_file.exists()) {
-            std::fs::copy(&log_file, directory.join(format!("{}.{FAULT_LOG_SUFFIX}", context.name)))?;
+            std::fs::copy(&log_file, get_fault_log_file(context, directory))?;
         }
         Ok(start_us)
     }

@@ -3,9 +3,7 @@
 //! One thread signs transfers ahead of time, and another hands each to the SDK at its intended send time, whatever
 //! happened to earlier ones.
 
-mod label;
 mod payers;
-mod replay_file;
 mod schedule;
 mod signing;
 mod tracker;
@@ -19,14 +17,12 @@ use anyhow::Result;
 use tilbury_client::GatewayPool;
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use self::label::TransferLabel;
 use self::payers::Payers;
 pub(crate) use self::payers::build_gateway_pool;
-pub(crate) use self::replay_file::{compute_replay_hash, read_replay_file};
 use self::signing::{CHUNK_LENGTH, KeyCache, SignedTransfer};
 use self::tracker::Tracker;
-use crate::bench::{PROGRESS_INTERVAL, PartContext, PartProgress};
 use crate::clock::get_time_us;
+use crate::part::{PROGRESS_INTERVAL, PartContext, PartProgress};
 use crate::plan::NodePlan;
 use crate::results::LoadResult;
 

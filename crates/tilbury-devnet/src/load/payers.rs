@@ -20,7 +20,7 @@ pub(crate) fn build_gateway_pool(
     gateway_indices: &[usize],
 ) -> Result<GatewayPool> {
     Ok(GatewayPool::with_simulated_delays(gateway_indices.iter().map(|&gateway_index| {
-        let delay = Duration::from_secs_f64(plan.regions.get_delay_ms(client_index, gateway_index) / 1000.0);
+        let delay = Duration::from_secs_f64(plan.regions.get_injected_delay_ms(client_index, gateway_index) / 1000.0);
         (plan.get_gateways()[gateway_index].get_api_url(), delay)
     }))?)
 }

@@ -8,8 +8,8 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::{Distribution, Exp1, Zipf};
 use tilbury_types::ResultCode;
 
-use super::{TransferLabel, compute_replay_hash, read_replay_file};
-use crate::plan::{BRIDGE_ACCOUNT, MAX_DEFAULT_SUPPLY, Plan};
+use crate::label::TransferLabel;
+use crate::plan::{BRIDGE_ACCOUNT, MAX_DEFAULT_SUPPLY, Plan, compute_replay_hash, read_replay_file};
 
 /// In every period of this length, one interval of `BURST_LENGTH_US` has `BURST_FACTOR` times the rate of the rest.
 const BURST_PERIOD_US: u64 = 5_000_000;
@@ -89,18 +89,23 @@ struct Generator {
     random_source: Xoshiro256PlusPlus,
     sender_ranks: Zipf<f64>,
     terminal_ranks: Zipf<f64>,
+    /// The stream keeps the senders whose account has this remainder and divisor.
+    sender_class: (u32, u32),
     time_us: f64,
 }
 
 impl Generator {
     fn new(plan: &Plan, stream_index: u32) -> Self {
         let build_zipf = |count: u32| Zipf::new(count.max(1).into(), ZIPF_EXPONENT).expect("count is positive");
+        // A shard on a machine of one region sends the transfers of that region's payers only.
+        let class_count = plan.cluster.regions.get_external_count() as u32;
         Self {
             plan: plan.clone(),
             random_source: Xoshiro256PlusPlus::seed_from_u64(plan.seed ^ (u64::from(stream_index + 1) << 48)),
             // Neither the bridge's account nor the last one, which sends `--burst-transfers`, is a regular sender.
             sender_ranks: build_zipf(plan.cluster.options.accounts - 2),
             terminal_ranks: build_zipf(plan.workload.terminals),
+            sender_class: (stream_index % class_count, class_count),
             time_us: 0.0,
         }
     }
@@ -116,7 +121,7 @@ impl Generator {
     fn draw_arrival_us(&mut self) -> Option<u64> {
         let burst_share = BURST_LENGTH_US as f64 / BURST_PERIOD_US as f64;
         let peak_rate = f64::from(self.plan.workload.get_peak_rate());
-        let mean_rate = peak_rate / f64::from(self.plan.load_shard_count);
+        let mean_rate = peak_rate / f64::from(self.plan.load_shard_count / self.sender_class.1);
         let burst_rate = mean_rate * BURST_FACTOR / (1.0 + (BURST_FACTOR - 1.0) * burst_share);
         loop {
             let unit_gap: f64 = Exp1.sample(&mut self.random_source);
@@ -150,8 +155,12 @@ impl Iterator for Generator {
     type Item = PlannedTransfer;
 
     fn next(&mut self) -> Option<PlannedTransfer> {
-        let at_us = self.draw_arrival_us()?;
-        let sender = self.sender_ranks.sample(&mut self.random_source) as u32;
+        let (at_us, sender) = loop {
+            let (at_us, sender) = (self.draw_arrival_us()?, self.sender_ranks.sample(&mut self.random_source) as u32);
+            if sender % self.sender_class.1 == self.sender_class.0 {
+                break (at_us, sender);
+            }
+        };
         let mut transfer = self.draw_payment(TransferLabel { is_burst: false, at_us }, sender);
         if self.random_source.random_bool(OVERDRAFT_PROBABILITY) {
             transfer.amount = MAX_DEFAULT_SUPPLY + 1;

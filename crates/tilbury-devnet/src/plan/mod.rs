@@ -1,10 +1,13 @@
 //! The plan file, from which every part of a run derives the same genesis, keys, transfers and faults.
 
 mod cluster_plan;
+mod fault;
 mod options;
 mod process_name;
+mod random_faults;
 mod rate_schedule;
 mod regions;
+mod replay_file;
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -14,17 +17,17 @@ use serde::{Deserialize, Serialize};
 use tilbury_types::{Allocation, Hash};
 
 pub(crate) use self::cluster_plan::{ClusterPlan, LOCAL_HOST, MAX_DEFAULT_SUPPLY, NodePlan, Placement};
-pub(crate) use self::options::MAX_VOTE_DELAY_MS;
+pub use self::fault::FaultAction;
+use self::fault::read_fault_file;
+pub(crate) use self::fault::{Fault, FaultTarget};
 pub use self::options::{ClusterOptions, HostOptions, StakeDistribution, WorkloadOptions};
 pub use self::process_name::{NameError, ProcessName};
+use self::random_faults::generate_faults;
 pub use self::rate_schedule::RateStep;
 use self::regions::Regions;
-use crate::faults::{Fault, generate_faults, read_fault_file};
-use crate::files::{read_versioned_json, write_json};
-use crate::load::{compute_replay_hash, read_replay_file};
+pub(crate) use self::replay_file::{compute_replay_hash, read_replay_file};
+use crate::files::{FORMAT_VERSION, read_versioned_json, write_json};
 
-/// The version of plan files, result files and history files.
-pub(crate) const FORMAT_VERSION: u16 = 1;
 /// The account whose lane 0 the bridge consumes.
 pub(crate) const BRIDGE_ACCOUNT: u32 = 0;
 const DEFAULT_DURATION_S: u64 = 510;
@@ -44,6 +47,8 @@ pub struct Plan {
     pub load_shard_count: u32,
     /// Number of fleet processes.
     pub fleet_shard_count: u32,
+    #[serde(default)]
+    client_hosts: Vec<String>,
     pub(crate) workload: WorkloadOptions,
     /// The account of each terminal when transfers are replayed. Otherwise terminal `i` has account `i + 1`.
     replay_recipients: Option<Vec<u32>>,
@@ -92,6 +97,7 @@ impl Plan {
             duration_ms,
             load_shard_count: workload.load_shards.unwrap_or(rate_shard_count),
             fleet_shard_count: workload.fleet_shards.unwrap_or(default_fleet_shard_count),
+            client_hosts: Vec::new(),
             workload,
             replay_recipients,
             replay_hash,
@@ -112,11 +118,30 @@ impl Plan {
     /// # Errors
     /// Fails if an option or an input file is invalid.
     pub fn create_for_hosts(options: ClusterOptions, workload: WorkloadOptions, hosts: HostOptions) -> Result<Self> {
-        let HostOptions { validator_hosts, gateway_hosts, base_port, genesis_delay_s, start_delay_s } = hosts;
+        let HostOptions {
+            validator_hosts, gateway_hosts, client_hosts, base_port, genesis_delay_s, start_delay_s, ..
+        } = hosts;
+        let host_counts = [
+            ("--validator-hosts", validator_hosts.len(), options.get_validator_count()),
+            ("--gateway-hosts", gateway_hosts.len(), options.gateways.into()),
+            ("--client-hosts", client_hosts.len(), usize::MAX),
+        ];
         let port_count = options.get_port_count();
         let ports: Vec<u16> = (base_port..=u16::MAX).take(port_count).collect();
         ensure!(ports.len() == port_count, "--base-port {base_port} leaves fewer than {port_count} ports");
         let (mut plan, _) = Self::create(options, workload, &Placement { validator_hosts, gateway_hosts, ports })?;
+        plan.cluster.regions.is_external = hosts.external_delays;
+        let region_count = plan.cluster.regions.get_external_count();
+        for (flag, host_count, process_count) in host_counts {
+            ensure!(
+                host_count.is_multiple_of(region_count) || host_count >= process_count,
+                "{flag} has {host_count} hosts, which is not a multiple of the {region_count} regions"
+            );
+        }
+        for shard_count in [&mut plan.load_shard_count, &mut plan.fleet_shard_count] {
+            *shard_count = shard_count.next_multiple_of(client_hosts.len().max(1) as u32);
+        }
+        plan.client_hosts = client_hosts;
         plan.cluster.genesis.parameters.genesis_time_ms += genesis_delay_s * 1000;
         plan.start_time_ms = Some(plan.cluster.genesis.parameters.genesis_time_ms + start_delay_s * 1000);
         Ok(plan)
@@ -149,6 +174,11 @@ impl Plan {
     /// Returns the time from the start of the measurement until the parts stop.
     pub fn get_run_length_ms(&self) -> u64 {
         self.duration_ms + self.workload.drain_timeout_s * 1000
+    }
+
+    /// Returns the host of the load shard and of the fleet shard with `shard_index`, if the plan names one.
+    pub(crate) fn get_client_host(&self, shard_index: u32) -> Option<&String> {
+        self.client_hosts.get((shard_index as usize).checked_rem(self.client_hosts.len())?)
     }
 
     pub(crate) fn get_terminal_account(&self, terminal_index: u32) -> u32 {

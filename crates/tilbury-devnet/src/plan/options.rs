@@ -9,7 +9,7 @@ use tilbury_api::FinalityMode;
 use super::rate_schedule::{MAX_RATE, RateStep};
 
 /// Maximum of `--vote-delay-ms`, and of the `delay_ms` of a fault.
-pub(crate) const MAX_VOTE_DELAY_MS: u64 = 60_000;
+pub(super) const MAX_VOTE_DELAY_MS: u64 = 60_000;
 
 /// The distribution of stake over the seats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
@@ -111,7 +111,7 @@ pub struct WorkloadOptions {
     /// The proofs of finality that terminals and the bridge accept.
     #[arg(long, value_name = "direct-child|commit", default_value_t)]
     pub finality: FinalityMode,
-    /// Faults to inject: a list of {"at_ms" or "at_height", "action", "nodes", "delay_ms", "duration_ms"}.
+    /// Faults to inject: a list of {"at_ms" or "at_height", "action", "nodes", "duration_ms", the action's value}.
     #[arg(long, value_name = "FILE.json")]
     pub faults: Option<PathBuf>,
     /// Also inject faults drawn from --seed, with this mean gap between the end of one and the start of the next.
@@ -148,6 +148,13 @@ pub struct HostOptions {
     /// processes, and sends the staking transactions.
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
     pub gateway_hosts: Vec<String>,
+    /// Host names, to which load shards and fleet shards are assigned round-robin for `bench host`.
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    pub client_hosts: Vec<String>,
+    /// Inject no delays, because the machines' network has those of --network. In each list of hosts, the one at
+    /// index I must be in region I modulo the number of regions.
+    #[arg(long, requires_all = ["network", "client_hosts"], conflicts_with = "transfers")]
+    pub external_delays: bool,
     /// The first port. Each node takes three.
     #[arg(long, default_value_t = 7000, value_parser = value_parser!(u16).range(1024..))]
     pub base_port: u16,

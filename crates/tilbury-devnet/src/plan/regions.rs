@@ -14,11 +14,14 @@ const MAX_ROUND_TRIP_MS: f64 = 60_000.0;
 pub(crate) struct Regions {
     regions: Vec<String>,
     round_trip_ms: Vec<Vec<f64>>,
+    /// Whether the machines' own network has these round trips.
+    #[serde(default)]
+    pub(super) is_external: bool,
 }
 
 impl Default for Regions {
     fn default() -> Self {
-        Self { regions: vec!["local".into()], round_trip_ms: vec![vec![0.0]] }
+        Self { regions: vec!["local".into()], round_trip_ms: vec![vec![0.0]], is_external: false }
     }
 }
 
@@ -43,8 +46,17 @@ impl Regions {
         self.regions.len()
     }
 
-    /// Returns the one-way delay between two participants, given each one's index within its role.
-    pub(crate) fn get_delay_ms(&self, from_index: usize, to_index: usize) -> f64 {
+    /// Returns the number of regions among which the machines are divided. It is 1 if delays are injected.
+    pub(crate) fn get_external_count(&self) -> usize {
+        if self.is_external { self.get_count() } else { 1 }
+    }
+
+    /// Returns the one-way delay to inject between two participants, given each one's index within its role.
+    pub(crate) fn get_injected_delay_ms(&self, from_index: usize, to_index: usize) -> f64 {
+        if self.is_external { 0.0 } else { self.get_delay_ms(from_index, to_index) }
+    }
+
+    fn get_delay_ms(&self, from_index: usize, to_index: usize) -> f64 {
         self.round_trip_ms[from_index % self.get_count()][to_index % self.get_count()] / 2.0
     }
 
@@ -70,7 +82,7 @@ mod tests {
 
     fn build_regions() -> Regions {
         let round_trip_ms = vec![vec![2.0, 80.0, 160.0], vec![80.0, 2.0, 200.0], vec![160.0, 200.0, 2.0]];
-        Regions { regions: vec!["a".into(), "b".into(), "c".into()], round_trip_ms }
+        Regions { regions: vec!["a".into(), "b".into(), "c".into()], round_trip_ms, is_external: false }
     }
 
     #[test]

@@ -7,8 +7,8 @@ use tilbury_promises::{GRACE_US, MAX_LAG};
 use tilbury_types::{Height, Seat, Term};
 
 use super::measurements::Measurements;
-use crate::faults::FaultAction;
 use crate::histogram::INFINITE_MS;
+use crate::plan::FaultAction;
 use crate::plan::ProcessName;
 use crate::results::FinalizedRecord;
 
@@ -184,6 +184,7 @@ mod tests {
             action: FaultAction::Kill,
             nodes: vec![name],
             delay_ms: None,
+            ended_action: None,
             index: None,
         }));
         list_restarts(&measurements).iter().map(|restart| restart.catch_up_ms).collect()

@@ -1,24 +1,42 @@
 //! The check of P4: it turns a run's faults and traces into the input of [`tilbury_promises::check_run`].
 
+use std::collections::BTreeSet;
+
 use tilbury_promises::{Event, Members, Rule, Run, Verdict, Violation, check_run};
 use tilbury_types::Seat;
 
 use super::measurements::Measurements;
-use crate::faults::{FaultAction, FaultEvent};
-use crate::plan::{ClusterPlan, ProcessName};
+use crate::faults::FaultEvent;
+use crate::plan::{ClusterPlan, FaultAction, ProcessName};
 use crate::results::{NodeSummary, Promise, StatusRecord, Violations};
 
-/// Returns what `fault` does to the node `name`, whose votes are always delayed by `base_delay_ms`.
-fn list_fault_events(fault: &FaultEvent, name: ProcessName, base_delay_ms: u64) -> Vec<Event> {
-    let is_named = fault.nodes.contains(&name);
+/// Returns what `fault` does to the node `name`, whose votes are always delayed by `base_delay_ms`, and updates the
+/// node's `gray_failures`.
+fn list_fault_events(
+    fault: &FaultEvent,
+    name: ProcessName,
+    base_delay_ms: u64,
+    gray_failures: &mut BTreeSet<FaultAction>,
+) -> Vec<Event> {
+    let (is_named, was_impaired) = (fault.nodes.contains(&name), !gray_failures.is_empty());
+    let mut events = Vec::new();
     match fault.action {
-        FaultAction::Partition => vec![Event::Side(is_named.into())],
-        FaultAction::Heal => vec![Event::Side(0), Event::VoteDelay(base_delay_ms * 1000)],
-        _ if !is_named => Vec::new(),
-        FaultAction::Kill | FaultAction::Restart | FaultAction::RestartAll | FaultAction::Wipe => vec![Event::Stopped],
-        FaultAction::Pause | FaultAction::Resume => vec![Event::Paused(fault.action == FaultAction::Pause)],
-        FaultAction::DelayVotes => vec![Event::VoteDelay((base_delay_ms + fault.delay_ms.unwrap_or(0)) * 1000)],
+        FaultAction::Partition => events.push(Event::Side(is_named.into())),
+        FaultAction::Heal => {
+            gray_failures.clear();
+            events.extend([Event::Side(0), Event::VoteDelay(base_delay_ms * 1000)]);
+        }
+        _ if !is_named => {}
+        FaultAction::Kill | FaultAction::Restart | FaultAction::RestartAll | FaultAction::Wipe => {
+            events.push(Event::Stopped)
+        }
+        FaultAction::Pause | FaultAction::Resume => events.push(Event::Paused(fault.action == FaultAction::Pause)),
+        FaultAction::DelayVotes => events.push(Event::VoteDelay((base_delay_ms + fault.delay_ms.unwrap_or(0)) * 1000)),
+        FaultAction::Recover => gray_failures.retain(|action| Some(*action) != fault.ended_action),
+        action => drop(gray_failures.insert(action)),
     }
+    events.extend((was_impaired == gray_failures.is_empty()).then_some(Event::Impaired(!was_impaired)));
+    events
 }
 
 fn list_node_events(
@@ -28,8 +46,10 @@ fn list_node_events(
     base_delay_ms: u64,
 ) -> Vec<(u64, Event)> {
     let mut events = vec![(0, Event::VoteDelay(base_delay_ms * 1000))];
+    let mut gray_failures = BTreeSet::new();
     for fault in faults {
-        events.extend(list_fault_events(fault, name, base_delay_ms).into_iter().map(|event| (fault.time_us, event)));
+        let fault_events = list_fault_events(fault, name, base_delay_ms, &mut gray_failures);
+        events.extend(fault_events.into_iter().map(|event| (fault.time_us, event)));
     }
     for pair in summary.starts.windows(2) {
         // A process that no logged fault ended, as in a power loss, was up until its last record.

@@ -33,6 +33,7 @@ struct Step {
     height: Option<u64>,
     lag: Option<u64>,
     delay_ms: Option<u64>,
+    ended_action: Option<crate::FaultAction>,
     is_caught_up: Option<bool>,
     is_fenced: Option<bool>,
 }
@@ -42,7 +43,11 @@ fn apply_step(step: &Step, measurements: &mut Measurements) {
     let nodes: Vec<_> = step.nodes.iter().copied().map(ProcessName::Validator).collect();
     if !["start", "report"].contains(&step.action.as_str()) {
         let action = serde_json::from_value(step.action.clone().into()).unwrap();
-        let fault = FaultEvent { time_us: to_time_us(step.at_ms), action, nodes, delay_ms: step.delay_ms, index: None };
+        let fault = FaultEvent {
+            delay_ms: step.delay_ms,
+            ended_action: step.ended_action,
+            ..FaultEvent::new(to_time_us(step.at_ms), action, nodes)
+        };
         return measurements.faults.push(fault);
     }
     for name in nodes {

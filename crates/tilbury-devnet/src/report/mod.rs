@@ -1,6 +1,7 @@
 //! The report of a run. `docs/benchmarking.md` explains each key.
 
 mod chain;
+mod faults;
 mod liveness;
 #[cfg(test)]
 mod liveness_tests;
@@ -19,22 +20,18 @@ use anyhow::Result;
 use serde::Serialize;
 
 pub use self::chain::{HandoffFigures, QuorumLossFigures, RestartFigures};
+pub use self::faults::FaultFigures;
 use self::measurements::Measurements;
 pub use self::phases::PhaseFigures;
 pub use self::stages::Stages;
 use self::stages::merge_quantiles;
 use self::transfers::TransferWindows;
 pub use self::transfers::{TransferFigures, WindowFigures};
-use crate::faults::FaultAction;
-use crate::files::write_json;
+use crate::files::{FORMAT_VERSION, write_json};
 use crate::histogram::{DurationHistogram, Quantiles};
-use crate::plan::{ClusterOptions, FORMAT_VERSION, Plan, ProcessName, WorkloadOptions};
+use crate::plan::{ClusterOptions, Plan, WorkloadOptions};
 use crate::results::{SentWindow, Violation};
 
-/// Length of the window that precedes each fault.
-const BEFORE_FAULT_S: u64 = 3;
-/// Length of the window that follows each fault.
-const AFTER_FAULT_S: u64 = 10;
 /// A p99 of the harness's own delays above this is reported as a bottleneck.
 const MAX_HARNESS_DELAY_MS: f64 = 50.0;
 
@@ -131,21 +128,6 @@ pub struct HarnessFigures {
     pub terminal_disconnection_count: u64,
 }
 
-/// One executed fault.
-#[derive(Clone, Debug, Serialize)]
-pub struct FaultFigures {
-    /// Its time, from the start of the measurement.
-    pub at_ms: i64,
-    /// Its action.
-    pub action: FaultAction,
-    /// The affected processes.
-    pub nodes: Vec<ProcessName>,
-    /// The transfers of the 3 s before the second of the fault. The last of them are in flight when it starts.
-    pub previous_3_s: TransferFigures,
-    /// The transfers of the 10 s that start with the second of the fault.
-    pub next_10_s: TransferFigures,
-}
-
 /// Merges the result files of the run of `plan` that are in or below `directories`, and checks the promises.
 ///
 /// # Errors
@@ -201,7 +183,7 @@ pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
         burst: (plan.workload.burst_transfers > 0).then(|| windows.compute_figures(|key| key.is_burst).0),
         reconnect_ms: compute_reconnect_time(plan, measurements),
         phases: phases::list_phases(plan, &windows),
-        faults: list_faults(measurements, &windows),
+        faults: faults::list_faults(measurements, &windows),
         restarts: chain::list_restarts(measurements),
         quorum_losses: chain::list_quorum_losses(&liveness.quorum_losses, measurements),
         seed: plan.seed,
@@ -241,31 +223,6 @@ fn compute_reconnect_time(plan: &Plan, measurements: &Measurements) -> Option<Qu
     measurements.fleets.iter().for_each(|fleet| total.merge_from(&fleet.reconnect_time));
     let terminal_count = u64::from(plan.workload.reconnect_terminals);
     (terminal_count > 0).then(|| total.compute_quantiles(terminal_count.saturating_sub(total.get_count())))
-}
-
-/// Returns the faults. The entries that several hosts logged for one fault of the plan become one.
-fn list_faults(measurements: &Measurements, windows: &TransferWindows) -> Vec<FaultFigures> {
-    let mut faults: Vec<(Option<usize>, FaultFigures)> = Vec::new();
-    for event in &measurements.faults {
-        let is_same_fault = |(index, fault): &&mut (_, FaultFigures)| {
-            event.index.is_some() && (*index, fault.action) == (event.index, event.action)
-        };
-        if let Some((_, fault)) = faults.iter_mut().find(is_same_fault) {
-            fault.nodes.extend(&event.nodes);
-            fault.nodes.sort_unstable();
-            fault.nodes.dedup();
-            continue;
-        }
-        let at_ms = measurements.get_offset_ms(event.time_us);
-        let second = at_ms.max(0) as u64 / 1000;
-        let previous_3_s = windows.compute_window(second.saturating_sub(BEFORE_FAULT_S)..second).transfers;
-        let next_10_s = windows.compute_window(second..second + AFTER_FAULT_S).transfers;
-        faults.push((
-            event.index,
-            FaultFigures { at_ms, action: event.action, nodes: event.nodes.clone(), previous_3_s, next_10_s },
-        ));
-    }
-    faults.into_iter().map(|(_, fault)| fault).collect()
 }
 
 impl Report {

@@ -3,7 +3,7 @@
 use tilbury_types::Height;
 
 use super::measurements::Measurements;
-use crate::faults::FaultAction;
+use crate::plan::FaultAction;
 use crate::plan::ProcessName;
 use crate::results::{NodeSummary, Promise, Violations};
 
@@ -121,6 +121,7 @@ mod tests {
                 action,
                 nodes,
                 delay_ms: None,
+                ended_action: None,
                 index: None,
             });
             measurements.nodes.get_mut(&ProcessName::Validator(0)).unwrap().starts.push(build_start(42, 38));

@@ -2,11 +2,11 @@
 
 use std::fmt;
 
-use super::{PhaseFigures, Report, TransferFigures};
+use super::{FaultFigures, PhaseFigures, Report, TransferFigures};
 use crate::histogram::{INFINITE_MS, Quantiles};
 
-/// Further warnings are only in the JSON report.
-const MAX_WARNING_COUNT: usize = 8;
+/// Further warnings and faults are only in the JSON report.
+const MAX_LISTED_COUNT: usize = 8;
 const MIB: u64 = 1 << 20;
 
 fn format_duration(duration_ms: f64) -> String {
@@ -39,6 +39,14 @@ impl fmt::Display for PhaseFigures {
             "{rate}/s from {at_s} s: {transfers} ({verified_per_second:.0} verified/s, their p99 {p99})"
         )?;
         self.recovery_ms.map_or(Ok(()), |time_ms| write!(formatter, "; recovery: {}", format_duration(time_ms)))
+    }
+}
+
+impl fmt::Display for FaultFigures {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { at_ms, action, nodes, until_end, .. } = self;
+        write!(formatter, "{action:?} of {} at {at_ms} ms; until its end: {}", nodes.len(), until_end.latency_ms)?;
+        self.catch_up_ms.map_or(Ok(()), |time_ms| write!(formatter, "; caught up: {}", format_duration(time_ms)))
     }
 }
 
@@ -89,8 +97,9 @@ impl Report {
         ]);
         rows.extend(self.burst.iter().map(|burst| ("burst", format!("{burst}; {}", burst.latency_ms))));
         rows.extend(self.reconnect_ms.map(|reconnect_ms| ("reconnection", reconnect_ms.to_string())));
+        rows.extend(self.faults.iter().take(MAX_LISTED_COUNT).map(|fault| ("fault", fault.to_string())));
         rows.extend(self.list_recovery_rows());
-        rows.extend(self.warnings.iter().take(MAX_WARNING_COUNT).map(|warning| ("warning", warning.clone())));
+        rows.extend(self.warnings.iter().take(MAX_LISTED_COUNT).map(|warning| ("warning", warning.clone())));
         rows.extend(self.violations.iter().map(|it| ("VIOLATION", format!("{:?}: {}", it.promise, it.message))));
         let verdict = if self.violations.is_empty() { "all held" } else { "VIOLATED" };
         rows.push(("promises", format!("{verdict} (seed {})", self.seed)));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use tilbury_devnet::{
     BenchConfig, BenchPhase, BenchProgress, ClusterOptions, HostOptions, Part, PartOptions, Plan, Report,
-    WorkloadOptions, build_report, run_bench, run_part,
+    WorkloadOptions, build_report, run_bench, run_machine, run_part,
 };
 use tilbury_types::Height;
 
@@ -63,19 +63,10 @@ enum PartCommand {
     Plan(Box<PlanArguments>),
     /// Run the nodes of one host of a plan. Rerun it after a power loss.
     #[command(after_help = "Example:\n  tilbury bench nodes --plan plan.json --host a --dir data --output results")]
-    Nodes {
-        #[command(flatten)]
-        options: PartOptions,
-        /// This machine's name in the plan.
-        #[arg(long)]
-        host: String,
-        /// The directory of the nodes' keys and data.
-        #[arg(long = "dir", value_name = "DIR")]
-        directory: PathBuf,
-        /// The directory of the nodes' logs and traces, which are never synced to disk [default: --dir].
-        #[arg(long = "log-dir", value_name = "DIR")]
-        log_directory: Option<PathBuf>,
-    },
+    Nodes(HostArguments),
+    /// Run every part that a plan assigns to one host: its nodes, load shards and fleet shards.
+    #[command(after_help = "Example:\n  tilbury bench host --plan plan.json --host a --dir data --output results")]
+    Host(HostArguments),
     /// Run one load shard of a plan.
     #[command(after_help = "Example:\n  tilbury bench load --plan plan.json --shard 0 --output results")]
     Load(ShardArguments),
@@ -110,6 +101,21 @@ struct PlanArguments {
 }
 
 #[derive(clap::Args)]
+struct HostArguments {
+    #[command(flatten)]
+    options: PartOptions,
+    /// This machine's name in the plan.
+    #[arg(long)]
+    host: String,
+    /// The directory of the nodes' keys and data.
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: PathBuf,
+    /// The directory of the nodes' logs and traces, which are never synced to disk [default: --dir].
+    #[arg(long = "log-dir", value_name = "DIR")]
+    log_directory: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
 struct ShardArguments {
     #[command(flatten)]
     options: PartOptions,
@@ -125,7 +131,13 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> Result<()> {
         Some(PartCommand::Report { plan, report, directories }) => {
             return report.publish_report(&build_report(&Plan::read_file(&plan)?, &directories)?, output);
         }
-        Some(PartCommand::Nodes { options, host, directory, log_directory }) => {
+        Some(PartCommand::Host(HostArguments { options, host, directory, log_directory })) => {
+            let directories = [directory.clone(), log_directory.unwrap_or(directory)];
+            let files = run_machine(&std::env::current_exe()?, host, directories, &options)?;
+            let text = format_args!("Wrote {} results to {}", files.len(), options.output_directory.display());
+            return output.print_result(&serde_json::json!({ "result_files": files }), text);
+        }
+        Some(PartCommand::Nodes(HostArguments { options, host, directory, log_directory })) => {
             let log_directory = log_directory.unwrap_or_else(|| directory.clone());
             (Part::Nodes { host, directory, log_directory }, options)
         }

@@ -93,6 +93,27 @@ fn parts_run_one_by_one_and_a_killed_host_rejoins() {
 }
 
 #[test]
+fn each_host_runs_its_parts_with_the_payers_of_its_region() {
+    let (workspace, port_lease) = (Workspace::create(), PortLease::acquire(21).unwrap());
+    workspace.write_file("network.json", json!({"regions": ["a", "b"], "round_trip_ms": [[0, 60000], [60000, 0]]}));
+    let plan = workspace.run_json_command(&format!(
+        "bench plan --plan plan.json {SMALL_CLUSTER} --terminals 20 --rate 200 --duration-s 5 --drain-timeout-s 6 \
+         --validator-hosts 127.0.0.1,localhost --gateway-hosts 127.0.0.1,localhost --client-hosts 127.0.0.1,other \
+         --network network.json --external-delays --base-port {} --genesis-delay-s 0 --start-delay-s 8",
+        port_lease.get_ports()[0]
+    ));
+    assert_eq!([&plan["load_shard_count"], &plan["fleet_shard_count"]], [2, 2]);
+    let children = ["127.0.0.1", "localhost", "other"].map(|host| {
+        let arguments = format!("bench host --plan plan.json --host {host} --dir {host} --output results");
+        workspace.build_command(&arguments).stdout(Stdio::null()).spawn().unwrap()
+    });
+    children.into_iter().for_each(|mut child| assert!(child.wait().unwrap().success()));
+    let report = workspace.run_json_command("bench report --plan plan.json results");
+    assert_all_verified(&report);
+    assert!((800..1200).contains(&report["submitted_count"].as_u64().unwrap()), "{}", report["submitted_count"]);
+}
+
+#[test]
 fn names_the_cause_of_invalid_input() {
     let workspace = Workspace::create();
     workspace.write_file("faults.json", json!([{"at_ms": 0, "action": "kill", "nodes": ["gateway-2"]}]));

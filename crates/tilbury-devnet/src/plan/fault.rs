@@ -6,11 +6,15 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::options::MAX_VOTE_DELAY_MS;
+use super::{NameError, Plan, ProcessName};
 use crate::files::read_json;
-use crate::plan::{MAX_VOTE_DELAY_MS, NameError, Plan, ProcessName};
+
+/// Minimum of `mbit_per_second` and of `core_count`.
+const MIN_LIMIT: f64 = 0.01;
 
 /// What a fault does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultAction {
     /// Sends SIGKILL.
@@ -27,20 +31,43 @@ pub enum FaultAction {
     Partition,
     /// Delays the acks and votes of the nodes, or of all nodes if none is named.
     DelayVotes,
-    /// Ends the partition and the delays of `delay_votes`.
+    /// Ends the partition, the delays of `delay_votes` and all gray failures.
     Heal,
     /// Sends SIGKILL to every process, and then starts all of them.
     RestartAll,
+    /// Delays what the nodes send to their peers by `delay_ms`. A gateway also receives that much later.
+    DelayMessages,
+    /// Limits each of the nodes to `core_count` cores.
+    LimitCpu,
+    /// Does nothing. It declares a gray failure that is injected by other means, such as the kernel's traffic control.
+    External,
+    /// Ends one gray failure of the nodes after its `duration_ms`. It appears only in fault logs.
+    Recover,
 }
 
 impl FaultAction {
+    /// Returns whether the node keeps running and sending statuses, but is slow or withholds something.
+    pub(crate) fn is_gray(self) -> bool {
+        self.get_inverse() == Some(Self::Recover)
+    }
+
+    /// Returns the field of a fault that holds the action's value.
+    fn get_value_name(self) -> Option<&'static str> {
+        match self {
+            Self::DelayVotes | Self::DelayMessages => Some("delay_ms"),
+            Self::LimitCpu => Some("core_count"),
+            _ => None,
+        }
+    }
+
     /// Returns the action that ends a fault with a `duration_ms`.
     pub(crate) fn get_inverse(self) -> Option<Self> {
         match self {
             Self::Kill => Some(Self::Restart),
             Self::Pause => Some(Self::Resume),
             Self::Partition | Self::DelayVotes => Some(Self::Heal),
-            Self::Restart | Self::Resume | Self::Wipe | Self::Heal | Self::RestartAll => None,
+            Self::Restart | Self::Resume | Self::Wipe | Self::Heal | Self::RestartAll | Self::Recover => None,
+            Self::DelayMessages | Self::LimitCpu | Self::External => Some(Self::Recover),
         }
     }
 }
@@ -84,32 +111,69 @@ impl From<FaultTarget> for String {
 }
 
 /// One entry of a fault file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Fault {
     /// Time since the start of the measurement.
     pub(crate) at_ms: Option<u64>,
-    /// Height of the head.
+    /// Height of the head. A gray failure at height 0 is in force when its node first starts.
     pub(crate) at_height: Option<u64>,
     pub(crate) action: FaultAction,
     #[serde(default)]
     pub(crate) nodes: Vec<FaultTarget>,
     pub(crate) delay_ms: Option<u64>,
+    pub(crate) offset_ms: Option<i32>,
+    pub(crate) mbit_per_second: Option<f64>,
+    pub(crate) core_count: Option<f64>,
     /// Time after which the inverse action applies to the same processes.
     pub(crate) duration_ms: Option<u64>,
 }
 
 impl Fault {
+    /// Returns a fault without a time and without values.
+    pub(crate) fn new(action: FaultAction, nodes: Vec<FaultTarget>) -> Self {
+        let (delay_ms, offset_ms, mbit_per_second, core_count) = Default::default();
+        Self {
+            at_ms: None,
+            at_height: None,
+            action,
+            nodes,
+            delay_ms,
+            offset_ms,
+            mbit_per_second,
+            core_count,
+            duration_ms: None,
+        }
+    }
+
+    fn validate_value(&self) -> Result<()> {
+        let action = serde_json::to_string(&self.action)?.replace('"', "");
+        for (name, is_present) in [
+            ("delay_ms", self.delay_ms.is_some()),
+            ("offset_ms", self.offset_ms.is_some()),
+            ("mbit_per_second", self.mbit_per_second.is_some()),
+            ("core_count", self.core_count.is_some()),
+        ] {
+            let is_required = self.action.get_value_name() == Some(name);
+            ensure!(is_present || !is_required, "{action} requires {name}");
+            ensure!(!is_present || !self.action.is_gray() || is_required, "{action} takes no {name}");
+        }
+        ensure!(self.delay_ms <= Some(MAX_VOTE_DELAY_MS), "delay_ms exceeds {MAX_VOTE_DELAY_MS}");
+        let limit = self.mbit_per_second.or(self.core_count);
+        ensure!(limit.is_none_or(|limit| limit >= MIN_LIMIT), "the limit of {action} is below {MIN_LIMIT}");
+        Ok(())
+    }
+
     /// Checks that the cluster of `plan` can execute this fault.
     pub(crate) fn validate(&self, plan: &Plan) -> Result<()> {
         use FaultAction::{DelayVotes, Heal, Partition, RestartAll, Wipe};
         ensure!(self.at_ms.is_some() != self.at_height.is_some(), "exactly one of at_ms and at_height is required");
         ensure!(!self.nodes.is_empty() || matches!(self.action, DelayVotes | Heal | RestartAll), "nodes is empty");
-        ensure!(self.action != DelayVotes || self.delay_ms.is_some(), "delay_votes requires delay_ms");
-        ensure!(self.delay_ms <= Some(MAX_VOTE_DELAY_MS), "delay_ms exceeds {MAX_VOTE_DELAY_MS}");
+        ensure!(self.action != FaultAction::Recover, "a gray failure ends by heal or duration_ms, not by recover");
+        self.validate_value()?;
         ensure!(
             self.duration_ms.is_none() || self.action.get_inverse().is_some(),
-            "duration_ms applies only to kill, pause, partition and delay_votes"
+            "duration_ms applies only to kill, pause, partition, delay_votes and gray failures"
         );
         for target in &self.nodes {
             match *target {
@@ -120,9 +184,10 @@ impl Fault {
                     bail!("the cluster has no process {name}")
                 }
                 FaultTarget::Process(name)
-                    if !name.is_node() && matches!(self.action, Wipe | Partition | DelayVotes) =>
+                    if !name.is_node()
+                        && (self.action.is_gray() || matches!(self.action, Wipe | Partition | DelayVotes)) =>
                 {
-                    bail!("wipe, partition and delay_votes apply only to validators and gateways, not to {name}")
+                    bail!("wipe, partition and delay_votes apply only to nodes, as do gray failures, not to {name}")
                 }
                 _ => {}
             }
@@ -138,30 +203,6 @@ pub(crate) fn read_fault_file(path: &Path, plan: &Plan) -> Result<Vec<Fault>> {
         fault.validate(plan).with_context(|| format!("{}: fault at index {index}", path.display()))?;
     }
     Ok(faults)
-}
-
-/// A fault as it was executed: one line of a fault log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct FaultEvent {
-    /// Unix time just before the action took effect.
-    pub(crate) time_us: u64,
-    /// The action.
-    pub(crate) action: FaultAction,
-    /// The affected processes. For `partition`, one of the two sides.
-    #[serde(default)]
-    pub(crate) nodes: Vec<ProcessName>,
-    /// The delay of `delay_votes`.
-    pub(crate) delay_ms: Option<u64>,
-    /// The fault's index in the plan, or `None` for a fault that was injected by other means.
-    pub(crate) index: Option<usize>,
-}
-
-impl FaultEvent {
-    /// Returns whether this fault ended the process `name`.
-    pub(crate) fn is_kill_of(&self, name: ProcessName) -> bool {
-        use FaultAction::{Kill, Restart, RestartAll, Wipe};
-        matches!(self.action, Kill | Restart | RestartAll | Wipe) && self.nodes.contains(&name)
-    }
 }
 
 #[cfg(test)]
@@ -188,6 +229,9 @@ mod tests {
             (r#"{"action": "heal"}"#, "exactly one of at_ms and at_height is required"),
             (r#"{"at_ms": 1, "action": "kill"}"#, "nodes is empty"),
             (r#"{"at_ms": 1, "action": "delay_votes"}"#, "delay_votes requires delay_ms"),
+            (r#"{"at_ms": 1, "action": "limit_cpu", "nodes": ["seat-0"]}"#, "limit_cpu requires core_count"),
+            (r#"{"at_ms": 1, "action": "limit_cpu", "nodes": ["seat-0"], "core_count": 0}"#, "the limit of limit_cpu"),
+            (r#"{"at_ms": 1, "action": "external", "nodes": ["seat-0"], "delay_ms": 1}"#, "external takes no delay_ms"),
             (r#"{"at_ms": 1, "action": "kill", "nodes": ["seat-4"]}"#, "seat-4 does not exist among 4 seats"),
             (r#"{"at_ms": 1, "action": "kill", "nodes": ["validator-5"]}"#, "the cluster has no process validator-5"),
             (r#"{"at_ms": 1, "action": "kill", "nodes": ["node-1"]}"#, "\"node-1\" is not a name of the form"),

@@ -1,10 +1,11 @@
 //! The parts of a run, and what they have in common: the plan, the start time, progress files and the result file.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::Height;
 use tokio::signal::unix::{SignalKind, signal};
@@ -16,8 +17,7 @@ use crate::files::{create_directory, read_binary, write_binary};
 use crate::histogram::DurationHistogram;
 use crate::history::HistoryWriter;
 use crate::plan::Plan;
-use crate::results::{PartResult, RESULT_EXTENSION, SentWindow};
-use crate::{fleet, host, load};
+use crate::results::{RESULT_EXTENSION, SentWindow};
 
 /// Time between two updates of a progress file.
 pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
@@ -62,6 +62,28 @@ impl Part {
             Self::Load(shard_index) => format!("load-{shard_index}"),
             Self::Fleet(shard_index) => format!("fleet-{shard_index}"),
         }
+    }
+
+    pub(crate) fn get_result_file(&self, output_directory: &Path) -> PathBuf {
+        output_directory.join(format!("{}.{RESULT_EXTENSION}", self.get_name()))
+    }
+
+    /// Returns the command that runs this part.
+    pub(crate) fn build_command(&self, executable: &Path, options: &PartOptions) -> Command {
+        let mut command = Command::new(executable);
+        command.arg("bench");
+        match self {
+            Self::Nodes { host, directory, log_directory } => {
+                command.args(["nodes", "--host", host, "--dir"]).arg(directory).arg("--log-dir").arg(log_directory)
+            }
+            Self::Load(shard_index) => command.args(["load", "--shard", &shard_index.to_string()]),
+            Self::Fleet(shard_index) => command.args(["fleet", "--shard", &shard_index.to_string()]),
+        };
+        command.arg("--plan").arg(&options.plan).arg("--output").arg(&options.output_directory);
+        if let Some(history_directory) = &options.history_directory {
+            command.arg("--history").arg(history_directory);
+        }
+        command
     }
 }
 
@@ -110,42 +132,15 @@ pub(crate) fn listen_for_stop_signals() -> Result<CancellationToken> {
     Ok(stop)
 }
 
-/// Runs `part` until the end of the run or SIGTERM, and returns the path of its result file.
-///
-/// Nodes, the bridge and terminal processes are processes of `executable`.
-///
-/// # Errors
-/// Fails if the plan has no such part, if a file cannot be written, or if the run stops before its start time.
-pub async fn run_part(executable: &Path, part: &Part, options: PartOptions) -> Result<PathBuf> {
-    let PartOptions { plan: plan_file, output_directory, history_directory } = options;
-    let (name, stop, plan) = (part.get_name(), listen_for_stop_signals()?, Arc::new(Plan::read_file(&plan_file)?));
-    [&output_directory].into_iter().chain(&history_directory).try_for_each(|directory| create_directory(directory))?;
-    let result_file = output_directory.join(format!("{name}.{RESULT_EXTENSION}"));
-    let executable = executable.into();
-    let context = PartContext { name, plan, plan_file, executable, output_directory, history_directory, stop };
-    let check_shard = |shard_index: u32, shard_count: u32| {
-        ensure!(
-            shard_index < shard_count,
-            "--shard {shard_index} is not below the plan's shard count of {shard_count}"
-        );
-        Ok(shard_index)
-    };
-    let result = match part {
-        Part::Nodes { host, directory, log_directory } => {
-            PartResult::Host(host::run_host(&context, host, directory, log_directory).await?.into())
-        }
-        Part::Load(index) => PartResult::Load(
-            load::run_load(&context, check_shard(*index, context.plan.load_shard_count)?).await?.into(),
-        ),
-        Part::Fleet(index) => PartResult::Fleet(
-            fleet::run_fleet(&context, check_shard(*index, context.plan.fleet_shard_count)?).await?.into(),
-        ),
-    };
-    write_binary(&result_file, &(context.plan.cluster.genesis.compute_chain_id(), &context.name, result))?;
-    Ok(result_file)
-}
-
 impl PartContext {
+    /// Reads the plan, creates the directories of `options`, and listens for the stop signals.
+    pub(crate) fn create(executable: &Path, part: &Part, options: PartOptions) -> Result<Self> {
+        let PartOptions { plan: plan_file, output_directory, history_directory } = options;
+        let (name, stop, plan) = (part.get_name(), listen_for_stop_signals()?, Arc::new(Plan::read_file(&plan_file)?));
+        [&output_directory].into_iter().chain(&history_directory).try_for_each(|it| create_directory(it))?;
+        Ok(Self { name, plan, plan_file, executable: executable.into(), output_directory, history_directory, stop })
+    }
+
     pub(crate) fn open_history(&self) -> Result<HistoryWriter> {
         HistoryWriter::open(self.history_directory.as_deref(), &self.name)
     }

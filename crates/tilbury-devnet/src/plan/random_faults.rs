@@ -5,8 +5,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use tilbury_types::Term;
 
-use super::{Fault, FaultAction, FaultTarget};
-use crate::plan::{Plan, ProcessName};
+use super::{Fault, FaultAction, FaultTarget, Plan, ProcessName};
 
 /// Faults at a given time end this long before the measurement does, so that the run shows the recovery.
 const FINAL_RECOVERY_MS: u64 = 5000;
@@ -91,7 +90,7 @@ impl Generator<'_> {
         let slot_ms = self.plan.cluster.genesis.parameters.slot_duration_ms;
         let duration_ms =
             action.get_inverse().map(|_| self.random_source.random_range(slot_ms..=MAX_FAULT_SLOT_COUNT * slot_ms));
-        Fault { at_ms: None, at_height: None, action, nodes, delay_ms: None, duration_ms }
+        Fault { duration_ms, ..Fault::new(action, nodes) }
     }
 
     /// Draws up to half of the seats, so that some faults leave a quorum and others do not.

@@ -1,0 +1,70 @@
+//! A limit on the CPU time of a process, by SIGSTOP and SIGCONT. Unlike a cgroup, it needs no privilege.
+
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use sysinfo::Signal;
+
+use crate::cluster::ProcessHandle;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A process can save its allowance for this long, which is also the default period of a cgroup's quota.
+const PERIOD_MS: f64 = 100.0;
+
+/// Limits a process, across its restarts, until this value is dropped. The process then runs.
+pub(super) struct CpuLimiter(Option<(Sender<()>, JoinHandle<()>)>);
+
+impl CpuLimiter {
+    pub(super) fn start(process: ProcessHandle, core_count: f64) -> Self {
+        let (sender, receiver) = channel();
+        let thread = std::thread::spawn(move || {
+            let (mut allowance_ms, mut previous) = (0.0, None::<(Instant, u64)>);
+            while receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                let Some(sample) = process.sample_process() else { continue };
+                if let Some((time, cpu_ms)) = previous.replace((Instant::now(), sample.cpu_ms)) {
+                    allowance_ms += core_count * time.elapsed().as_secs_f64() * 1000.0;
+                    allowance_ms =
+                        allowance_ms.min(core_count * PERIOD_MS) - sample.cpu_ms.saturating_sub(cpu_ms) as f64;
+                }
+                if sample.is_paused != (allowance_ms < 0.0) {
+                    process.send_signal(if sample.is_paused { Signal::Continue } else { Signal::Stop });
+                }
+            }
+            process.send_signal(Signal::Continue);
+        });
+        Self(Some((sender, thread)))
+    }
+}
+
+impl Drop for CpuLimiter {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.0.take() {
+            drop(sender);
+            thread.join().expect("the limiter does not panic");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+    use crate::cluster::ProcessGroup;
+
+    #[test]
+    fn busy_process_gets_at_most_its_share_and_runs_afterwards() {
+        let (directory, group) = (tempfile::TempDir::new().unwrap(), ProcessGroup::create().unwrap());
+        let (process, mut command) = (ProcessHandle::in_directory(directory.path()), Command::new("sh"));
+        command.args(["-c", "while :; do :; done"]);
+        process.spawn_process(command, group.get_id()).unwrap();
+        let (limiter, start_time) = (CpuLimiter::start(process.clone(), 0.1), Instant::now());
+        while process.sample_process().unwrap().cpu_ms < 200 {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        assert!(start_time.elapsed() > Duration::from_millis(800), "{:?}", start_time.elapsed());
+        drop(limiter);
+        assert!(!process.sample_process().unwrap().is_paused);
+    }
+}
