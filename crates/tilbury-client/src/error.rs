@@ -230,7 +230,7 @@ pub enum PositionError {
          {next_sequence} if this one has all that were"
     )]
     Unconfirmed {
-        /// The database's next sequence number.
+        /// The first payment that the database has not processed.
         next_sequence: u64,
     },
     /// An earlier database at the same path has processed more payments.

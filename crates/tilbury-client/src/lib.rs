@@ -13,10 +13,12 @@
 #![forbid(unsafe_code)]
 
 mod bridge;
+mod clock;
 mod consumer;
 mod database;
 mod error;
 mod gateway;
+mod guard;
 pub mod payer;
 pub mod payment_file;
 mod payment_request;
@@ -29,9 +31,8 @@ mod submitter;
 mod subscription;
 mod terminal;
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
 pub use bridge::{Bridge, PartnerBalance};
+pub use clock::get_unix_time_ms;
 pub use consumer::{
     Consumer, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, read_consumer_role,
     read_gaps, read_payment_records,
@@ -48,11 +49,6 @@ pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, Submitter
 pub use subscription::{Event, EventKind, Subscription, SubscriptionConfig, to_finality_rule};
 pub use terminal::{Invoice, Terminal};
 use tilbury_types::{AssetId, AssetRecord};
-
-/// Returns the Unix time of the local clock, or zero if the clock is set before 1970.
-pub fn get_unix_time_ms() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
-}
 
 /// Returns the asset in `assets` whose code is `code` in any letter case.
 pub fn find_asset(assets: &[AssetRecord], code: &str) -> Option<AssetId> {

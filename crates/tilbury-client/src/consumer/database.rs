@@ -14,8 +14,9 @@ use super::payment::PaymentHandler;
 use super::ranges::{self, MISSING, Range, SKIPPED};
 use super::schema::{FORMAT, check_role, read_light_client};
 use crate::database::{Database, begin_write, check_field};
+use crate::guard::Guard;
 use crate::storage::{StateStore, try_lock_file};
-use crate::{PositionError, StorageError, get_unix_time_ms};
+use crate::{PositionError, StorageError};
 
 /// The initial state of a consumer.
 #[derive(Clone, Debug)]
@@ -28,7 +29,19 @@ pub struct ConsumerSetup {
     pub lane: Lane,
     /// The operator's statement that other consumers have processed exactly the payments below this number. Without it,
     /// a database that is new or a copy stops at a payment that is older than itself, with [`PositionError::Unconfirmed`].
+    /// The first number of a copy's first gap states that the copy is complete, and keeps its gaps open.
     pub first_sequence: Option<u64>,
+}
+
+/// Whether another database can have processed the payments that follow this one's position.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Confirmed,
+    /// The file is new or a copy. It existed at `creation_time_ms`, which is unknown until a current block confirms the
+    /// local clock.
+    Unconfirmed {
+        creation_time_ms: Option<u64>,
+    },
 }
 
 /// The SQLite database of a consumer, locked against other writers of its state.
@@ -38,9 +51,7 @@ pub struct ConsumerDatabase {
     pub(super) lane: Lane,
     /// The payments below [`ConsumerSetup::first_sequence`]. They are stored as skipped once a proof shows that they exist.
     pub(super) pending_skip: Option<Range>,
-    marker: Marker,
-    /// What the marker held when the database was opened.
-    marked_progress: Progress,
+    pub(super) marker: Marker,
     _lock: FileLock,
 }
 
@@ -55,8 +66,9 @@ impl ConsumerDatabase {
         let mut database = Self::open(path, |database| {
             database.execute_batch(H::SCHEMA)?;
             let ConsumerSetup { light_client, address, lane, .. } = setup;
-            let values = params![H::ROLE, address.0, lane.0, light_client.to_bytes(), get_unix_time_ms()];
-            Ok(database.execute("INSERT INTO consumer VALUES (?, ?, ?, 1, ?, NULL, ?)", values).map(drop)?)
+            let insert = "INSERT INTO consumer (role, address, lane, next_sequence, light_client, is_confirmed) \
+                          VALUES (?, ?, ?, 1, ?, FALSE)";
+            Ok(database.execute(insert, params![H::ROLE, address.0, lane.0, light_client.to_bytes()]).map(drop)?)
         })?;
         check_role::<H>(&database.connection)?;
         let stored_client = database.load_light_client()?;
@@ -73,6 +85,11 @@ impl ConsumerDatabase {
             (_, None) => {}
         }
         database.pending_skip = database.confirm_position(path, setup.first_sequence)?;
+        if database.pending_skip.is_none() {
+            // The previous process can have stopped between its last commit and the marker.
+            let progress = database.read_progress()?;
+            database.marker.write_progress(progress)?;
+        }
         Ok(database)
     }
 
@@ -87,12 +104,14 @@ impl ConsumerDatabase {
         let lock = try_lock_file(path)?;
         let connection = Database::open_or_create(path, &FORMAT, initialize)?;
         connection.check_pages()?;
-        ranges::check_coverage(&connection)?;
+        if Guard::Coverage.is_enabled() {
+            ranges::check_coverage(&connection)?;
+        }
         let (address, lane) = connection
             .query_row("SELECT address, lane FROM consumer", [], |row| Ok((Address(row.get(0)?), Lane(row.get(1)?))))?;
         let lane_id = (*read_light_client(&connection)?.get_chain_id(), address, lane);
-        let (marker, marked_progress) = Marker::open(path, lane_id)?;
-        Ok(Self { connection, address, lane, pending_skip: None, marker, marked_progress, _lock: lock })
+        let marker = Marker::open(path, lane_id)?;
+        Ok(Self { connection, address, lane, pending_skip: None, marker, _lock: lock })
     }
 
     /// Gives up the gap that starts at `first_sequence`, whose payments the operator settles by other means.
@@ -107,28 +126,35 @@ impl ConsumerDatabase {
     fn confirm_position(&self, path: &Path, first_sequence: Option<u64>) -> Result<Option<Range>, StorageError> {
         let transaction = begin_write(&self.connection)?;
         // This commit also syncs a file that was copied or restored.
-        let update =
-            "UPDATE consumer SET file_id = ?1, unconfirmed_since_ms = iif(file_id != ?1, ?2, unconfirmed_since_ms)";
-        transaction.execute(update, params![read_file_id(path)?, get_unix_time_ms()])?;
-        let (progress, marked) = (self.read_progress()?, self.marked_progress);
+        let file_id = read_file_id(path)?;
+        if Guard::FileIdentity.is_enabled() {
+            let update = "UPDATE consumer SET is_confirmed = FALSE, creation_time_ms = NULL WHERE file_id != ?";
+            transaction.execute(update, [&file_id])?;
+        }
+        transaction.execute("UPDATE consumer SET file_id = ?", [file_id])?;
+        let (progress, marked) = (self.read_progress()?, self.marker.get_progress());
         let next_sequence = progress.next_sequence;
-        let is_outdated = marked.next_sequence > next_sequence || marked.settled_count > progress.settled_count;
-        let is_unconfirmed = is_outdated || self.read_unconfirmed_since_ms()?.is_some();
-        let mut pending_skip = None;
+        let processed_next_sequence = marked.next_sequence.max(next_sequence);
+        let is_outdated = Guard::Marker.is_enabled()
+            && (marked.next_sequence > next_sequence || marked.settled_count > progress.settled_count);
+        let is_unconfirmed = is_outdated || self.read_origin()? != Origin::Confirmed;
+        let first_gap_sequence = ranges::read_ranges(&transaction, MISSING)?.first().map(|gap| *gap.start());
+        let (first_unprocessed, mut pending_skip) = (first_gap_sequence.unwrap_or(next_sequence), None);
         match first_sequence {
-            _ if is_outdated && first_sequence.is_none_or(|first| first < marked.next_sequence.max(next_sequence)) => {
-                let (marker_path, processed_next_sequence) = (self.marker.path.clone(), marked.next_sequence);
+            _ if is_outdated && first_sequence.is_none_or(|first| first < processed_next_sequence) => {
+                let marker_path = self.marker.path.clone();
                 return Err(PositionError::Outdated { marker_path, processed_next_sequence }.into());
             }
             Some(first) if first > next_sequence && is_unconfirmed => pending_skip = Some(next_sequence..=first - 1),
-            Some(first) if first == next_sequence && is_outdated => self.skip_to(&(first..=first - 1))?,
-            Some(first) if first == next_sequence => self.mark_confirmed()?,
+            Some(first) if first == first_unprocessed && !is_outdated => self.mark_confirmed()?,
+            Some(first) if first == next_sequence && is_unconfirmed => self.skip_to(&(first..=first - 1))?,
+            Some(first) if first == next_sequence => {}
             Some(first) if !self.is_earlier_start(first)? => {
                 return Err(PositionError::FirstSequenceConflict { first_sequence: first, next_sequence }.into());
             }
             // The original can have filled the gaps of a copy.
-            _ if is_unconfirmed && !ranges::read_ranges(&transaction, MISSING)?.is_empty() => {
-                return Err(PositionError::Unconfirmed { next_sequence }.into());
+            _ if is_unconfirmed && first_gap_sequence.is_some() && Guard::CopiedGap.is_enabled() => {
+                return Err(PositionError::Unconfirmed { next_sequence: first_unprocessed }.into());
             }
             _ => {}
         }
@@ -153,12 +179,20 @@ impl ConsumerDatabase {
         Ok(self.mark_confirmed()?)
     }
 
-    pub(super) fn read_unconfirmed_since_ms(&self) -> rusqlite::Result<Option<u64>> {
-        self.connection.prepare_cached("SELECT unconfirmed_since_ms FROM consumer")?.query_row([], |row| row.get(0))
+    pub(super) fn read_origin(&self) -> rusqlite::Result<Origin> {
+        self.connection.prepare_cached("SELECT is_confirmed, creation_time_ms FROM consumer")?.query_row([], |row| {
+            Ok(if row.get(0)? { Origin::Confirmed } else { Origin::Unconfirmed { creation_time_ms: row.get(1)? } })
+        })
+    }
+
+    /// Stores a time by which this file existed, unless one is stored.
+    pub(super) fn record_creation_time(&self, time_ms: u64) -> rusqlite::Result<()> {
+        let update = "UPDATE consumer SET creation_time_ms = ? WHERE creation_time_ms IS NULL";
+        self.connection.execute(update, [time_ms]).map(drop)
     }
 
     pub(super) fn mark_confirmed(&self) -> rusqlite::Result<()> {
-        self.connection.execute("UPDATE consumer SET unconfirmed_since_ms = NULL", []).map(drop)
+        self.connection.execute("UPDATE consumer SET is_confirmed = TRUE", []).map(drop)
     }
 
     pub(super) fn read_progress(&self) -> rusqlite::Result<Progress> {
@@ -166,11 +200,6 @@ impl ConsumerDatabase {
         let gaps = ranges::read_ranges(&self.connection, MISSING)?;
         let missing_count: u64 = gaps.iter().map(|gap| gap.end() + 1 - gap.start()).sum();
         Ok(Progress { next_sequence, settled_count: next_sequence.saturating_sub(1 + missing_count) })
-    }
-
-    /// Records the committed `progress` beside the database.
-    pub(super) fn update_marker(&self, progress: Progress) -> Result<(), StorageError> {
-        self.marker.write_progress(progress)
     }
 }
 

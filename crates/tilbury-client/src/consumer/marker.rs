@@ -1,7 +1,8 @@
 //! A consumer's progress in a file beside its database. It reveals that the database was deleted, or was overwritten
 //! with an older copy.
 //!
-//! The marker is written after each commit and is not synced, so it is never ahead of a database that is intact.
+//! The marker is synced after each commit that makes progress, and before its payments are reported. So it is never
+//! ahead of a database that is intact, and never behind a payment that the application has seen.
 
 use std::fs::File;
 use std::io;
@@ -13,7 +14,7 @@ use tilbury_types::{Address, ChainId, Lane, decode, encode};
 use crate::StorageError;
 
 /// How far a consumer has come. Neither field ever decreases.
-#[derive(Clone, Copy, Debug, Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub(super) struct Progress {
     pub(super) next_sequence: u64,
     /// Number of sequence numbers that are processed or skipped. It rises when a gap is filled, too.
@@ -26,12 +27,12 @@ pub(super) struct Marker {
     pub(super) path: PathBuf,
     file: File,
     lane_id: LaneId,
+    progress: Progress,
 }
 
 impl Marker {
-    /// Opens the marker of the database at `database_path`, and returns it with the progress that it has recorded on
-    /// the lane `lane_id`.
-    pub(super) fn open(database_path: &Path, lane_id: LaneId) -> Result<(Self, Progress), StorageError> {
+    /// Opens the marker of the database at `database_path`, which follows the lane `lane_id`.
+    pub(super) fn open(database_path: &Path, lane_id: LaneId) -> Result<Self, StorageError> {
         let path = tilbury_files::get_lock_path(database_path).with_extension("position");
         let open_file = || -> io::Result<_> {
             let file = File::options().write(true).create(true).truncate(false).open(&path)?;
@@ -39,12 +40,23 @@ impl Marker {
         };
         let (file, bytes) = open_file().map_err(StorageError::from_io(&path))?;
         let stored = decode::<(LaneId, Progress)>(&bytes).ok().filter(|(stored_id, _)| *stored_id == lane_id);
-        Ok((Self { path, file, lane_id }, stored.map(|(_, progress)| progress).unwrap_or_default()))
+        Ok(Self { path, file, lane_id, progress: stored.map(|(_, progress)| progress).unwrap_or_default() })
     }
 
-    pub(super) fn write_progress(&self, progress: Progress) -> Result<(), StorageError> {
-        let bytes = encode(&(self.lane_id, progress));
-        let result = self.file.write_all_at(&bytes, 0).and_then(|()| self.file.set_len(bytes.len() as u64));
-        result.map_err(StorageError::from_io(&self.path))
+    pub(super) fn get_progress(&self) -> Progress {
+        self.progress
+    }
+
+    /// Records `progress`, which the database has committed.
+    pub(super) fn write_progress(&mut self, progress: Progress) -> Result<(), StorageError> {
+        if progress != self.progress {
+            // The content fits in one sector, so a power loss leaves the old or the new one.
+            let bytes = encode(&(self.lane_id, progress));
+            (self.file.write_all_at(&bytes, 0).and_then(|()| self.file.set_len(bytes.len() as u64)))
+                .and_then(|()| self.file.sync_data())
+                .map_err(StorageError::from_io(&self.path))?;
+            self.progress = progress;
+        }
+        Ok(())
     }
 }

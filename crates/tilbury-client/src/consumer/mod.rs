@@ -2,6 +2,8 @@
 
 mod database;
 mod marker;
+#[cfg(test)]
+mod model;
 mod payment;
 mod ranges;
 mod recorder;
@@ -132,10 +134,10 @@ impl<H: PaymentHandler> Consumer<H> {
             self.subscription.request_audit(Duration::from_millis(slot_duration_ms));
             return Ok(false);
         }
-        let gaps = self.read_gaps()?;
-        let is_complete = gaps.is_empty();
+        let is_complete = self.recorder.is_complete()?;
         if !is_complete && self.fill.is_none() {
-            self.fill = Some(fetch_missing(self.subscription.create_query_client(), self.stream, gaps).boxed());
+            let client = self.subscription.create_query_client();
+            self.fill = Some(fetch_missing(client, self.stream, self.read_gaps()?).boxed());
         }
         Ok(is_complete)
     }

@@ -8,11 +8,13 @@ use rusqlite::params;
 use tilbury_light::{LightClient, VerifiedAccount, VerifiedReceipts};
 use tilbury_types::{Height, Receipt, encode};
 
-use super::database::ConsumerDatabase;
+use super::database::{ConsumerDatabase, Origin};
 use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord};
 use super::ranges::{self, MISSING, Range};
 use super::schema::check_role;
+use crate::clock::get_monotonic_time_ms;
 use crate::database::begin_write;
+use crate::guard::Guard;
 use crate::storage::StateStore;
 use crate::subscription::{Event, EventKind};
 use crate::{PositionError, StorageError, get_unix_time_ms};
@@ -21,8 +23,23 @@ use crate::{PositionError, StorageError, get_unix_time_ms};
 #[derive(Clone, Copy)]
 struct Start {
     next_sequence: u64,
-    time_ms: u64,
+    unix_time_ms: u64,
+    monotonic_time_ms: u64,
     finalized_height: Height,
+}
+
+impl Start {
+    /// Returns the Unix time of the start. A device can boot with a clock that is years behind and set it later, so this
+    /// counts back from now, when the clock has accepted the finalized header of `light_client`.
+    fn estimate_time_ms(&self, light_client: &LightClient) -> u64 {
+        if !Guard::ChainTime.is_enabled() {
+            return self.unix_time_ms;
+        }
+        // A block is final after its child's slot has begun.
+        let chain_time_ms =
+            light_client.get_finalized().get_timestamp_ms() + light_client.get_parameters().slot_duration_ms;
+        get_unix_time_ms().max(chain_time_ms).saturating_sub(get_monotonic_time_ms() - self.monotonic_time_ms)
+    }
 }
 
 pub(super) struct Recorder<H> {
@@ -39,13 +56,19 @@ impl<H: PaymentHandler> Recorder<H> {
         let stored_next = ranges::read_next_sequence(&database.connection)?;
         let next_sequence = database.pending_skip.as_ref().map_or(stored_next, |range| range.end() + 1);
         let finalized_height = database.load_light_client()?.get_finalized_height();
-        let unproven_start = Some(Start { next_sequence, time_ms: get_unix_time_ms(), finalized_height });
+        let (unix_time_ms, monotonic_time_ms) = (get_unix_time_ms(), get_monotonic_time_ms());
+        let unproven_start = Some(Start { next_sequence, unix_time_ms, monotonic_time_ms, finalized_height });
         Ok((Self { database, handler, unproven_start }, next_sequence))
     }
 
     /// Returns whether a proof has shown that the position neither repeats nor skips a payment.
     pub(super) fn is_position_proven(&self) -> bool {
         self.unproven_start.is_none()
+    }
+
+    /// Returns whether the latest committed audit shows that no payment is missing.
+    pub(super) fn is_complete(&self) -> Result<bool, StorageError> {
+        Ok(self.is_position_proven() && (self.read_gaps()?.is_empty() || !Guard::OpenGap.is_enabled()))
     }
 
     pub(super) fn read_gaps(&self) -> Result<Vec<Range>, StorageError> {
@@ -64,7 +87,7 @@ impl<H: PaymentHandler> Recorder<H> {
         let mut unproven_start = self.unproven_start;
         for event in events {
             if let Some(start) = unproven_start
-                && self.check_start(start, &event.kind)?
+                && self.check_start(start, start.estimate_time_ms(light_client), &event.kind)?
             {
                 unproven_start = None;
                 self.database.pending_skip.as_ref().map_or(Ok(()), |range| self.database.skip_to(range))?;
@@ -91,13 +114,13 @@ impl<H: PaymentHandler> Recorder<H> {
         transaction.commit()?;
         self.unproven_start = unproven_start;
         if self.is_position_proven() {
-            self.database.update_marker(progress)?;
+            self.database.marker.write_progress(progress)?;
         }
         Ok(records)
     }
 
     /// Stores `page`, which fills part of a gap, in one transaction.
-    pub(super) fn commit_filled_page(&self, page: &[VerifiedReceipts]) -> Result<Vec<PaymentRecord>, StorageError> {
+    pub(super) fn commit_filled_page(&mut self, page: &[VerifiedReceipts]) -> Result<Vec<PaymentRecord>, StorageError> {
         let (database, mut records) = (&self.database.connection, Vec::new());
         let transaction = begin_write(database)?;
         for verified in page {
@@ -106,14 +129,18 @@ impl<H: PaymentHandler> Recorder<H> {
         }
         let progress = self.database.read_progress()?;
         transaction.commit()?;
-        self.database.update_marker(progress)?;
+        self.database.marker.write_progress(progress)?;
         Ok(records)
     }
 
     /// Returns whether the event `kind` proves that `start` is right, and fails if it shows that it may be wrong.
-    fn check_start(&self, start: Start, kind: &EventKind) -> Result<bool, StorageError> {
+    fn check_start(&self, start: Start, start_time_ms: u64, kind: &EventKind) -> Result<bool, StorageError> {
         // A block after this time is later than every payment that a predecessor of this database has processed.
-        let since_ms = self.database.read_unconfirmed_since_ms()?.filter(|_| self.database.pending_skip.is_none());
+        let since_ms = match self.database.read_origin()? {
+            Origin::Unconfirmed { creation_time_ms } => Some(creation_time_ms.unwrap_or(start_time_ms)),
+            Origin::Confirmed => None,
+        };
+        let since_ms = since_ms.filter(|_| self.database.pending_skip.is_none() && Guard::OldPayment.is_enabled());
         let is_new = |timestamp_ms| since_ms.is_none_or(|since_ms| timestamp_ms > since_ms);
         match kind {
             EventKind::Receipts(verified) if is_new(verified.get_block().get_timestamp_ms()) => Ok(true),
@@ -122,18 +149,24 @@ impl<H: PaymentHandler> Recorder<H> {
                 Err(PositionError::Unconfirmed { next_sequence: start.next_sequence }.into())
             }
             EventKind::Audited(account) => {
-                Ok(self.check_counter(start, account)? && is_new(account.get_block().get_timestamp_ms()))
+                self.database.record_creation_time(start_time_ms)?;
+                Ok(self.check_counter(start, start_time_ms, account)? && is_new(account.get_block().get_timestamp_ms()))
             }
             _ => Ok(false),
         }
     }
 
     /// Returns whether `account` counts every payment before `start`, and fails if its block is late enough to.
-    fn check_counter(&self, start: Start, account: &VerifiedAccount) -> Result<bool, PositionError> {
+    fn check_counter(
+        &self,
+        start: Start,
+        start_time_ms: u64,
+        account: &VerifiedAccount,
+    ) -> Result<bool, PositionError> {
         let proven_count = account.get_record().map_or(0, |record| record.get_incoming_sequence(self.database.lane));
         let (block, Start { next_sequence, .. }) = (account.get_block(), start);
-        match proven_count + 1 >= next_sequence {
-            false if block.get_timestamp_ms() > start.time_ms && block.get_height() > start.finalized_height => {
+        match proven_count + 1 >= next_sequence || !Guard::CounterAhead.is_enabled() {
+            false if block.get_timestamp_ms() > start_time_ms && block.get_height() > start.finalized_height => {
                 Err(PositionError::CounterAhead { proven_count, next_sequence })
             }
             is_counted => Ok(is_counted),

@@ -27,11 +27,12 @@ fn create_version_1(database: &Connection) -> Result<(), StorageError> {
     )?)
 }
 
-/// `file_id` reveals a copy. While `unconfirmed_since_ms` is set, only payments after that time are processed.
+/// `file_id` reveals a copy. Until `is_confirmed` is set, only payments after `creation_time_ms` are processed.
 fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
     database.execute_batch(
         "ALTER TABLE consumer ADD COLUMN file_id TEXT;
-        ALTER TABLE consumer ADD COLUMN unconfirmed_since_ms INTEGER;
+        ALTER TABLE consumer ADD COLUMN is_confirmed INTEGER NOT NULL DEFAULT TRUE;
+        ALTER TABLE consumer ADD COLUMN creation_time_ms INTEGER;
         CREATE TABLE gaps (
             first_sequence INTEGER PRIMARY KEY, last_sequence INTEGER NOT NULL,
             status TEXT NOT NULL CHECK (status IN ('missing', 'skipped'))

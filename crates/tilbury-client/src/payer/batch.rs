@@ -9,10 +9,10 @@ use std::collections::HashMap;
 use tilbury_types::TransactionId;
 
 use super::chain::{Audit, FinalReceipt};
-use super::guard::Guard;
 use super::journal::{Attempt, BatchRecord, Changes, Journal, ReceiptSummary};
 use super::outcome::Fate;
 use crate::StorageError;
+use crate::guard::Guard;
 
 pub(super) struct Batch<'a> {
     journal: &'a Journal,

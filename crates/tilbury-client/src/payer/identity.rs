@@ -11,8 +11,8 @@ use tilbury_types::{
     to_single_use_salt,
 };
 
-use super::guard::Guard;
 use super::row::get_refunded_id;
+use crate::guard::Guard;
 
 /// Every `valid_until_ms` of a payer is a multiple of this.
 pub(super) const EXPIRY_STEP_MS: u64 = 1000;

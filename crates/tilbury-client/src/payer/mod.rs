@@ -15,7 +15,6 @@ mod error;
 mod expiry;
 mod funds;
 mod gateway_chain;
-mod guard;
 mod history;
 mod identity;
 mod journal;

@@ -7,9 +7,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tilbury_types::encode;
 
-use super::guard::Guard;
 use super::journal::Attempt;
 use super::row::Row;
+use crate::guard::Guard;
 
 /// The relation of one row to the attempts of its batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

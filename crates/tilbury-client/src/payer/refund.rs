@@ -6,12 +6,12 @@ use tilbury_types::{Address, AssetRecord, ReceiptDetail, Reference};
 
 use super::chain::Chain;
 use super::error::{PayError, RefundProblem};
-use super::guard::Guard;
 use super::journal::Attempt;
 use super::plan::PayableRow;
 use super::repeats::OtherPayments;
 use super::row::{describe_amount, get_refunded_id, get_transfer};
 use crate::ClientError;
+use crate::guard::Guard;
 
 /// Checks the refunds among `payable_rows`. `sender` pays them, and `own_attempts` are those of their batch.
 pub(super) async fn check_refunds(

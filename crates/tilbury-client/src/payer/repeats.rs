@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use tilbury_types::{ReceiptDetail, encode};
 
 use super::error::PayError;
-use super::guard::Guard;
 use super::journal::{BatchRecord, ForeignReceipt, Journal, encode_action_key};
 use super::plan::PayableRow;
 use super::row::{PaymentKey, Row, get_payment_key};
+use crate::guard::Guard;
 
 /// Everything that the sender has sent outside one batch.
 pub(super) struct OtherPayments<'a> {

@@ -10,7 +10,6 @@ use super::chain::Chain;
 use super::error::PayError;
 use super::expiry::choose_expiry;
 use super::funds::check_balances;
-use super::guard::Guard;
 use super::history::{History, reconcile_journal};
 use super::identity::BatchSigner;
 use super::journal::{Attempt, BatchLock, BatchRecord, Journal};
@@ -19,6 +18,7 @@ use super::plan::{PayableRow, Plan, RowState};
 use super::review::{Review, check_keys};
 use super::row::{BatchName, Row, get_refunded_id};
 use super::sender::Sender;
+use crate::guard::Guard;
 
 pub(super) struct Run<'a> {
     sender: &'a Sender,

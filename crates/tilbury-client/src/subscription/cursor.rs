@@ -12,14 +12,14 @@ use crate::{GatewayError, get_unix_time_ms};
 ///
 /// A gateway builds ancestry proofs for the exact header that its own messages led to. While a connection is open, only
 /// that connection therefore advances `light_client`. Every other source of proofs gets a copy as its own anchor.
-pub(super) struct Cursor {
-    pub(super) light_client: LightClient,
-    pub(super) stream: ReceiptStream,
-    pub(super) next_sequence: u64,
+pub(crate) struct Cursor {
+    pub(crate) light_client: LightClient,
+    pub(crate) stream: ReceiptStream,
+    pub(crate) next_sequence: u64,
 }
 
 /// A message that [`Cursor::verify_message`] has accepted.
-pub(super) enum AcceptedMessage {
+pub(crate) enum AcceptedMessage {
     /// The gateway's unverified finalized height.
     Heartbeat(Height),
     Receipts(VerifiedReceipts),
@@ -31,7 +31,7 @@ pub(super) enum AcceptedMessage {
 }
 
 impl Cursor {
-    pub(super) fn verify_message(&mut self, message: ServerMessage) -> Result<AcceptedMessage, Failure> {
+    pub(crate) fn verify_message(&mut self, message: ServerMessage) -> Result<AcceptedMessage, Failure> {
         let (light_client, now_ms) = (&mut self.light_client, get_unix_time_ms());
         let get_position = |client: &LightClient| (client.get_known_term(), client.get_finalized_height());
         let previous_position = get_position(light_client);

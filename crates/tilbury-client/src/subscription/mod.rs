@@ -23,7 +23,9 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 pub use config::{SubscriptionConfig, to_finality_rule};
-use cursor::Cursor;
+#[cfg(test)]
+pub(crate) use cursor::AcceptedMessage;
+pub(crate) use cursor::Cursor;
 pub use event::{Event, EventKind};
 use failback::Failback;
 use futures_util::FutureExt;

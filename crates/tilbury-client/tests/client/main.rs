@@ -9,6 +9,8 @@ mod mock_gateway;
 mod payer;
 mod payment_file;
 mod payment_request;
+mod reconnection;
+mod released_files;
 mod submitter;
 mod subscription;
 

@@ -67,9 +67,16 @@ type BacklogEdit = Box<dyn FnOnce(&mut Vec<ServerMessage>) + Send>;
 
 struct Server {
     chain: MockChain,
-    fault: Fault,
+    fault: Mutex<Fault>,
     received_count: AtomicUsize,
+    subscription_count: AtomicUsize,
     backlog_edit: Mutex<Option<BacklogEdit>>,
+}
+
+impl Server {
+    fn get_fault(&self) -> Fault {
+        *self.fault.lock()
+    }
 }
 
 /// A running gateway. Dropping it closes all of its connections at once, as the death of a process does.
@@ -83,8 +90,9 @@ impl MockGateway {
     pub(crate) fn start(chain: &MockChain, fault: Fault) -> Self {
         let server = Arc::new(Server {
             chain: chain.clone(),
-            fault,
+            fault: Mutex::new(fault),
             received_count: AtomicUsize::new(0),
+            subscription_count: AtomicUsize::new(0),
             backlog_edit: Mutex::new(None),
         });
         let router = Router::new()
@@ -112,6 +120,15 @@ impl MockGateway {
     /// messages arrive together.
     pub(crate) fn coalesce_next_backlog(&self, edit: impl FnOnce(&mut Vec<ServerMessage>) + Send + 'static) {
         *self.server.backlog_edit.lock() = Some(Box::new(edit));
+    }
+
+    pub(crate) fn set_fault(&self, fault: Fault) {
+        *self.server.fault.lock() = fault;
+    }
+
+    /// Returns the number of subscriptions that were ever opened.
+    pub(crate) fn get_subscription_count(&self) -> usize {
+        self.server.subscription_count.load(Ordering::SeqCst)
     }
 
     /// Returns the number of submitted transactions, with repetitions.
@@ -157,7 +174,7 @@ async fn serve_status(State(server): SharedServer) -> Json<Status> {
 async fn accept_transactions(State(server): SharedServer, body: Bytes) -> Vec<u8> {
     let transactions: Vec<Transaction> = decode(&body).unwrap();
     let (transaction_count, mut refusals) = (transactions.len(), Vec::new());
-    match server.fault {
+    match server.get_fault() {
         Fault::DiscardedTransactions => {}
         Fault::RefusedTransactions(code) => refusals.extend(
             (0..transaction_count as u32).map(|index| Refusal { index, error: ApiError::new(code, "refused") }),
@@ -185,20 +202,21 @@ fn encode_page(state: &ChainState, fault: Fault, known_term: Term) -> (Vec<u8>, 
 }
 
 async fn serve_page(State(server): SharedServer, Query(query): Query<CatchUpQuery>) -> Body {
-    if server.fault == Fault::EndlessPage && query.term > Term(0) {
+    if server.get_fault() == Fault::EndlessPage && query.term > Term(0) {
         return Body::from_stream(futures_util::stream::repeat(Ok::<_, Infallible>(vec![0; 4096])));
     }
-    encode_page(&server.chain.lock(), server.fault, query.term).0.into()
+    encode_page(&server.chain.lock(), server.get_fault(), query.term).0.into()
 }
 
 async fn serve_account(State(server): SharedServer, Path(address): Path<Address>) -> Vec<u8> {
-    let address = if server.fault == Fault::ForeignAccount { get_address(2) } else { address };
+    let address = if server.get_fault() == Fault::ForeignAccount { get_address(2) } else { address };
     encode(&Proof::Account(server.chain.lock().prove_account(address)))
 }
 
 async fn serve_receipts(State(server): SharedServer, Query(query): Query<tilbury_api::ReceiptsQuery>) -> Vec<u8> {
     let (state, stream) = (server.chain.lock(), ReceiptStream::new(query.address, query.lane));
-    let proof = state.prove_receipts(stream, query.from_sequence).filter(|_| server.fault != Fault::WithheldReceipts);
+    let proof =
+        state.prove_receipts(stream, query.from_sequence).filter(|_| server.get_fault() != Fault::WithheldReceipts);
     let mut proofs = Vec::from_iter(proof);
     for proof in &mut proofs {
         proof.receipts.truncate(query.to_sequence.map_or(u64::MAX, |last| last + 1 - query.from_sequence) as usize);
@@ -219,6 +237,7 @@ async fn accept_subscription(
     Query(query): Query<SubscriptionQuery>,
     upgrade: WebSocketUpgrade,
 ) -> Response {
+    server.subscription_count.fetch_add(1, Ordering::SeqCst);
     upgrade.on_upgrade(move |socket| async move { drop(serve_subscription(&server, query, socket).await) })
 }
 
@@ -227,7 +246,7 @@ async fn serve_subscription(
     mut query: SubscriptionQuery,
     mut socket: WebSocket,
 ) -> Result<(), axum::Error> {
-    match server.fault {
+    match server.get_fault() {
         Fault::Silent => std::future::pending().await,
         Fault::MalformedMessages => socket.send(Message::binary(vec![255])).await?,
         Fault::EndlessHeartbeats => {
@@ -242,7 +261,7 @@ async fn serve_subscription(
     }
     let backlog_edit = server.backlog_edit.lock().take();
     if let Some(edit) = backlog_edit {
-        let mut messages = build_messages(&server.chain.lock(), server.fault, &mut query, false);
+        let mut messages = build_messages(&server.chain.lock(), server.get_fault(), &mut query, false);
         edit(&mut messages);
         for message in messages {
             socket.feed(Message::binary(encode(&message))).await?;
@@ -251,7 +270,10 @@ async fn serve_subscription(
     }
     let mut is_audit_requested = false;
     loop {
-        let messages = build_messages(&server.chain.lock(), server.fault, &mut query, is_audit_requested);
+        if server.get_fault() == Fault::Silent {
+            return std::future::pending().await;
+        }
+        let messages = build_messages(&server.chain.lock(), server.get_fault(), &mut query, is_audit_requested);
         for message in messages {
             socket.send(Message::binary(encode(&message))).await?;
         }

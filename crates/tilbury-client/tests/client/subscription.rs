@@ -12,7 +12,7 @@ use crate::limit_time;
 use crate::mock_chain::{MockChain, build_transfer, get_address};
 use crate::mock_gateway::{Fault, MockGateway, create_pool};
 
-fn subscribe_lane(
+pub(crate) fn subscribe_lane(
     pool: GatewayPool,
     client: LightClient,
     next_sequence: u64,
@@ -23,7 +23,7 @@ fn subscribe_lane(
 }
 
 /// Returns the amounts and the gateway errors up to the next successful audit.
-async fn receive_until_audit(subscription: &mut Subscription) -> (Vec<u64>, Vec<GatewayError>) {
+pub(crate) async fn receive_until_audit(subscription: &mut Subscription) -> (Vec<u64>, Vec<GatewayError>) {
     let (mut amounts, mut errors) = (Vec::new(), Vec::new());
     limit_time(async {
         loop {

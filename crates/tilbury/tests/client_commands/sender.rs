@@ -64,6 +64,19 @@ impl Sender {
         )
     }
 
+    /// Returns the `terminal` or `bridge` command `arguments` for the recipient.
+    pub(crate) fn format_consumer(&self, arguments: &str) -> String {
+        format!("{arguments} --genesis genesis.json --gateway {} --address {}", self.get_gateway_url(), self.recipient)
+    }
+
+    /// Starts the consumer `arguments`, and waits until it is current.
+    pub(crate) fn start_consumer(&self, arguments: &str, output_name: &str) -> Process {
+        let process = self.workspace.spawn_command(&self.format_consumer(arguments), output_name);
+        let is_current = || self.workspace.read_output(output_name).iter().any(|line| line["event"] == "current");
+        wait_until("the consumer is current", is_current);
+        process
+    }
+
     pub(crate) fn run_transfer(&self, arguments: &str) -> Value {
         self.workspace.run_command(&self.format_transfer_through(&self.get_gateway_url(), arguments)).remove(0)
     }

@@ -47,9 +47,14 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     let (url, fork_url) = (network.gateway.get_gateway_url(), fork_nodes[2].get_gateway_url());
     let (address, operator) = (&network.merchant, generate_account(&workspace, "operator.key"));
     let pay_bridge = |url: &str, arguments: &str| {
-        let chain = format!("--genesis genesis.json --gateway {url}");
+        // A payer that saw both chains would freeze too.
+        let name = if url == fork_url { "fork" } else { "main" };
+        let chain = format!("--genesis genesis.json --gateway {url} --state {name}.state --journal {name}.journal");
         workspace.run_command(&format!("transfer {chain} --key payer.key --to {address} --asset USD {arguments}"));
     };
+    for name in ["main", "fork"] {
+        workspace.run_command(&format!("light init --state {name}.state --genesis genesis.json"));
+    }
     pay_bridge(&url, "--amount 1 --partner-address DE-1");
     (0..2).for_each(|_| pay_bridge(&fork_url, "--amount 500 --partner-address DE-2"));
     let bridge = format!("bridge --genesis genesis.json --state partner.db --address {address} --operator {operator}");

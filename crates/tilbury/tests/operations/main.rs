@@ -1,5 +1,6 @@
 //! The procedures of `docs/operations.md` and `docs/runbook.md`, on real processes and without `devnet`.
 
+mod consumer_history;
 mod deployment;
 mod expired_nodes;
 mod faulty_peers;

@@ -8,7 +8,7 @@ mod operator;
 use operator::Operator;
 use rayon::prelude::*;
 
-use super::guard::{DISABLED_GUARD, Guard};
+use crate::guard::{Guard, assert_guards_are_needed};
 
 const DEFAULT_SEED_COUNT: u64 = 300;
 
@@ -43,12 +43,5 @@ fn disabling_any_guard_causes_a_violation() {
         UnnamedResumption,
         SingleRefund,
     ];
-    // The payer signs in parallel, so each guard gets a pool in whose only thread it is disabled.
-    for guard in guards {
-        let pool =
-            rayon::ThreadPoolBuilder::new().num_threads(1).start_handler(move |_| DISABLED_GUARD.set(Some(guard)));
-        let violation = pool.build().unwrap().install(|| (0..DEFAULT_SEED_COUNT).find_map(find_violation));
-        let violation = violation.unwrap_or_else(|| panic!("no seed fails without {guard:?}"));
-        println!("without {guard:?}, {}", violation.lines().next().unwrap());
-    }
+    assert_guards_are_needed(&guards, DEFAULT_SEED_COUNT, find_violation);
 }

@@ -1,0 +1,29 @@
+//! The local clocks. A model-based test replaces them for its own thread.
+
+use std::sync::LazyLock;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+#[cfg(test)]
+thread_local! {
+    /// The Unix time and the monotonic time, in milliseconds.
+    pub(crate) static SIMULATED_TIMES_MS: std::cell::Cell<Option<(u64, u64)>> = const { std::cell::Cell::new(None) };
+}
+
+/// Returns the Unix time of the local clock, or zero if the clock is set before 1970.
+pub fn get_unix_time_ms() -> u64 {
+    #[cfg(test)]
+    if let Some((unix_time_ms, _)) = SIMULATED_TIMES_MS.get() {
+        return unix_time_ms;
+    }
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
+
+/// Returns the time since an arbitrary origin. Setting the local clock does not change it.
+pub(crate) fn get_monotonic_time_ms() -> u64 {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    #[cfg(test)]
+    if let Some((_, monotonic_time_ms)) = SIMULATED_TIMES_MS.get() {
+        return monotonic_time_ms;
+    }
+    ORIGIN.elapsed().as_millis() as u64
+}

@@ -1,0 +1,79 @@
+//! A chain on which one lane receives payments, and the messages that gateways build from it.
+
+use tilbury_api::ServerMessage;
+use tilbury_light::test_chain::{Churn, TestChain};
+use tilbury_types::fixtures::{FEE, derive_account_key};
+use tilbury_types::{
+    AccountRecord, Address, ChainParameters, HeaderProof, Height, Lane, Receipt, ReceiptDetail, ResultCode, Slot, Term,
+    TransactionId, Transfer,
+};
+
+pub(super) const LANE: Lane = Lane(0);
+const GENESIS_TIME_MS: u64 = 1_800_000_000_000;
+
+pub(super) struct Chain {
+    pub(super) blocks: TestChain,
+    pub(super) address: Address,
+    /// The height of each payment's block, in sequence order.
+    payment_heights: Vec<Height>,
+}
+
+impl Chain {
+    pub(super) fn new() -> Self {
+        let parameters = ChainParameters { epoch_length: 100_000, ..ChainParameters::new(GENESIS_TIME_MS, 4) };
+        let (blocks, address) = (TestChain::new(parameters, Churn::Pool), derive_account_key(1).get_address());
+        let mut chain = Self { blocks, address, payment_heights: Vec::new() };
+        chain.advance_time(0);
+        chain
+    }
+
+    /// Returns the true time, at which the head is in its slot.
+    pub(super) fn get_time_ms(&self) -> u64 {
+        self.blocks.get_time_ms()
+    }
+
+    pub(super) fn get_payment_count(&self) -> u64 {
+        self.payment_heights.len() as u64
+    }
+
+    pub(super) fn get_finalized_height(&self) -> Height {
+        Height(self.blocks.get_head().height.0 - 1)
+    }
+
+    /// Finalizes a block after `empty_slot_count` empty slots.
+    pub(super) fn advance_time(&mut self, empty_slot_count: u64) {
+        let slot = Slot(self.blocks.get_head().slot.0 + empty_slot_count + 1);
+        self.blocks.append_edited_block(Vec::new(), |header| header.slot = slot);
+        self.blocks.append_block(Vec::new());
+    }
+
+    /// Finalizes a block with `transfer`.
+    pub(super) fn append_payment(&mut self, transfer: Transfer) {
+        let sequence = self.get_payment_count() + 1;
+        let mut id = TransactionId([0; 32]);
+        id.0[..8].copy_from_slice(&sequence.to_le_bytes());
+        let detail = ReceiptDetail::Transfer { transfer, incoming_sequence: sequence };
+        let (sender, code) = (derive_account_key(0).get_address(), ResultCode::SUCCESS);
+        let receipt = Receipt { id, sender, outgoing_sequence: sequence, fee: FEE, code, detail };
+        self.payment_heights.push(self.blocks.append_block(vec![receipt]));
+        let record = AccountRecord { incoming_sequences: vec![(LANE, sequence)], ..AccountRecord::default() };
+        self.blocks.set_account(self.address, record);
+        self.blocks.append_block(Vec::new());
+    }
+
+    /// Proves the payment `sequence` through the finalized block, as an honest gateway does.
+    pub(super) fn prove_payment(&self, sequence: u64) -> Option<ServerMessage> {
+        let height = *self.payment_heights.get((sequence as usize).checked_sub(1)?)?;
+        let proof = match self.get_finalized_height() {
+            finalized_height if finalized_height == height => self.blocks.prove_finality(height),
+            finalized_height => self.blocks.prove_through(Term(0), height, finalized_height),
+        };
+        Some(ServerMessage::Payment(self.blocks.prove_payment(HeaderProof::Finality(proof), &[0])))
+    }
+
+    /// Proves the account before the final block at `height`.
+    pub(super) fn prove_account(&self, height: Height) -> ServerMessage {
+        let header = HeaderProof::Finality(self.blocks.prove_finality(height));
+        ServerMessage::Account(self.blocks.prove_account(header, self.address))
+    }
+}

@@ -1,0 +1,78 @@
+//! One process of a consumer, without its network code.
+
+use std::cell::Cell;
+use std::path::Path;
+use std::rc::Rc;
+
+use rusqlite::Connection;
+use tilbury_api::{ReceiptStream, ServerMessage};
+
+use super::chain::{Chain, LANE};
+use crate::consumer::recorder::Recorder;
+use crate::gateway::{DEFAULT_MAX_STALENESS, check_age};
+use crate::subscription::{AcceptedMessage, Cursor};
+use crate::{
+    ConsumerDatabase, ConsumerSetup, Event, EventKind, Outcome, Payment, PaymentHandler, PaymentRecord, StateStore,
+    StorageError, Terminal, get_unix_time_ms,
+};
+
+/// A terminal whose write fails after it has applied a payment, while `is_failing` is set.
+pub(super) struct FallibleTerminal {
+    is_failing: Rc<Cell<bool>>,
+}
+
+impl PaymentHandler for FallibleTerminal {
+    const ROLE: &str = Terminal::ROLE;
+    const SCHEMA: &str = Terminal::SCHEMA;
+
+    fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
+        let outcome = Terminal::default().handle_payment(database, payment)?;
+        if self.is_failing.get() { Err(rusqlite::Error::InvalidQuery) } else { Ok(outcome) }
+    }
+}
+
+pub(super) struct Process {
+    pub(super) recorder: Recorder<FallibleTerminal>,
+    pub(super) cursor: Cursor,
+    pub(super) is_write_failing: Rc<Cell<bool>>,
+}
+
+impl Process {
+    pub(super) fn start(chain: &Chain, path: &Path, first_sequence: Option<u64>) -> Result<Self, StorageError> {
+        let (address, light_client) = (chain.address, chain.blocks.create_client());
+        let setup = ConsumerSetup { light_client, address, lane: LANE, first_sequence };
+        let database = ConsumerDatabase::open_or_create::<Terminal>(path, &setup)?;
+        let (light_client, is_write_failing) = (database.load_light_client()?, Rc::default());
+        let handler = FallibleTerminal { is_failing: Rc::clone(&is_write_failing) };
+        let (recorder, next_sequence) = Recorder::new(database, handler)?;
+        let cursor = Cursor { light_client, stream: ReceiptStream::Incoming { address, lane: LANE }, next_sequence };
+        Ok(Self { recorder, cursor, is_write_failing })
+    }
+
+    /// Returns the event that `message` causes, or `None` if the subscription refuses it.
+    pub(super) fn verify_message(&mut self, message: ServerMessage) -> Option<EventKind> {
+        match self.cursor.verify_message(message).ok()? {
+            AcceptedMessage::Receipts(verified) => Some(EventKind::Receipts(verified)),
+            AcceptedMessage::Account(account) => {
+                let age_ms = get_unix_time_ms().saturating_sub(account.get_block().get_timestamp_ms());
+                let result = check_age(self.cursor.light_client.get_parameters(), age_ms, DEFAULT_MAX_STALENESS);
+                Some(result.map_or_else(EventKind::Stalled, |()| EventKind::Audited(account)))
+            }
+            AcceptedMessage::Heartbeat(_) | AcceptedMessage::Header { .. } => None,
+        }
+    }
+
+    pub(super) fn commit_event(&mut self, kind: EventKind) -> Result<Vec<PaymentRecord>, StorageError> {
+        self.recorder.commit_events(&[Event::new(kind, 0)], &self.cursor.light_client, self.cursor.next_sequence)
+    }
+
+    /// Commits the missing payment `sequence`, which another gateway proves to a copy of the trusted state.
+    pub(super) fn fill_payment(&mut self, chain: &Chain, sequence: u64) -> Result<Vec<PaymentRecord>, StorageError> {
+        let mut cursor =
+            Cursor { light_client: self.cursor.light_client.clone(), next_sequence: sequence, ..self.cursor };
+        match chain.prove_payment(sequence).map(|message| cursor.verify_message(message)) {
+            Some(Ok(AcceptedMessage::Receipts(verified))) => self.recorder.commit_filled_page(&[verified]),
+            _ => Ok(Vec::new()),
+        }
+    }
+}

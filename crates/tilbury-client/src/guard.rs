@@ -1,0 +1,77 @@
+//! The rules that keep a payment from being repeated or skipped. The model-based tests of the payer and of the consumer
+//! disable each in turn, to show that they can fail.
+
+/// A rule that a test can disable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Guard {
+    /// A batch adopts its receipts that the journal lacks.
+    Adoption,
+    /// A transfer's salt is single-use.
+    SingleUseSalt,
+    /// A named batch stops when receipts are pruned that the journal has not seen.
+    HistoryGap,
+    /// An attempt counts as never executed only if no receipt since its signature is missing.
+    CompleteReceipts,
+    /// A row that an edit replaced is not paid after its replacement.
+    RevertedEdit,
+    /// A row is not signed again after another batch has paid it.
+    LaterPayment,
+    /// A row is not signed while a stopped run's equal payment is unreported.
+    UnreportedPayment,
+    /// A file is refused if it resembles an earlier batch.
+    SimilarBatch,
+    /// A file is refused if it resembles receipts that the journal cannot attribute.
+    ForeignPayment,
+    /// An unnamed run continues an equal one that was interrupted.
+    UnnamedResumption,
+    /// A payment is refunded once.
+    SingleRefund,
+    /// A new or copied database processes no payment that is older than itself.
+    OldPayment,
+    /// The age of a database does not depend on the local clock at its creation.
+    ChainTime,
+    /// A file with another creation time is a copy.
+    FileIdentity,
+    /// A database that is behind its marker is refused.
+    Marker,
+    /// A copy does not fill gaps that its original can have filled.
+    CopiedGap,
+    /// A position above the lane's proven counter is refused.
+    CounterAhead,
+    /// The counter must agree with the stored payments and gaps.
+    Coverage,
+    /// A consumer with a gap is not current.
+    OpenGap,
+}
+
+#[cfg(test)]
+thread_local! {
+    static DISABLED_GUARD: std::cell::Cell<Option<Guard>> = const { std::cell::Cell::new(None) };
+}
+
+impl Guard {
+    #[cfg(test)]
+    pub(crate) fn is_enabled(self) -> bool {
+        DISABLED_GUARD.get() != Some(self)
+    }
+
+    #[cfg(not(test))]
+    pub(crate) const fn is_enabled(self) -> bool {
+        true
+    }
+}
+
+/// Asserts that `find_violation` reports one of the seeds below `seed_count` while each of `guards` is disabled.
+#[cfg(test)]
+pub(crate) fn assert_guards_are_needed(guards: &[Guard], seed_count: u64, find_violation: fn(u64) -> Option<String>) {
+    for &guard in guards {
+        // The code under test can use rayon, so each guard gets a pool in whose only thread it is disabled.
+        let pool =
+            rayon::ThreadPoolBuilder::new().num_threads(1).start_handler(move |_| DISABLED_GUARD.set(Some(guard)));
+        let violation =
+            pool.build().unwrap().install(|| (0..seed_count).find_map(|seed| Some((seed, find_violation(seed)?))));
+        let (seed, violation) = violation.unwrap_or_else(|| panic!("no seed fails without {guard:?}"));
+        assert_eq!(find_violation(seed), None, "seed {seed} fails with every guard too");
+        println!("without {guard:?}, {}", violation.lines().next().unwrap());
+    }
+}

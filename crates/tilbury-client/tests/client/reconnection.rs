@@ -1,0 +1,57 @@
+//! Subscriptions in a stall of the chain, and after an outage of the client's own link.
+
+use std::time::Duration;
+
+use tilbury_client::{EventKind, GatewayError, Subscription, SubscriptionConfig};
+
+use crate::limit_time;
+use crate::mock_chain::{MockChain, build_transfer};
+use crate::mock_gateway::{Fault, MockGateway, create_pool};
+use crate::subscription::{receive_until_audit, subscribe_lane};
+
+async fn receive_failure(subscription: &mut Subscription) -> GatewayError {
+    loop {
+        if let EventKind::Disconnected(error) = limit_time(subscription.receive_event()).await.unwrap().kind {
+            return error;
+        }
+    }
+}
+
+#[tokio::test]
+async fn connection_stays_open_while_every_gateway_is_equally_old() {
+    let chain = MockChain::new();
+    let gateways = [(); 2].map(|()| MockGateway::start(&chain, Fault::None));
+    let config = SubscriptionConfig { audit_interval: Some(Duration::from_millis(50)), ..Default::default() };
+    let mut subscription = subscribe_lane(create_pool(&gateways), chain.create_client(), 1, config);
+    let mut stalled_count = 0;
+    while stalled_count < 20 {
+        match limit_time(subscription.receive_event()).await.unwrap().kind {
+            EventKind::Stalled(_) => stalled_count += 1,
+            kind => assert!(matches!(kind, EventKind::Subscribed | EventKind::Advanced), "{kind:?}"),
+        }
+    }
+    chain.execute_transfers([build_transfer(1, "")]);
+    let _chain = chain.start_blocks();
+    assert_eq!(receive_until_audit(&mut subscription).await, (vec![1], vec![]));
+    assert_eq!(gateways.each_ref().map(MockGateway::get_subscription_count), [1, 0]);
+}
+
+#[tokio::test]
+async fn timeouts_return_to_normal_once_the_link_works_again() {
+    let chain = MockChain::start();
+    let gateway = MockGateway::start(&chain, Fault::Silent);
+    let timeout = Duration::from_millis(700);
+    let config = SubscriptionConfig {
+        response_timeout: timeout,
+        silence_timeout: timeout,
+        audit_interval: None,
+        ..Default::default()
+    };
+    let mut subscription = subscribe_lane(create_pool([&gateway]), chain.create_client(), 1, config);
+    assert_eq!(receive_failure(&mut subscription).await, GatewayError::Timeout(timeout));
+    assert_eq!(receive_failure(&mut subscription).await, GatewayError::Timeout(2 * timeout));
+    gateway.set_fault(Fault::None);
+    while limit_time(subscription.receive_event()).await.unwrap().kind != EventKind::Subscribed {}
+    gateway.set_fault(Fault::Silent);
+    assert_eq!(receive_failure(&mut subscription).await, GatewayError::Timeout(timeout));
+}

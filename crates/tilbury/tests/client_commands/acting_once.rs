@@ -1,0 +1,144 @@
+//! Ordinary accidents with a terminal's or bridge's database, none of which may repeat or skip a payment.
+
+use serde_json::{Value, json};
+use tilbury_client::rusqlite::Connection;
+use tilbury_types::Genesis;
+
+use crate::sender::Sender;
+use crate::workspace::wait_until;
+
+fn list_events<'a>(lines: &'a [Value], event: &str) -> Vec<&'a Value> {
+    lines.iter().filter(|line| line["event"] == event).collect()
+}
+
+/// Starts a bridge on `partner.db`, pays it once, and waits until it has paid out.
+fn create_used_bridge() -> Sender {
+    let sender = Sender::create();
+    let _bridge = sender.start_consumer("bridge --state partner.db", "bridge.out");
+    sender.run_transfer("--to TO --amount 5 --partner-address A");
+    wait_until("the bridge has paid", || !list_events(&sender.workspace.read_output("bridge.out"), "paid").is_empty());
+    sender
+}
+
+#[track_caller]
+fn assert_bridge_is_refused(sender: &Sender, arguments: &str, expected_text: &str) {
+    let command = sender.format_consumer(&format!("bridge {arguments} --until-current"));
+    let output = sender.workspace.build_command(&command).output().unwrap();
+    let [lines, error] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(!lines.contains("\"paid\"") && !lines.contains("\"current\""), "{lines}");
+    assert!(error.contains(expected_text) && output.status.code() == Some(1), "{error}");
+}
+
+#[test]
+fn mistyped_lost_copied_or_restored_database_pays_nothing_until_it_is_told_where_to_start() {
+    let sender = create_used_bridge();
+    let run_bridge = |arguments: &str| {
+        let lines = sender.workspace.run_command(&sender.format_consumer(&format!("bridge {arguments}")));
+        list_events(&lines, "paid").iter().map(|line| line["sequence"].as_u64().unwrap()).collect::<Vec<_>>()
+    };
+    sender.copy_file("partner.db", "copy.db");
+    sender.run_transfer("--to TO --amount 6 --partner-address A");
+    assert_eq!(run_bridge("--state partner.db --until-sequence 2"), [2]);
+    assert_bridge_is_refused(&sender, "--state mistyped.db", "pass --first-sequence");
+    assert_bridge_is_refused(&sender, "--state copy.db", "pass --first-sequence");
+    sender.copy_file("copy.db", "partner.db");
+    assert_bridge_is_refused(&sender, "--state partner.db", "pass --first-sequence 3");
+    std::fs::remove_file(sender.workspace.get_path("partner.db")).unwrap();
+    assert_bridge_is_refused(&sender, "--state partner.db --first-sequence 1", "pass --first-sequence 3");
+    sender.run_transfer("--to TO --amount 7 --partner-address A");
+    assert_eq!(run_bridge("--state partner.db --first-sequence 3 --until-sequence 3"), [3]);
+}
+
+#[test]
+fn first_sequence_beyond_the_lane_or_against_the_database_is_an_error() {
+    let sender = create_used_bridge();
+    assert_bridge_is_refused(&sender, "--state new.db --lane 1 --first-sequence 100", "the lane has 0 payments");
+    assert_bridge_is_refused(&sender, "--state partner.db --first-sequence 100", "continues at payment #2");
+}
+
+#[test]
+fn flipped_bit_in_the_stored_counter_is_an_error() {
+    let sender = create_used_bridge();
+    let database = Connection::open(sender.workspace.get_path("partner.db")).unwrap();
+    database.execute("UPDATE consumer SET next_sequence = next_sequence | 64", []).unwrap();
+    drop(database);
+    assert_bridge_is_refused(&sender, "--state partner.db", "next_sequence disagrees with the stored payments");
+}
+
+#[test]
+fn bridge_reports_a_payment_on_a_lane_that_it_does_not_watch() {
+    let sender = Sender::create();
+    sender.run_transfer("--to TO --amount 5 --partner-address A --lane 3");
+    sender.fetch_balance();
+    let lines = sender.workspace.run_command(&sender.format_consumer("bridge --state partner.db --until-current"));
+    let expected = json!({ "event": "unwatched_lane", "lane": 3, "payment_count": 1 });
+    assert_eq!(list_events(&lines, "unwatched_lane"), [&expected]);
+}
+
+/// A commit in a write-ahead log can be readable from the page cache after its fsync has failed.
+#[test]
+fn database_file_alone_holds_every_reported_payout_of_a_killed_bridge() {
+    let sender = create_used_bridge();
+    sender.copy_file("partner.db", "copy.db");
+    let records = sender.workspace.run_command("payments --genesis genesis.json --state copy.db");
+    assert_eq!(list_events(&records, "paid").len(), 1);
+}
+
+#[test]
+fn genesis_document_of_another_chain_is_refused() {
+    let sender = Sender::create();
+    drop(sender.start_consumer("terminal --state till.db", "terminal.out"));
+    sender.run_transfer("--to TO --amount 5 --proof payment.proof");
+    sender.workspace.run_command("light init --state light.state --genesis genesis.json");
+    let mut genesis: Genesis = serde_json::from_slice(&sender.workspace.read_file("genesis.json")).unwrap();
+    genesis.assets.iter_mut().for_each(|asset| asset.decimals = 0);
+    sender.workspace.write_file("test.json", serde_json::to_vec(&genesis).unwrap());
+    let balance = format!("balance --state light.state --gateway {} {}", sender.get_gateway_url(), sender.recipient);
+    for command in [
+        "invoice --state till.db --reference A --amount 500 --asset USD",
+        "payments --state till.db",
+        "light verify --state light.state payment.proof",
+        &balance,
+    ] {
+        let error = sender.workspace.run_failing_command(&format!("{command} --genesis test.json"));
+        assert!(error.contains("but --genesis is that of chain"), "{command}: {error}");
+    }
+}
+
+#[test]
+fn valid_proof_of_a_failed_transfer_is_not_a_payment() {
+    let sender = Sender::create();
+    let overdraft = "--to TO --amount 20000 --reference A --lane 2 --skip-balance-check --proof failed.proof";
+    sender.assert_refused(overdraft, "failed with insufficient_funds");
+    let workspace = &sender.workspace;
+    workspace.run_command("light init --state light.state --genesis genesis.json");
+    workspace.run_command(&format!("light sync --state light.state --gateway {}", sender.get_gateway_url()));
+    let verify = "light verify --state light.state --genesis genesis.json failed.proof";
+    assert!(workspace.run_failing_command(verify).contains("does not show a payment that was made"));
+    assert_eq!(workspace.run_command(&format!("{verify} --any-proof"))[0]["is_paid"], false);
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_tilbury"));
+    let output = command.current_dir(workspace.get_path("")).args(verify.split(' ')).output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(text.starts_with("no payment") && text.contains("lane 2, reference \"A\""), "{text}");
+}
+
+#[test]
+fn invoice_with_a_paid_reference_is_refused() {
+    let sender = Sender::create();
+    let _terminal = sender.start_consumer("terminal --state till.db", "terminal.out");
+    let invoice = "invoice --genesis genesis.json --state till.db --reference A --amount 5 --asset USD";
+    sender.workspace.run_command(invoice);
+    sender.run_transfer("--to TO --amount 5 --reference A");
+    let is_released = || !list_events(&sender.workspace.read_output("terminal.out"), "released").is_empty();
+    wait_until("the goods are released", is_released);
+    assert!(sender.workspace.run_failing_command(invoice).contains("already paid"));
+}
+
+#[test]
+fn invoice_file_without_a_row_for_the_terminal_is_refused() {
+    let sender = Sender::create();
+    let row = format!("{},5,USD,A", sender.recipient);
+    sender.workspace.write_file("invoices.csv", format!("recipient,amount,asset,reference\n{row}\n"));
+    let terminal = sender.format_consumer("terminal --state till.db --lane 1 --invoices invoices.csv --until-current");
+    assert!(sender.workspace.run_failing_command(&terminal).contains("no row is for --address"));
+}
