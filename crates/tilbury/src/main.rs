@@ -2,6 +2,8 @@
 
 mod allocator;
 mod commands;
+#[cfg(feature = "test-tools")]
+mod heap_meter;
 mod logging;
 mod output;
 
@@ -13,7 +15,8 @@ use crate::output::Output;
 
 /// A validator network with fast, provable finality, and light clients that trust no node.
 #[derive(Parser)]
-#[command(name = "tilbury", version, after_help = "Example:\n  tilbury demo")]
+#[command(name = "tilbury", version, after_help = "Example:\n  tilbury node --config validator.toml")]
+#[cfg_attr(feature = "test-tools", command(after_help = "Example:\n  tilbury demo"))]
 struct Arguments {
     /// Print results and errors as JSON, one object per line.
     #[arg(long, global = true)]

@@ -134,8 +134,11 @@ impl Safety {
         if let Statement::Lock(lock) = statement {
             self.record_decision(lock.block)?;
         }
-        if let Some(block) = self.chain.find_finalized_block(&statement).filter(|block| !self.chain.contains(*block)) {
-            self.indirect_root_count += u64::from(matches!(statement, Statement::Vote(vote) if vote.source != block));
+        let finalized = self.chain.find_finalized_block(&statement);
+        if let (Statement::Vote(vote), Some(block)) = (statement, finalized) {
+            self.indirect_root_count += u64::from(vote.source != block);
+        }
+        if let Some(block) = finalized.filter(|block| !self.chain.contains(*block)) {
             self.chain.finalize_block(block)?;
             self.check_jailed_validators(faulty)?;
         }

@@ -115,6 +115,13 @@ impl Scenario {
             .get_slot_start_ms(Slot(self.version_1_slot_count.map_or(0, |count| count + 1 + startup_slot_count)))
     }
 
+    /// Sets the load to `transfers_per_second`. Above 1,000 per second, submissions grow instead of their number.
+    pub fn set_rate(&mut self, transfers_per_second: u64) {
+        let submission_size = transfers_per_second.div_ceil(1000);
+        self.submission_size = submission_size as usize;
+        self.submission_interval_us = 1_000_000 * submission_size / transfers_per_second;
+    }
+
     /// Returns the indices of all validators and gateways.
     pub fn list_nodes(&self) -> Vec<usize> {
         (0..self.stakes.len() + self.gateway_count).collect()

@@ -34,7 +34,14 @@ pub const NAMED_SCENARIOS: &[NamedScenario] = &[
     NamedScenario::new("late-proposals", |scenario| {
         impair_seats(scenario, MAX_FAULTY_COUNT, 1, FaultKind::DelayProposals(600));
     }),
-    NamedScenario::new("equivocator", |scenario| corrupt_neighbours(scenario, 1, Strategy::Equivocate)),
+    NamedScenario::new("equivocating-proposer", |scenario| corrupt_seats(scenario, 1, 1, Strategy::Equivocate)),
+    NamedScenario::new("colluders-consecutive", |scenario| {
+        corrupt_seats(scenario, MAX_FAULTY_COUNT, 1, Strategy::Prolong);
+    }),
+    NamedScenario::new("colluders-interleaved", |scenario| {
+        corrupt_seats(scenario, MAX_FAULTY_COUNT, 3, Strategy::Prolong);
+    }),
+    NamedScenario::new("forging-colluders", |scenario| corrupt_seats(scenario, MAX_FAULTY_COUNT, 1, Strategy::Forge)),
     NamedScenario::new("forging-neighbours", |scenario| {
         corrupt_neighbours(scenario, MAX_FAULTY_COUNT, Strategy::Forge)
     }),
@@ -96,15 +103,27 @@ impl NamedScenario {
 
 /// Makes `count` consecutive seats Byzantine. The seed selects the first, and short terms make handoffs frequent.
 fn corrupt_neighbours(scenario: &mut Scenario, count: usize, strategy: Strategy) {
-    scenario.permanent_validators = (0..count).map(|index| (scenario.seed as usize + index) % SEAT_COUNT).collect();
-    scenario.byzantine_validators =
-        scenario.permanent_validators.iter().map(|validator| (*validator, strategy)).collect();
+    let seats = (0..count).map(|index| (scenario.seed as usize + index) % SEAT_COUNT).collect();
+    set_byzantine(scenario, seats, strategy);
     (scenario.parameters.epoch_length, scenario.handoff_count) = (17, 3);
+}
+
+fn corrupt_seats(scenario: &mut Scenario, count: usize, stride: usize, strategy: Strategy) {
+    set_byzantine(scenario, select_seats(count, stride), strategy);
+}
+
+fn set_byzantine(scenario: &mut Scenario, seats: Vec<usize>, strategy: Strategy) {
+    scenario.byzantine_validators = seats.iter().map(|validator| (*validator, strategy)).collect();
+    scenario.permanent_validators = seats;
+}
+
+fn select_seats(count: usize, stride: usize) -> Vec<usize> {
+    (5..SEAT_COUNT).step_by(stride).take(count).collect()
 }
 
 /// Gives `count` seats a permanent fault, just before the first of them proposes.
 fn impair_seats(scenario: &mut Scenario, count: usize, stride: usize, kind: FaultKind) {
-    let nodes: Vec<usize> = (5..SEAT_COUNT).step_by(stride).take(count).collect();
+    let nodes: Vec<usize> = select_seats(count, stride);
     scenario.permanent_validators = nodes.clone();
     let trigger = Trigger::Proposal(Height(4));
     scenario.faults.push(Fault { trigger, delay_ms: scenario.seed * 97 % 750, duration_ms: None, nodes, kind });

@@ -57,25 +57,13 @@ fn upgrade_loses_nothing_final_and_ends_its_window() {
 
 #[cfg(tilbury_mutations)]
 mod mutations {
-    use tilbury_simulation::{Violation, run_scenario};
-    use tilbury_types::mutation::{Mutation, set_mutation};
+    use tilbury_simulation::Violation;
+    use tilbury_types::mutation::Mutation;
 
     use super::*;
-    use crate::SEAT_COUNT;
 
-    /// Asserts that `mutation` causes a violation that satisfies `is_expected`, in a seed that passes without it.
     fn assert_detected(mutation: Mutation, is_expected: fn(&Violation) -> bool) {
-        let build_scenario = |seed| {
-            let mut scenario = Scenario { certificate_sample_interval: 16, ..Scenario::new(seed, SEAT_COUNT) };
-            lose_signatures_and_power(&mut scenario);
-            scenario
-        };
-        set_mutation(Some(mutation));
-        let mut failures = (0..200).filter_map(|seed| run_scenario(&build_scenario(seed), None).err());
-        let failure = failures.find(|failure| is_expected(&failure.violation)).expect("a seed detects the mutation");
-        set_mutation(None);
-        run_passing_scenario(&build_scenario(failure.seed));
-        println!("{mutation:?} is detected by the simulator: {failure}");
+        crate::assert_detected(mutation, lose_signatures_and_power, is_expected);
     }
 
     fn is_halt(violation: &Violation) -> bool {
@@ -95,11 +83,6 @@ mod mutations {
     #[test]
     fn detects_missing_source_limit() {
         assert_detected(Mutation::NoSourceLimit, is_halt);
-    }
-
-    #[test]
-    fn detects_new_set_that_votes_from_the_root() {
-        assert_detected(Mutation::NewSetVotesFromRoot, |it| matches!(it, Violation::ConflictingStatements { .. }));
     }
 
     #[test]

@@ -81,23 +81,11 @@ fn validator_catches_up_after_its_download_was_below_the_load() {
 
 #[cfg(tilbury_mutations)]
 mod mutations {
-    use tilbury_simulation::{Violation, run_scenario};
-    use tilbury_types::mutation::{Mutation, set_mutation};
+    use tilbury_simulation::Violation;
+    use tilbury_types::mutation::Mutation;
 
     use super::*;
-
-    /// Asserts that `mutation` makes a scenario fail in the expected way, which the tests above run without it.
-    fn assert_detected(mutation: Mutation, configure_scenario: fn(&mut Scenario), is_expected: fn(&Violation) -> bool) {
-        set_mutation(Some(mutation));
-        let run_seed = |seed| {
-            let mut scenario = Scenario { certificate_sample_interval: 16, ..Scenario::new(seed, SEAT_COUNT) };
-            configure_scenario(&mut scenario);
-            run_scenario(&scenario, None).err()
-        };
-        let failure = (0..2 * SEAT_COUNT as u64).find_map(run_seed).expect("a seed detects the mutation");
-        assert!(is_expected(&failure.violation), "{failure}");
-        println!("{mutation:?} is detected by the simulator: {failure}");
-    }
+    use crate::assert_detected;
 
     #[test]
     fn detects_holder_that_loses_a_batch_of_a_certified_block() {

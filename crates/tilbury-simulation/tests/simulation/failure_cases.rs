@@ -3,7 +3,7 @@
 use tilbury_simulation::DamagedFiles::{All, Signer};
 use tilbury_simulation::Direction::{Both, Inbound, Outbound};
 use tilbury_simulation::DiskDamage::{Rollback, Wipe};
-use tilbury_simulation::FaultKind::{Crash, Partition};
+use tilbury_simulation::FaultKind::{ClockOffset, Crash, Partition};
 use tilbury_simulation::{DiskDamage, EventLog, Fault, Scenario, Strategy, Trigger, run_scenario};
 use tilbury_types::Term;
 
@@ -124,4 +124,14 @@ fn keeps_finalizing_while_a_proposer_hears_nobody() {
         ));
     });
     assert!(report.max_stall_ms <= 3000, "{report}");
+}
+
+#[test]
+fn clocks_that_are_briefly_4_hours_ahead_have_no_lasting_effect() {
+    let report = run_variants(4, |scenario| {
+        let (nodes, duration_ms) = if scenario.seed % 2 == 0 { (0..SEAT_COUNT, 3000) } else { (0..1, 800) };
+        scenario.permanent_validators = vec![0];
+        scenario.faults.push(build_fault(build_height_trigger(8), duration_ms, nodes, ClockOffset(4 * 3_600_000)));
+    });
+    assert_eq!((report.block_count, report.yield_count), (report.slot_count, 0), "{report}");
 }

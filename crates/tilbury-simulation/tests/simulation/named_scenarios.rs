@@ -50,6 +50,19 @@ fn fills_97_percent_of_slots_with_14_dead_seats() {
 }
 
 #[test]
+fn jails_an_equivocating_proposer_within_the_lag_bound() {
+    assert_eq!(run_named("equivocating-proposer").jailed_count, 1);
+}
+
+#[test]
+fn keeps_the_lag_bound_with_14_colluders() {
+    for name in ["colluders-consecutive", "colluders-interleaved", "forging-colluders"] {
+        let report = run_named(name);
+        assert!(report.max_finality_lag <= 3 && report.fallback_round_count > 0, "{name}: {report}");
+    }
+}
+
+#[test]
 fn backups_replace_14_withheld_proposals() {
     assert!(run_named("withheld-proposals").max_stall_ms < 3000);
 }

@@ -25,6 +25,7 @@ fn keeps_every_promise_in_the_first_seeds() {
         report.sync_count,
         report.snapshot_import_count,
         report.fence_count,
+        report.jailed_count,
     ] {
         assert!(count > 0, "{report}");
     }

@@ -2,7 +2,7 @@
 
 use tilbury_devnet::{CatchUpOptions, CatchUpReport, run_catch_up_bench};
 
-use crate::allocator::measure_peak_heap;
+use crate::heap_meter::measure_peak_heap;
 use crate::output::Output;
 
 /// Measure what a light client spends to catch up across many elections.

@@ -1,12 +1,16 @@
 //! The subcommands. Each module has an `Arguments` type and a `run_command` function.
 
 mod balance;
+#[cfg(feature = "test-tools")]
 mod bench;
+#[cfg(feature = "test-tools")]
 mod bench_catch_up;
 mod bridge;
 mod client_arguments;
 mod consumer;
+#[cfg(feature = "test-tools")]
 mod demo;
+#[cfg(feature = "test-tools")]
 mod devnet;
 mod genesis;
 mod invoice;
@@ -18,6 +22,7 @@ mod output_file;
 mod payments;
 mod sender_arguments;
 mod signer;
+#[cfg(feature = "test-tools")]
 mod simulate;
 mod staking;
 mod terminal;
@@ -29,11 +34,15 @@ use crate::output::Output;
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Run the main job for a minute on a small local cluster.
+    #[cfg(feature = "test-tools")]
     Demo(Box<demo::Arguments>),
     /// Manage a local cluster that stays up.
+    #[cfg(feature = "test-tools")]
     Devnet(devnet::Arguments),
     /// Measure the main job on a cluster of real processes, and check the promises.
+    #[cfg(feature = "test-tools")]
     Bench(Box<bench::Arguments>),
+    #[cfg(feature = "test-tools")]
     BenchCatchUp(bench_catch_up::Arguments),
     Transfer(Box<transfer::Arguments>),
     Balance(balance::Arguments),
@@ -47,15 +56,20 @@ pub(crate) enum Command {
     Genesis(genesis::Arguments),
     Staking(staking::Arguments),
     Signer(signer::Arguments),
+    #[cfg(feature = "test-tools")]
     Simulate(simulate::Arguments),
 }
 
 impl Command {
     pub(crate) fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
+            #[cfg(feature = "test-tools")]
             Self::Demo(arguments) => demo::run_command(*arguments, output),
+            #[cfg(feature = "test-tools")]
             Self::Devnet(arguments) => devnet::run_command(arguments, output),
+            #[cfg(feature = "test-tools")]
             Self::Bench(arguments) => bench::run_command(*arguments, output),
+            #[cfg(feature = "test-tools")]
             Self::BenchCatchUp(arguments) => bench_catch_up::run_command(arguments, output),
             Self::Transfer(arguments) => transfer::run_command(*arguments, output),
             Self::Balance(arguments) => balance::run_command(arguments, output),
@@ -69,6 +83,7 @@ impl Command {
             Self::Genesis(arguments) => genesis::run_command(arguments, output),
             Self::Staking(arguments) => staking::run_command(arguments, output),
             Self::Signer(arguments) => signer::run_command(arguments, output),
+            #[cfg(feature = "test-tools")]
             Self::Simulate(arguments) => simulate::run_command(arguments, output),
         }
     }

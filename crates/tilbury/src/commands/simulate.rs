@@ -8,13 +8,11 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::Serialize;
-use tilbury_simulator::{
-    AckPolicy, EventLog, NAMED_SCENARIOS, NamedScenario, Report, Scenario, run_scenario, run_seeds,
-};
+use tilbury_simulation::{EventLog, NAMED_SCENARIOS, NamedScenario, Report, Scenario, run_scenario, run_seeds};
 
 use crate::output::Output;
 
-/// Run consensus, the ledger and light clients in virtual time under random faults, and check the promises.
+/// Run nodes and light clients in virtual time under random faults, and check the promises.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tilbury simulate --seeds 0..1000\n  tilbury simulate --seeds 17 --log\n  \
     tilbury simulate --scenario colluders-consecutive --seeds 0..20")]
@@ -25,10 +23,10 @@ pub(crate) struct Arguments {
     /// Run a fixed scenario with 45 seats on the reference network, instead of a random one per seed.
     #[arg(long, value_name = "NAME", value_parser = build_scenario_parser())]
     scenario: Option<NamedScenario>,
-    /// Replace the rounds of acks that precede a vote, to measure the alternatives.
-    #[arg(long, value_enum)]
-    ack_policy: Option<AckPolicyName>,
-    /// Report the lag instead of failing if it exceeds the bounds of P4.
+    /// Replace the scenario's load with this many transfers per second.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    rate: Option<u64>,
+    /// Report the longest stall instead of failing if it exceeds the time limits of P4.
     #[arg(long)]
     measure_only: bool,
     /// Print the scenario and the events of one seed.
@@ -40,14 +38,6 @@ pub(crate) struct Arguments {
     /// Number of seeds that run at once [default: the number of cores].
     #[arg(long, value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum AckPolicyName {
-    Adaptive,
-    NoRound,
-    OneRound,
-    TwoRounds,
 }
 
 #[derive(Serialize)]
@@ -78,19 +68,10 @@ fn build_scenario_parser() -> impl TypedValueParser<Value = NamedScenario> {
 
 impl Arguments {
     fn build_scenario(&self, seed: u64) -> Scenario {
-        let scenario = self.scenario.map_or_else(|| Scenario::generate(seed), |named| named.build(seed));
-        let ack_policy = match self.ack_policy {
-            None => scenario.ack_policy,
-            Some(AckPolicyName::Adaptive) => AckPolicy::Adaptive,
-            Some(AckPolicyName::NoRound) => AckPolicy::NoRound,
-            Some(AckPolicyName::OneRound) => AckPolicy::OneRound,
-            Some(AckPolicyName::TwoRounds) => AckPolicy::TwoRounds,
-        };
-        Scenario {
-            ack_policy,
-            checks_liveness_bounds: scenario.checks_liveness_bounds && !self.measure_only,
-            ..scenario
-        }
+        let mut scenario = self.scenario.map_or_else(|| Scenario::generate(seed), |named| named.build(seed));
+        self.rate.into_iter().for_each(|rate| scenario.set_rate(rate));
+        scenario.checks_liveness_bounds &= !self.measure_only;
+        scenario
     }
 }
 
