@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use tilbury_ledger::{Ledger, LedgerError};
 use tilbury_types::{
     Address, Allocation, Amount, Domain, GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisValidator, Hash, Stake,
-    compute_allocations_hash, compute_weight_cap, hash_value, is_small_order_key,
+    compute_allocations_hash, compute_weight_cap, hash_value, is_small_order_key, to_version_2_allocations_hash,
 };
 
 use crate::document::CeremonyDocument;
@@ -102,7 +102,7 @@ impl Ceremony {
             draft.validate_assets()?;
             let allocations = document.read_allocations(&draft.assets)?;
             check_account_keys(&draft, &allocations)?;
-            draft.allocations_hash = compute_allocations_hash(&allocations);
+            draft.allocations_hash = to_version_2_allocations_hash(&compute_allocations_hash(&allocations));
             draft.ceremony_id = compute_ceremony_id(&draft);
             Ok(Self { draft, allocations })
         };

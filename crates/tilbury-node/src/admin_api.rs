@@ -55,12 +55,20 @@ pub struct NodeStatus {
     pub peer_count: usize,
 }
 
-/// Faults that a node of a test network injects into its own traffic.
+/// Faults that a node of a test network injects into its own traffic, disk and clock.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct TestConditions {
     /// Extra delay of every ack and vote that the node sends.
     pub vote_delay_ms: u64,
+    /// Extra delay of every proposal that the node sends.
+    pub proposal_delay_ms: u64,
+    /// Whether the node sends no proposal.
+    pub withholds_proposals: bool,
+    /// Extra duration of every fsync of the block log and of the signer file.
+    pub fsync_delay_ms: u64,
+    /// An error of the wall clock. At run time, the slot clock follows it as it follows any step of that clock.
+    pub clock_offset_ms: i64,
     /// One-way delay of everything that the node sends to each peer.
     pub link_delays_ms: BTreeMap<NetworkKey, f64>,
     /// Peers with which the node exchanges nothing.

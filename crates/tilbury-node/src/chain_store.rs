@@ -10,7 +10,7 @@ use tilbury_storage::{
     TermArchiveReader, TermElection, TermRecord,
 };
 use tilbury_sync::derive_term_records;
-use tilbury_types::{ChainParameters, FinalityProof, Genesis, Header, Height, Term, ValidatorSet};
+use tilbury_types::{ChainParameters, FinalityProof, Genesis, Header, Height, Term};
 
 use crate::NodeError;
 
@@ -28,18 +28,6 @@ pub struct ChainStores {
 }
 
 impl ChainStores {
-    /// Returns the set of `term`, whose election must be final.
-    pub(crate) fn read_validator_set(&self, term: Term) -> Result<Arc<ValidatorSet>, NodeError> {
-        let set = self.terms.read_election(term)?.and_then(|election| ValidatorSet::new(election.seats).ok());
-        set.map(Arc::new).ok_or_else(|| NodeError::InconsistentData(format!("the set of term {term} is missing")))
-    }
-
-    /// Returns the header at `height`, which must be final.
-    pub(crate) fn read_header(&self, height: Height) -> Result<Header, NodeError> {
-        let header = self.history.read_header(height)?;
-        header.ok_or_else(|| NodeError::InconsistentData(format!("the header at height {height} is missing")))
-    }
-
     /// Returns the stored proof whose proven block is exactly at `height`.
     ///
     /// # Errors

@@ -1,4 +1,4 @@
-//! The clocks.
+//! The clocks of the operating system.
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -15,8 +15,13 @@ pub fn get_time_ms() -> u64 {
     get_time_us() / 1000
 }
 
-/// Reads the clocks of the state machines.
-pub(crate) fn read_time() -> Time {
+/// Returns the monotonic time in microseconds. Unlike [`std::time::Instant`], it includes suspended time.
+pub(crate) fn get_monotonic_us() -> u64 {
     let uptime = clock_gettime(ClockId::Boottime);
-    Time { monotonic_us: uptime.tv_sec as u64 * 1_000_000 + uptime.tv_nsec as u64 / 1000, slot_clock_ms: get_time_ms() }
+    uptime.tv_sec as u64 * 1_000_000 + uptime.tv_nsec as u64 / 1000
+}
+
+/// Reads both clocks. Consensus uses [`tilbury_engine::SlotClock`] instead, which ignores short steps of the wall clock.
+pub(crate) fn read_time() -> Time {
+    Time { monotonic_us: get_monotonic_us(), slot_clock_ms: get_time_ms() }
 }

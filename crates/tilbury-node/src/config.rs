@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tilbury_network::parse_peer_address;
-use tilbury_types::{Address, BlockId, Endpoint};
+use tilbury_types::{Address, BlockId, Endpoint, Genesis};
 
 use crate::{NodeError, TestConditions};
 
@@ -56,8 +56,7 @@ pub struct NetworkSection {
     pub advertised_address: Option<String>,
     /// Peers to dial in addition to the candidates that genesis and the chain record.
     pub seeds: Vec<Endpoint>,
-    /// Whether to send small consensus messages on two connections, so that a lost packet costs no retransmission. It
-    /// is off because it doubles their CPU time; turn it on where links lose packets (`journal/transport-under-loss.md`).
+    /// Has no effect. It is accepted so that the configurations of earlier releases stay valid.
     pub duplicate_consensus_messages: bool,
 }
 
@@ -170,4 +169,15 @@ impl NodeConfig {
         }
         Ok(config)
     }
+}
+
+/// Reads and validates the genesis document in `path`.
+///
+/// # Errors
+/// Returns [`NodeError::InvalidFile`] if the file is unreadable or the document is invalid.
+pub fn read_genesis_file(path: &Path) -> Result<Genesis, NodeError> {
+    let text = std::fs::read_to_string(path).map_err(|error| NodeError::from_file(path, error))?;
+    let genesis: Genesis = serde_json::from_str(&text).map_err(|error| NodeError::from_file(path, error))?;
+    genesis.validate().map_err(|error| NodeError::from_file(path, error))?;
+    Ok(genesis)
 }

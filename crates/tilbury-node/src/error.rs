@@ -4,9 +4,9 @@ use std::fmt::Display;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use tilbury_ledger::LedgerError;
+use tilbury_replica::LedgerJobError;
 use tilbury_storage::StorageError;
-use tilbury_types::{BlockId, Hash, Height};
+use tilbury_types::{BlockId, Hash};
 
 /// A node cannot start or continue. A failed node signs nothing.
 #[derive(Debug, thiserror::Error)]
@@ -68,14 +68,9 @@ pub enum NodeError {
         /// The hash of the stored block at that height.
         stored: Hash,
     },
-    /// The ledger rejects a block that a quorum has finalized.
-    #[error("final block {height} is invalid: {cause}")]
-    InvalidFinalBlock {
-        /// The block's height.
-        height: Height,
-        /// The ledger's reason.
-        cause: LedgerError,
-    },
+    /// The ledger cannot follow the chain.
+    #[error(transparent)]
+    Ledger(#[from] LedgerJobError),
     /// The operating system refused a thread or a runtime.
     #[error("cannot start a thread: {0}")]
     Thread(std::io::Error),

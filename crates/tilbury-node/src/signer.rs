@@ -3,25 +3,26 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tilbury_consensus::{Fence, SignerState};
+use tilbury_engine::{Fence, SignerState, Version1SignerState};
 use tilbury_storage::{SignerContent, SignerFile, SignerIdentity};
 use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
 
 use crate::clock::get_time_ms;
 use crate::{NodeConfig, NodeError, read_genesis_file};
 
-const EXPORT_FORMAT_VERSION: u16 = 1;
+/// An export of format 1 holds a [`Version1SignerState`].
+const EXPORT_FORMAT_VERSION: u16 = 2;
 /// The largest error of the local clock at which a version 1 signer file of this chain is still adopted.
 const MAX_CLOCK_ERROR_MS: u64 = 60_000;
 
 /// The JSON document in which watermarks move between machines.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct SignerExport {
+pub struct SignerExport<State = SignerState> {
     format_version: u16,
     chain_id: ChainId,
     vote_key: BlsPublicKey,
-    state: SignerState,
+    state: State,
 }
 
 impl SignerExport {
@@ -65,23 +66,35 @@ pub fn export_signer(config: &NodeConfig, path: &Path) -> Result<SignerExport, N
     Ok(export)
 }
 
-/// Merges `export` into the signer file of a stopped node, and returns the result. A corrupt file becomes a fenced one.
+/// Returns the state in the export file `path`, which may have an earlier format.
+fn read_export(config: &NodeConfig, path: &Path) -> Result<SignerState, NodeError> {
+    let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
+    let parameters = read_genesis_file(&config.genesis_file)?.parameters;
+    let read_state = || -> Result<SignerState, Box<dyn std::error::Error>> {
+        let export: SignerExport<serde_json::Value> = serde_json::from_slice(&std::fs::read(path)?)?;
+        if (export.chain_id, export.vote_key) != (chain_id, vote_key) {
+            return Err(format!("the export must have chain_id {chain_id} and vote_key {vote_key}").into());
+        }
+        match export.format_version {
+            1 => Ok(serde_json::from_value::<Version1SignerState>(export.state)?.upgrade(&parameters)?),
+            EXPORT_FORMAT_VERSION => Ok(serde_json::from_value(export.state)?),
+            version => Err(format!("format_version {version} is above {EXPORT_FORMAT_VERSION}").into()),
+        }
+    };
+    read_state().map_err(|error| NodeError::from_file(path, error))
+}
+
+/// Merges the export file `path` into the signer file of a stopped node, and returns the result. A corrupt signer file
+/// becomes a fenced one.
 ///
 /// # Errors
-/// Returns [`NodeError`] if the node is running, or `export` is for another format version, chain or key.
-pub fn import_signer(config: &NodeConfig, export: &SignerExport) -> Result<SignerState, NodeError> {
-    let expected = SignerExport::new(config, export.state)?;
-    if *export != expected {
-        let SignerExport { chain_id, vote_key, .. } = expected;
-        return Err(NodeError::SignerRecovery(format!(
-            "the export must have format_version {EXPORT_FORMAT_VERSION}, chain_id {chain_id} and vote_key {vote_key}"
-        )));
-    }
+/// Returns [`NodeError`] if the node is running, or the export is for another format version, chain or key.
+pub fn import_signer(config: &NodeConfig, path: &Path) -> Result<SignerState, NodeError> {
+    let imported_state = read_export(config, path)?;
     let (mut file, state) = open_signer(config)?;
     // The watermarks of a corrupt file are unknown, and can be above those of `export`.
     let fence = get_signer_path(config).exists().then_some(Fence::AwaitingNonce);
-    let mut state = state.unwrap_or(SignerState { fence, ..SignerState::default() });
-    state.import(&export.state);
+    let state = state.unwrap_or(SignerState { fence, ..SignerState::default() }).merge(imported_state);
     file.write(&encode(&state))?;
     Ok(state)
 }
@@ -96,16 +109,17 @@ fn read_identity(config: &NodeConfig) -> Result<SignerIdentity, NodeError> {
     Ok(SignerIdentity { chain_id, vote_key: read_vote_key(config)?.get_public_key() })
 }
 
-/// Checks the state of a version 1 file, which names no chain. No height of a chain exceeds its current slot.
+/// Upgrades the state of a version 1 file, which names no chain. No height of a chain exceeds its current slot.
 fn migrate_state(bytes: &[u8], parameters: &ChainParameters) -> Result<Vec<u8>, String> {
-    let state: SignerState = decode(bytes).map_err(|error| error.to_string())?;
+    let old_state: Version1SignerState = decode(bytes).map_err(|error| error.to_string())?;
+    let state = old_state.upgrade(parameters).map_err(|error| error.to_string())?;
     let max_height = parameters.get_slot(get_time_ms() + MAX_CLOCK_ERROR_MS).0;
-    match state.vote_watermark.map(|watermark| watermark.target_height) {
+    match state.version_1_watermark.map(|watermark| watermark.target_height) {
         Some(height) if height.0 > max_height => Err(format!(
             "this chain cannot have reached its target_height {height}, so the file belongs to another chain or the \
              clock is wrong"
         )),
-        _ => Ok(bytes.to_vec()),
+        _ => Ok(encode(&state)),
     }
 }
 

@@ -4,10 +4,12 @@ use std::sync::LazyLock;
 
 use metrics::{counter, gauge};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
-use tilbury_consensus::{SigningStatus, Status};
+use tilbury_engine::SigningStatus;
+use tilbury_replica::Warning;
 use tilbury_types::{NetworkKey, SeatIndex};
 
-use crate::context::Context;
+use crate::NodeHandle;
+use crate::view::ReplicaSample;
 
 const DURATION_BUCKETS_S: [f64; 10] = [0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0];
 
@@ -28,7 +30,20 @@ pub(crate) fn report_invalid_message(peer: NetworkKey, reason: &str) {
     tracing::debug!(%peer, reason, "dropped an invalid message");
 }
 
-pub(crate) fn record_consensus_status(status: &Status) {
+pub(crate) fn report_warning(warning: &Warning) {
+    match warning {
+        // Any peer can cause these as often as it likes.
+        Warning::InvalidMessage(peer, _) | Warning::InvalidSignature(peer) => {
+            report_invalid_message(*peer, &warning.to_string())
+        }
+        Warning::InvalidBlock(..) | Warning::InvalidContent(..) | Warning::BuildFailed(..) => {
+            tracing::warn!("{warning}")
+        }
+    }
+}
+
+fn record_sample(ReplicaSample { consensus: status, mempool, clock_offset_ms }: ReplicaSample) {
+    clock_offset_ms.into_iter().for_each(|it| gauge!("tilbury_clock_offset_seconds").set(it as f64 / 1000.0));
     for (name, value) in [
         ("tilbury_head_height", status.head.height.0),
         ("tilbury_justified_height", status.justified.height.0),
@@ -38,27 +53,35 @@ pub(crate) fn record_consensus_status(status: &Status) {
         ("tilbury_duplicate_vote_key", (status.signing == SigningStatus::DuplicateKey).into()),
         ("tilbury_reachable_stake", status.reachable_stake.0),
         ("tilbury_total_stake", status.total_stake.0),
+        ("tilbury_yielding", status.is_yielding.into()),
+        ("tilbury_mempool_backlog_transactions", mempool.backlog_count),
+        ("tilbury_mempool_block_limit_transactions", mempool.block_limit),
     ] {
         gauge!(name).set(value as f64);
     }
     let counters = &status.counters;
     for (name, value) in [
         ("tilbury_votes_total", counters.vote_count),
-        ("tilbury_fast_votes_total", counters.fast_vote_count),
+        ("tilbury_rounds_total", counters.round_count),
         ("tilbury_proposals_total", counters.proposal_count),
         ("tilbury_backup_proposals_total", counters.backup_proposal_count),
-        ("tilbury_recovery_proposals_total", counters.recovery_proposal_count),
+        ("tilbury_fallback_rounds_total", counters.fallback_round_count),
         ("tilbury_invalid_consensus_messages_total", counters.invalid_message_count),
         ("tilbury_evidence_total", counters.evidence_count),
+        ("tilbury_mempool_evicted_transactions_total", mempool.evicted_count),
+        ("tilbury_mempool_repeated_transactions_total", mempool.repeated_count),
+        ("tilbury_requested_batches_total", mempool.requested_batch_count),
     ] {
         counter!(name).absolute(value);
     }
 }
 
 /// Samples the node's gauges, and returns all metrics in the Prometheus text format.
-pub(crate) fn render_metrics(context: &Context) -> String {
-    let status = context.status.borrow().clone();
-    let staking = context.get_finalized_state().map(|state| state.get_staking_view());
+pub(crate) fn render_metrics(node: &NodeHandle) -> String {
+    let sample = *node.view.sample.lock();
+    sample.into_iter().for_each(record_sample);
+    let status = node.view.status.borrow().clone();
+    let staking = node.view.get_finalized_state().map(|state| state.get_staking_view());
     // After `rotate-key`, the candidate lists its new key, and its seat keeps the old one until an election.
     let candidate = staking.as_ref().and_then(|view| {
         let seat = view.validator_set.iter().position(|seat| Some(seat.vote_key) == status.vote_key);
@@ -66,7 +89,7 @@ pub(crate) fn render_metrics(context: &Context) -> String {
         view.candidates.iter().find(|it| Some(it.vote_key) == status.vote_key || it.seat.is_some_and(holds_seat))
     });
     let seat_stakes = staking.iter().flat_map(|view| view.validator_set.iter()).map(|seat| seat.stake.0);
-    let network = context.network.get_metrics();
+    let network = node.network.get_metrics();
     for (name, value) in [
         ("tilbury_finalized_height", status.finalized.height.0),
         ("tilbury_largest_seat_stake", seat_stakes.max().unwrap_or(0)),
@@ -76,15 +99,14 @@ pub(crate) fn render_metrics(context: &Context) -> String {
         ("tilbury_candidate_ready", candidate.is_some_and(|candidate| candidate.is_ready).into()),
         ("tilbury_candidate_jailed", candidate.is_some_and(|candidate| candidate.is_jailed).into()),
         ("tilbury_peers", network.peer_count),
-        ("tilbury_block_log_bytes", context.stores.blocks.get_total_size()),
-        ("tilbury_mempool_backlog_transactions", context.mempool.count_backlog() as u64),
+        ("tilbury_block_log_bytes", node.stores.blocks.get_total_size()),
     ] {
         gauge!(name).set(value as f64);
     }
-    gauge!("tilbury_finalized_age_seconds").set(context.get_finalized_age());
-    gauge!("tilbury_finality_stall_seconds").set(context.get_stall_duration());
+    gauge!("tilbury_finalized_age_seconds").set(node.view.get_finalized_age());
+    gauge!("tilbury_finality_stall_seconds").set(node.view.get_stall_duration());
     let (expected_vote_count, missed_vote_count) = {
-        let monitor = context.chain_monitor.lock();
+        let monitor = node.view.chain_monitor.lock();
         (monitor.expected_vote_count, monitor.missed_vote_count)
     };
     counter!("tilbury_expected_votes_total").absolute(expected_vote_count);

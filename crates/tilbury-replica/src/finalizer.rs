@@ -5,13 +5,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use tilbury_engine::Input;
 use tilbury_ledger::{FinalizedState, Snapshot};
 use tilbury_sync::SyncInput;
 use tilbury_types::{FinalityProof, Height};
 
 use crate::router::{Router, Step};
 use crate::snapshot_schedule::SnapshotSchedule;
-use crate::{ChainUpdate, EngineInput, Finalization, Job, LedgerJob, ReplicaEffect, StorageJob};
+use crate::{ChainUpdate, Finalization, Job, LedgerJob, ReplicaEffect, StorageJob};
 
 /// A step that follows the write of a final block.
 enum Continuation {
@@ -65,7 +66,7 @@ impl Finalizer {
         if !finalization.blocks.is_empty() {
             self.finalized_height = height;
             router.run_storage_job(if is_snapshot { StorageJob::Reset } else { StorageJob::Finalize }(finalization));
-            router.push_step(Step::Engine(EngineInput::Synced(Box::new(state.to_tip(Some((*proof).clone()))))));
+            router.push_step(Step::Consensus(Input::Synced(Box::new(state.to_tip(Some((*proof).clone()))))));
         }
         if is_snapshot {
             self.snapshots.record_download(height);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tilbury_engine::StatementSignature;
 use tilbury_ledger::{ExecutedBlock, FinalizedState, LedgerError};
 use tilbury_mempool::{Gossip, InvalidBlock, SubmissionId, SubmitError, SubmitResult};
 use tilbury_storage::StoredBlock;
@@ -103,6 +104,8 @@ pub enum NetworkEvent {
 pub enum ReplicaEffect {
     /// Send the message. Everything that it depends on is on disk already.
     Send(Outbound),
+    /// This node's signature leaves in a later effect. It is for traces only, and may be repeated.
+    Signed(StatementSignature),
     /// Run the job.
     Run(Job),
     /// One result for each transaction of a [`ReplicaInput::Submit`], in order.

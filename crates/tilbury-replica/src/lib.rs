@@ -8,8 +8,6 @@
 
 #![forbid(unsafe_code)]
 
-mod consensus;
-mod engine;
 mod finalization;
 mod finalizer;
 mod interface;
@@ -19,7 +17,6 @@ mod replica;
 mod router;
 mod snapshot_schedule;
 
-pub use engine::*;
 pub use finalization::*;
 pub use interface::*;
 pub use jobs::*;

@@ -9,6 +9,8 @@ use tilbury_types::{BlsPublicKey, NetworkKey, ValidatorSet};
 struct Peer {
     vote_key: Option<BlsPublicKey>,
     round_trip_us: Option<u64>,
+    /// This node's slot clock at the arrival of the peer's last status, minus the clock in that status.
+    status_age_ms: Option<i64>,
 }
 
 pub(crate) struct PeerTable {
@@ -23,7 +25,7 @@ impl PeerTable {
     }
 
     pub(crate) fn insert_peer(&mut self, key: NetworkKey, vote_key: Option<BlsPublicKey>) {
-        self.peers.insert(key, Peer { vote_key, round_trip_us: None });
+        self.peers.insert(key, Peer { vote_key, round_trip_us: None, status_age_ms: None });
     }
 
     pub(crate) fn remove_peer(&mut self, key: &NetworkKey) {
@@ -34,6 +36,24 @@ impl PeerTable {
         for (key, round_trip_us) in round_trips_us {
             self.peers.entry(*key).and_modify(|peer| peer.round_trip_us = Some(*round_trip_us));
         }
+    }
+
+    pub(crate) fn record_status_age(&mut self, key: NetworkKey, status_age_ms: i64) {
+        self.peers.entry(key).and_modify(|peer| peer.status_age_ms = Some(status_age_ms));
+    }
+
+    /// Returns the median of this node's clock minus each seated peer's clock.
+    pub(crate) fn estimate_clock_offset_ms(&self) -> Option<i64> {
+        let estimate_offset_ms =
+            |peer: &Peer| Some(peer.status_age_ms?.saturating_sub((peer.round_trip_us? / 2000).cast_signed()));
+        let seated_peers = self.peers.values().filter(|peer| self.is_seated(peer));
+        let mut offsets_ms: Vec<_> = seated_peers.filter_map(estimate_offset_ms).collect();
+        offsets_ms.sort_unstable();
+        offsets_ms.get(offsets_ms.len() / 2).copied()
+    }
+
+    fn is_seated(&self, peer: &Peer) -> bool {
+        peer.vote_key.is_some_and(|vote_key| self.validator_set.find_seat(&vote_key).is_some())
     }
 
     /// Returns whether `validator_set` differs from the previous one.
@@ -48,9 +68,31 @@ impl PeerTable {
     pub(crate) fn list_peers(&self) -> Arc<[PeerInfo]> {
         let to_info = |(key, peer): (&NetworkKey, &Peer)| PeerInfo {
             key: *key,
-            is_seated: peer.vote_key.is_some_and(|vote_key| self.validator_set.find_seat(&vote_key).is_some()),
+            is_seated: self.is_seated(peer),
             round_trip_us: peer.round_trip_us,
         };
         self.peers.iter().map(to_info).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::fixtures::{build_genesis, derive_vote_key};
+    use tilbury_types::{ChainParameters, Stake};
+
+    use super::*;
+
+    #[test]
+    fn clock_offset_is_the_median_of_the_seats_without_the_network_delay() {
+        let genesis = build_genesis(ChainParameters::new(0, 3), &[Stake(1); 3], 0).0;
+        let mut table = PeerTable::new(Arc::new(genesis.build_validator_set().unwrap()));
+        assert_eq!(table.estimate_clock_offset_ms(), None);
+        for (index, status_age_ms) in [-9000, 60, 9000, 9000, 9000].into_iter().enumerate() {
+            let key = NetworkKey([index as u8; 32]);
+            table.insert_peer(key, Some(derive_vote_key(index).get_public_key()));
+            table.set_round_trips(&[(key, 200_000)]);
+            table.record_status_age(key, status_age_ms);
+        }
+        assert_eq!(table.estimate_clock_offset_ms(), Some(-40));
     }
 }

@@ -2,20 +2,20 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
+use tilbury_engine::{Input, Message};
 use tilbury_fetch::{FetchEffect, FetchInput};
 use tilbury_mempool::{MempoolEffect, MempoolInput};
 use tilbury_sync::{Import, SyncEffect, SyncInput};
-use tilbury_types::{BlockTemplate, NetworkKey, Outbound, Priority, Time};
+use tilbury_types::{BlockTemplate, NetworkKey, Outbound, Priority, Time, encode};
 
-use crate::{ChainUpdate, EngineInput, Job, LedgerJob, ReplicaEffect, StorageJob, Warning};
+use crate::{ChainUpdate, Job, LedgerJob, ReplicaEffect, StorageJob, Warning};
 
 /// Time after which a queued consensus message may be dropped. Statuses repeat whatever is still needed.
 const CONSENSUS_MESSAGE_LIFETIME_US: u64 = 3_000_000;
 
 /// An input that waits for its component.
 pub(crate) enum Step {
-    Engine(EngineInput),
+    Consensus(Input),
     Mempool(MempoolInput),
     Fetch(FetchInput),
     Sync(SyncInput),
@@ -58,8 +58,8 @@ impl Router {
         self.effects.push(ReplicaEffect::Run(Job::Storage(job)));
     }
 
-    pub(crate) fn send_consensus(&mut self, time: Time, to: Vec<NetworkKey>, payload: Bytes) {
-        let expiry_us = time.monotonic_us + CONSENSUS_MESSAGE_LIFETIME_US;
+    pub(crate) fn send_consensus(&mut self, time: Time, to: Vec<NetworkKey>, message: &Message) {
+        let (expiry_us, payload) = (time.monotonic_us + CONSENSUS_MESSAGE_LIFETIME_US, encode(message).into());
         self.effects.push(ReplicaEffect::Send(Outbound { to, priority: Priority::Consensus, expiry_us, payload }));
     }
 
@@ -69,11 +69,15 @@ impl Router {
         self.push_step(Step::Mempool(MempoolInput::Select(template)));
     }
 
-    pub(crate) fn route_fetch_effect(&mut self, effect: FetchEffect) {
-        self.push_step(match effect {
-            FetchEffect::RequestBlock(peer, hash) => Step::Engine(EngineInput::RequestBlock(peer, hash)),
-            FetchEffect::RequestBatches(peer, digests) => Step::Mempool(MempoolInput::RequestBatches(peer, digests)),
-        });
+    pub(crate) fn route_fetch_effect(&mut self, time: Time, effect: FetchEffect) {
+        match effect {
+            FetchEffect::RequestBlock(peer, hash) => {
+                self.send_consensus(time, vec![peer], &Message::BlockRequest(hash))
+            }
+            FetchEffect::RequestBatches(peer, digests) => {
+                self.push_step(Step::Mempool(MempoolInput::RequestBatches(peer, digests)));
+            }
+        }
     }
 
     pub(crate) fn route_mempool_effect(&mut self, effect: MempoolEffect) {
@@ -83,15 +87,16 @@ impl Router {
             MempoolEffect::Verify(job) => self.effects.push(ReplicaEffect::Run(Job::Verify(job))),
             MempoolEffect::Reply(id, results) => self.effects.push(ReplicaEffect::Reply(id, results)),
             MempoolEffect::EvidenceReply(id, result) => self.effects.push(ReplicaEffect::EvidenceReply(id, result)),
-            MempoolEffect::Available(hash, _) => self.push_step(Step::Engine(EngineInput::BatchesAvailable(hash))),
+            MempoolEffect::Available(hash, _) => self.push_step(Step::Consensus(Input::BatchesAvailable(hash))),
             MempoolEffect::Valid(executed) => {
-                self.effects.push(ReplicaEffect::Publish(ChainUpdate::Executed(executed.clone())));
-                self.push_step(Step::Engine(EngineInput::BlockExecuted(executed)));
+                let (hash, child_elected_set) = (executed.id.hash, executed.child_elected_set.clone());
+                self.effects.push(ReplicaEffect::Publish(ChainUpdate::Executed(executed)));
+                self.push_step(Step::Consensus(Input::BlockExecuted { hash, child_elected_set }));
             }
             MempoolEffect::Invalid(hash, reason) => {
                 self.effects.push(ReplicaEffect::Warn(Warning::InvalidContent(hash, reason)));
                 self.run_ledger_job(LedgerJob::Discard(vec![hash]));
-                self.push_step(Step::Engine(EngineInput::BlockInvalid(hash)));
+                self.push_step(Step::Consensus(Input::BlockInvalid(hash)));
             }
             MempoolEffect::Selected(template, batches, operations) => {
                 let batches = if self.is_proposal_empty { Vec::new() } else { batches };
@@ -114,7 +119,7 @@ impl Router {
                 self.run_ledger_job(LedgerJob::Replace { ledger, stored: block, proof });
             }
             SyncEffect::Finished { failed_peers } => {
-                self.push_step(Step::Engine(EngineInput::SyncFinished(failed_peers)))
+                self.push_step(Step::Consensus(Input::SyncFinished { failed_peers }))
             }
         }
     }

@@ -3,7 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tilbury_ledger::fixture::{GenesisBuilder, SEATED_STAKE, derive_network_key};
-use tilbury_types::{Allocation, Amount, BlsPublicKey, Endpoint, Genesis, NetworkKey, Stake};
+use tilbury_types::{
+    Allocation, Amount, BlsPublicKey, Endpoint, Genesis, NetworkKey, Stake, to_version_2_allocations_hash,
+};
 
 use super::{ClusterOptions, ProcessName, Regions, StakeDistribution};
 use crate::clock::get_time_ms;
@@ -153,6 +155,7 @@ impl ClusterPlan {
             .collect();
         let (mut genesis, allocations) = options.to_genesis_builder(&nodes)?.build();
         genesis.parameters.genesis_time_ms = get_time_ms();
+        genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
         let block_transfer_count = u64::from(expected_rate) * options.slot_ms / 1000;
         let block_bytes = block_transfer_count * TRANSACTION_SIZE;
         let prefault_bytes =
@@ -172,10 +175,9 @@ impl ClusterPlan {
     /// Derives the allocations again. It costs one scalar multiplication per account.
     pub(crate) fn derive_allocations(&self) -> Result<Vec<Allocation>> {
         let (genesis, allocations) = self.options.to_genesis_builder(&self.nodes)?.build();
-        ensure!(
-            genesis.allocations_hash == self.genesis.allocations_hash,
-            "the plan's options do not match its genesis"
-        );
+        // The plan of an earlier release has a chain that started with protocol version 1.
+        let hashes = [genesis.allocations_hash, to_version_2_allocations_hash(&genesis.allocations_hash)];
+        ensure!(hashes.contains(&self.genesis.allocations_hash), "the plan's options do not match its genesis");
         Ok(allocations)
     }
 

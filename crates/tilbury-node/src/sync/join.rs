@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tilbury_ledger::Ledger;
-use tilbury_network::{Channel, Message, Network};
+use tilbury_network::{Message, Network};
 use tilbury_storage::StoredBlock;
 use tilbury_sync::{ChainSync, Import, SyncEffect, SyncInput};
 use tilbury_types::{FinalityProof, NetworkKey};
@@ -49,7 +49,7 @@ pub(crate) async fn download_snapshot(
         for effect in inputs.into_iter().flat_map(|input| sync.handle(read_time(), input)) {
             match effect {
                 SyncEffect::Send(message) => {
-                    message.to.iter().for_each(|peer| network.send(*peer, Channel::Sync, message.payload.clone()));
+                    network.send_messages(read_time().monotonic_us, [(message, Duration::ZERO)])
                 }
                 SyncEffect::Run(id, job) => {
                     let result_sender = result_sender.clone();

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use tilbury_engine::PersistId;
 use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_types::{BlockId, FinalityProof, Height};
 
-use crate::{Finalization, PersistId};
+use crate::Finalization;
 
 /// The writable files of a node. The node implements it with real files, and the simulator in memory.
 ///

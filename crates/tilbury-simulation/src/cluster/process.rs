@@ -40,7 +40,7 @@ pub(crate) struct Hardware {
 
 pub(crate) struct Process {
     pub(crate) id: ProcessId,
-    pub(crate) replica: Replica<Consensus>,
+    pub(crate) replica: Replica,
     /// The status after the last input.
     pub(crate) status: Status,
     /// The slot clock minus the true time, at the last input.
@@ -193,7 +193,7 @@ impl Process {
                     continue;
                 }
                 ReplicaEffect::Reply(id, results) => Observation::Replied(id, results),
-                ReplicaEffect::EvidenceReply(..) => continue,
+                ReplicaEffect::EvidenceReply(..) | ReplicaEffect::Signed(_) => continue,
                 ReplicaEffect::Publish(update) => Observation::Published(update, self.idle_us),
                 ReplicaEffect::Warn(warning) => Observation::Warned(warning),
             };

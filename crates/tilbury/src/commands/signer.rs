@@ -3,8 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
-use tilbury_node::{NodeConfig, SignerExport};
+use tilbury_node::NodeConfig;
 
 use crate::output::Output;
 
@@ -58,9 +57,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             output.print_result(&export, text)
         }
         Action::Import { config, input } => {
-            let read_export = || anyhow::Ok(serde_json::from_str::<SignerExport>(&std::fs::read_to_string(&input)?)?);
-            let export = read_export().with_context(|| format!("cannot read {}", input.display()))?;
-            let state = tilbury_node::import_signer(&NodeConfig::read_file(&config)?, &export)?;
+            let state = tilbury_node::import_signer(&NodeConfig::read_file(&config)?, &input)?;
             output.print_result(&state, format!("Imported the watermarks: {}", serde_json::to_string(&state)?))
         }
         Action::Recover { config, connection_time_s } => {
@@ -68,7 +65,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             let recovery = tilbury_node::recover_signer(&config, Duration::from_secs(connection_time_s));
             let report = tokio::runtime::Runtime::new()?.block_on(recovery)?;
             let state = serde_json::to_string(&report.state)?;
-            output.print_result(&report, format!("Recovered from {} nodes: {state}", report.responder_count))
+            output.print_result(&report, format!("Recovered with {} connected nodes: {state}", report.peer_count))
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Lost, old, moved and duplicated signer files.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use tilbury_storage::{FileFormat, write_atomic_file};
 use tilbury_types::{Hash, Height, Slot, Term, encode};
 
@@ -64,7 +64,7 @@ fn signer_recover_restarts_a_chain_that_lost_a_third_of_its_disks() {
     }
     intact_nodes[1].stop_process();
     let error = wiped_nodes[0].run_failing_command("signer recover");
-    assert!(error.starts_with("validators with stake 200000 of 400000 in term "), "{error}");
+    assert!(error.starts_with("no quorum of term "), "{error}");
     intact_nodes[1].start_process();
     intact_nodes[1].wait_for_status("has loaded its ledger", |status| status.term.0 >= 1);
     assert_eq!(intact_nodes[0].fetch_status().finalized, halted_block);
@@ -152,9 +152,25 @@ fn signer_file_of_another_chain_is_refused() {
     }
 
     // A version 1 file names no chain. This one has a vote for a height that the new chain cannot have reached.
-    let watermark = (Term(6000), Height(99_999), Height(100_000), Hash::ZERO);
+    let watermark = (Term(6249), Height(99_999), Height(100_000), Hash::ZERO);
     let state = encode(&(Some(watermark), Slot(100_000), None::<u8>));
     write_atomic_file(&signer_path, FileFormat { magic: *b"TLBYSIGN", version: 1 }, &state).unwrap();
     let error = node.run_failing_command("node");
     assert!(error.contains("this chain cannot have reached its target_height 100000"), "{error}");
+}
+
+#[test]
+fn export_of_format_1_is_imported() {
+    let workspace = Workspace::create();
+    let network = Network::assemble_traced(&workspace, "", "");
+    let node = &network.validators[0];
+    let mut export = node.run_command("signer export --output current.json");
+    let watermark = json!({ "term": 0, "source_height": 6, "target_height": 8, "message_hash": Hash::ZERO });
+    export["format_version"] = 1.into();
+    export["state"] = json!({ "vote_watermark": watermark, "proposal_slot": 9, "fence": null });
+    workspace.write_file("old.json", export.to_string());
+    std::fs::remove_file(node.get_path(SIGNER_FILE)).unwrap();
+    let state = node.run_command("signer import --input old.json");
+    assert_eq!(state["version_1_watermark"], json!({ "term": 0, "source_height": 6, "target_height": 8 }));
+    assert_eq!(state["fence"], Value::Null);
 }

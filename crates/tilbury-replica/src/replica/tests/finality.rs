@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use tilbury_replica::{EngineEffect, JobResult, ReplicaInput};
+use tilbury_engine::Effect;
 use tilbury_types::{Hash, Height};
 
-use crate::harness::Harness;
+use super::harness::Harness;
+use crate::{JobResult, ReplicaInput};
 
 const NO_SNAPSHOTS: u64 = 1000;
 
@@ -97,7 +98,7 @@ fn block_with_a_wrong_state_root_is_invalid() {
     let mut harness = Harness::new(NO_SNAPSHOTS);
     let mut block = harness.get_block(1).stored.block.clone();
     block.header.state_root = Hash::ZERO;
-    harness.emit_effect(EngineEffect::ExecuteBlock(block.header.compute_hash(), Arc::new(block)));
+    harness.emit_effect(Effect::ExecuteBlock { hash: block.header.compute_hash(), block: Arc::new(block) });
     harness.run_ledger_jobs();
     assert_eq!(harness.take_engine_inputs(), ["invalid"]);
     assert_eq!(harness.outputs, ["warning"]);

@@ -1,29 +1,35 @@
 //! Routes each input to its component, and each component's effects to another component or to the driver.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 
+use tilbury_engine::{Consensus, Effect, Input, Message, StatementSignature};
 use tilbury_fetch::{FetchInput, Fetcher, Item};
 use tilbury_ledger::FinalizedState;
 use tilbury_mempool::{Mempool, MempoolConfig, MempoolInput};
 use tilbury_storage::StoredBlock;
 use tilbury_sync::{ChainSync, SyncInput};
-use tilbury_types::{Batch, Block, BlockId, FinalityProof, Hash, Time};
+use tilbury_types::{
+    Batch, Block, BlockId, FinalityProof, Hash, NetworkKey, Operation, Statement, Time, decode, encode,
+};
 
 use crate::finalizer::Finalizer;
 use crate::peers::PeerTable;
 use crate::router::{Router, Step};
 use crate::snapshot_schedule::SnapshotSchedule;
 use crate::{
-    ChainUpdate, Engine, EngineEffect, EngineInput, FinalBlock, Finalization, JobResult, LedgerJob, LedgerResult,
-    NetworkEvent, ReplicaConfig, ReplicaEffect, ReplicaInput, RestoredChain, StorageJob, StorageResult, Warning,
+    ChainUpdate, FinalBlock, Finalization, JobResult, LedgerJob, LedgerResult, NetworkEvent, ReplicaConfig,
+    ReplicaEffect, ReplicaInput, RestoredChain, StorageJob, StorageResult, Warning,
 };
 
 /// Number of transactions from which writing a block takes longer than an additional fsync.
 const MIN_EARLY_WRITE_COUNT: usize = 10_000;
 
 /// The state machine of a node. The same inputs always produce the same effects.
-pub struct Replica<E> {
-    engine: E,
+pub struct Replica {
+    consensus: Consensus,
     mempool: Mempool,
     fetcher: Fetcher,
     sync: ChainSync,
@@ -36,9 +42,9 @@ pub struct Replica<E> {
     ledger_busy_us: u64,
 }
 
-impl<E: Engine> Replica<E> {
-    /// Creates the replica. `engine` and `sync` must be at the finalized block of `restored`, and have no peers.
-    pub fn new(config: ReplicaConfig, engine: E, sync: ChainSync, restored: RestoredChain) -> Self {
+impl Replica {
+    /// Creates the replica. `consensus` and `sync` must be at the finalized block of `restored`, and have no peers.
+    pub fn new(config: ReplicaConfig, consensus: Consensus, sync: ChainSync, restored: RestoredChain) -> Self {
         let ReplicaConfig { genesis, own_key, role, verifier_count, snapshot_interval_blocks, random_seed } = config;
         let (is_validator, is_gateway) = (role.is_validator(), role.is_gateway());
         let mempool_config = MempoolConfig { genesis, own_key, is_validator, is_gateway, verifier_count, random_seed };
@@ -48,7 +54,7 @@ impl<E: Engine> Replica<E> {
         blocks.into_iter().for_each(|stored| router.push_step(pin_block(stored)));
         let snapshots = SnapshotSchedule::new(snapshot_interval_blocks, random_seed >> 32, snapshot_height);
         Self {
-            engine,
+            consensus,
             fetcher: Fetcher::new(!random_seed),
             sync,
             peers: PeerTable::new(state.get_child_validator_set().clone()),
@@ -60,9 +66,9 @@ impl<E: Engine> Replica<E> {
         }
     }
 
-    /// Returns the engine, for its status.
-    pub fn get_engine(&self) -> &E {
-        &self.engine
+    /// Returns consensus, for its status.
+    pub fn get_engine(&self) -> &Consensus {
+        &self.consensus
     }
 
     /// Returns the mempool, for its metrics.
@@ -75,19 +81,32 @@ impl<E: Engine> Replica<E> {
         &self.sync
     }
 
+    /// Returns the median of this node's slot clock minus those of the seated peers, once a round trip is measured.
+    pub fn estimate_clock_offset_ms(&self) -> Option<i64> {
+        self.peers.estimate_clock_offset_ms()
+    }
+
     /// Returns the [`Time::monotonic_us`] at which [`ReplicaInput::Timer`] is due.
     pub fn get_next_deadline_us(&self) -> u64 {
         [self.mempool.get_next_deadline_us(), self.fetcher.get_next_deadline_us(), self.sync.get_next_deadline_us()]
             .into_iter()
             .flatten()
-            .fold(self.engine.get_next_deadline_us(), u64::min)
+            .fold(self.consensus.get_next_deadline_us(), u64::min)
     }
 
     /// Handles `input`, and returns the effects in the order in which they must be executed.
     pub fn handle(&mut self, time: Time, input: ReplicaInput) -> Vec<ReplicaEffect> {
+        self.route_input(time, input);
+        while let Some(step) = self.router.pop_step().or_else(|| self.detect_caught_up_change()) {
+            self.run_step(time, step);
+        }
+        self.router.take_effects()
+    }
+
+    fn route_input(&mut self, time: Time, input: ReplicaInput) {
         match input {
             ReplicaInput::Timer => self.route_timer(time),
-            ReplicaInput::Network(event) => self.route_network_event(event),
+            ReplicaInput::Network(event) => self.route_network_event(time, event),
             ReplicaInput::Submit(id, entries) => {
                 self.router.push_step(Step::Mempool(MempoolInput::Submit(id, entries)))
             }
@@ -96,34 +115,34 @@ impl<E: Engine> Replica<E> {
             }
             ReplicaInput::Done(result) => self.route_job_result(result),
         }
-        while let Some(step) = self.router.pop_step().or_else(|| self.detect_caught_up_change()) {
-            match step {
-                Step::Engine(input) => {
-                    self.engine.handle(time, input).into_iter().for_each(|it| self.route_engine_effect(time, it));
-                }
-                Step::Mempool(input) => {
-                    self.mempool.handle(time, input).into_iter().for_each(|it| self.router.route_mempool_effect(it));
-                }
-                Step::Fetch(input) => {
-                    self.fetcher.handle(time, input).into_iter().for_each(|it| self.router.route_fetch_effect(it))
-                }
-                Step::Sync(input) => {
-                    self.sync.handle(time, input).into_iter().for_each(|it| self.router.route_sync_effect(it))
-                }
+    }
+
+    fn run_step(&mut self, time: Time, step: Step) {
+        match step {
+            Step::Consensus(input) => {
+                self.consensus.handle(time, input).into_iter().for_each(|it| self.route_consensus_effect(time, it));
+            }
+            Step::Mempool(input) => {
+                self.mempool.handle(time, input).into_iter().for_each(|it| self.router.route_mempool_effect(it));
+            }
+            Step::Fetch(input) => {
+                self.fetcher.handle(time, input).into_iter().for_each(|it| self.router.route_fetch_effect(time, it))
+            }
+            Step::Sync(input) => {
+                self.sync.handle(time, input).into_iter().for_each(|it| self.router.route_sync_effect(it))
             }
         }
-        self.router.take_effects()
     }
 
     fn detect_caught_up_change(&mut self) -> Option<Step> {
-        let is_caught_up = self.engine.is_caught_up();
+        let is_caught_up = self.consensus.get_status().is_caught_up;
         let has_changed = std::mem::replace(&mut self.is_caught_up, is_caught_up) != is_caught_up;
         has_changed.then_some(Step::Mempool(MempoolInput::CaughtUp(is_caught_up)))
     }
 
     fn route_timer(&mut self, time: Time) {
         let timers = [
-            (Some(self.engine.get_next_deadline_us()), Step::Engine(EngineInput::Timer)),
+            (Some(self.consensus.get_next_deadline_us()), Step::Consensus(Input::Timer)),
             (self.mempool.get_next_deadline_us(), Step::Mempool(MempoolInput::Timer)),
             (self.fetcher.get_next_deadline_us(), Step::Fetch(FetchInput::Timer)),
             (self.sync.get_next_deadline_us(), Step::Sync(SyncInput::Timer)),
@@ -133,19 +152,19 @@ impl<E: Engine> Replica<E> {
             .push_steps(timers.into_iter().filter(|(deadline_us, _)| is_due(*deadline_us)).map(|(_, step)| step));
     }
 
-    fn route_network_event(&mut self, event: NetworkEvent) {
+    fn route_network_event(&mut self, time: Time, event: NetworkEvent) {
         match event {
             NetworkEvent::Connected(peer, vote_key) => {
                 self.peers.insert_peer(peer, vote_key);
                 self.publish_peers();
                 self.router.push_step(Step::Sync(SyncInput::PeerConnected(peer)));
-                self.router.push_step(Step::Engine(EngineInput::PeerConnected(peer, vote_key)));
+                self.router.push_step(Step::Consensus(Input::PeerConnected { peer, vote_key }));
             }
             NetworkEvent::Disconnected(peer) => {
                 self.peers.remove_peer(&peer);
                 self.publish_peers();
                 self.router.push_step(Step::Sync(SyncInput::PeerDisconnected(peer)));
-                self.router.push_step(Step::Engine(EngineInput::PeerDisconnected(peer)));
+                self.router.push_step(Step::Consensus(Input::PeerDisconnected(peer)));
             }
             NetworkEvent::RoundTrips(round_trips_us) => {
                 self.peers.set_round_trips(&round_trips_us);
@@ -153,13 +172,25 @@ impl<E: Engine> Replica<E> {
             }
             // Retired keys could lead a node whose state has expired onto another chain.
             NetworkEvent::Consensus(..) if !self.sync.is_consensus_allowed() => {}
-            NetworkEvent::Consensus(peer, payload) => {
-                self.router.push_step(Step::Engine(EngineInput::Message(peer, payload)))
-            }
+            NetworkEvent::Consensus(peer, payload) => self.route_consensus_payload(time, peer, &payload),
             NetworkEvent::Gossip(peer, gossip) => {
                 self.router.push_step(Step::Mempool(MempoolInput::Received(peer, gossip)))
             }
             NetworkEvent::Sync(peer, payload) => self.router.push_step(Step::Sync(SyncInput::Received(peer, payload))),
+        }
+    }
+
+    fn route_consensus_payload(&mut self, time: Time, from: NetworkKey, payload: &[u8]) {
+        match decode(payload) {
+            Ok(message) => {
+                if let Message::Status(status) = &message {
+                    self.peers.record_status_age(from, time.slot_clock_ms.wrapping_sub(status.clock_ms).cast_signed());
+                }
+                self.router.push_step(Step::Consensus(Input::Message { from, message }));
+            }
+            Err(error) => {
+                self.router.push_effect(ReplicaEffect::Warn(Warning::InvalidMessage(from, error.to_string())))
+            }
         }
     }
 
@@ -169,48 +200,56 @@ impl<E: Engine> Replica<E> {
             .push_steps([Step::Fetch(FetchInput::Peers(peers.clone())), Step::Mempool(MempoolInput::Peers(peers))]);
     }
 
-    fn route_engine_effect(&mut self, time: Time, effect: EngineEffect) {
+    fn route_consensus_effect(&mut self, time: Time, effect: Effect) {
         match effect {
-            EngineEffect::Send(peer, payload) => self.router.send_consensus(time, vec![peer], payload),
-            EngineEffect::Broadcast(payload) => self.router.send_consensus(time, self.peers.list_keys(), payload),
-            EngineEffect::FetchBlock(hash, holders) => {
+            Effect::Send { to, message } => self.router.send_consensus(time, vec![to], &message),
+            Effect::Broadcast(message) => {
+                message
+                    .get_own_signature()
+                    .into_iter()
+                    .for_each(|it| self.router.push_effect(ReplicaEffect::Signed(it)));
+                self.router.send_consensus(time, self.peers.list_keys(), &message);
+            }
+            Effect::FetchBlock { hash, peers: holders } => {
                 self.router.push_step(Step::Fetch(FetchInput::BlockNeeded { hash, holders }));
             }
-            EngineEffect::EndBlockFetch(hash) => {
+            Effect::CancelBlockFetch(hash) => {
                 self.router.push_step(Step::Fetch(FetchInput::Received(Item::Block(hash))))
             }
-            EngineEffect::FetchBatches(hash, block, holders) => {
+            Effect::FetchBatches { hash, block, peers: holders } => {
                 self.router.push_step(Step::Mempool(MempoolInput::Pin { hash, block, batches: Vec::new(), holders }));
             }
-            EngineEffect::ExecuteBlock(hash, block) => self.execute_block(hash, block),
-            EngineEffect::BuildBlock { template, is_empty } => self.router.select_content(template, is_empty),
-            EngineEffect::Persist { id, blocks, state, signer_state } => {
+            Effect::ExecuteBlock { hash, block } => self.execute_block(hash, block),
+            Effect::BuildBlock { template, is_empty } => self.router.select_content(template, is_empty),
+            Effect::Persist { id, blocks, state, signer_state } => {
                 let attach_batches = |block: Arc<Block>| {
                     let batches = self.list_batches(&block.header.compute_hash(), &block)?;
                     Some(to_stored(&block, batches))
                 };
                 let blocks = blocks.into_iter().filter_map(attach_batches).collect();
+                let (state, signer_state) = (state.map(|state| state.encode()), signer_state.as_ref().map(encode));
                 self.router.run_storage_job(StorageJob::Persist { id, blocks, state, signer_state });
             }
-            EngineEffect::Finalize(ids, proof) => self.finalize_blocks(&ids, proof.into()),
-            EngineEffect::Committed(proof) => {
+            Effect::Finalize { blocks, proof } => self.finalize_blocks(&blocks, proof.into()),
+            Effect::Committed(proof) => {
                 self.router.push_effect(ReplicaEffect::Publish(ChainUpdate::Committed(proof.into())));
             }
-            EngineEffect::SubmitOperation(operation) => {
+            Effect::SubmitOperation(operation) => {
+                if let Operation::CheckpointSignature(signed) = &operation {
+                    let (statement, signature) = (Statement::Checkpoint(signed.checkpoint), signed.signature);
+                    self.router.push_effect(ReplicaEffect::Signed(StatementSignature { statement, signature }));
+                }
                 self.router.push_step(Step::Mempool(MempoolInput::SubmitOperation(operation)));
             }
-            EngineEffect::Sync(peers, target_height) => {
+            Effect::Sync { peers, target_height } => {
                 self.router.push_step(Step::Sync(SyncInput::Start { peers, target_height }));
             }
-            EngineEffect::DiscardBlocks(hashes) => {
+            Effect::DiscardBlocks(hashes) => {
                 self.router.push_steps(hashes.iter().map(|hash| Step::Mempool(MempoolInput::Unpin(*hash))));
                 self.router.run_ledger_job(LedgerJob::Discard(hashes));
             }
-            EngineEffect::NextProposers(proposers) => {
+            Effect::NextProposers(proposers) => {
                 self.router.push_step(Step::Mempool(MempoolInput::NextProposers(proposers)));
-            }
-            EngineEffect::InvalidMessage(peer, reason) => {
-                self.router.push_effect(ReplicaEffect::Warn(Warning::InvalidMessage(peer, reason)));
             }
         }
     }
@@ -248,7 +287,7 @@ impl<E: Engine> Replica<E> {
                 self.route_ledger_result(result);
             }
             JobResult::Storage(StorageResult { persist_id, finalizations }) => {
-                persist_id.into_iter().for_each(|id| self.router.push_step(Step::Engine(EngineInput::Persisted(id))));
+                persist_id.into_iter().for_each(|id| self.router.push_step(Step::Consensus(Input::Persisted(id))));
                 finalizations.into_iter().for_each(|it| self.finalizer.record_stored(it, &mut self.router));
             }
             JobResult::Verify(result) => self.router.push_step(Step::Mempool(MempoolInput::Verified(result))),
@@ -267,18 +306,16 @@ impl<E: Engine> Replica<E> {
             }
             LedgerResult::Invalid(hash, error) => {
                 self.router.push_effect(ReplicaEffect::Warn(Warning::InvalidBlock(hash, error)));
-                self.router.push_steps([
-                    Step::Engine(EngineInput::BlockInvalid(hash)),
-                    Step::Mempool(MempoolInput::Unpin(hash)),
-                ]);
+                self.router
+                    .push_steps([Step::Consensus(Input::BlockInvalid(hash)), Step::Mempool(MempoolInput::Unpin(hash))]);
             }
             LedgerResult::Built(block, batches, executed) => {
                 self.router.push_step(build_pin(executed.id.hash, block.clone(), batches));
-                self.router.push_step(Step::Engine(EngineInput::BlockBuilt(block)));
+                self.router.push_step(Step::Consensus(Input::BlockBuilt(Box::new(Block::clone(&block)))));
             }
             LedgerResult::BuildFailed(slot, error) => {
                 self.router.push_effect(ReplicaEffect::Warn(Warning::BuildFailed(slot, error)));
-                self.router.push_step(Step::Engine(EngineInput::BuildFailed(slot)));
+                self.router.push_step(Step::Consensus(Input::BuildFailed(slot)));
             }
             LedgerResult::Finalized(state, proof) => {
                 self.adopt_state(&state);

@@ -1,13 +1,11 @@
-//! A replica whose engine emits what a test gives it, and whose jobs run when the test says so.
+//! A replica whose consensus inputs and effects a test intercepts, and whose jobs run when the test says so.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::rc::Rc;
 use std::sync::Arc;
 
+use tilbury_engine::{Config, Consensus, Effect, Input, RestoredState};
 use tilbury_ledger::fixture::GenesisBuilder;
 use tilbury_ledger::{ExecutedBlock, Ledger};
-use tilbury_replica::*;
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{
@@ -15,31 +13,11 @@ use tilbury_types::{
     QuorumSignature, SeatIndex, SignerBitmap, Slot, Time,
 };
 
+use crate::router::Step;
+use crate::*;
+
+const TIME: Time = Time { monotonic_us: 0, slot_clock_ms: 0 };
 const CHAIN_LENGTH: u64 = 6;
-
-#[derive(Default)]
-struct Script {
-    inputs: Vec<EngineInput>,
-    effects: Vec<EngineEffect>,
-}
-
-struct ScriptedEngine(Rc<RefCell<Script>>);
-
-impl Engine for ScriptedEngine {
-    fn handle(&mut self, _: Time, input: EngineInput) -> Vec<EngineEffect> {
-        let mut script = self.0.borrow_mut();
-        script.inputs.push(input);
-        std::mem::take(&mut script.effects)
-    }
-
-    fn get_next_deadline_us(&self) -> u64 {
-        0
-    }
-
-    fn is_caught_up(&self) -> bool {
-        true
-    }
-}
 
 /// Records each call as a text.
 #[derive(Default)]
@@ -87,8 +65,8 @@ impl Storage for RecordingStorage {
 }
 
 pub(crate) struct Harness {
-    replica: Replica<ScriptedEngine>,
-    script: Rc<RefCell<Script>>,
+    replica: Replica,
+    consensus_inputs: Vec<Input>,
     genesis_ledger: Ledger,
     ledger: Ledger,
     /// A chain without batches, from height 1.
@@ -117,6 +95,13 @@ impl Harness {
         let time = Time { monotonic_us: 0, slot_clock_ms: parameters.genesis_time_ms };
         let sync_config = SyncConfig { parameters, trusted_block: None, replay_window_ms: 0, is_archive: false };
         let sync = ChainSync::new(sync_config, state.get_header(), time);
+        let restored = RestoredState {
+            tip: state.to_tip(None),
+            blocks: Vec::new(),
+            state: Default::default(),
+            signer_state: None,
+        };
+        let consensus = Consensus::new(Config::new(&genesis, None, [0; 32]), restored, time);
         let config = ReplicaConfig {
             genesis: Arc::new(genesis),
             own_key: NetworkKey::ZERO,
@@ -125,11 +110,10 @@ impl Harness {
             snapshot_interval_blocks,
             random_seed: 0,
         };
-        let script = Rc::<RefCell<Script>>::default();
         let restored = RestoredChain { state, blocks: Vec::new(), snapshot_height: Height(0) };
         Self {
-            replica: Replica::new(config, ScriptedEngine(script.clone()), sync, restored),
-            script,
+            replica: Replica::new(config, consensus, sync, restored),
+            consensus_inputs: Vec::new(),
             genesis_ledger: ledger.clone(),
             ledger,
             chain,
@@ -168,14 +152,14 @@ impl Harness {
         self.ledger_jobs.push_back(LedgerJob::Replace { ledger, stored, proof: Arc::new(self.build_proof(height)) });
     }
 
-    pub(crate) fn emit_effect(&mut self, effect: EngineEffect) {
-        self.script.borrow_mut().effects.push(effect);
-        self.submit_input(ReplicaInput::Timer);
+    pub(crate) fn emit_effect(&mut self, effect: Effect) {
+        self.replica.route_consensus_effect(TIME, effect);
+        self.run_steps();
     }
 
     pub(crate) fn request_execution(&mut self, height: u64) {
         let FinalBlock { stored, executed } = self.get_block(height).clone();
-        self.emit_effect(EngineEffect::ExecuteBlock(executed.id.hash, Arc::new(stored.block.clone())));
+        self.emit_effect(Effect::ExecuteBlock { hash: executed.id.hash, block: Arc::new(stored.block.clone()) });
     }
 
     /// Executes the blocks from height 1 to `last_height`.
@@ -187,7 +171,7 @@ impl Harness {
 
     pub(crate) fn finalize_blocks(&mut self, first_height: u64, last_height: u64) {
         let ids = (first_height..=last_height).map(|height| self.get_block(height).executed.id).collect();
-        self.emit_effect(EngineEffect::Finalize(ids, Box::new(self.build_proof(last_height))));
+        self.emit_effect(Effect::Finalize { blocks: ids, proof: self.build_proof(last_height) });
     }
 
     pub(crate) fn run_ledger_jobs(&mut self) {
@@ -205,17 +189,31 @@ impl Harness {
     /// Returns the verdicts on blocks and the tips that the engine has received since the last call.
     pub(crate) fn take_engine_inputs(&mut self) -> Vec<String> {
         let format_input = |input| match input {
-            EngineInput::BlockExecuted(executed) => Some(format!("executed {}", executed.id.height)),
-            EngineInput::BlockInvalid(_) => Some("invalid".into()),
-            EngineInput::Synced(tip) => Some(format!("synced {}", tip.header.height)),
+            Input::BlockExecuted { hash, .. } => self
+                .chain
+                .iter()
+                .position(|block| block.executed.id.hash == hash)
+                .map(|index| format!("executed {}", index + 1)),
+            Input::BlockInvalid(_) => Some("invalid".into()),
+            Input::Synced(tip) => Some(format!("synced {}", tip.header.height)),
             _ => None,
         };
-        self.script.borrow_mut().inputs.drain(..).filter_map(format_input).collect()
+        self.consensus_inputs.drain(..).filter_map(format_input).collect()
     }
 
     pub(crate) fn submit_input(&mut self, input: ReplicaInput) {
-        let time = Time { monotonic_us: 0, slot_clock_ms: 0 };
-        for effect in self.replica.handle(time, input) {
+        self.replica.route_input(TIME, input);
+        self.run_steps();
+    }
+
+    fn run_steps(&mut self) {
+        while let Some(step) = self.replica.router.pop_step() {
+            match step {
+                Step::Consensus(input) => self.consensus_inputs.push(input),
+                step => self.replica.run_step(TIME, step),
+            }
+        }
+        for effect in self.replica.router.take_effects() {
             match effect {
                 ReplicaEffect::Run(Job::Ledger(job)) => self.ledger_jobs.push_back(job),
                 ReplicaEffect::Run(Job::Storage(job)) => self.storage_jobs.push(job),

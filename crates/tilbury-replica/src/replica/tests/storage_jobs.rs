@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use tilbury_replica::{Finalization, PersistId, StorageJob, run_storage_jobs};
+use tilbury_engine::PersistId;
 
-use crate::harness::{Harness, RecordingStorage};
+use super::harness::{Harness, RecordingStorage};
+use crate::{Finalization, StorageJob, run_storage_jobs};
 
 fn build_persist(id: u8, has_state: bool) -> StorageJob {
     let (state, signer_state) = (has_state.then(|| vec![id]), Some(vec![id]));

@@ -1,0 +1,199 @@
+//! Shows the replica's progress to the gateway, the admin API, the log and the trace.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tilbury_engine::{SigningStatus, StatementSignature, Status};
+use tilbury_ledger::FinalizedState;
+use tilbury_network::Network;
+use tilbury_replica::{ChainUpdate, FinalBlock, Finalization, Replica};
+use tilbury_types::{Endpoint, FinalityProof, Header, Height, encode};
+
+use crate::events::EventSender;
+use crate::trace::TraceFile;
+use crate::view::{NodeView, ProvenState, ReplicaSample};
+use crate::{ChainEvent, NodeError, TraceEvent};
+
+pub(crate) struct Publisher {
+    view: Arc<NodeView>,
+    events: EventSender,
+    trace: TraceFile,
+    network: Network,
+    /// The seats and the standby, which the network dials.
+    known_peers: Vec<Endpoint>,
+    latest_status: Option<Status>,
+    needs_trusted_block: bool,
+    /// The statuses whose finalized block is not on disk yet, at most one for each height. No head is reported before
+    /// the finality that it records.
+    unstored_statuses: VecDeque<Status>,
+    stored_height: Height,
+}
+
+impl Publisher {
+    pub(crate) fn new(view: Arc<NodeView>, events: EventSender, trace: TraceFile, network: Network) -> Self {
+        let needs_trusted_block = view.status.borrow().needs_trusted_block;
+        Self {
+            view,
+            events,
+            trace,
+            network,
+            known_peers: Vec::new(),
+            latest_status: None,
+            needs_trusted_block,
+            unstored_statuses: VecDeque::new(),
+            stored_height: Height(0),
+        }
+    }
+
+    /// Waits while the gateway's queue is full.
+    pub(super) async fn publish_update(&mut self, update: ChainUpdate) -> Result<(), NodeError> {
+        match update {
+            ChainUpdate::Executed(executed) => self.events.send_event(ChainEvent::Executed(executed)).await?,
+            ChainUpdate::Committed(proof) => {
+                self.trace.record_event(TraceEvent::Committed { block: proof.header.compute_id() });
+                self.events.send_event(ChainEvent::Committed(proof)).await?;
+            }
+            ChainUpdate::Finalized(Finalization { blocks, proof }) => {
+                self.publish_finalized_header(proof.get_proven_header());
+                let executed_blocks = blocks.iter().map(|block| block.executed.clone()).collect();
+                self.events.send_event(ChainEvent::Finalized { blocks: executed_blocks, proof: Some(proof) }).await?;
+                blocks.iter().for_each(|block| self.record_final_block(block));
+            }
+            ChainUpdate::State(state, proof) => self.publish_state(state, Some(proof)),
+        }
+        Ok(())
+    }
+
+    /// Reports `header` as final. Its proof must be on disk.
+    pub(crate) fn publish_finalized_header(&mut self, header: &Header) {
+        self.stored_height = header.height;
+        self.update_status(Some(header));
+    }
+
+    pub(crate) fn publish_state(&mut self, state: FinalizedState, proof: Option<Arc<FinalityProof>>) {
+        let endpoints = state.list_active_endpoints();
+        if self.known_peers != endpoints {
+            self.network.set_known_peers(endpoints.clone());
+            self.known_peers = endpoints;
+        }
+        let _previous = self.view.proven_state.write().replace(ProvenState { state, proof });
+    }
+
+    /// Returns the status of consensus if it has changed.
+    pub(super) fn publish_status(&mut self, replica: &Replica) -> Option<Status> {
+        let needs_trusted_block = replica.get_sync().needs_trusted_block();
+        if std::mem::replace(&mut self.needs_trusted_block, needs_trusted_block) != needs_trusted_block {
+            self.view.publish_trust(needs_trusted_block);
+        }
+        let status = replica.get_engine().get_status();
+        let previous = self.latest_status.replace(status);
+        if previous == Some(status) {
+            return None;
+        }
+        if previous.is_none_or(|it| (it.is_caught_up, it.signing) != (status.is_caught_up, status.signing)) {
+            log_state(&status);
+        }
+        if previous.is_some_and(|previous| previous.is_yielding != status.is_yielding) {
+            tracing::warn!(status.is_yielding, "the verdict of a quorum on whether this validator is late has changed");
+        }
+        let event = to_trace_event(&status);
+        if previous.is_none_or(|previous| previous.head != status.head || to_trace_event(&previous) != event) {
+            self.trace.record_event(event);
+        }
+        self.unstored_statuses.pop_back_if(|last| last.finalized == status.finalized);
+        self.unstored_statuses.push_back(status);
+        self.update_status(None);
+        self.publish_sample(replica);
+        Some(status)
+    }
+
+    fn update_status(&mut self, finalized: Option<&Header>) {
+        self.view.update_status(|published| {
+            if let Some(header) = finalized {
+                let id = header.compute_id();
+                (published.finalized, published.finalized_slot) = (id, header.slot);
+                (published.head, published.justified) = (published.head.max(id), published.justified.max(id));
+            }
+            while let Some(stored) = self.unstored_statuses.pop_front_if(|it| it.finalized.height <= self.stored_height)
+            {
+                (published.head, published.justified) = (stored.head, stored.justified);
+                (published.term, published.seat) = (stored.term, stored.seat);
+                published.is_caught_up = stored.is_caught_up;
+            }
+            if let Some(latest) = &self.latest_status {
+                published.is_caught_up &= latest.is_caught_up;
+                published.is_fenced = is_fenced(latest);
+                published.is_quorum_reachable = latest.is_quorum_reachable;
+                published.is_seat_reachable = latest.reachable_stake.0 > 0;
+            }
+        });
+    }
+
+    pub(super) fn publish_sample(&self, replica: &Replica) {
+        *self.view.sample.lock() = Some(ReplicaSample {
+            consensus: replica.get_engine().get_status(),
+            mempool: replica.get_mempool().get_metrics(),
+            clock_offset_ms: replica.estimate_clock_offset_ms(),
+        });
+    }
+
+    pub(super) fn trace_signature(&self, StatementSignature { statement, signature }: &StatementSignature) {
+        let vote_key = self.view.status.borrow().vote_key;
+        if let Some(vote_key) = vote_key.filter(|_| self.trace.is_enabled()) {
+            self.trace.record_event(TraceEvent::Signed {
+                vote_key,
+                statement: encode(statement),
+                signature: *signature,
+            });
+        }
+    }
+
+    fn record_final_block(&self, FinalBlock { stored, executed }: &FinalBlock) {
+        metrics::counter!("tilbury_finalized_receipts_total").increment(executed.receipts.len() as u64);
+        let (header, attestations) = (&executed.header, &stored.block.attestations);
+        let seat = self.view.status.borrow().vote_key.and_then(|key| executed.validator_set.find_seat(&key));
+        let term = self.view.genesis.parameters.get_term(header.height);
+        self.view.chain_monitor.lock().record_final_block(term, seat, attestations);
+        self.trace.record_event(TraceEvent::Finalized {
+            block: executed.id,
+            slot: header.slot,
+            proposer: header.proposer,
+            validator_set_hash: header.validator_set_hash,
+            receipt_count: executed.receipts.len(),
+            has_parent_attestation: attestations.iter().any(|entry| entry.vote.target.hash == header.parent_hash),
+        });
+    }
+}
+
+fn is_fenced(status: &Status) -> bool {
+    matches!(status.signing, SigningStatus::Fenced | SigningStatus::DuplicateKey)
+}
+
+fn to_trace_event(status: &Status) -> TraceEvent {
+    TraceEvent::Status {
+        head_height: status.head.height,
+        justified: status.justified,
+        finalized_height: status.finalized.height,
+        seat: status.seat,
+        is_caught_up: status.is_caught_up,
+        is_fenced: is_fenced(status),
+        is_quorum_reachable: status.is_quorum_reachable,
+    }
+}
+
+fn log_state(status: &Status) {
+    let (height, is_caught_up) = (status.finalized.height.0, status.is_caught_up);
+    match status.signing {
+        SigningStatus::DuplicateKey => {
+            tracing::error!(height, "another process signs with this vote key; this node has stopped signing");
+        }
+        SigningStatus::Fenced => {
+            tracing::warn!(
+                height,
+                is_caught_up,
+                "the signer file was missing, corrupt or old; fenced until a later term"
+            );
+        }
+        signing => tracing::info!(height, is_caught_up, ?signing, "consensus state changed"),
+    }
+}

@@ -1,0 +1,91 @@
+//! Carries clients' transactions and evidence to the replica, and its replies back.
+
+use std::collections::HashMap;
+
+use tilbury_mempool::{SubmissionId, SubmitError, SubmitResult};
+use tilbury_replica::ReplicaInput;
+use tilbury_types::{BatchEntry, ChainId, Evidence, Transaction};
+use tokio::sync::{mpsc, oneshot};
+
+/// Number of transactions that are verified together. Submissions take turns at this granularity.
+const CHUNK_SIZE: usize = 512;
+/// Number of requests that can wait for the driver. Further clients wait in turn.
+const QUEUE_LENGTH: usize = 256;
+
+pub(crate) enum ClientRequest {
+    Transactions(Vec<BatchEntry>, oneshot::Sender<Vec<SubmitResult>>),
+    Evidence(Box<Evidence>, oneshot::Sender<Result<(), SubmitError>>),
+}
+
+/// The clients' end. A node that stops before it replies counts as not caught up, so that clients use another.
+#[derive(Clone)]
+pub(crate) struct Submitter {
+    chain_id: ChainId,
+    requests: mpsc::Sender<ClientRequest>,
+}
+
+impl Submitter {
+    pub(crate) fn create_channel(chain_id: ChainId) -> (Self, mpsc::Receiver<ClientRequest>) {
+        let (requests, receiver) = mpsc::channel(QUEUE_LENGTH);
+        (Self { chain_id, requests }, receiver)
+    }
+
+    pub(crate) async fn submit_transactions(&self, transactions: Vec<Transaction>) -> Vec<SubmitResult> {
+        let mut results = Vec::with_capacity(transactions.len());
+        let mut transactions = transactions.into_iter();
+        while transactions.len() > 0 {
+            let mut entries = Vec::with_capacity(transactions.len().min(CHUNK_SIZE));
+            let add_entry = |transaction| BatchEntry::new(&self.chain_id, transaction).map(|it| entries.push(it));
+            let checks: Vec<_> = transactions.by_ref().take(CHUNK_SIZE).map(add_entry).collect();
+            let replies = self.send_request(|reply| ClientRequest::Transactions(entries, reply)).await;
+            let mut replies = replies.into_iter().flatten();
+            let mut take_reply = || replies.next().unwrap_or(Err(SubmitError::NotCaughtUp));
+            results.extend(checks.into_iter().map(|check| check.map_err(Into::into).and_then(|()| take_reply())));
+        }
+        results
+    }
+
+    pub(crate) async fn submit_evidence(&self, evidence: Evidence) -> Result<(), SubmitError> {
+        let reply = self.send_request(|reply| ClientRequest::Evidence(Box::new(evidence), reply)).await;
+        reply.unwrap_or(Err(SubmitError::NotCaughtUp))
+    }
+
+    async fn send_request<T>(&self, build_request: impl FnOnce(oneshot::Sender<T>) -> ClientRequest) -> Option<T> {
+        let (sender, reply) = oneshot::channel();
+        self.requests.send(build_request(sender)).await.ok()?;
+        reply.await.ok()
+    }
+}
+
+/// The driver's end: the requests that the replica has not answered. A reply to a client that has left is dropped.
+#[derive(Default)]
+pub(crate) struct PendingReplies {
+    request_count: u64,
+    transactions: HashMap<SubmissionId, oneshot::Sender<Vec<SubmitResult>>>,
+    evidence: HashMap<SubmissionId, oneshot::Sender<Result<(), SubmitError>>>,
+}
+
+impl PendingReplies {
+    pub(crate) fn register_request(&mut self, request: ClientRequest) -> ReplicaInput {
+        self.request_count += 1;
+        let id = SubmissionId(self.request_count);
+        match request {
+            ClientRequest::Transactions(entries, reply) => {
+                self.transactions.insert(id, reply);
+                ReplicaInput::Submit(id, entries)
+            }
+            ClientRequest::Evidence(evidence, reply) => {
+                self.evidence.insert(id, reply);
+                ReplicaInput::SubmitEvidence(id, *evidence)
+            }
+        }
+    }
+
+    pub(crate) fn answer_transactions(&mut self, id: SubmissionId, results: Vec<SubmitResult>) {
+        drop(self.transactions.remove(&id).map(|reply| reply.send(results)));
+    }
+
+    pub(crate) fn answer_evidence(&mut self, id: SubmissionId, result: Result<(), SubmitError>) {
+        drop(self.evidence.remove(&id).map(|reply| reply.send(result)));
+    }
+}

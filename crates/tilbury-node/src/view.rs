@@ -1,0 +1,108 @@
+//! What the driver thread publishes for the gateway, the admin API and the metrics. No other thread writes it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use tilbury_engine::Status;
+use tilbury_ledger::FinalizedState;
+use tilbury_mempool::MempoolMetrics;
+use tilbury_types::{BlsPublicKey, FinalityProof, Genesis, Header, NetworkKey};
+use tokio::sync::watch;
+
+use crate::NodeStatus;
+use crate::chain_monitor::ChainMonitor;
+use crate::clock::get_time_ms;
+
+/// The ledger's finalized state with the proof of its header. The genesis block has no proof.
+#[derive(Clone)]
+pub(crate) struct ProvenState {
+    pub(crate) state: FinalizedState,
+    pub(crate) proof: Option<Arc<FinalityProof>>,
+}
+
+/// The replica's latest figures.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplicaSample {
+    pub(crate) consensus: Status,
+    pub(crate) mempool: MempoolMetrics,
+    pub(crate) clock_offset_ms: Option<i64>,
+}
+
+pub(crate) struct NodeView {
+    pub(crate) genesis: Arc<Genesis>,
+    /// Its `peer_count` is zero.
+    pub(crate) status: watch::Sender<NodeStatus>,
+    /// `None` until the ledger is loaded.
+    pub(crate) proven_state: RwLock<Option<ProvenState>>,
+    /// `None` until the replica runs.
+    pub(crate) sample: Mutex<Option<ReplicaSample>>,
+    pub(crate) chain_monitor: Mutex<ChainMonitor>,
+}
+
+impl NodeView {
+    /// `finalized` is the highest final block on disk.
+    pub(crate) fn new(
+        genesis: Arc<Genesis>,
+        finalized: &Header,
+        network_key: NetworkKey,
+        vote_key: Option<BlsPublicKey>,
+    ) -> Self {
+        let id = finalized.compute_id();
+        let status = NodeStatus {
+            chain_id: genesis.compute_chain_id(),
+            network_key,
+            vote_key,
+            head: id,
+            justified: id,
+            finalized: id,
+            finalized_slot: finalized.slot,
+            term: genesis.parameters.get_term(id.height.next()),
+            seat: None,
+            is_caught_up: false,
+            is_fenced: false,
+            is_quorum_reachable: false,
+            is_seat_reachable: false,
+            needs_trusted_block: false,
+            peer_count: 0,
+        };
+        Self {
+            genesis,
+            status: watch::Sender::new(status),
+            proven_state: RwLock::default(),
+            sample: Mutex::default(),
+            chain_monitor: Mutex::default(),
+        }
+    }
+
+    /// Applies `update` to the status, and notifies the watchers if that changes it.
+    pub(crate) fn update_status(&self, update: impl FnOnce(&mut NodeStatus)) -> bool {
+        self.status.send_if_modified(|status| {
+            let previous = status.clone();
+            update(status);
+            *status != previous
+        })
+    }
+
+    pub(crate) fn publish_trust(&self, needs_trusted_block: bool) {
+        if self.update_status(|status| status.needs_trusted_block = needs_trusted_block) && needs_trusted_block {
+            crate::sync::report_missing_trust();
+        }
+    }
+
+    /// Returns the time since the timestamp of the finalized block.
+    pub(crate) fn get_finalized_age(&self) -> Duration {
+        let slot_start_ms = self.genesis.parameters.get_slot_start_ms(self.status.borrow().finalized_slot);
+        Duration::from_millis(get_time_ms().saturating_sub(slot_start_ms))
+    }
+
+    /// See [`ChainMonitor::get_stall_duration`].
+    pub(crate) fn get_stall_duration(&self) -> Duration {
+        let finalized_age = self.get_finalized_age();
+        self.chain_monitor.lock().get_stall_duration(finalized_age)
+    }
+
+    pub(crate) fn get_finalized_state(&self) -> Option<FinalizedState> {
+        self.proven_state.read().as_ref().map(|proven| proven.state.clone())
+    }
+}

@@ -1,0 +1,97 @@
+//! The threads that run the replica's jobs. A job that fails stops the node, and is never answered.
+
+mod ledger;
+mod snapshots;
+mod storage;
+mod verifiers;
+
+use std::thread::JoinHandle;
+
+use crossbeam_channel::{Sender, bounded, unbounded};
+use tilbury_ledger::Snapshot;
+use tilbury_replica::{Job, JobResult, LedgerJob, StorageJob};
+use tilbury_types::ChainId;
+use tokio::sync::mpsc;
+
+pub(crate) use self::ledger::LedgerWorker;
+pub(crate) use self::snapshots::SnapshotWorker;
+pub(crate) use self::storage::StorageWorker;
+use self::verifiers::VerifierPool;
+pub(crate) use self::verifiers::get_verifier_count;
+use crate::NodeError;
+use crate::supervisor::Supervisor;
+use crate::sync::SyncRunner;
+
+/// Number of jobs that the driver can queue for the storage thread before it blocks.
+const STORAGE_QUEUE_LENGTH: usize = 1024;
+
+/// The way back to the driver.
+#[derive(Clone)]
+struct ResultSender(mpsc::UnboundedSender<JobResult>);
+
+impl ResultSender {
+    fn send_result(&self, result: JobResult) {
+        // The driver has ended if the node is stopping.
+        let _ = self.0.send(result);
+    }
+}
+
+/// The queues of the threads. Each thread ends when its queue is dropped and empty.
+pub(crate) struct Workers {
+    supervisor: Supervisor,
+    results: ResultSender,
+    ledger: Sender<LedgerJob>,
+    storage: Sender<StorageJob>,
+    storage_thread: JoinHandle<()>,
+    snapshots: Sender<Snapshot>,
+    verifiers: VerifierPool,
+    sync_runner: SyncRunner,
+}
+
+impl Workers {
+    /// Starts the threads, and returns the queue of their results.
+    pub(crate) fn start(
+        supervisor: &Supervisor,
+        chain_id: ChainId,
+        (ledger_worker, storage_worker, snapshot_worker): (LedgerWorker, StorageWorker, SnapshotWorker),
+        sync_runner: SyncRunner,
+    ) -> Result<(Self, mpsc::UnboundedReceiver<JobResult>), NodeError> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let results = ResultSender(sender);
+        // Consensus bounds the number of blocks for which ledger jobs exist, and at most one snapshot is outstanding.
+        let ((ledger, jobs), sender) = (unbounded(), results.clone());
+        supervisor.spawn_thread("ledger", move || ledger_worker.run_jobs(&jobs, &sender))?;
+        let ((snapshots, jobs), sender) = (unbounded(), results.clone());
+        supervisor.spawn_thread("snapshot", move || snapshot_worker.run_jobs(&jobs, &sender))?;
+        let ((storage, jobs), sender) = (bounded(STORAGE_QUEUE_LENGTH), results.clone());
+        let storage_thread = supervisor.spawn_thread("storage", move || storage_worker.run_jobs(&jobs, &sender))?;
+        let verifiers = VerifierPool::start(supervisor, chain_id, &results)?;
+        let supervisor = supervisor.clone();
+        Ok((Self { supervisor, results, ledger, storage, storage_thread, snapshots, verifiers, sync_runner }, receiver))
+    }
+
+    pub(crate) fn start_job(&self, job: Job) -> Result<(), NodeError> {
+        let is_queued = match job {
+            Job::Ledger(job) => self.ledger.send(job).is_ok(),
+            Job::Storage(job) => self.storage.send(job).is_ok(),
+            Job::Snapshot(snapshot) => self.snapshots.send(snapshot).is_ok(),
+            Job::Verify(job) => self.verifiers.queue_job(job),
+            Job::Sync(id, job) => {
+                let (supervisor, results) = (self.supervisor.clone(), self.results.clone());
+                self.sync_runner.spawn_job(job, move |result| match result {
+                    Ok(result) => results.send_result(JobResult::Sync(id, result)),
+                    Err(error) => supervisor.record_failure(error.into()),
+                });
+                true
+            }
+        };
+        is_queued.then_some(()).ok_or(NodeError::Stopped)
+    }
+
+    /// Waits until the queued writes are on disk.
+    pub(crate) fn finish_writes(self) {
+        drop(self.storage);
+        // A panic of the thread has been reported already.
+        let _ = self.storage_thread.join();
+    }
+}

@@ -1,0 +1,81 @@
+//! The thread that owns the block log and the signer file.
+
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Receiver;
+use tilbury_ledger::ExecutedBlock;
+use tilbury_replica::{JobResult, Storage, StorageJob, run_storage_jobs};
+use tilbury_storage::{RetentionPolicy, SignerFile, StorageError, StoredBlock};
+use tilbury_types::{BlockId, FinalityProof, Height};
+
+use super::ResultSender;
+use crate::faults::InjectedFaults;
+use crate::{ChainWriter, NodeError, StorageSection};
+
+pub(crate) struct StorageWorker {
+    writer: ChainWriter,
+    signer_file: Option<SignerFile>,
+    retention: RetentionPolicy,
+    faults: InjectedFaults,
+}
+
+impl StorageWorker {
+    pub(crate) fn new(
+        writer: ChainWriter,
+        signer_file: Option<SignerFile>,
+        section: &StorageSection,
+        faults: InjectedFaults,
+    ) -> Self {
+        let retention = RetentionPolicy {
+            max_age: (!section.archive).then_some(Duration::from_secs(section.block_retention_s)),
+            max_total_size: (!section.archive).then_some(section.max_block_log_bytes),
+        };
+        Self { writer, signer_file, retention, faults }
+    }
+
+    pub(super) fn run_jobs(mut self, jobs: &Receiver<StorageJob>, results: &ResultSender) -> Result<(), NodeError> {
+        for first_job in jobs {
+            let start_time = Instant::now();
+            let group = std::iter::once(first_job).chain(jobs.try_iter().take(jobs.len()));
+            results.send_result(JobResult::Storage(run_storage_jobs(&mut self, group)?));
+            metrics::histogram!("tilbury_fsync_seconds").record(start_time.elapsed());
+        }
+        Ok(self.writer.sync_archives()?)
+    }
+}
+
+impl Storage for StorageWorker {
+    fn append_block(&mut self, stored: &StoredBlock) -> Result<(), StorageError> {
+        self.writer.log.append_block(&stored.block, &stored.batches)
+    }
+
+    fn append_state(&mut self, state: &[u8]) -> Result<(), StorageError> {
+        self.writer.log.append_state(state)
+    }
+
+    fn append_finalized(&mut self, ids: &[BlockId], proof: &FinalityProof) -> Result<(), StorageError> {
+        self.writer.log.append_finalized(ids, proof)
+    }
+
+    fn sync_log(&mut self) -> Result<(), StorageError> {
+        self.faults.delay_fsync();
+        self.writer.log.sync()
+    }
+
+    fn reset_log(&mut self, stored: &StoredBlock, proof: &FinalityProof) -> Result<(), StorageError> {
+        self.writer.log.reset(&stored.block, &stored.batches, proof)
+    }
+
+    fn prune_log(&mut self, first_required_height: Height) -> Result<(), StorageError> {
+        self.writer.log.prune(self.retention, first_required_height)
+    }
+
+    fn write_signer_file(&mut self, content: &[u8]) -> Result<(), StorageError> {
+        self.faults.delay_fsync();
+        self.signer_file.iter_mut().try_for_each(|file| file.write(content))
+    }
+
+    fn archive_block(&mut self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
+        self.writer.archive_block(block, proof)
+    }
+}

@@ -1,0 +1,5 @@
+//! The routing and the jobs. The tests take the place of consensus; the simulator runs the replica with it.
+
+mod finality;
+mod harness;
+mod storage_jobs;
