@@ -69,9 +69,21 @@ fn nothing_is_final_without_a_quorum() {
     }
 }
 
+fn run_with_late_votes(delay_ms: u64) -> Value {
+    let report = run_with_faults(10, json!([{"at_ms": 0, "action": "delay_votes", "delay_ms": delay_ms}]));
+    assert_all_verified(&report);
+    report
+}
+
+#[test]
+fn finality_continues_with_votes_that_are_half_a_slot_late() {
+    let report = run_with_late_votes(140);
+    assert!(report["stages_ms"]["proposed_to_justified"]["p50"].as_f64().unwrap() >= 140.0, "{report}");
+}
+
+/// A vote leaves together with the ack, so it misses the next header only if it is late by most of a slot.
 #[test]
 fn finality_continues_with_votes_that_miss_the_next_header() {
-    let report = run_with_faults(10, json!([{"at_ms": 0, "action": "delay_votes", "delay_ms": 140}]));
-    assert_all_verified(&report);
+    let report = run_with_late_votes(200);
     assert!(report["late_attestation_ratio"].as_f64().unwrap() > 0.5, "{}", report["late_attestation_ratio"]);
 }
