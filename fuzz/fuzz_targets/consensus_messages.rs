@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 
 use borsh::BorshDeserialize;
-use tilbury_engine::{
+use tilbury_consensus::{
     Config, Consensus, Effect, Input, Message, PeerStatus, Progress, RestoredState, SignatureScheme, SignerMessage,
     SignerState, SigningStatus, StateRecord, VerificationKey,
 };

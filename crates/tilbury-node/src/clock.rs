@@ -21,7 +21,7 @@ pub(crate) fn get_monotonic_us() -> u64 {
     uptime.tv_sec as u64 * 1_000_000 + uptime.tv_nsec as u64 / 1000
 }
 
-/// Reads both clocks. Consensus uses [`tilbury_engine::SlotClock`] instead, which ignores short steps of the wall clock.
+/// Reads both clocks. Consensus uses [`tilbury_consensus::SlotClock`] instead, which ignores short steps of the wall clock.
 pub(crate) fn read_time() -> Time {
     Time { monotonic_us: get_monotonic_us(), slot_clock_ms: get_time_ms() }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::RwLock;
-use tilbury_engine::Message;
+use tilbury_consensus::Message;
 use tilbury_network::{LinkConditions, Network};
 use tilbury_types::decode;
 

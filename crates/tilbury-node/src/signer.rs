@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tilbury_engine::{Fence, SignerState, Version1SignerState};
+use tilbury_consensus::{Fence, SignerState, Version1SignerState};
 use tilbury_storage::{SignerContent, SignerFile, SignerIdentity};
 use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
 

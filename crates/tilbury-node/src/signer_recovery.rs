@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use tilbury_engine::SignerState;
+use tilbury_consensus::SignerState;
 
 use crate::{NodeConfig, NodeError, NodeHandle, signer, start};
 

@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use tilbury_engine::{Consensus, RestoredState, SignerState, StateRecord};
+use tilbury_consensus::{Consensus, RestoredState, SignerState, StateRecord};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, Role};
 use tilbury_storage::{RecoveredLog, SignerFile};
 use tilbury_sync::{ChainSync, SyncConfig};
@@ -170,7 +170,7 @@ impl Launcher {
             signer_state: self.signer_state,
         };
         let mut consensus =
-            Consensus::new(tilbury_engine::Config::new(&genesis, self.vote_key, rand::random()), restored, time);
+            Consensus::new(tilbury_consensus::Config::new(&genesis, self.vote_key, rand::random()), restored, time);
         if let Some(connection_time) = self.recovery_connection_time {
             consensus.request_recovery(connection_time.as_micros().try_into().unwrap_or(u64::MAX));
         }

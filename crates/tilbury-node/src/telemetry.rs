@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use metrics::{counter, gauge};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
-use tilbury_engine::SigningStatus;
+use tilbury_consensus::SigningStatus;
 use tilbury_replica::Warning;
 use tilbury_types::{NetworkKey, SeatIndex};
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tilbury_engine::Status;
+use tilbury_consensus::Status;
 use tilbury_ledger::FinalizedState;
 use tilbury_mempool::MempoolMetrics;
 use tilbury_types::{BlsPublicKey, FinalityProof, Genesis, Header, NetworkKey};

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tilbury_engine::Input;
+use tilbury_consensus::Input;
 use tilbury_ledger::{FinalizedState, Snapshot};
 use tilbury_sync::SyncInput;
 use tilbury_types::{FinalityProof, Height};

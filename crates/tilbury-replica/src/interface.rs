@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tilbury_engine::StatementSignature;
+use tilbury_consensus::StatementSignature;
 use tilbury_ledger::{ExecutedBlock, FinalizedState, LedgerError};
 use tilbury_mempool::{Gossip, InvalidBlock, SubmissionId, SubmitError, SubmitResult};
 use tilbury_storage::StoredBlock;

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tilbury_engine::{Input, Message};
+use tilbury_consensus::{Input, Message};
 use tilbury_fetch::{FetchEffect, FetchInput};
 use tilbury_mempool::{MempoolEffect, MempoolInput};
 use tilbury_sync::{Import, SyncEffect, SyncInput};

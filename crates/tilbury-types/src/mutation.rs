@@ -9,16 +9,8 @@ compile_error!("tilbury_mutations requires debug assertions, so that it cannot r
 /// A safety rule that a mutation build can disable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mutation {
-    /// The new set starts its term from a root that is justified but not final.
-    StartTermFromJustifiedRoot,
     /// A term's attestation finalizes blocks above the term's last height.
     FinalizeAboveTerm,
-    /// Sets switch by block count, and justification carries over to the new term.
-    CarryOverJustification,
-    /// The signer signs commit votes without the watermark rule.
-    CommitVoteWithoutWatermark,
-    /// The root's finality proof is not stored before the first vote of a term.
-    SkipRootProofPersistence,
     /// Exactly two thirds of the stake is a quorum.
     QuorumAtTwoThirds,
     /// A vote is sent before its watermark is on disk.

@@ -6,7 +6,7 @@ mod publisher;
 
 use std::time::Duration;
 
-use tilbury_engine::SlotClock;
+use tilbury_consensus::SlotClock;
 use tilbury_replica::{NetworkEvent, Replica, ReplicaEffect, ReplicaInput};
 use tilbury_types::Time;
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tilbury_engine::Status;
+use tilbury_consensus::Status;
 use tilbury_network::Network;
 use tilbury_replica::Role;
 use tilbury_types::{ChainParameters, NetworkKey, Outbound, Priority, Time};

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tilbury_engine::{SigningStatus, StatementSignature, Status};
+use tilbury_consensus::{SigningStatus, StatementSignature, Status};
 use tilbury_ledger::FinalizedState;
 use tilbury_network::Network;
 use tilbury_replica::{ChainUpdate, FinalBlock, Finalization, Replica};

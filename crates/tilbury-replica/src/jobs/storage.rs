@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tilbury_engine::PersistId;
+use tilbury_consensus::PersistId;
 use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_types::{BlockId, FinalityProof, Height};

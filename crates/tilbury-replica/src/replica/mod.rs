@@ -5,7 +5,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use tilbury_engine::{Consensus, Effect, Input, Message, StatementSignature};
+use tilbury_consensus::{Consensus, Effect, Input, Message, StatementSignature};
 use tilbury_fetch::{FetchInput, Fetcher, Item};
 use tilbury_ledger::FinalizedState;
 use tilbury_mempool::{Mempool, MempoolConfig, MempoolInput};

@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::Serialize;
-use tilbury_simulation::{EventLog, NAMED_SCENARIOS, NamedScenario, Report, Scenario, run_scenario, run_seeds};
+use tilbury_simulator::{EventLog, NAMED_SCENARIOS, NamedScenario, Report, Scenario, run_scenario, run_seeds};
 
 use crate::output::Output;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tilbury_engine::Effect;
+use tilbury_consensus::Effect;
 use tilbury_types::{Hash, Height};
 
 use super::harness::Harness;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tilbury_engine::{Config, Consensus, Effect, Input, RestoredState};
+use tilbury_consensus::{Config, Consensus, Effect, Input, RestoredState};
 use tilbury_ledger::fixture::GenesisBuilder;
 use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_storage::{StorageError, StoredBlock};

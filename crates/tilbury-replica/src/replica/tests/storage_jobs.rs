@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tilbury_engine::PersistId;
+use tilbury_consensus::PersistId;
 
 use super::harness::{Harness, RecordingStorage};
 use crate::{Finalization, StorageJob, run_storage_jobs};

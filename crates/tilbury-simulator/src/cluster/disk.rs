@@ -1,0 +1,264 @@
+//! A node's files. Appends to the log reach the disk in order, and a power loss drops a suffix of the unsynced ones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rand::RngExt;
+use tilbury_consensus::SignerState;
+use tilbury_consensus::StateRecord;
+use tilbury_ledger::{ExecutedBlock, Ledger, Snapshot};
+use tilbury_replica::{Storage, StorageJob, run_storage_jobs};
+use tilbury_storage::{StorageError, StoredBlock};
+use tilbury_sync::{MemoryStore, SyncStore};
+use tilbury_types::{BlockId, FinalityProof, Genesis, Hash, Height, decode, encode};
+
+use crate::{DamagedFiles, DiskDamage, Random};
+
+/// Number of snapshots that a node keeps.
+const RETAINED_SNAPSHOT_COUNT: usize = 2;
+/// Number of blocks that a node keeps below its oldest snapshot. They outlast a peer's download of that snapshot.
+const RETENTION_MARGIN: u64 = 6;
+
+enum Record {
+    Block(Hash, Arc<StoredBlock>),
+    State(Vec<u8>),
+    Finalized(Vec<BlockId>, Box<FinalityProof>),
+}
+
+/// The synced content of the data directory.
+#[derive(Clone)]
+struct DataDirectory {
+    /// The final blocks, the headers, the terms and the snapshots.
+    store: MemoryStore,
+    unfinalized_blocks: BTreeMap<Hash, Arc<StoredBlock>>,
+    state: Option<Vec<u8>>,
+}
+
+impl DataDirectory {
+    fn new(genesis: &Arc<Genesis>) -> Self {
+        let store = MemoryStore::new(genesis.clone());
+        Self { store, unfinalized_blocks: BTreeMap::new(), state: None }
+    }
+
+    fn get_finalized_height(&self) -> Height {
+        self.store.get_retained_range().map_or(Height(0), |range| *range.end())
+    }
+
+    fn apply_record(&mut self, record: Record) {
+        match record {
+            Record::Block(hash, stored) if stored.block.header.height > self.get_finalized_height() => {
+                self.unfinalized_blocks.entry(hash).or_insert(stored);
+            }
+            Record::Block(..) => {}
+            Record::State(state) => self.state = Some(state),
+            Record::Finalized(ids, proof) => {
+                assert_eq!(ids[0].height, self.get_finalized_height().next(), "final blocks are consecutive");
+                let take_block = |id: &BlockId| self.unfinalized_blocks.remove(&id.hash).expect("the block is stored");
+                self.store.append_blocks(ids.iter().map(take_block).map(Arc::unwrap_or_clone).collect(), &proof);
+                let last_height = self.get_finalized_height();
+                self.unfinalized_blocks.retain(|_, stored| stored.block.header.height > last_height);
+            }
+        }
+    }
+}
+
+/// What a process starts from.
+pub(super) struct RestoredLedger {
+    pub(super) ledger: Ledger,
+    pub(super) proof: Option<FinalityProof>,
+    /// The stored descendants of the finalized block.
+    pub(super) blocks: Vec<StoredBlock>,
+    pub(super) snapshot_height: Height,
+}
+
+pub(crate) struct Disk {
+    data: DataDirectory,
+    signer_file: Option<Vec<u8>>,
+    unsynced_records: Vec<Record>,
+    /// The content before each fsync, if a fault may roll this disk back.
+    backups: Option<Vec<(DataDirectory, Option<Vec<u8>>)>>,
+    /// Number of operations that succeed before the power fails, while it is failing.
+    remaining_operation_count: Option<usize>,
+}
+
+impl Disk {
+    /// Returns the disk of a node after `init`.
+    pub(super) fn new(genesis: &Arc<Genesis>) -> Self {
+        Self {
+            data: DataDirectory::new(genesis),
+            signer_file: Some(encode(&SignerState::default())),
+            unsynced_records: Vec::new(),
+            backups: None,
+            remaining_operation_count: None,
+        }
+    }
+
+    /// Keeps the content before each later fsync, so that a fault can roll the disk back.
+    pub(super) fn start_backups(&mut self) {
+        self.backups = Some(Vec::new());
+    }
+
+    pub(super) fn get_store(&self) -> &MemoryStore {
+        &self.data.store
+    }
+
+    pub(crate) fn get_finalized_height(&self) -> Height {
+        self.data.get_finalized_height()
+    }
+
+    /// Returns whether the unfinalized block with `hash` is on disk.
+    pub(crate) fn contains_block(&self, hash: &Hash) -> bool {
+        self.data.unfinalized_blocks.contains_key(hash)
+    }
+
+    pub(crate) fn read_state_record(&self) -> StateRecord {
+        let decode_record = |bytes: &Vec<u8>| StateRecord::decode(bytes).expect("the state record is intact");
+        self.data.state.as_ref().map(decode_record).unwrap_or_default()
+    }
+
+    pub(crate) fn read_signer_state(&self) -> Option<SignerState> {
+        self.signer_file.as_ref().map(|bytes| decode(bytes).expect("the signer file is intact"))
+    }
+
+    /// Replaces the signer file of a node that is not running.
+    pub(super) fn replace_signer_state(&mut self, signer_state: &SignerState) {
+        self.signer_file = Some(encode(signer_state));
+    }
+
+    /// Stores `snapshot`, and returns the height of the oldest one that the node must keep.
+    pub(super) fn write_snapshot(&mut self, snapshot: &Snapshot) -> Height {
+        self.data.store.write_snapshot(snapshot);
+        let heights = self.data.store.list_snapshots().expect("memory is readable");
+        let oldest_height = heights[heights.len().saturating_sub(RETAINED_SNAPSHOT_COUNT)];
+        self.data.store.unlist_snapshots(oldest_height);
+        oldest_height
+    }
+
+    /// Interrupts `running_jobs` at a random operation, and keeps a random prefix of the unsynced records.
+    pub(super) fn cut_power(&mut self, running_jobs: Vec<StorageJob>, random: &mut Random) {
+        self.remaining_operation_count = Some(random.random_range(0..=4 * running_jobs.len()));
+        drop(run_storage_jobs(self, running_jobs));
+        self.remaining_operation_count = None;
+        self.unsynced_records.truncate(random.random_range(0..=self.unsynced_records.len()));
+        self.sync_log().expect("the power is back");
+        self.data.store.discard_snapshot();
+    }
+
+    /// Applies `damage` to the disk of a node that is not running.
+    pub(super) fn apply_damage(&mut self, genesis: &Arc<Genesis>, damage: DiskDamage, random: &mut Random) {
+        let backups = self.backups.as_deref().unwrap_or_default();
+        let (files, (data, signer_file)) = match damage {
+            DiskDamage::Wipe(files) => (files, (DataDirectory::new(genesis), None)),
+            DiskDamage::Rollback(files) if !backups.is_empty() => {
+                let first_index = if random.random() { backups.len().saturating_sub(10) } else { 0 };
+                (files, backups[random.random_range(first_index..backups.len())].clone())
+            }
+            DiskDamage::Rollback(_) | DiskDamage::None => return,
+        };
+        if files != DamagedFiles::Signer {
+            self.data = data;
+            self.data.store.discard_snapshot();
+        }
+        if files != DamagedFiles::Log {
+            self.signer_file = signer_file;
+        }
+    }
+
+    /// Executes and archives the final blocks from the newest usable snapshot on, or from `genesis_ledger`.
+    pub(super) fn restore_chain(&mut self, genesis: &Genesis, genesis_ledger: &Ledger) -> RestoredLedger {
+        let DataDirectory { store, unfinalized_blocks, .. } = &self.data;
+        let load_snapshot = |height: Height| {
+            let header = &store.read_stored_block(height)?.block.header;
+            let chunks = (0..).map_while(|index| store.read_snapshot_chunk(height, index).expect("memory is readable"));
+            let bytes: Vec<u8> = chunks.flatten().collect();
+            Some((height, Ledger::from_snapshot(genesis, &bytes[..], header).expect("the snapshot is intact")))
+        };
+        let snapshot = store.list_snapshots().expect("memory is readable").into_iter().rev().find_map(load_snapshot);
+        let (snapshot_height, mut ledger) = snapshot.unwrap_or_else(|| (Height(0), genesis_ledger.clone()));
+        let mut proof = None;
+        for height in (snapshot_height.0.max(1)..=self.get_finalized_height().0).map(Height) {
+            let stored = store.read_stored_block(height).expect("the blocks from the snapshot on are retained");
+            let executed = ledger.execute_block(&stored.block, &stored.batches).expect("the log continues the ledger");
+            ledger.finalize(&executed.id.hash).expect("the block is executed");
+            proof = store.read_proof(height).expect("memory is readable");
+            let exact_proof = proof.as_ref().filter(|proof| proof.get_proven_header().height == height);
+            store.archive_block(&executed, exact_proof).expect("the block continues the archive");
+        }
+        let mut blocks: Vec<_> = unfinalized_blocks.iter().collect();
+        blocks.sort_by_key(|(_, stored)| stored.block.header.height);
+        let mut connected_hashes = vec![ledger.get_finalized_header().compute_hash()];
+        blocks.retain(|(hash, stored)| {
+            let is_connected = connected_hashes.contains(&stored.block.header.parent_hash);
+            connected_hashes.extend(is_connected.then_some(**hash));
+            is_connected
+        });
+        let blocks = blocks.into_iter().map(|(_, stored)| (**stored).clone()).collect();
+        RestoredLedger { ledger, proof, blocks, snapshot_height }
+    }
+
+    /// Fails once the power has failed.
+    fn start_operation(&mut self) -> Result<(), StorageError> {
+        let Some(count) = &mut self.remaining_operation_count else { return Ok(()) };
+        *count = count.checked_sub(1).ok_or_else(|| StorageError::InvalidAppend("the power has failed".into()))?;
+        Ok(())
+    }
+
+    fn start_durable_operation(&mut self) -> Result<(), StorageError> {
+        self.start_operation()?;
+        if let Some(backups) = &mut self.backups {
+            backups.push((self.data.clone(), self.signer_file.clone()));
+        }
+        Ok(())
+    }
+
+    fn append_record(&mut self, record: Record) -> Result<(), StorageError> {
+        self.start_operation()?;
+        self.unsynced_records.push(record);
+        Ok(())
+    }
+}
+
+impl Storage for Disk {
+    fn append_block(&mut self, stored: &StoredBlock) -> Result<(), StorageError> {
+        self.append_record(Record::Block(stored.block.header.compute_hash(), Arc::new(stored.clone())))
+    }
+
+    fn append_state(&mut self, state: &[u8]) -> Result<(), StorageError> {
+        self.append_record(Record::State(state.to_vec()))
+    }
+
+    fn append_finalized(&mut self, ids: &[BlockId], proof: &FinalityProof) -> Result<(), StorageError> {
+        self.append_record(Record::Finalized(ids.to_vec(), Box::new(proof.clone())))
+    }
+
+    fn sync_log(&mut self) -> Result<(), StorageError> {
+        self.start_durable_operation()?;
+        self.unsynced_records.drain(..).for_each(|record| self.data.apply_record(record));
+        Ok(())
+    }
+
+    fn reset_log(&mut self, stored: &StoredBlock, proof: &FinalityProof) -> Result<(), StorageError> {
+        self.sync_log()?;
+        self.data.store.reset_blocks(stored.clone(), proof);
+        self.data.unfinalized_blocks.clear();
+        Ok(())
+    }
+
+    fn prune_log(&mut self, first_required_height: Height) -> Result<(), StorageError> {
+        self.start_operation()?;
+        let first_height = first_required_height.min(self.get_finalized_height()).0.saturating_sub(RETENTION_MARGIN);
+        self.data.store.prune_blocks(Height(first_height));
+        Ok(())
+    }
+
+    fn write_signer_file(&mut self, content: &[u8]) -> Result<(), StorageError> {
+        self.start_durable_operation()?;
+        self.signer_file = Some(content.to_vec());
+        Ok(())
+    }
+
+    fn archive_block(&mut self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
+        self.start_operation()?;
+        self.data.store.archive_block(block, proof)
+    }
+}

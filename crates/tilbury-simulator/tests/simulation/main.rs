@@ -1,0 +1,57 @@
+//! Runs of the simulator that every build must pass.
+
+mod byzantine;
+mod data_path;
+mod failure_cases;
+mod named_scenarios;
+mod regressions;
+mod seeds;
+mod split_votes;
+
+use tilbury_simulator::{Fault, FaultKind, Report, Scenario, Trigger, run_scenario, run_seeds};
+use tilbury_types::Height;
+
+const SEAT_COUNT: usize = 7;
+
+fn build_variant(seed: u64, configure_scenario: impl Fn(&mut Scenario)) -> Scenario {
+    let mut scenario = Scenario { certificate_sample_interval: 16, ..Scenario::new(seed, SEAT_COUNT) };
+    configure_scenario(&mut scenario);
+    scenario
+}
+
+/// Asserts that `mutation` causes a violation that satisfies `is_expected`, in a seed that passes without it.
+#[cfg(tilbury_mutations)]
+fn assert_detected(
+    mutation: tilbury_types::mutation::Mutation,
+    configure_scenario: fn(&mut Scenario),
+    is_expected: fn(&tilbury_simulator::Violation) -> bool,
+) {
+    tilbury_types::mutation::set_mutation(Some(mutation));
+    let mut failures = (0..500).filter_map(|seed| run_scenario(&build_variant(seed, configure_scenario), None).err());
+    let failure = failures.find(|failure| is_expected(&failure.violation)).expect("a seed detects the mutation");
+    tilbury_types::mutation::set_mutation(None);
+    run_passing_scenario(&build_variant(failure.seed, configure_scenario));
+    println!("{mutation:?} is detected by the simulator: {failure}");
+}
+
+/// Runs `seed_count` seeds of a network of 7 seats that `configure_scenario` changes.
+#[track_caller]
+fn run_variants(seed_count: u64, configure_scenario: impl Fn(&mut Scenario) + Sync) -> Report {
+    let build_scenario = |seed| build_variant(seed, &configure_scenario);
+    let (report, failures) = run_seeds(0..seed_count, 0, build_scenario, |_| {}).unwrap();
+    assert_eq!(failures, []);
+    report
+}
+
+fn build_height_trigger(height: u64) -> Trigger {
+    Trigger::Proposal(Height(height))
+}
+
+#[track_caller]
+fn run_passing_scenario(scenario: &Scenario) -> Report {
+    run_scenario(scenario, None).unwrap_or_else(|failure| panic!("{failure}"))
+}
+
+fn build_fault(trigger: Trigger, duration_ms: u64, nodes: impl IntoIterator<Item = usize>, kind: FaultKind) -> Fault {
+    Fault { trigger, delay_ms: 0, duration_ms: Some(duration_ms), nodes: nodes.into_iter().collect(), kind }
+}
