@@ -82,6 +82,7 @@ fn submit_statuses(consensus: &mut Consensus, now_ms: u64) {
         is_caught_up: true,
         is_yielding: false,
         clock_ms: now_ms,
+        execution_ms: 0,
         stored_round: None,
         late_seats: SignerBitmap::from_signers(PEERS.len() + 1, []),
         progress,

@@ -35,6 +35,8 @@ pub struct PeerStatus {
     pub is_yielding: bool,
     /// The sender's slot clock.
     pub clock_ms: u64,
+    /// The sender's recent time to execute a block.
+    pub execution_ms: u32,
     /// The round watermark on the sender's disk.
     pub stored_round: Option<RoundId>,
     /// The seats of `progress.round.term` that are late for the sender.

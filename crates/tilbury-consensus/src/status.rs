@@ -1,7 +1,7 @@
 //! What a node reports about its consensus state.
 
 use serde::{Deserialize, Serialize};
-use tilbury_types::{BlockId, SeatIndex, Slot, Stake, Term};
+use tilbury_types::{BlockId, BlsPublicKey, Height, NetworkKey, SeatIndex, Slot, Stake, Term};
 
 use crate::quorum::RoundId;
 use crate::signer::SigningStatus;
@@ -74,4 +74,39 @@ impl Status {
     pub fn get_lag(&self) -> u64 {
         self.head.height.0 - self.finalized.height.0
     }
+}
+
+/// What a node knows of one seat of the open term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatStatus {
+    /// The seat.
+    pub seat: SeatIndex,
+    /// Its key.
+    pub vote_key: BlsPublicKey,
+    /// The connected peer with that key, once it has sent a status. `None` for this node's own seat.
+    pub peer: Option<SeatPeer>,
+    /// Whether the seat has not recently said that it signs and is caught up.
+    pub is_silent: bool,
+    /// Whether the seat leaves its turns to the next rank.
+    pub is_yielding: bool,
+    /// The target height of the latest vote of its key that a final block records. Blocks that this process has
+    /// received by sync do not count.
+    pub last_recorded_vote_height: Option<Height>,
+}
+
+/// The latest status of a seat's node. The node's claims are not verified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatPeer {
+    /// The peer.
+    pub network_key: NetworkKey,
+    /// Time from the arrival of the status to this node's last input.
+    pub status_age_ms: u64,
+    /// This node's clock at the arrival, minus the clock in the status: the one-way delay minus the peer's clock offset.
+    pub status_delay_ms: i64,
+    /// Its recent time to execute a block.
+    pub execution_ms: u32,
+    /// Its finalized height.
+    pub finalized_height: Height,
+    /// Whether this node finds it late. It yields once a quorum does.
+    pub is_late: bool,
 }

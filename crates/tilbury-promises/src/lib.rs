@@ -1,8 +1,8 @@
 //! P4 as `docs/promises.md` defines it. There is no I/O, and times are microseconds on any one clock.
 //!
-//! [`Monitor`] applies the limits to the states of the nodes. The simulator knows those states. [`check_run`] derives
-//! them from the faults and traces of real processes. `test-vectors/p4.json` has the cases that every checker must
-//! judge alike.
+//! [`Monitor`] applies the limits to the states of the nodes. [`check_run`] derives those from the faults and traces
+//! of real processes. `test-vectors/p4.json` has the cases that every checker of such runs must judge alike. The
+//! simulator also has Byzantine seats and arbitrary networks, for which [`StallModel`] gives the bound.
 
 #![forbid(unsafe_code)]
 

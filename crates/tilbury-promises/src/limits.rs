@@ -8,6 +8,8 @@ pub const MAX_LAG: u64 = 3;
 pub const GRACE_US: u64 = 3_000_000;
 /// The longest wait of a starting validator.
 pub const STARTUP_WAIT_US: u64 = 3_000_000;
+/// The longest stall of 45 equal seats whose Byzantine ones are among 14 neighbours.
+pub const NEIGHBOUR_STALL_LIMIT_US: u64 = 8_000_000;
 /// Time within which a running node must catch up with a running quorum.
 pub const CATCH_UP_TIMEOUT_US: u64 = 60_000_000;
 
@@ -15,16 +17,52 @@ pub const CATCH_UP_TIMEOUT_US: u64 = 60_000_000;
 const STALL_SLOT_COUNT: u64 = 4;
 /// Number of decisions that finality needs after split votes.
 const DECISION_COUNT: u64 = 3;
-/// Number of rounds per decision, besides those whose first seat is Byzantine.
-const EXTRA_ROUND_COUNT: u64 = 4;
+/// Number of regular rounds that can fail before the fallback order applies.
+const REGULAR_ROUND_COUNT: u64 = 2;
 
-/// Returns the longest time without a new final block, while acks and votes are delayed by `vote_delay_us` and
-/// `byzantine_count` seats of a governing set are Byzantine.
-pub fn compute_stall_limit_us(parameters: &ChainParameters, vote_delay_us: u64, byzantine_count: u64) -> u64 {
-    let base_us = GRACE_US.max(STALL_SLOT_COUNT * parameters.slot_duration_ms * 1000);
-    // A round that its first seat disturbs takes 0.9 s at 750 ms slots.
-    let round_us = base_us * 3 / 10;
-    let byzantine_us = DECISION_COUNT * (byzantine_count + EXTRA_ROUND_COUNT) * round_us;
+/// Returns the required limit of the time without a new final block under crash faults, while acks and votes are
+/// delayed by `vote_delay_us`. It is promised for 45 equal seats. Runs of real processes apply it to every set.
+pub fn compute_stall_limit_us(parameters: &ChainParameters, vote_delay_us: u64) -> u64 {
     // An ack and a vote are both delayed.
-    2 * vote_delay_us + if byzantine_count == 0 { base_us } else { byzantine_us }
+    2 * vote_delay_us + GRACE_US.max(STALL_SLOT_COUNT * parameters.slot_duration_ms * 1000)
+}
+
+/// The terms of the stall bound that `docs/consensus.md` derives for any set and any faults.
+#[derive(Clone, Copy, Debug)]
+pub struct StallModel {
+    /// `S`: the duration of a slot.
+    pub slot_us: u64,
+    /// `I`: the time between two statuses.
+    pub status_interval_us: u64,
+    /// `T`: the time that each earlier seat delays a proposal.
+    pub rank_us: u64,
+    /// `Δ`: the longest time of a message, an execution and a write together, plus the difference of two clocks.
+    pub delay_us: u64,
+    /// `b`: the longest run of seats in the fallback order that are not up. `None` if all such seats are silent.
+    pub faulty_run_length: Option<u64>,
+}
+
+impl StallModel {
+    /// Returns the longest time without a new final block.
+    pub fn compute_bound_us(&self) -> u64 {
+        let failed_round_us = 3 * self.rank_us + 2 * self.delay_us;
+        let failed_round_count = self.faulty_run_length.map_or(0, |length| length + REGULAR_ROUND_COUNT);
+        let repair_us = self.status_interval_us + 2 * self.delay_us + failed_round_us;
+        let decision_us = failed_round_count * failed_round_us + self.slot_us.max(2 * self.delay_us);
+        repair_us + DECISION_COUNT * decision_us + 2 * self.delay_us
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stall_bound_has_the_documented_values_on_the_reference_network() {
+        let compute_bound_ms = |faulty_run_length| {
+            let (slot_us, status_interval_us, rank_us, delay_us) = (750_000, 250_000, 325_000, 250_000);
+            StallModel { slot_us, status_interval_us, rank_us, delay_us, faulty_run_length }.compute_bound_us() / 1000
+        };
+        assert_eq!([None, Some(1), Some(2), Some(14)].map(compute_bound_ms), [4975, 18_250, 22_675, 75_775]);
+    }
 }

@@ -22,8 +22,6 @@ pub enum Condition {
     Fenced,
     /// It is honest, caught up and able to sign.
     Up,
-    /// Its stake does not count, no limit applies to it, and its seat extends the others' stall limit.
-    Byzantine,
 }
 
 /// One node at one time.
@@ -91,7 +89,6 @@ struct NodeRecord {
     quorum_since_us: u64,
     catch_up_due_since_us: Option<u64>,
     last_rise_us: u64,
-    last_byzantine_us: Option<u64>,
 }
 
 /// Checks P4 while a run proceeds.
@@ -103,8 +100,8 @@ pub struct Monitor {
     nodes: Vec<NodeRecord>,
     /// When the highest finalized height of a caught-up node with a quorum rose, and to which height.
     rises: Vec<(u64, Height)>,
-    /// The sets that govern a side with a quorum.
-    governing_sets: Vec<Members>,
+    /// Whether any side has a quorum.
+    has_quorum: bool,
     vote_delay_us: u64,
     /// The last time at which each vote delay was in force.
     vote_delay_ends_us: BTreeMap<u64, u64>,
@@ -125,7 +122,7 @@ impl Monitor {
             time_us: 0,
             nodes: vec![NodeRecord::default(); node_count],
             rises: Vec::new(),
-            governing_sets: Vec::new(),
+            has_quorum: false,
             vote_delay_us: 0,
             vote_delay_ends_us: BTreeMap::new(),
             verdict: Verdict::default(),
@@ -143,9 +140,6 @@ impl Monitor {
     pub fn update_states(&mut self, time_us: u64, states: &[NodeState], sets: &[Members], vote_delay_us: u64) {
         assert!(time_us >= self.time_us && states.len() == self.nodes.len(), "invalid update at {time_us}");
         self.vote_delay_ends_us.insert(std::mem::replace(&mut self.vote_delay_us, vote_delay_us), time_us);
-        for node in self.nodes.iter_mut().filter(|node| node.state.condition == Condition::Byzantine) {
-            node.last_byzantine_us = Some(time_us);
-        }
         if time_us > self.start_us.max(self.time_us) {
             self.check_period(self.start_us.max(self.time_us)..time_us);
         }
@@ -155,18 +149,18 @@ impl Monitor {
                 node.last_rise_us = time_us;
             }
         }
-        self.governing_sets.clear();
+        self.has_quorum = false;
         for side in BTreeSet::from_iter(states.iter().map(|state| state.side)) {
             self.update_side(side, sets);
         }
     }
 
     fn update_side(&mut self, side: u32, sets: &[Members]) {
-        use Condition::{Byzantine, Down, Fenced, Impaired, Up};
+        use Condition::{Down, Fenced, Impaired, Up};
         let time_us = self.time_us.max(self.parameters.genesis_time_ms * 1000);
         let states = || self.nodes.iter().map(|node| node.state).filter(|state| state.side == side);
         // A side cannot use what only another side, or a node that is down, knows to be final.
-        let heights = states().filter(|it| !matches!(it.condition, Down | Byzantine)).map(|it| it.finalized_height);
+        let heights = states().filter(|it| it.condition != Down).map(|it| it.finalized_height);
         let sets = list_governing_sets(&self.parameters, sets, heights.max().unwrap_or_default());
         let find_start_us = |is_counted: fn(Condition) -> bool| {
             find_quorum_start_us(sets?, |index| {
@@ -175,9 +169,9 @@ impl Monitor {
             })
         };
         let quorum_since_us = find_start_us(|condition| condition == Up);
-        let is_quorum_running = find_start_us(|condition| !matches!(condition, Down | Byzantine)).is_some();
+        let is_quorum_running = find_start_us(|condition| condition != Down).is_some();
         let has_quorum = quorum_since_us.is_some();
-        self.governing_sets.extend_from_slice(sets.filter(|_| has_quorum).unwrap_or_default());
+        self.has_quorum |= has_quorum;
         for node in self.nodes.iter_mut().filter(|node| node.state.side == side) {
             let NodeState { condition, is_catch_up_due, finalized_height, .. } = node.state;
             node.quorum_since_us = quorum_since_us.unwrap_or_default();
@@ -198,20 +192,18 @@ impl Monitor {
     /// Returns the limit of a stall that began at `start_us`.
     fn compute_limit_us(&self, start_us: u64) -> u64 {
         let delay_us = self.vote_delay_ends_us.iter().rev().find(|(_, end_us)| **end_us > start_us).map(|it| *it.0);
-        let was_byzantine = |index: usize| self.nodes[index].last_byzantine_us > Some(start_us);
-        let counts = self.governing_sets.iter().map(|set| set.iter().filter(|seat| was_byzantine(seat.0)).count());
-        compute_stall_limit_us(&self.parameters, delay_us.unwrap_or(0), counts.max().unwrap_or(0) as u64)
+        compute_stall_limit_us(&self.parameters, delay_us.unwrap_or(0))
     }
 
     /// Checks `period`, in which no state changed.
     fn check_period(&mut self, period: Range<u64>) {
-        if self.governing_sets.is_empty() {
+        if !self.has_quorum {
             match self.verdict.quorum_losses.last_mut().filter(|loss| loss.end == period.start) {
                 Some(loss) => loss.end = period.end,
                 None => self.verdict.quorum_losses.push(period.clone()),
             }
         }
-        let shortest_limit_us = compute_stall_limit_us(&self.parameters, 0, 0);
+        let shortest_limit_us = compute_stall_limit_us(&self.parameters, 0);
         for index in 0..self.nodes.len() {
             let node = self.nodes[index];
             if let Some(start_us) = node.catch_up_due_since_us {

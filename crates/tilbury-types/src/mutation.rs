@@ -41,6 +41,8 @@ pub enum Mutation {
     EarlyVoteWithoutFinalParent,
     /// The source of votes can be more than two above the final block.
     NoSourceLimit,
+    /// The new set votes from the term's root.
+    NewSetVotesFromRoot,
 }
 
 /// Returns whether `mutation` is enabled on the current thread.

@@ -282,6 +282,10 @@ impl Consensus {
             Ok((lag_state, attestations)) => {
                 self.effects.push(Effect::ExecuteBlock { hash: id.hash, block: entry.block.clone() });
                 self.effects.extend((!entry.is_restored).then(|| self.writer.write_block(entry.block.clone())));
+                // The ledger has the result of a block that this node has built.
+                if entry.origin.is_some() {
+                    self.execution_timer.record_start(self.time.monotonic_us, id.hash);
+                }
                 self.tree.start_execution(&id.hash, lag_state);
                 attestations.into_iter().for_each(|attestation| self.hold_quorum(attestation, None));
             }

@@ -45,6 +45,7 @@ impl Consensus {
             is_caught_up: self.sync.is_caught_up,
             is_yielding: self.is_yielding(),
             clock_ms: self.time.slot_clock_ms,
+            execution_ms: self.execution_timer.get_average_ms(),
             stored_round: self.writer.get_stored_round(),
             late_seats: self.peers.build_late_list(self.time.monotonic_us, self.terms.get_set(term)),
             progress: self.get_progress(),

@@ -6,9 +6,9 @@ mod gossip;
 mod quorums;
 mod receive;
 
-use tilbury_types::{BlockId, BlsPublicKey, ChainId, FinalizedTip, NetworkKey, Slot, Time};
+use tilbury_types::{BlockId, BlsPublicKey, ChainId, FinalizedTip, NetworkKey, SeatIndex, Slot, Time};
 
-use crate::blocks::{BlockTree, Entry, Fetches};
+use crate::blocks::{BlockTree, Entry, ExecutionTimer, Fetches};
 use crate::interface::{Config, Effect, Input, RestoredState};
 use crate::migration::BaseRound;
 use crate::peers::{Peers, Retransmitter, StatusSchedule, SyncTracker};
@@ -17,11 +17,11 @@ use crate::quorums::{PendingQuorums, SignaturePool};
 use crate::rounds::Rounds;
 use crate::signature_scheme::StatementSignature;
 use crate::signer::{Signer, SignerConfig, SigningStatus, Witness};
-use crate::status::{Counters, Status};
+use crate::status::{Counters, SeatStatus, Status};
 use crate::terms::Terms;
 use crate::timing::Timeouts;
 use crate::verification::{Verified, Verifier};
-use crate::votes::{CheckpointSubmitter, Votes, find_source};
+use crate::votes::{CheckpointSubmitter, Participation, Votes, find_source};
 use crate::writer::Writer;
 
 /// One node's consensus state.
@@ -42,12 +42,14 @@ pub struct Consensus {
     verifier: Verifier,
     tree: BlockTree,
     fetches: Fetches,
+    execution_timer: ExecutionTimer,
     pool: SignaturePool,
     pending: PendingQuorums,
     rounds: Rounds,
     base_round: Option<BaseRound>,
     votes: Votes,
     checkpoint: CheckpointSubmitter,
+    participation: Participation,
     peers: Peers,
     statuses: StatusSchedule,
     retransmitter: Retransmitter,
@@ -80,12 +82,14 @@ impl Consensus {
             terms: Terms::new(signer.get_vote_key()),
             verifier: Verifier::new(chain_id, signature_scheme.clone()),
             fetches: Fetches::default(),
+            execution_timer: ExecutionTimer::default(),
             pool: SignaturePool::default(),
             pending: PendingQuorums::default(),
             rounds: Rounds::new(&chain_id, tree.get_open_term(), tree.get_root(), seat_count),
             base_round: BaseRound::new(&tree, tree.get_open_term(), tree.get_root()),
             votes: Votes::new(tree.get_finalized()),
             checkpoint: CheckpointSubmitter::new(&tree),
+            participation: Participation::default(),
             peers: Peers::new(timeouts, time.monotonic_us),
             statuses: StatusSchedule::new(timeouts),
             retransmitter: Retransmitter::new(timeouts),
@@ -131,7 +135,10 @@ impl Consensus {
                 self.signer.disconnect_peer(peer);
             }
             Input::BatchesAvailable(hash) => self.tree.record_batches(&hash),
-            Input::BlockExecuted { hash, child_elected_set } => self.tree.record_execution(&hash, child_elected_set),
+            Input::BlockExecuted { hash, child_elected_set } => {
+                self.execution_timer.record_end(self.time.monotonic_us, &hash);
+                self.tree.record_execution(&hash, child_elected_set);
+            }
             Input::BlockInvalid(hash) => self.tree.reject_block(&hash),
             Input::BlockBuilt(block) => self.receive_built_block(*block),
             Input::BuildFailed(slot) => tracing::warn!(%slot, "the driver built no block for this node's turn"),
@@ -183,6 +190,26 @@ impl Consensus {
             is_quorum_reachable: set.set.is_quorum(reachable_stake),
             counters: self.counters,
         }
+    }
+
+    /// Returns what this node knows of each seat of the open term, in seat order.
+    pub fn list_seats(&self) -> Vec<SeatStatus> {
+        let (now_us, term) = (self.time.monotonic_us, self.tree.get_open_term());
+        let set = self.terms.get_set(term);
+        let build_status = |seat: SeatIndex| {
+            let (vote_key, is_own) = (set.get_vote_key(seat), set.own_seat == Some(seat));
+            let peer = self.peers.find_seat_peer(now_us, vote_key);
+            let is_signing = self.signer.is_signing(term) && self.sync.is_caught_up;
+            SeatStatus {
+                seat,
+                vote_key,
+                peer,
+                is_silent: if is_own { !is_signing } else { self.peers.find_signing_peer(now_us, vote_key).is_none() },
+                is_yielding: if is_own { self.is_yielding() } else { self.peers.is_yielding(vote_key) },
+                last_recorded_vote_height: self.participation.find_last_height(&vote_key),
+            }
+        };
+        (0..).map(SeatIndex).take(set.get_seat_count()).map(build_status).collect()
     }
 
     /// Returns the latest statements of `vote_key` that this node has received. Their signatures are not verified.

@@ -195,10 +195,11 @@ impl Consensus {
             self.checkpoint.record_final_operation(operation, self.signer.get_vote_key());
             self.signer.observe_final_operation(operation, entry.id.height);
         }
-        for Attestation { vote, signature } in &entry.block.attestations {
-            let own_seat = self.terms.find_set(vote.term).and_then(|set| set.own_seat);
+        for attestation in &entry.block.attestations {
+            let Some(set) = self.terms.find_set(attestation.vote.term) else { continue };
+            self.participation.record_attestation(set, attestation);
             self.counters.missed_vote_count +=
-                u64::from(own_seat.is_some_and(|seat| !signature.signers.contains(seat)));
+                u64::from(set.own_seat.is_some_and(|seat| !attestation.signature.signers.contains(seat)));
         }
     }
 
@@ -231,6 +232,7 @@ impl Consensus {
         if self.checkpoint.get_term() != open_term {
             self.terms.prune(open_term);
             self.pool.prune(open_term);
+            self.participation.prune(&self.terms);
             self.witness.retain_keys(|vote_key| self.terms.is_seated(Some(*vote_key)));
             self.verifier.clear_exclusions();
             self.checkpoint = CheckpointSubmitter::new(&self.tree);

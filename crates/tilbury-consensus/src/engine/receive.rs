@@ -8,6 +8,7 @@ use super::Consensus;
 use crate::blocks::{EncodingError, Entry, check_encoding};
 use crate::interface::Effect;
 use crate::message::{Message, PeerStatus, Proposal, Retransmission};
+use crate::peers::OwnPace;
 use crate::quorum::{Claim, Quorum, RoundId};
 use crate::quorums::MAX_ACK_COUNT_PER_SEAT;
 use crate::rounds::{ProposalError, check_proposal};
@@ -195,7 +196,9 @@ impl Consensus {
         };
         let quorums: Vec<Quorum> = self.iterate_record().filter(|quorum| is_due(&quorum.claim)).cloned().collect();
         quorums.into_iter().for_each(|quorum| self.send_response(peer, Message::Quorum(quorum)));
-        self.peers.record_status(self.time, self.rounds.get_finished_id(), peer, status) || !self.sync.is_caught_up
+        let (finished_round, execution_ms) = (self.rounds.get_finished_id(), self.execution_timer.get_average_ms());
+        self.peers.record_status(self.time, OwnPace { finished_round, execution_ms }, peer, status)
+            || !self.sync.is_caught_up
     }
 
     fn receive_block(&mut self, peer: NetworkKey, block: Arc<Block>) -> Outcome {

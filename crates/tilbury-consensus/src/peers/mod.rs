@@ -8,4 +8,4 @@ mod table;
 pub(crate) use retransmission::Retransmitter;
 pub(crate) use schedule::StatusSchedule;
 pub(crate) use sync::{SyncTracker, SyncView};
-pub(crate) use table::Peers;
+pub(crate) use table::{OwnPace, Peers};

@@ -6,17 +6,28 @@ use tilbury_types::{BlsPublicKey, Height, NetworkKey, SeatIndex, SignerBitmap, S
 
 use crate::message::PeerStatus;
 use crate::quorum::RoundId;
+use crate::status::SeatPeer;
 use crate::terms::{TermSet, Terms};
 use crate::timing::Timeouts;
 
 /// Maximum number of responses to one peer per status interval.
 const MAX_RESPONSE_COUNT: usize = 32;
 
-#[derive(Debug)]
+/// The values of this node with which it compares those in a status.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OwnPace {
+    /// The last round that a certificate has ended.
+    pub(crate) finished_round: Option<RoundId>,
+    pub(crate) execution_ms: u32,
+}
+
+#[derive(Debug, Default)]
 pub(crate) struct Peer {
     pub(crate) vote_key: Option<BlsPublicKey>,
     /// The latest status, with the time of its arrival.
     status: Option<(u64, PeerStatus)>,
+    /// This node's slot clock at that arrival, minus the clock in the status.
+    status_delay_ms: i64,
     /// The arrival of the latest status that said that it signs, and of the latest one that was late.
     signing_at_us: Option<u64>,
     late_at_us: Option<u64>,
@@ -40,8 +51,7 @@ impl Peers {
     pub(crate) fn connect_peer(&mut self, key: NetworkKey, vote_key: Option<BlsPublicKey>) {
         self.disconnect_peer(key);
         self.peers_by_vote_key.extend(vote_key.map(|vote_key| (vote_key, key)));
-        self.peers
-            .insert(key, Peer { vote_key, status: None, signing_at_us: None, late_at_us: None, response_count: 0 });
+        self.peers.insert(key, Peer { vote_key, ..Peer::default() });
     }
 
     pub(crate) fn disconnect_peer(&mut self, key: NetworkKey) {
@@ -63,18 +73,15 @@ impl Peers {
         self.peers_by_vote_key.range(range).map(|(_, key)| (*key, &self.peers[key]))
     }
 
-    /// Records `status` at a node that has left `finished_round`. Returns whether it changes a rank or the peer's list.
-    pub(crate) fn record_status(
-        &mut self,
-        time: Time,
-        finished_round: Option<RoundId>,
-        key: NetworkKey,
-        status: PeerStatus,
-    ) -> bool {
+    /// Records `status`. Returns whether it changes a rank or the peer's list.
+    pub(crate) fn record_status(&mut self, time: Time, own: OwnPace, key: NetworkKey, status: PeerStatus) -> bool {
         let (now_us, silence_us) = (time.monotonic_us, self.timeouts.get_silence_us());
         let Some(peer) = self.peers.get_mut(&key) else { return false };
-        let is_delayed = time.slot_clock_ms.abs_diff(status.clock_ms) > self.timeouts.rank_us / 1000;
-        let is_behind = status.stored_round.is_some() && status.stored_round < finished_round;
+        peer.status_delay_ms = time.slot_clock_ms.wrapping_sub(status.clock_ms).cast_signed();
+        // A proposer executes two blocks: the parent and its own.
+        let execution_delay_ms = 2 * u64::from(status.execution_ms.saturating_sub(own.execution_ms));
+        let is_delayed = peer.status_delay_ms.unsigned_abs() + execution_delay_ms > self.timeouts.rank_us / 1000;
+        let is_behind = status.stored_round.is_some() && status.stored_round < own.finished_round;
         if is_delayed || is_behind {
             peer.late_at_us = Some(now_us);
         }
@@ -108,6 +115,21 @@ impl Peers {
     pub(crate) fn is_yielding(&self, vote_key: BlsPublicKey) -> bool {
         self.iterate_with_key(vote_key)
             .any(|(_, peer)| peer.status.as_ref().is_some_and(|(_, status)| status.is_yielding))
+    }
+
+    /// Returns the peer with `vote_key` whose status is the latest.
+    pub(crate) fn find_seat_peer(&self, now_us: u64, vote_key: BlsPublicKey) -> Option<SeatPeer> {
+        let statuses =
+            self.iterate_with_key(vote_key).filter_map(|(key, peer)| Some((key, peer, peer.status.as_ref()?)));
+        let (network_key, peer, (received_at_us, status)) = statuses.max_by_key(|(_, _, (time_us, _))| *time_us)?;
+        Some(SeatPeer {
+            network_key,
+            status_age_ms: (now_us - received_at_us) / 1000,
+            status_delay_ms: peer.status_delay_ms,
+            execution_ms: status.execution_ms,
+            finalized_height: status.progress.finalized_height,
+            is_late: self.is_recent(now_us, peer.late_at_us),
+        })
     }
 
     /// Returns the peer with `vote_key`, unless it is silent.

@@ -43,8 +43,9 @@ pub struct Signer {
     is_recovery_requested: bool,
     pending_nonce: Option<PendingNonce>,
     random_count: u64,
-    /// The time of the latest poll.
+    /// The time and the open term of the latest poll.
     now_us: u64,
+    open_term: Term,
     effects: Vec<SignerEffect>,
 }
 
@@ -68,6 +69,7 @@ impl Signer {
             pending_nonce: None,
             random_count: 0,
             now_us,
+            open_term: Term(0),
             effects: Vec::new(),
         };
         if own_key.is_some() {
@@ -86,13 +88,15 @@ impl Signer {
         *self.rule.get_state()
     }
 
-    /// Returns whether the node signs in its current round.
+    /// Returns whether the node signs. It is fenced until the term in which its fence ends is open, although it
+    /// takes part in that term's rounds earlier: the old set can need its vote to finalize the root.
     pub fn get_status(&self) -> SigningStatus {
-        let term = self.round.map_or(Term(0), |round| round.term);
         match self.own_key {
             None => SigningStatus::NoVoteKey,
             Some(_) if self.has_duplicate => SigningStatus::DuplicateKey,
-            Some(_) if self.get_state().fence.is_some_and(|fence| fence.forbids(term)) => SigningStatus::Fenced,
+            Some(_) if self.get_state().fence.is_some_and(|fence| fence.forbids(self.open_term)) => {
+                SigningStatus::Fenced
+            }
             Some(_) if self.wait.is_some() => SigningStatus::Starting,
             Some(_) => SigningStatus::Active,
         }
@@ -283,7 +287,7 @@ impl Signer {
 
     /// Advances the wait and the fence, and returns the effects of all calls since the last poll.
     pub fn poll(&mut self, now_us: u64, view: ChainView<'_>) -> Vec<SignerEffect> {
-        self.now_us = now_us;
+        (self.now_us, self.open_term) = (now_us, self.config.parameters.get_open_term(view.finalized_height));
         if let Some(own_key) = self.own_key {
             self.detect_duplicate(&view, &own_key);
             self.advance_wait(&view, &own_key);

@@ -10,24 +10,26 @@ use crate::blocks::BlockTree;
 /// rule allows, a restarted validator could not repeat its lost vote for that block, and the chain would halt.
 const MAX_SOURCE_DISTANCE: u64 = 2;
 
-/// Returns the highest decided block whose parent is committed, within the limit. It is never the term's root, because
-/// a vote from the root could differ from the validator's early vote in the old set.
+/// Returns whether `source` is above the term's root. A vote from the root could differ from the validator's early
+/// vote in the old set.
+fn is_above_root(tree: &BlockTree, source: BlockId) -> bool {
+    let root_height = tree.get_root().height;
+    source.height > root_height || (source.height == root_height && mutation::is_enabled(Mutation::NewSetVotesFromRoot))
+}
+
+/// Returns the highest decided block whose parent is committed, within the limit. It is never the term's root.
 pub(crate) fn find_source(votes: &Votes, tree: &BlockTree) -> Option<BlockId> {
     let max_distance = MAX_SOURCE_DISTANCE + u64::from(mutation::is_enabled(Mutation::NoSourceLimit));
     let limit = Height(tree.get_finalized().height.0 + max_distance).min(votes.get_committed().height.next());
     let height = votes.get_decided().height.min(limit);
-    tree.find_ancestor(votes.get_decided(), height).filter(|source| source.height > tree.get_root().height)
+    tree.find_ancestor(votes.get_decided(), height).filter(|source| is_above_root(tree, *source))
 }
 
 /// Returns the vote for the executed block `target` from its parent, unless that is the root or below it.
 fn build_parent_vote(tree: &BlockTree, target: BlockId) -> Option<Statement> {
     let header = tree.find_header(target).filter(|_| tree.is_executed(target))?;
     let source = BlockId { height: target.height.previous()?, hash: header.parent_hash };
-    (source.height > tree.get_root().height).then_some(Statement::Vote(Vote {
-        term: tree.get_open_term(),
-        source,
-        target,
-    }))
+    is_above_root(tree, source).then_some(Statement::Vote(Vote { term: tree.get_open_term(), source, target }))
 }
 
 /// Returns the statements to try, in order. An early vote is for an ancestor of the first suitable of `early_blocks`.

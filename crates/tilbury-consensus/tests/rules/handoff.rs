@@ -14,6 +14,20 @@ fn decide_root(seat: usize, chain: &[TestBlock]) -> TestNode {
 }
 
 #[test]
+fn a_fence_that_ends_in_the_next_term_allows_its_acks_and_is_reported_until_that_term_is_open() {
+    let (chain, mut disk) = (build_chain(ROOT_HEIGHT + 1), TestNode::build_disk(LagState::NEW_CHAIN));
+    disk.signer_state = Some(SignerState { fence: Some(Fence::UntilTerm(Term(1))), ..SignerState::default() });
+    let (mut node, child, round) = (TestNode::start(Some(0), disk, 0), &chain[ROOT_HEIGHT + 1], ROOT_HEIGHT as u64 + 1);
+    node.follow_chain(&chain[..=ROOT_HEIGHT]);
+    node.wait_until(round * SLOT_MS);
+    node.send_proposal(child.to_proposal(round, None));
+    assert!(node.find_ack_time_ms(child, round).is_some());
+    assert_eq!(node.get_status().signing, SigningStatus::Fenced);
+    node.send_quorum(child.to_attestation());
+    assert_eq!(node.get_status().signing, SigningStatus::Active);
+}
+
+#[test]
 fn an_undecided_root_is_repeated_and_its_decision_starts_the_next_term() {
     let (mut node, chain) = (TestNode::new(4), build_chain(ROOT_HEIGHT));
     node.follow_chain(&chain[..ROOT_HEIGHT]);

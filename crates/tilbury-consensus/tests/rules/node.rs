@@ -178,6 +178,7 @@ impl TestNode {
             is_caught_up: true,
             is_yielding: false,
             clock_ms: self.unix_time_ms,
+            execution_ms: 0,
             stored_round: Some(round),
             late_seats: SignerBitmap::from_signers(SEAT_COUNT, []),
             progress: Progress {

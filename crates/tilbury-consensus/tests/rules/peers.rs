@@ -25,6 +25,57 @@ fn a_seat_is_late_by_its_clock_or_by_its_stored_round() {
 }
 
 #[test]
+fn a_seat_is_late_if_it_executes_much_slower_than_the_node() {
+    assert_eq!(list_late_seats(|seat, status| status.execution_ms = [0, 162, 163, 0, 0, 0, 0][seat]), [2]);
+
+    let (mut node, block) = (TestNode::new(0), TestBlock::from_genesis().build_child(1, &[]));
+    node.edit_status = Box::new(|seat, status| status.execution_ms = [0, 362, 363, 0, 0, 0, 0][seat]);
+    node.is_held = |input| matches!(input, Input::BlockExecuted { .. });
+    node.wait_until(SLOT_MS);
+    node.send_proposal(block.to_proposal(1, None));
+    node.wait_until(SLOT_MS + 400);
+    node.release_held_inputs();
+    node.wait_until(3 * SLOT_MS);
+    let status = node.get_last_status();
+    assert_eq!((status.execution_ms, Vec::from_iter(status.late_seats.iter())), (200, vec![SeatIndex(2)]));
+}
+
+#[test]
+fn a_seat_with_an_old_stored_round_stays_late_and_yields_across_a_handoff() {
+    let (mut node, chain) = (TestNode::new(1), build_chain(ROOT_HEIGHT));
+    node.edit_status = Box::new(|seat, status| {
+        status.progress.round.term = Term(0);
+        status.late_seats = SignerBitmap::from_signers(SEAT_COUNT, [SeatIndex(1)]);
+        status.stored_round =
+            status.stored_round.filter(|_| seat == 2).map(|_| RoundId { term: Term(0), round: Round(1) });
+    });
+    node.follow_chain(&chain);
+    node.wait_until(node.get_now_ms() + 2 * SLOT_MS);
+    let status = node.get_last_status();
+    assert_eq!((status.progress.round.term, status.is_yielding), (Term(1), true));
+    assert!(status.late_seats.iter().eq([SeatIndex(2)]));
+}
+
+#[test]
+fn the_list_of_seats_names_the_silent_late_and_yielding_ones_and_their_last_recorded_votes() {
+    let mut node = TestNode::new(0);
+    node.silent_seats.insert(6);
+    node.edit_status = Box::new(|seat, status| {
+        status.is_yielding = seat == 2;
+        status.clock_ms -= if seat == 3 { 400 } else { 0 };
+    });
+    node.follow_chain(&build_chain(4));
+    let seats = node.engine.list_seats();
+    let select_seats = |is_selected: fn(&SeatStatus) -> bool| -> Vec<usize> {
+        seats.iter().filter(|seat| is_selected(seat)).map(|seat| seat.seat.0.into()).collect()
+    };
+    assert_eq!(select_seats(|seat| seat.is_silent), [6]);
+    assert_eq!(select_seats(|seat| seat.is_yielding), [2]);
+    assert_eq!(select_seats(|seat| seat.peer.is_some_and(|peer| peer.is_late && peer.status_delay_ms == 400)), [3]);
+    assert_eq!(select_seats(|seat| seat.last_recorded_vote_height == Some(Height(2))), SIGNERS);
+}
+
+#[test]
 fn a_seat_stays_late_after_a_timely_status() {
     assert_eq!(
         list_late_seats(

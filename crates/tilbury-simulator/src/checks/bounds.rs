@@ -1,24 +1,19 @@
-//! The limits of P4. `docs/consensus.md` derives them.
+//! Selects the stall limit of P4 for a state of a run. `tilbury-promises` defines the limits.
 
-use tilbury_consensus::build_fallback_order;
+use tilbury_consensus::{Timeouts, build_fallback_order};
+pub(super) use tilbury_promises::MAX_LAG;
+use tilbury_promises::{NEIGHBOUR_STALL_LIMIT_US, StallModel, compute_stall_limit_us};
 use tilbury_types::{Height, Term};
 
 use super::final_chain::FinalChain;
 use crate::Scenario;
 use crate::keys::{IndexedSet, ValidatorMask};
 
-/// The highest distance from a node's finalized block to its head.
-pub(super) const MAX_LAG: u64 = 3;
 /// Time in which a node that is connected to a quorum must be up. A starting validator waits for 3 s of it.
 pub(super) const STARTUP_TIMEOUT_MS: u64 = 6000;
 
 const REFERENCE_SEAT_COUNT: usize = 45;
-const REFERENCE_NEIGHBOUR_COUNT: usize = 14;
-/// The longest stall of 45 equal seats on the reference network: with crash faults, and with 14 Byzantine neighbours.
-const REFERENCE_CRASH_STALL_MS: u64 = 3000;
-const REFERENCE_NEIGHBOUR_STALL_MS: u64 = 8000;
-/// Number of decisions that finality needs after split votes.
-const DECISION_COUNT: u64 = 3;
+const NEIGHBOUR_COUNT: usize = 14;
 
 /// Returns `Δ`: the longest time from a cause at one node to its effect at another.
 fn compute_delay_ms(scenario: &Scenario) -> u64 {
@@ -28,18 +23,18 @@ fn compute_delay_ms(scenario: &Scenario) -> u64 {
     link_ms + timing.jitter_ms + timing.vote_delay_ms + machine_ms
 }
 
-/// Returns the bound that the requirements state for `set`, if there is one.
-fn find_reference_bound_ms(scenario: &Scenario, set: &IndexedSet, disturbing: ValidatorMask) -> Option<u64> {
+/// Returns the limit that the requirements state for `set`, if there is one.
+fn find_required_limit_us(scenario: &Scenario, set: &IndexedSet, disturbing: ValidatorMask) -> Option<u64> {
     let seats = set.set.get_seats();
     let is_reference = seats.len() == REFERENCE_SEAT_COUNT && seats.iter().all(|seat| seat.stake == seats[0].stake);
     let is_within_neighbours = |first_seat: usize| {
         let get_distance = |seat: usize| (seat + REFERENCE_SEAT_COUNT - first_seat) % REFERENCE_SEAT_COUNT;
-        set.iterate_seats(disturbing).all(|seat| get_distance(seat.0.into()) < REFERENCE_NEIGHBOUR_COUNT)
+        set.iterate_seats(disturbing).all(|seat| get_distance(seat.0.into()) < NEIGHBOUR_COUNT)
     };
     match set.iterate_seats(disturbing).count() {
         _ if !is_reference || scenario.timing.vote_delay_ms > 0 => None,
-        0 => Some(REFERENCE_CRASH_STALL_MS),
-        _ => (0..REFERENCE_SEAT_COUNT).any(is_within_neighbours).then_some(REFERENCE_NEIGHBOUR_STALL_MS),
+        0 => Some(compute_stall_limit_us(&scenario.parameters, 0)),
+        _ => (0..REFERENCE_SEAT_COUNT).any(is_within_neighbours).then_some(NEIGHBOUR_STALL_LIMIT_US),
     }
 }
 
@@ -53,26 +48,20 @@ pub(super) fn compute_stall_bound_ms(
     disturbing: ValidatorMask,
 ) -> u64 {
     let (parameters, height) = (&scenario.parameters, chain.get_tip().height.0);
-    let mut terms =
-        [height.saturating_sub(MAX_LAG), height + MAX_LAG].map(|it| parameters.get_open_term(Height(it))).to_vec();
-    terms.dedup();
-    let reference_bounds_ms =
-        terms.iter().map(|term| find_reference_bound_ms(scenario, chain.get_set(*term), disturbing));
-    if let Some(bounds_ms) = reference_bounds_ms.collect::<Option<Vec<_>>>() {
-        return bounds_ms.into_iter().fold(0, u64::max);
-    }
-    // `b`: the longest run of fallback rounds whose first seat is not up, if any such seat is audible.
-    let count_spoiled_rounds = |term: &Term| {
-        let set = chain.get_set(*term);
-        let order = build_fallback_order(&chain.chain_id, *term, set.validators.len()).repeat(2);
-        let longest_run = order.split(|seat| up.contains(set.validators[usize::from(seat.0)])).map(<[_]>::len).max();
-        set.iterate_seats(disturbing).next().and(longest_run).map_or(0, |run_length| run_length as u64 + 2)
+    let Timeouts { status_interval_us, rank_us } = Timeouts::new(parameters);
+    let (slot_us, delay_us) = (1000 * parameters.slot_duration_ms, 1000 * compute_delay_ms(scenario));
+    let compute_bound_us = |term: Term| {
+        let set = chain.get_set(term);
+        let order = build_fallback_order(&chain.chain_id, term, set.validators.len()).repeat(2);
+        let run_lengths =
+            order.split(|seat| up.contains(set.validators[usize::from(seat.0)])).map(|run| run.len() as u64);
+        let faulty_run_length = set.iterate_seats(disturbing).next().and(run_lengths.max());
+        let model = StallModel { slot_us, status_interval_us, rank_us, delay_us, faulty_run_length };
+        find_required_limit_us(scenario, set, disturbing).unwrap_or_else(|| model.compute_bound_us())
     };
-    let spoiled_round_count = terms.iter().map(count_spoiled_rounds).fold(0, u64::max);
-    let (interval_ms, delay_ms) = ((parameters.slot_duration_ms / 3).max(80), compute_delay_ms(scenario));
-    let rank_ms = interval_ms * 13 / 10;
-    let repair_ms = interval_ms + 3 * rank_ms + 4 * delay_ms;
-    let decision_ms =
-        spoiled_round_count * (3 * rank_ms + 2 * delay_ms) + parameters.slot_duration_ms.max(2 * delay_ms);
-    repair_ms + DECISION_COUNT * decision_ms + 2 * delay_ms
+    let heights = [height.saturating_sub(MAX_LAG), height + MAX_LAG];
+    heights
+        .into_iter()
+        .map(|height| compute_bound_us(parameters.get_open_term(Height(height))) / 1000)
+        .fold(0, u64::max)
 }

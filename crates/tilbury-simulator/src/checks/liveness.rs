@@ -27,6 +27,8 @@ const MAX_CLOCK_ERROR_MS: u64 = 2;
 #[derive(Clone, Default)]
 struct NodeRecord {
     process: Option<ProcessId>,
+    /// The time until which a write or a message that a fault has delayed can block later ones.
+    impaired_until_ms: u64,
     /// Since when the node is honest, running, unaffected by faults and not fenced.
     connected_since_ms: Option<u64>,
     /// Time that it needs to execute the blocks that it lacked at `connected_since_ms`.
@@ -36,6 +38,16 @@ struct NodeRecord {
     progress_ms: u64,
     /// The last time at which the node was audible and not up.
     disturbance_ms: u64,
+}
+
+/// Returns the longest delay that a fault of `kind` adds to the operation that is in progress when the fault ends.
+fn get_blocking_delay_ms(kind: FaultKind) -> u64 {
+    match kind {
+        // A write syncs the log and the signer file.
+        FaultKind::SlowDisk(delay_ms) | FaultKind::DelayFsync(delay_ms) => 2 * delay_ms,
+        FaultKind::DelayMessages(delay_ms) => delay_ms,
+        _ => 0,
+    }
 }
 
 pub(crate) struct Liveness<'a> {
@@ -119,10 +131,13 @@ impl<'a> Liveness<'a> {
         // A clock that was ahead has used up the slots until the time that it showed.
         let is_clock_correct = process.is_some_and(|process| process.clock_error_ms.unsigned_abs() <= max_error_ms)
             && machine.hardware.max_slot_clock_ms <= now_ms + max_error_ms + self.scenario.parameters.slot_duration_ms;
+        let blocked_ms: u64 = faults.iterate_kinds(node).map(get_blocking_delay_ms).sum();
+        record.impaired_until_ms = record.impaired_until_ms.max(now_ms + blocked_ms);
         let status = process.map(|process| &process.status).filter(|status| {
             faulty.is_honest(machine.validator)
                 && is_clock_correct
                 && !faults.is_affected(node)
+                && record.impaired_until_ms <= now_ms
                 && status.signing != SigningStatus::Fenced
         });
         let id = process.map(|process| process.id);

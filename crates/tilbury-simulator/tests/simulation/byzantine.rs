@@ -86,6 +86,11 @@ mod mutations {
     }
 
     #[test]
+    fn detects_new_set_that_votes_from_the_root() {
+        assert_detected(Mutation::NewSetVotesFromRoot, |it| matches!(it, Violation::ConflictingStatements { .. }));
+    }
+
+    #[test]
     fn detects_statement_that_is_sent_before_its_sync() {
         assert_detected(Mutation::SendVoteBeforeSync, |it| matches!(it, Violation::SentBeforeSync { .. }));
     }

@@ -158,8 +158,11 @@ fn statement_that_one_peer_shows_fences_until_the_term_after_the_nonce() {
         signer.observe_final_operation(&network.operations[0], Height(7));
         assert_eq!((signer.get_status(), signer.get_fence_end_term()), (Fenced, Some(Term(1))));
         signer.enter_round(Term(1), Round(230));
-        assert_eq!((signer.is_signing(Term(0)), signer.get_status()), (false, Active));
+        assert_eq!((signer.is_signing(Term(0)), signer.get_status()), (false, Fenced));
         assert_eq!(signer.authorize(&RoundProposal(build_subject(1, 230, 1))), Ok(()));
+        network.finalized_height = ChainParameters::new(0, 4).get_root_height(Term(1));
+        network.run_for(50);
+        assert_eq!(network.signers[0].get_status(), Active);
     }
 }
 
