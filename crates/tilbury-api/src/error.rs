@@ -33,7 +33,7 @@ pub enum ErrorCode {
     Internal,
     /// The transaction is for another chain.
     ForeignChain,
-    /// The transaction cannot be decoded, or a field is out of range.
+    /// The transaction cannot be decoded, a field is out of range, or a block would skip it for the cause in the message.
     InvalidTransaction,
     /// The signature is not the sender's signature of the transaction ID.
     InvalidSignature,
@@ -102,10 +102,17 @@ impl From<TransactionError> for ApiError {
             TransactionError::ForeignChain(_) => ErrorCode::ForeignChain,
             TransactionError::InvalidLane(_)
             | TransactionError::AddressTooLong(_)
+            | TransactionError::InvalidKeyList(_)
+            | TransactionError::InvalidThreshold { .. }
+            | TransactionError::InvalidBlockLimit(_)
+            | TransactionError::InvalidAssetDefinition
+            | TransactionError::Skipped(_)
             | TransactionError::SmallOrderKey(_) => ErrorCode::InvalidTransaction,
             TransactionError::InvalidSignature => ErrorCode::InvalidSignature,
             TransactionError::Expired { .. } => ErrorCode::Expired,
-            TransactionError::ValidityTooLong { .. } => ErrorCode::ValidityTooLong,
+            TransactionError::ValidityTooLong { .. } | TransactionError::OfflineValidityTooLong { .. } => {
+                ErrorCode::ValidityTooLong
+            }
         };
         Self::new(code, error)
     }

@@ -219,6 +219,7 @@ impl ReceiptView {
                 (transfer.asset, Some(view))
             }
             ReceiptDetail::Staking => (STAKING_ASSET, None),
+            ReceiptDetail::Governance(request) => (request.fee_asset, None),
         };
         Self {
             id: receipt.id,

@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 use serde::Deserialize;
 use tilbury_api::parse_amount;
 use tilbury_client::payment_file::{ReadOptions, read_payment_file};
-use tilbury_types::{Address, Allocation, Amount, AssetRecord, ChainParameters, Stake};
+use tilbury_types::{Address, Allocation, Amount, AssetRecord, ChainParameters, DEFAULT_BLOCK_LIMIT, Stake};
 use toml::value::{Datetime, Offset};
 
 #[derive(Deserialize)]
@@ -89,8 +89,7 @@ impl CeremonyDocument {
             unbonding_period_ms: overrides.unbonding_period_ms.unwrap_or(defaults.unbonding_period_ms),
             trusting_period_ms: overrides.trusting_period_ms.unwrap_or(defaults.trusting_period_ms),
             minimum_stake: minimum_stake.map_or(defaults.minimum_stake, |amount| Stake(amount.0)),
-            max_block_transaction_count: (overrides.max_block_transaction_count)
-                .unwrap_or(defaults.max_block_transaction_count),
+            max_block_transaction_count: (overrides.max_block_transaction_count).unwrap_or(DEFAULT_BLOCK_LIMIT),
             ..defaults
         })
     }

@@ -112,6 +112,7 @@ fn generate_batches(
             sender: derive_keyless_address(sender_rank - 1),
             salt: random_source.random(),
             valid_until_ms: time_ms + arguments.validity_ms - random_source.random_range(0..750),
+            offline_max_fee: None,
             action: Action::Transfer(transfer),
         };
         Ok(BatchEntry::new(

@@ -15,6 +15,7 @@ pub(crate) struct AccountIndex(u32);
 
 struct CachedAccount {
     located: Located<Account>,
+    is_stored: bool,
     is_modified: bool,
 }
 
@@ -61,7 +62,7 @@ impl<'a> AccountCache<'a> {
         let entry = self.indices.entry(table_hash, |index| *get_address(index) == address, hash_index);
         let insert_account = || {
             let located = Located { path_prefix: 0, leaf: Account::new(address) };
-            self.accounts.push(CachedAccount { located, is_modified: false });
+            self.accounts.push(CachedAccount { located, is_stored: false, is_modified: false });
             AccountIndex(self.accounts.len() as u32 - 1)
         };
         *entry.or_insert_with(insert_account).get()
@@ -69,6 +70,12 @@ impl<'a> AccountCache<'a> {
 
     pub(crate) fn get_account(&self, index: AccountIndex) -> &Account {
         &self.accounts[index.0 as usize].located.leaf
+    }
+
+    /// Returns whether the account at `index` does not exist yet.
+    pub(crate) fn is_new_account(&self, index: AccountIndex) -> bool {
+        let cached = &self.accounts[index.0 as usize];
+        !cached.is_stored && !cached.is_modified
     }
 
     /// Returns the account at `index` and marks it as modified.
@@ -98,9 +105,9 @@ fn read_accounts(tree: &Tree<Account>, accounts: &mut [CachedAccount]) {
         *located = Located::new(Account::new(located.leaf.address));
     }
     tree.prefetch_leaves(accounts.iter().map(|cached| &cached.located));
-    for CachedAccount { located, .. } in accounts {
+    for CachedAccount { located, is_stored, .. } in accounts {
         if let Some(account) = tree.find(&located.leaf.address, located.path_prefix) {
-            located.leaf = account.clone();
+            (located.leaf, *is_stored) = (account.clone(), true);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use tilbury_types::{
     Address, Amount, AssetId, BlockStructureError, BlsPublicKey, GenesisError, Hash, LagRuleError,
-    MAX_BLOCK_OPERATION_COUNT, MAX_SEAT_COUNT, SeatIndex, Slot,
+    MAX_BLOCK_OPERATION_COUNT, MAX_SEAT_COUNT, ResultCode, SeatIndex, Slot,
 };
 
 use crate::AllocationsError;
@@ -12,6 +12,11 @@ pub const MAX_UNFINALIZED_BLOCK_COUNT: usize = 4096;
 /// Maximum number of vote keys, with repetitions, in the operations of a version 2 block. The largest evidence fits,
 /// together with a full list of other operations.
 pub const MAX_OPERATION_KEY_COUNT: usize = 2 * MAX_SEAT_COUNT as usize + MAX_BLOCK_OPERATION_COUNT;
+
+/// Fails a transaction with `code` unless `condition` holds.
+pub(crate) fn check_condition(condition: bool, code: ResultCode) -> Result<(), ResultCode> {
+    condition.then_some(()).ok_or(code)
+}
 
 /// The ledger refuses a genesis document or a block. Its state is unchanged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -59,11 +64,11 @@ pub enum LedgerError {
     #[error("batches do not match the block's batch_digests")]
     BatchMismatch,
     /// The batches hold too many transactions.
-    #[error("block has {count} transactions, above max_block_transaction_count {limit}")]
+    #[error("block has {count} transaction signatures, above the block limit {limit}")]
     TooManyTransactions {
-        /// Number of transactions in the batches.
+        /// Number of signatures in the batches.
         count: usize,
-        /// The chain's limit.
+        /// The limit in the parent's state.
         limit: u32,
     },
     /// The block's slot does not exceed its parent's.
@@ -77,6 +82,19 @@ pub enum LedgerError {
     /// The proposer is not a seat of the block's term.
     #[error("proposer {0} is not a seat of the validator set")]
     UnknownProposer(SeatIndex),
+    /// A version 1 block has a transaction of a later version.
+    #[error("version 1 block has a transaction that needs protocol version 2")]
+    TransactionVersion,
+    /// The chain has activated a protocol version that this program lacks. The block need not be invalid.
+    #[error(
+        "the chain has activated protocol version {version}, but this program supports at most {max_version}: upgrade it"
+    )]
+    UnsupportedVersion {
+        /// The version in effect.
+        version: u16,
+        /// The highest supported version.
+        max_version: u16,
+    },
     /// A version 2 block breaks the lag rule.
     #[error(transparent)]
     LagRule(#[from] LagRuleError),

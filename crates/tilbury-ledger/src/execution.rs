@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{
-    Action, Address, Amount, AssetId, Attestation, Batch, BatchEntry, BlockId, Header, Lane, Operation,
-    PROTOCOL_VERSION_2, Receipt, ReceiptDetail, ResultCode, STAKING_ASSET, StakingAction, Transfer, ValidatorSet,
-    is_single_use_salt,
+    Action, Address, Amount, Attestation, Batch, BatchEntry, BlockId, Hash, Header, Operation, PROTOCOL_VERSION_2,
+    Receipt, ReceiptDetail, ResultCode, STAKING_ASSET, TransactionBody, Transfer, ValidatorSet, is_single_use_salt,
 };
 
 use crate::account::Account;
 use crate::account_cache::{AccountCache, AccountIndex};
+use crate::error::check_condition;
+use crate::governance::{FeeTerms, Governance};
 use crate::parallel::map_chunks;
 use crate::replay::{ReplayKey, ReplaySet, ReplaySetBuilder};
 use crate::staking::{ActionContext, Staking};
@@ -37,6 +38,8 @@ pub struct ExecutedBlock {
     pub child_validator_set: Arc<ValidatorSet>,
     /// The set that a child's `elected_set_hash` names.
     pub child_elected_set: Arc<ValidatorSet>,
+    /// Maximum number of signatures in the batches of a child.
+    pub child_block_limit: u32,
     /// The operations of the body that had an effect, in order.
     pub applied_operations: Vec<Operation>,
 }
@@ -47,6 +50,7 @@ pub(crate) struct BlockChanges {
     pub(crate) executed_ids: ReplaySet,
     pub(crate) fee_pools: Vec<Amount>,
     pub(crate) staking: Staking,
+    pub(crate) governance: Governance,
 }
 
 /// Executes a child of `parent`, and completes its `header` with the receipts root.
@@ -62,7 +66,6 @@ pub(crate) fn execute_block(
 ) -> (ExecutedBlock, BlockChanges) {
     let entries: Vec<&BatchEntry> = batches.iter().flat_map(|batch| batch.get_entries()).collect();
     let mut executor = Executor {
-        parent,
         replay_sets,
         is_version_2: header.protocol_version >= PROTOCOL_VERSION_2,
         time_ms: parent.chain.parameters.get_slot_start_ms(header.slot),
@@ -70,17 +73,20 @@ pub(crate) fn execute_block(
         executed_ids: ReplaySetBuilder::with_capacity(entries.len()),
         fee_pools: parent.fee_pools.clone(),
         staking: parent.staking.clone(),
+        governance: parent.governance.clone(),
         action_counts: BTreeMap::new(),
     };
     executor.staking.is_version_2 = executor.is_version_2;
+    let proposer_key = parent.staking.validator_set.get_seats()[usize::from(header.proposer.0)].vote_key;
+    executor.governance.record_signal(proposer_key, header.extension_hash != Hash::ZERO);
     let applied_operations = operations.iter().filter(|operation| executor.apply_operation(operation));
     let applied_operations = applied_operations.cloned().collect();
     let receipts = executor.execute_transactions(&entries);
     let receipt_tree = build_receipt_tree(&receipts);
     header.receipts_root = receipt_tree.compute_root();
 
-    let Executor { mut accounts, executed_ids, mut fee_pools, mut staking, .. } = executor;
-    staking.finish_block(&header, attestations, &mut fee_pools, &mut accounts);
+    let Executor { mut accounts, executed_ids, mut fee_pools, mut staking, mut governance, .. } = executor;
+    staking.finish_block(&header, attestations, &mut fee_pools, &mut accounts, &mut governance);
     let executed = ExecutedBlock {
         id: header.compute_id(),
         header,
@@ -90,11 +96,18 @@ pub(crate) fn execute_block(
         elected_set: Arc::clone(&parent.staking.elected_set),
         child_validator_set: Arc::clone(&staking.validator_set),
         child_elected_set: Arc::clone(&staking.elected_set),
+        child_block_limit: governance.state.block_limit,
         applied_operations,
     };
     (
         executed,
-        BlockChanges { accounts: accounts.into_changes(), executed_ids: executed_ids.build_set(), fee_pools, staking },
+        BlockChanges {
+            accounts: accounts.into_changes(),
+            executed_ids: executed_ids.build_set(),
+            fee_pools,
+            staking,
+            governance,
+        },
     )
 }
 
@@ -104,20 +117,11 @@ fn build_receipt_tree(receipts: &[Receipt]) -> MerkleTree {
 }
 
 /// What execution needs to know about a transaction, as far as that does not depend on the rest of the block.
-struct PreparedEntry<'a> {
+struct PreparedEntry {
     /// `None` if the transaction is outside its validity window, an ancestor executed it, or it names a small-order key.
     replay_key: Option<ReplayKey>,
-    /// The sender and the recipient, with their table hashes. The recipient of a staking action is its sender.
+    /// The sender and the recipient, with their table hashes. The recipient of any other action is its sender.
     parties: [(Address, u64); 2],
-    fee_asset: AssetId,
-    action: PreparedAction<'a>,
-}
-
-/// A transfer's values are copied, so that the sequential part of execution does not wait for the batches' memory.
-#[derive(Clone, Copy)]
-enum PreparedAction<'a> {
-    Transfer { asset: AssetId, amount: Amount, lane: Lane, has_single_use_salt: bool },
-    Staking(&'a StakingAction),
 }
 
 /// The part of a receipt that depends on earlier transactions.
@@ -138,6 +142,7 @@ impl Outcome<'_> {
                 ReceiptDetail::Transfer { transfer: transfer.clone(), incoming_sequence: result.unwrap_or(0) }
             }
             Action::Staking(_) => ReceiptDetail::Staking,
+            Action::Governance(request) => ReceiptDetail::Governance(request.clone()),
         };
         let code = result.err().unwrap_or(ResultCode::SUCCESS);
         Receipt { id: *entry.get_id(), sender: body.sender, outgoing_sequence, fee, code, detail }
@@ -145,7 +150,6 @@ impl Outcome<'_> {
 }
 
 struct Executor<'a> {
-    parent: &'a State,
     replay_sets: &'a [&'a ReplaySet],
     is_version_2: bool,
     time_ms: u64,
@@ -153,6 +157,7 @@ struct Executor<'a> {
     executed_ids: ReplaySetBuilder,
     fee_pools: Vec<Amount>,
     staking: Staking,
+    governance: Governance,
     action_counts: BTreeMap<Address, usize>,
 }
 
@@ -160,7 +165,7 @@ impl Executor<'_> {
     /// Returns whether `operation` had an effect.
     fn apply_operation(&mut self, operation: &Operation) -> bool {
         let Ok(slashed_amount) = self.staking.apply_operation(operation, self.time_ms) else { return false };
-        let issuer = self.parent.chain.assets[usize::from(STAKING_ASSET.0)].issuer;
+        let issuer = self.governance.state.assets[usize::from(STAKING_ASSET.0)].issuer;
         self.accounts.credit(issuer, STAKING_ASSET, slashed_amount);
         true
     }
@@ -171,7 +176,7 @@ impl Executor<'_> {
         let mut outcomes = Vec::with_capacity(entries.len());
         for ((entry, prepared), parties) in entries.iter().zip(&prepared).zip(indices.as_chunks().0) {
             if let Some(key) = prepared.replay_key.filter(|key| !self.executed_ids.contains(key))
-                && let Some(outcome) = self.execute_transaction(entry, prepared, *parties)
+                && let Some(outcome) = self.execute_transaction(entry, *parties)
             {
                 self.executed_ids.insert(key);
                 outcomes.push(outcome);
@@ -180,24 +185,16 @@ impl Executor<'_> {
         map_chunks(&outcomes, 1, |outcomes| outcomes[0].to_receipt())
     }
 
-    fn prepare_entry<'a>(&self, entry: &'a BatchEntry) -> PreparedEntry<'a> {
+    fn prepare_entry(&self, entry: &BatchEntry) -> PreparedEntry {
         let body = &entry.get_transaction().body;
-        let (recipient, action) = match &body.action {
-            &Action::Transfer(Transfer { recipient, asset, amount, lane, .. }) => {
-                let has_single_use_salt = self.is_version_2 && is_single_use_salt(body.salt);
-                (recipient, PreparedAction::Transfer { asset, amount, lane, has_single_use_salt })
-            }
-            Action::Staking(action) => (body.sender, PreparedAction::Staking(action)),
-        };
-        let key = ReplayKey::new(entry.get_id(), body.valid_until_ms);
+        let recipient = if let Action::Transfer(transfer) = &body.action { transfer.recipient } else { body.sender };
+        let key = ReplayKey::from_entry(entry);
         let is_executable = body.check_window(self.time_ms).is_ok()
             && (!self.is_version_2 || body.check_keys().is_ok())
             && !self.is_in_ancestor(&key);
         PreparedEntry {
             replay_key: is_executable.then_some(key),
             parties: [body.sender, recipient].map(|address| (address, self.accounts.hash_address(&address))),
-            fee_asset: body.action.get_fee_asset(),
-            action,
         }
     }
 
@@ -205,68 +202,73 @@ impl Executor<'_> {
         self.replay_sets.iter().any(|set| set.contains(key))
     }
 
-    /// Returns the outcome of `entry`, or `None` if its sender cannot pay the fee.
+    /// Returns the outcome of `entry`, or `None` if it is skipped.
     fn execute_transaction<'a>(
         &mut self,
         entry: &'a BatchEntry,
-        prepared: &PreparedEntry<'_>,
         parties @ [sender, _]: [AccountIndex; 2],
     ) -> Option<Outcome<'a>> {
-        let fee = self.charge_fee(sender, prepared.fee_asset)?;
-        let outgoing_sequence = self.accounts.modify_account(sender).increment_outgoing_sequence();
-        let result = match prepared.action {
-            PreparedAction::Transfer { asset, amount, lane, has_single_use_salt: false } => {
-                self.execute_transfer(parties, asset, amount, lane)
-            }
-            PreparedAction::Transfer { asset, amount, lane, has_single_use_salt: true } => {
-                self.check_salt(entry).and_then(|salt_key| {
-                    let incoming_sequence = self.execute_transfer(parties, asset, amount, lane)?;
-                    self.executed_ids.insert(salt_key);
-                    Ok(incoming_sequence)
-                })
-            }
-            PreparedAction::Staking(action) => {
-                let (sender, action_counts) = (self.accounts.modify_account(sender), &mut self.action_counts);
-                let context = ActionContext { sender, time_ms: self.time_ms, action_counts };
-                self.staking.execute_action(action, context).map(|()| 0)
-            }
-        };
+        let transaction = entry.get_transaction();
+        self.governance.check_controls(transaction).ok()?;
+        let (terms, is_new_account) = (FeeTerms::from_body(&transaction.body), self.accounts.is_new_account(sender));
+        let mut fee = self.governance.compute_fee(terms, self.accounts.get_account(sender), is_new_account).ok()?;
+        let account = self.accounts.modify_account(sender);
+        account.debit(terms.asset, fee).expect("compute_fee has checked the balance");
+        let outgoing_sequence = account.increment_outgoing_sequence();
+        let result = self.check_salt(&transaction.body).and_then(|salt_key| {
+            let incoming_sequence = self.execute_action(&transaction.body.action, parties, &mut fee, terms.max_fee)?;
+            salt_key.into_iter().for_each(|key| self.executed_ids.insert(key));
+            Ok(incoming_sequence)
+        });
+        self.fee_pools[usize::from(terms.asset.0)].0 += fee.0;
         Some(Outcome { entry, outgoing_sequence, fee, result })
     }
 
-    /// Returns the key that marks the single-use salt of `entry` as used, unless it is used already.
-    fn check_salt(&self, entry: &BatchEntry) -> Result<ReplayKey, ResultCode> {
-        let body = &entry.get_transaction().body;
+    /// Returns the key that marks the salt of `body` as used if it is single-use, unless it is used already.
+    fn check_salt(&self, body: &TransactionBody) -> Result<Option<ReplayKey>, ResultCode> {
+        if !self.is_version_2 || !is_single_use_salt(body.salt) || matches!(body.action, Action::Staking(_)) {
+            return Ok(None);
+        }
         let new_key = ReplayKey::from_salt(&body.sender, body.salt, self.time_ms);
         let is_used = |key: ReplayKey| self.executed_ids.contains(&key) || self.is_in_ancestor(&key);
-        if new_key.iterate_salt_buckets(self.time_ms).any(is_used) { Err(ResultCode::SALT_USED) } else { Ok(new_key) }
+        check_condition(!new_key.iterate_salt_buckets(self.time_ms).any(is_used), ResultCode::SALT_USED)?;
+        Ok(Some(new_key))
     }
 
-    /// Moves the fee of `asset` from `sender` to the fee pool, or returns `None` and changes nothing.
-    fn charge_fee(&mut self, sender: AccountIndex, asset: AssetId) -> Option<Amount> {
-        let fee = self.parent.chain.assets.get(usize::from(asset.0))?.fee;
-        if self.accounts.get_account(sender).get_balance(asset) < fee {
-            return None;
-        }
-        self.accounts.modify_account(sender).debit(asset, fee)?;
-        self.fee_pools[usize::from(asset.0)].0 += fee.0;
-        Some(fee)
-    }
-
-    /// Returns the incoming sequence number of the transfer.
-    fn execute_transfer(
+    /// Returns the incoming sequence number. A transfer that creates an account adds its price to `fee`.
+    fn execute_action(
         &mut self,
+        action: &Action,
         [sender, recipient]: [AccountIndex; 2],
-        asset: AssetId,
-        amount: Amount,
-        lane: Lane,
+        fee: &mut Amount,
+        max_fee: Amount,
     ) -> Result<u64, ResultCode> {
-        if amount.0 == 0 {
-            return Err(ResultCode::ZERO_AMOUNT);
+        let is_new_account = self.accounts.is_new_account(recipient);
+        let (sender, governance) = (self.accounts.modify_account(sender), &mut self.governance);
+        match *action {
+            Action::Transfer(Transfer { recipient: address, asset, amount, lane, .. }) => {
+                check_condition(amount.0 > 0, ResultCode::ZERO_AMOUNT)?;
+                check_condition(!governance.is_frozen(&address, asset), ResultCode::RECIPIENT_FROZEN)?;
+                let price = if is_new_account { governance.get_account_price(asset) } else { Amount(0) };
+                check_condition(fee.0.saturating_add(price.0) <= max_fee.0, ResultCode::FEE_ABOVE_MAXIMUM)?;
+                let debited = amount.checked_add(price).and_then(|total| sender.debit(asset, total));
+                debited.ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
+                fee.0 += price.0;
+                let recipient = self.accounts.modify_account(recipient);
+                recipient.credit(asset, amount);
+                Ok(recipient.increment_incoming_sequence(lane))
+            }
+            Action::Staking(ref action) => {
+                let (time_ms, action_counts) = (self.time_ms, &mut self.action_counts);
+                self.staking
+                    .execute_action(action, ActionContext { sender, governance, time_ms, action_counts })
+                    .map(|()| 0)
+            }
+            Action::Governance(ref request) => {
+                governance.execute_action(&request.action, sender, &self.staking)?;
+                self.fee_pools.resize(governance.state.assets.len(), Amount(0));
+                Ok(0)
+            }
         }
-        self.accounts.modify_account(sender).debit(asset, amount).ok_or(ResultCode::INSUFFICIENT_FUNDS)?;
-        let recipient = self.accounts.modify_account(recipient);
-        recipient.credit(asset, amount);
-        Ok(recipient.increment_incoming_sequence(lane))
     }
 }

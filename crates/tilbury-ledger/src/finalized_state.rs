@@ -6,14 +6,15 @@ use parking_lot::RwLock;
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::StatePath;
 use tilbury_types::{
-    AccountRecord, Address, Amount, BatchEntry, Endpoint, FinalityProof, FinalizedTip, Header, LagState, Operation,
-    STAKING_ASSET, ValidatorSet,
+    AccountRecord, Address, Amount, BatchEntry, BlsPublicKey, Endpoint, FinalityProof, FinalizedTip, GovernancePath,
+    GovernanceState, Header, LagState, Operation, STAKING_ASSET, SkipReason, ValidatorSet,
 };
 
 use crate::account::Account;
+use crate::governance::FeeTerms;
 use crate::replay::{ReplayKey, ReplaySet};
 use crate::state::State;
-use crate::{OperationRejection, StakingView};
+use crate::{AccountControls, OperationRejection, StakingView};
 
 /// A final header and the state that its `state_root` commits to, which is the state after its parent.
 #[derive(Clone, Debug)]
@@ -102,6 +103,55 @@ impl FinalizedState {
         let (account, siblings) = state.accounts.prove(address);
         let leaf = account.map(Account::to_state_leaf);
         Some((header.clone(), StatePath { leaf, siblings, system_hash: state.get_system_hash() }))
+    }
+
+    /// Returns the roles, the assets and the other governed values after the finalized block.
+    pub fn get_governance(&self) -> &Arc<GovernanceState> {
+        &self.state.governance.state
+    }
+
+    /// Returns the maximum number of signatures in the batches of a child of the finalized block.
+    pub fn get_block_limit(&self) -> u32 {
+        self.get_governance().block_limit
+    }
+
+    /// Returns the signers and the freezes of `address` after the finalized block.
+    pub fn get_account_controls(&self, address: &Address) -> AccountControls {
+        self.state.governance.get_controls(address).cloned().unwrap_or_else(|| AccountControls::new(*address))
+    }
+
+    /// Returns the keys of the open term's set whose latest block signalled the scheduled protocol version.
+    pub fn get_signalling_keys(&self) -> &[BlsPublicKey] {
+        &self.state.governance.signalling_keys
+    }
+
+    /// As [`Self::prove_account`], for the governance state. It is `None` too if the header commits to a version 1 state.
+    pub fn prove_governance(&self) -> Option<(Header, GovernancePath)> {
+        let ProvableState { header, state } = self.provable.as_deref()?;
+        let extension = state.build_version_2_summary()?;
+        let path = GovernancePath {
+            accounts_root: state.accounts.get_digest().root,
+            summary_hash: state.build_summary().compute_summary_hash(&extension),
+            governance: GovernanceState::clone(&extension.governance),
+        };
+        Some((header.clone(), path))
+    }
+
+    /// Returns the fee that a child of the finalized block would charge for `entry`, without the price of a recipient's
+    /// new account, and the sender's balance in the fee asset. It checks no signature, expiry or earlier execution.
+    ///
+    /// # Errors
+    /// Returns the reason why that block would skip the transaction.
+    pub fn quote_fee(&self, entry: &BatchEntry) -> Result<(Amount, Amount), SkipReason> {
+        let (transaction, governance) = (entry.get_transaction(), &self.state.governance);
+        if self.state.lag_state.is_none() && transaction.needs_version_2() {
+            return Err(SkipReason::NeedsVersion2);
+        }
+        governance.check_controls(transaction)?;
+        let (address, terms) = (transaction.body.sender, FeeTerms::from_body(&transaction.body));
+        let (account, empty_account) = (self.state.accounts.get(&address), Account::new(address));
+        let sender = account.unwrap_or(&empty_account);
+        Ok((governance.compute_fee(terms, sender, account.is_none())?, sender.get_balance(terms.asset)))
     }
 
     /// Returns the staking state after the finalized block.

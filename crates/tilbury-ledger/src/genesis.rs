@@ -9,6 +9,7 @@ use tilbury_types::{
 };
 
 use crate::account::Account;
+use crate::governance::Governance;
 use crate::replay::ReplayDigests;
 use crate::staking::Staking;
 use crate::state::{Chain, State, StateCache};
@@ -45,6 +46,7 @@ pub(crate) fn build_genesis_state(
         accounts,
         fee_pools: vec![Amount(0); genesis.assets.len()],
         staking,
+        governance: Governance::from_genesis(genesis, lag_state.is_some()),
         replay_digests: ReplayDigests::default(),
         lag_state,
         cache: StateCache::default(),

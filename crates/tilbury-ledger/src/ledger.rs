@@ -10,7 +10,8 @@ use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::state::StatePath;
 use tilbury_types::{
     AccountRecord, Address, Allocation, Batch, BatchEntry, Block, BlockTemplate, BlsSignature, Body, Genesis, Hash,
-    Header, LagState, MAX_BLOCK_OPERATION_COUNT, Operation, ValidatorSet, compute_attestations_root,
+    Header, LagState, MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_2, ValidatorSet,
+    compute_attestations_root,
 };
 
 use crate::account::Account;
@@ -23,6 +24,7 @@ use crate::state::{State, StateCache};
 use crate::tree::Located;
 use crate::validation::{
     check_chosen_fields, check_derived_fields, check_operation_keys, check_version_rules, derive_header,
+    needs_version_2,
 };
 use crate::{
     AllocationReader, ExecutedBlock, FinalizedState, LedgerError, MAX_OPERATION_KEY_COUNT, MAX_UNFINALIZED_BLOCK_COUNT,
@@ -60,13 +62,14 @@ pub struct Ledger {
     /// `None` for the genesis block and for the block that a snapshot follows.
     finalized_block: Option<Arc<ExecutedBlock>>,
     blocks: BTreeMap<Hash, UnfinalizedBlock>,
+    max_protocol_version: u16,
 }
 
 impl Clone for Ledger {
     fn clone(&self) -> Self {
         let executed_ids = Arc::new(RwLock::new(self.finalized.executed_ids.read().clone()));
         let finalized = FinalizedState { executed_ids, ..self.finalized.clone() };
-        Self { finalized, finalized_block: self.finalized_block.clone(), blocks: self.blocks.clone() }
+        Self { finalized, finalized_block: self.finalized_block.clone(), blocks: self.blocks.clone(), ..*self }
     }
 }
 
@@ -105,10 +108,22 @@ impl Ledger {
 
     fn new(state: Arc<State>, provable: Option<Arc<ProvableState>>, finalized_ids: ReplaySet) -> Self {
         let finalized = FinalizedState { state, provable, executed_ids: Arc::new(RwLock::new(finalized_ids)) };
-        Self { finalized, finalized_block: None, blocks: BTreeMap::new() }
+        Self { finalized, finalized_block: None, blocks: BTreeMap::new(), max_protocol_version: PROTOCOL_VERSION_2 }
+    }
+
+    /// Returns the highest protocol version that this ledger signals and executes.
+    pub fn get_max_protocol_version(&self) -> u16 {
+        self.max_protocol_version
+    }
+
+    /// Claims support for the versions up to `version`, with the rules of version 2. It is for tests of upgrades.
+    pub fn set_max_protocol_version(&mut self, version: u16) {
+        self.max_protocol_version = version;
     }
 
     /// Builds and executes a child of `template.parent`. The block's `proposer_signature` is zero.
+    ///
+    /// A template of version 2 yields a block of the version that is in effect.
     ///
     /// # Errors
     /// Returns [`LedgerError`] if the parent is unknown or the block would be invalid.
@@ -122,8 +137,19 @@ impl Ledger {
         let parent = self.prepare_state(&parent.hash)?;
         let body = Body { batch_digests: batches.iter().map(|batch| batch.get_digest()).collect(), operations };
         let (body_root, attestations_root) = (body.compute_root(), compute_attestations_root(&attestations));
-        let chosen =
-            Header { protocol_version, slot, source, proposer, body_root, attestations_root, ..parent.header.clone() };
+        let chosen = Header {
+            protocol_version: match protocol_version {
+                PROTOCOL_VERSION_2 => parent.governance.state.protocol_version,
+                _ => protocol_version,
+            },
+            slot,
+            source,
+            proposer,
+            body_root,
+            extension_hash: parent.governance.compute_signal(self.max_protocol_version),
+            attestations_root,
+            ..parent.header.clone()
+        };
         let (header, history) = derive_header(&parent, &chosen);
         let mut block = Block { header, attestations, body, proposer_signature: BlsSignature::ZERO };
         block.check_structure()?;
@@ -162,13 +188,17 @@ impl Ledger {
         if self.blocks.len() >= MAX_UNFINALIZED_BLOCK_COUNT {
             return Err(LedgerError::TooManyUnfinalizedBlocks);
         }
+        let (version, max_version) = (parent.governance.state.protocol_version, self.max_protocol_version);
+        if version > max_version {
+            return Err(LedgerError::UnsupportedVersion { version, max_version });
+        }
         check_chosen_fields(parent, &block.header, batches)?;
         let lag_state = check_version_rules(parent, block)?;
         let ancestor_ids = self.iterate_ancestors(&parent.id.hash).map(|ancestor| &ancestor.executed_ids);
         let finalized_ids = self.finalized.executed_ids.read();
         let replay_sets: Vec<_> = ancestor_ids.chain([&*finalized_ids]).filter(|set| !set.is_empty()).collect();
         let Block { header, attestations, body, .. } = block;
-        let (executed, BlockChanges { accounts, executed_ids, fee_pools, staking }) =
+        let (executed, BlockChanges { accounts, executed_ids, fee_pools, staking, governance }) =
             execute_block(parent, &replay_sets, header.clone(), attestations, &body.operations, batches);
         let state = Arc::new(State {
             chain: Arc::clone(&parent.chain),
@@ -178,6 +208,7 @@ impl Ledger {
             accounts: parent.accounts.clone(),
             fee_pools,
             staking,
+            governance,
             replay_digests: parent.replay_digests.clone(),
             lag_state,
             cache: StateCache::default(),
@@ -286,7 +317,8 @@ impl Ledger {
         check_operation_keys(parent, &block.body.operations)
     }
 
-    /// Returns the `candidates` that have a transaction which the branch of `parent_hash` has not executed.
+    /// Returns the `candidates` that have a transaction which the branch of `parent_hash` has not executed, as far as
+    /// they fit in its block limit and its protocol version. An unknown parent yields none.
     pub fn filter_batches(&self, parent_hash: &Hash, mut candidates: Vec<Arc<Batch>>) -> Vec<Arc<Batch>> {
         let is_executed = |entry: &BatchEntry| {
             let key = ReplayKey::from_entry(entry);
@@ -296,6 +328,14 @@ impl Ledger {
         if !mutation::is_enabled(Mutation::SettleByDigestOnly) {
             candidates.retain(|batch| !batch.get_entries().iter().all(is_executed));
         }
+        let Some(parent) = self.find_state(parent_hash) else { return Vec::new() };
+        let mut free_count = parent.governance.state.block_limit as usize;
+        candidates.retain(|batch| {
+            let is_selected =
+                batch.count_signatures() <= free_count && (parent.lag_state.is_some() || !needs_version_2(batch));
+            free_count -= if is_selected { batch.count_signatures() } else { 0 };
+            is_selected
+        });
         candidates
     }
 

@@ -17,6 +17,7 @@ mod execution;
 mod finalized_state;
 pub mod fixture;
 mod genesis;
+mod governance;
 mod ledger;
 mod parallel;
 mod replay;
@@ -31,6 +32,7 @@ pub use allocations::{AllocationReader, AllocationsError, read_allocations, writ
 pub use error::{LedgerError, MAX_OPERATION_KEY_COUNT, MAX_UNFINALIZED_BLOCK_COUNT};
 pub use execution::ExecutedBlock;
 pub use finalized_state::FinalizedState;
+pub use governance::AccountControls;
 pub use ledger::Ledger;
 pub use snapshot::{Snapshot, SnapshotError};
 pub use staking::OperationRejection;

@@ -18,6 +18,8 @@ use tilbury_types::{
 
 /// The expiry of a single-use salt is a multiple of this many seconds.
 const SALT_BUCKET_INTERVAL_S: u64 = 300;
+/// The expiry of an offline transaction is a multiple of this many seconds, so that a week has few buckets.
+const OFFLINE_BUCKET_INTERVAL_S: u64 = 3600;
 
 /// The first 16 bytes of a transaction ID.
 pub(crate) type IdPrefix = [u8; 16];
@@ -43,10 +45,13 @@ pub(crate) struct ReplayKey {
 
 impl ReplayKey {
     pub(crate) fn from_entry(entry: &BatchEntry) -> Self {
-        Self::new(entry.get_id(), entry.get_transaction().body.valid_until_ms)
+        let body = &entry.get_transaction().body;
+        let key = Self::new(entry.get_id(), body.valid_until_ms);
+        let interval_s = if body.offline_max_fee.is_some() { OFFLINE_BUCKET_INTERVAL_S } else { 1 };
+        Self { expiry_second: key.expiry_second.next_multiple_of(interval_s), ..key }
     }
 
-    pub(crate) fn new(id: &TransactionId, valid_until_ms: u64) -> Self {
+    fn new(id: &TransactionId, valid_until_ms: u64) -> Self {
         let prefix = *id.0.first_chunk().expect("an ID is longer than its prefix");
         Self { expiry_second: get_second(valid_until_ms), prefix, table_hash: hash_prefix(&prefix) }
     }

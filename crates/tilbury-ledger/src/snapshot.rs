@@ -12,16 +12,17 @@ use tilbury_types::state::hash_state_root;
 use tilbury_types::{Genesis, Hash, Header, Height};
 
 use crate::finalized_state::ProvableState;
+use crate::governance::Governance;
 use crate::replay::{IdPrefix, ReplayDigests, ReplaySet};
 use crate::staking::Staking;
-use crate::state::{Chain, State, StateCache, SystemSummary};
+use crate::state::{Chain, State, StateCache, SystemSummary, Version2Summary};
 use crate::tree::{Leaf, Located, Tree, TreeDigest};
 
-/// Format 2 adds the lag state after the summary. A state without one is written in format 1.
+/// Format 2 adds a second summary and the account controls. A version 1 state is written in format 1.
 const MAX_SNAPSHOT_FORMAT_VERSION: u16 = 2;
 const BUFFER_SIZE: usize = 1 << 16;
 /// Maximum encoded size of a summary, a validator set or a proof.
-const MAX_VALUE_SIZE: u64 = 1 << 16;
+const MAX_VALUE_SIZE: u64 = 1 << 17;
 /// Maximum encoded size of a leaf. An account with 256 assets and 256 lanes has 5,169 bytes.
 const MAX_LEAF_SIZE: u64 = 6000;
 /// Number of leaves between two proofs.
@@ -91,8 +92,9 @@ impl Snapshot {
         let format_version: u16 = if state.lag_state.is_some() { 2 } else { 1 };
         (format_version, header, &state.header, &state.history).serialize(writer)?;
         (state.accounts.get_digest().root, state.build_summary()).serialize(writer)?;
-        state.lag_state.map_or(Ok(()), |lag_state| lag_state.serialize(writer))?;
+        state.build_version_2_summary().map_or(Ok(()), |summary| summary.serialize(writer))?;
         state.staking.write_snapshot(writer)?;
+        write_tree(&state.governance.controls, writer)?;
         write_tree(&state.accounts, writer)?;
         for (bucket, prefixes) in state.replay_digests.iter().zip(&self.replay_prefixes) {
             writer.write_all(prefixes[..bucket.id_count as usize].as_flattened())?;
@@ -129,11 +131,20 @@ pub(crate) fn read_snapshot(
 
     let chain = Chain::from_genesis(genesis);
     let (accounts_root, summary): (Hash, SystemSummary) = read_value(reader)?;
-    let lag_state = (format_version >= 2).then(|| read_value(reader)).transpose()?;
-    let system_hash = summary.compute_hash(lag_state.as_ref());
+    let extension: Option<Version2Summary> = (format_version >= 2).then(|| read_value(reader)).transpose()?;
+    let system_hash = summary.compute_system_hash(extension.as_ref());
+    let lag_state = extension.as_ref().map(|extension| extension.lag_state);
     check_section("summary", hash_state_root(&accounts_root, &system_hash) == trusted.state_root)?;
     check_section("chain ID", summary.chain_id == chain.id)?;
     let staking = Staking::read_snapshot(Arc::clone(&chain), summary.staking, lag_state.is_some(), reader)?;
+    let governance = match extension {
+        Some(Version2Summary { controls, signalling_keys, governance, .. }) => Governance {
+            state: governance,
+            controls: read_tree("account controls", controls, reader)?,
+            signalling_keys,
+        },
+        None => Governance::from_genesis(genesis, false),
+    };
     let accounts =
         read_tree("accounts", TreeDigest { leaf_count: summary.account_count, root: accounts_root }, reader)?;
 
@@ -150,7 +161,19 @@ pub(crate) fn read_snapshot(
         return Err(SnapshotError::TrailingBytes);
     }
     let (fee_pools, cache) = (summary.fee_pools, StateCache::default());
-    let state = State { chain, id, header, history, accounts, fee_pools, staking, replay_digests, lag_state, cache };
+    let state = State {
+        chain,
+        id,
+        header,
+        history,
+        accounts,
+        fee_pools,
+        staking,
+        governance,
+        replay_digests,
+        lag_state,
+        cache,
+    };
     Ok((state, executed_ids))
 }
 

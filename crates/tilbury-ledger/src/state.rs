@@ -6,35 +6,33 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::hash_state_root;
 use tilbury_types::{
-    Address, Amount, AssetRecord, BlockId, ChainId, ChainParameters, Domain, Genesis, Hash, Hasher, Header, LagState,
+    Amount, BlockId, BlsPublicKey, ChainId, ChainParameters, Domain, Genesis, GovernanceState, Hash, Header, LagState,
+    hash_value,
 };
 
 use crate::StakingView;
 use crate::account::Account;
+use crate::governance::Governance;
 use crate::replay::{BucketDigest, ReplayDigests};
 use crate::staking::{Staking, StakingSummary};
-use crate::tree::Tree;
+use crate::tree::{Tree, TreeDigest};
 
 /// The part of the genesis document that execution reads.
 #[derive(Debug)]
 pub(crate) struct Chain {
     pub(crate) id: ChainId,
     pub(crate) parameters: ChainParameters,
-    pub(crate) authority: Address,
-    pub(crate) assets: Vec<AssetRecord>,
 }
 
 impl Chain {
     pub(crate) fn from_genesis(genesis: &Genesis) -> Arc<Self> {
-        let Genesis { parameters, authority, .. } = *genesis;
-        Arc::new(Self { id: genesis.compute_chain_id(), parameters, authority, assets: genesis.assets.clone() })
+        Arc::new(Self { id: genesis.compute_chain_id(), parameters: genesis.parameters })
     }
 }
 
 /// The input of `system_hash`. Its size does not grow with the chain's history.
 #[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SystemSummary {
-    /// Covers the assets and the authority account, which never change.
     pub(crate) chain_id: ChainId,
     pub(crate) account_count: u64,
     pub(crate) fee_pools: Vec<Amount>,
@@ -42,13 +40,27 @@ pub(crate) struct SystemSummary {
     pub(crate) replay_buckets: Vec<BucketDigest>,
 }
 
+/// What protocol version 2 adds to [`SystemSummary`].
+#[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Version2Summary {
+    pub(crate) lag_state: LagState,
+    pub(crate) controls: TreeDigest,
+    pub(crate) signalling_keys: Vec<BlsPublicKey>,
+    pub(crate) governance: Arc<GovernanceState>,
+}
+
 impl SystemSummary {
-    /// Returns `system_hash`, which from protocol version 2 also covers `lag_state`.
-    pub(crate) fn compute_hash(&self, lag_state: Option<&LagState>) -> Hash {
-        let mut hasher = Hasher::new(Domain::SystemState);
-        hasher.update_value(self);
-        lag_state.inspect(|lag_state| hasher.update_value(lag_state));
-        hasher.finalize()
+    /// Returns the hash of both summaries without the governance state.
+    pub(crate) fn compute_summary_hash(&self, extension: &Version2Summary) -> Hash {
+        hash_value(Domain::SystemState, &(self, extension.lag_state, extension.controls, &extension.signalling_keys))
+    }
+
+    /// Returns `system_hash`. A version 2 state has an `extension`.
+    pub(crate) fn compute_system_hash(&self, extension: Option<&Version2Summary>) -> Hash {
+        match extension {
+            Some(extension) => extension.governance.compute_system_hash(&self.compute_summary_hash(extension)),
+            None => hash_value(Domain::SystemState, self),
+        }
     }
 }
 
@@ -64,6 +76,7 @@ pub(crate) struct State {
     /// The undistributed fees of each asset.
     pub(crate) fee_pools: Vec<Amount>,
     pub(crate) staking: Staking,
+    pub(crate) governance: Governance,
     pub(crate) replay_digests: ReplayDigests,
     /// `None` while a child may still be a version 1 block.
     pub(crate) lag_state: Option<LagState>,
@@ -93,8 +106,20 @@ impl State {
         }
     }
 
+    pub(crate) fn build_version_2_summary(&self) -> Option<Version2Summary> {
+        Some(Version2Summary {
+            lag_state: self.lag_state?,
+            controls: self.governance.controls.get_digest(),
+            signalling_keys: self.governance.signalling_keys.clone(),
+            governance: Arc::clone(&self.governance.state),
+        })
+    }
+
     pub(crate) fn get_system_hash(&self) -> Hash {
-        *self.cache.system_hash.get_or_init(|| self.build_summary().compute_hash(self.lag_state.as_ref()))
+        *self
+            .cache
+            .system_hash
+            .get_or_init(|| self.build_summary().compute_system_hash(self.build_version_2_summary().as_ref()))
     }
 
     pub(crate) fn compute_root(&self) -> Hash {
@@ -102,6 +127,6 @@ impl State {
     }
 
     pub(crate) fn get_staking_view(&self) -> Arc<StakingView> {
-        Arc::clone(self.cache.staking_view.get_or_init(|| Arc::new(self.staking.build_view())))
+        Arc::clone(self.cache.staking_view.get_or_init(|| Arc::new(self.staking.build_view(&self.governance))))
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
-use tilbury_types::{Batch, Block, Hash, Header, LagState, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2};
+use tilbury_types::{Batch, Block, Hash, Header, LagState, Operation, PROTOCOL_VERSION_1};
 
 use crate::LedgerError;
 use crate::error::MAX_OPERATION_KEY_COUNT;
@@ -20,7 +20,6 @@ pub(crate) fn derive_header(parent: &State, chosen: &Header) -> (Header, MerkleF
         history_root: history.compute_root(),
         validator_set_hash: parent.staking.validator_set.get_hash(),
         elected_set_hash: parent.staking.elected_set.get_hash(),
-        extension_hash: Hash::ZERO,
         ..*chosen
     };
     (header, history)
@@ -34,7 +33,6 @@ pub(crate) fn check_derived_fields(header: &Header, expected: &Header) -> Result
         ("history_root", header.history_root == expected.history_root),
         ("validator_set_hash", header.validator_set_hash == expected.validator_set_hash),
         ("elected_set_hash", header.elected_set_hash == expected.elected_set_hash),
-        ("extension_hash", header.extension_hash == expected.extension_hash),
     ];
     match comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
         Some((field_name, _)) => Err(LedgerError::HeaderMismatch(field_name)),
@@ -49,12 +47,22 @@ pub(crate) fn check_chosen_fields(parent: &State, header: &Header, batches: &[Ar
     if parent.staking.validator_set.get_seat(header.proposer).is_none() {
         return Err(LedgerError::UnknownProposer(header.proposer));
     }
-    let count = batches.iter().map(|batch| batch.get_entries().len()).sum();
-    let limit = parent.chain.parameters.max_block_transaction_count;
+    if ![Hash::ZERO, parent.governance.compute_signal(u16::MAX)].contains(&header.extension_hash) {
+        return Err(LedgerError::HeaderMismatch("extension_hash"));
+    }
+    if header.protocol_version == PROTOCOL_VERSION_1 && batches.iter().any(|batch| needs_version_2(batch)) {
+        return Err(LedgerError::TransactionVersion);
+    }
+    let count = batches.iter().map(|batch| batch.count_signatures()).sum();
+    let limit = parent.governance.state.block_limit;
     if count > limit as usize {
         return Err(LedgerError::TooManyTransactions { count, limit });
     }
     Ok(())
+}
+
+pub(crate) fn needs_version_2(batch: &Batch) -> bool {
+    batch.get_entries().iter().any(|entry| entry.get_transaction().needs_version_2())
 }
 
 /// Checks the rules that depend on the protocol version of `block`, and returns the lag state after it.
@@ -62,7 +70,7 @@ pub(crate) fn check_version_rules(parent: &State, block: &Block) -> Result<Optio
     let header = &block.header;
     match (header.protocol_version, parent.lag_state) {
         (PROTOCOL_VERSION_1, None) => Ok(None),
-        (PROTOCOL_VERSION_2, lag_state) => {
+        (version, lag_state) if version == parent.governance.state.protocol_version => {
             if header.source != parent.id {
                 return Err(LedgerError::HeaderMismatch("source"));
             }

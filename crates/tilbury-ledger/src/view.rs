@@ -33,6 +33,9 @@ pub struct CandidateView {
     pub endpoint: Endpoint,
     /// Whether the candidate was slashed and has not sent `Unjail` since.
     pub is_jailed: bool,
+    /// Whether the authority has removed the candidate and has not admitted it since.
+    #[serde(default)]
+    pub is_removed: bool,
     /// Whether the checkpoint signature of `vote_key` for [`StakingView::term`] is on chain.
     pub is_ready: bool,
     /// The candidate's seat in [`StakingView::validator_set`].

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tilbury_ledger::FinalizedState;
 use tilbury_types::mutation::{self, Mutation};
-use tilbury_types::{Address, AssetId, Batch, BatchEntry, Genesis, MAX_VALIDITY_MS};
+use tilbury_types::{Address, AssetId, Batch, BatchEntry, Genesis, SkipReason};
 
 /// An account's holding of one asset.
 pub(crate) type Holding = (Address, AssetId);
@@ -29,13 +29,19 @@ impl FinalView {
         self.genesis.parameters.get_slot_start_ms(self.state.get_header().slot)
     }
 
-    /// Returns the fee in `asset`, or `None` if the chain has no such asset.
-    pub(crate) fn get_fee(&self, asset: AssetId) -> Option<u64> {
-        self.genesis.assets.get(usize::from(asset.0)).map(|record| record.fee.0)
+    /// Returns the fee of `entry` and its sender's balance, or `None` if a block on this state would skip it.
+    pub(crate) fn quote_fee(&self, entry: &BatchEntry) -> Option<(u64, u64)> {
+        self.state.quote_fee(entry).ok().map(|(fee, balance)| (fee.0, balance.0))
     }
 
-    pub(crate) fn get_balance(&self, (address, asset): Holding) -> u64 {
-        self.state.get_account(&address).map_or(0, |account| account.get_balance(asset).0)
+    /// Returns the reason to refuse `entry`, if there is one. A transaction that only lacks funds can wait for them,
+    /// unless it is an offline one, which could wait for days.
+    pub(crate) fn find_refusal(&self, entry: &BatchEntry) -> Option<SkipReason> {
+        let is_offline = entry.get_transaction().body.offline_max_fee.is_some();
+        let can_wait = |reason: &SkipReason| {
+            !is_offline && matches!(reason, SkipReason::BalanceBelowFee { .. } | SkipReason::UnknownAsset(_))
+        };
+        self.state.quote_fee(entry).err().filter(|reason| !can_wait(reason))
     }
 
     /// Returns whether no later block can execute `entry`, because it is executed or expired.
@@ -63,18 +69,18 @@ impl FeeCheck {
     /// Returns whether at least half of the transactions of `batch` can pay a fee, and none names a small-order key.
     pub(crate) fn accepts_batch(&self, batch: &Batch) -> bool {
         let entries = batch.get_entries();
-        let max_time_ms = self.now_ms + MAX_VALIDITY_MS + self.latest.genesis.parameters.slot_duration_ms;
-        let valid_times_ms = self.earlier.get_time_ms()..=max_time_ms;
+        let next_block_ms = self.now_ms + self.latest.genesis.parameters.slot_duration_ms;
         let (mut paying_ids, mut fee_totals) = (HashSet::new(), HashMap::<Holding, u64>::new());
         let can_pay = |entry: &&BatchEntry| {
-            let holding = get_fee_holding(entry);
-            let Some(fee) = self.latest.get_fee(holding.1) else { return false };
-            let is_new = valid_times_ms.contains(&entry.get_transaction().body.valid_until_ms)
+            let body = &entry.get_transaction().body;
+            let is_new = body.valid_until_ms >= self.earlier.get_time_ms()
+                && body.check_window(next_block_ms.min(body.valid_until_ms)).is_ok()
                 && (mutation::is_enabled(Mutation::SettleByDigestOnly) || !self.latest.state.is_executed(entry))
                 && paying_ids.insert(*entry.get_id());
-            let fee_total = fee_totals.entry(holding).or_default();
-            *fee_total = fee_total.saturating_add(if is_new { fee } else { 0 });
-            is_new && [&self.latest, &self.earlier].iter().any(|view| view.get_balance(holding) >= *fee_total)
+            let fee_total = fee_totals.entry(get_fee_holding(entry)).or_default();
+            let mut quotes = [&self.latest, &self.earlier].into_iter().filter_map(|view| view.quote_fee(entry));
+            let payable = quotes.find(|(fee, balance)| is_new && balance - fee >= *fee_total);
+            payable.inspect(|(fee, _)| *fee_total += fee).is_some()
         };
         entries.iter().all(|entry| entry.get_transaction().body.check_keys().is_ok())
             && entries.iter().filter(can_pay).nth(entries.len().div_ceil(2) - 1).is_some()

@@ -5,7 +5,7 @@
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::BatchVerifier;
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
-use tilbury_types::{Authorization, BatchEntry, Domain, verify_signatures};
+use tilbury_types::{BatchEntry, Domain, verify_signatures};
 
 /// Number of signatures below which the vector lanes are too empty to gain anything.
 const MIN_VECTOR_COUNT: usize = 12;
@@ -39,13 +39,14 @@ fn has_vector_unit() -> bool {
 ///
 /// The library decompresses eight points at once, which is most of the cost of a signature.
 pub fn verify_with_vector_library(entries: &[&BatchEntry]) -> bool {
-    let decode_entry = |entry: &&BatchEntry| {
-        let transaction = entry.get_transaction();
-        let Authorization::Ed25519(signature) = &transaction.authorization;
-        let public_key = VerifyingKey::decode(Copying(&transaction.body.sender.0)).ok()?;
-        Some((public_key, Signature::decode(Copying(&signature.0)).ok()?, entry.get_id().0))
-    };
-    let Some(items) = entries.iter().map(decode_entry).collect::<Option<Vec<_>>>() else { return false };
+    let mut items = Vec::with_capacity(entries.len());
+    for entry in entries {
+        for (key, signature) in entry.get_transaction().iterate_signatures() {
+            let decoded = (VerifyingKey::decode(Copying(&key.0)), Signature::decode(Copying(&signature.0)));
+            let (Ok(public_key), Ok(signature)) = decoded else { return false };
+            items.push((public_key, signature, entry.get_id().0));
+        }
+    }
     VerifyingKey::verify_batch(
         &mut rand::rng(),
         &items,
@@ -63,7 +64,7 @@ mod tests {
     use curve25519_dalek::scalar::Scalar;
     use sha2::{Digest, Sha512};
     use tilbury_types::fixtures::derive_account_key;
-    use tilbury_types::{Action, Address, ChainId, Ed25519Signature, StakingAction, Transaction};
+    use tilbury_types::{Action, Address, Authorization, ChainId, Ed25519Signature, StakingAction, Transaction};
 
     use super::*;
 
@@ -124,7 +125,7 @@ mod tests {
     fn libraries_agree_on_every_changed_byte() {
         let valid = build_entries(17);
         let sender = valid[0].get_transaction().body.sender.0;
-        let Authorization::Ed25519(Ed25519Signature(signature)) = valid[0].get_transaction().authorization;
+        let signature = valid[0].get_transaction().iterate_signatures().next().unwrap().1.0;
         assert!(verify_among_valid(&valid, sender, signature));
         for index in 0..96 {
             let mut bytes = [&sender[..], &signature].concat();

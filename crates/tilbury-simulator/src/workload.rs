@@ -35,7 +35,7 @@ static ACCOUNTS: LazyLock<[Address; ACCOUNT_COUNT]> =
 /// Returns a valid transaction from `sender` that is signed at `now_ms`. `salt` must be below 2^48.
 pub(crate) fn build_entry(chain_id: &ChainId, now_ms: u64, salt: u64, sender: Address, action: Action) -> BatchEntry {
     let (chain_prefix, valid_until_ms) = (chain_id.get_prefix(), now_ms + VALIDITY_MS);
-    let body = TransactionBody { chain_prefix, sender, salt, valid_until_ms, action };
+    let body = TransactionBody { chain_prefix, sender, salt, valid_until_ms, offline_max_fee: None, action };
     BatchEntry::new(chain_id, Transaction { body, authorization: VALID_AUTHORIZATION }).expect("it is well-formed")
 }
 

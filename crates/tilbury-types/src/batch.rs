@@ -6,11 +6,10 @@ use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 use rand_core::CryptoRng;
 
 use crate::{
-    Authorization, ChainId, DecodeError, Domain, Hash, Transaction, TransactionError, TransactionId, decode, encode,
-    hash_bytes,
+    ChainId, DecodeError, Domain, Hash, Transaction, TransactionError, TransactionId, decode, encode, hash_bytes,
 };
 
-/// Maximum number of transactions in a batch.
+/// Maximum number of signatures in a batch, and therefore of transactions.
 pub const MAX_BATCH_TRANSACTION_COUNT: usize = 2048;
 /// Maximum encoded size of a batch.
 pub const MAX_BATCH_SIZE: usize = 4 + MAX_BATCH_TRANSACTION_COUNT * crate::MAX_TRANSACTION_SIZE;
@@ -29,6 +28,7 @@ impl BatchEntry {
     /// Returns [`TransactionError`] for a foreign chain or a field out of range.
     pub fn new(chain_id: &ChainId, transaction: Transaction) -> Result<Self, TransactionError> {
         transaction.body.check_structure(chain_id)?;
+        transaction.authorization.check_structure()?;
         Ok(Self { id: transaction.body.compute_id(chain_id), transaction })
     }
 
@@ -42,13 +42,19 @@ impl BatchEntry {
         &self.transaction
     }
 
-    /// Verifies the sender's signature.
+    /// Returns the number of signatures, which is what the limits of batches and blocks count.
+    pub fn count_signatures(&self) -> usize {
+        self.transaction.iterate_signatures().count()
+    }
+
+    /// Verifies every signature. The ledger checks that their keys authorize the sender's account.
     ///
     /// # Errors
     /// Returns [`TransactionError::InvalidSignature`].
     pub fn verify_signature(&self) -> Result<(), TransactionError> {
-        let Authorization::Ed25519(signature) = &self.transaction.authorization;
-        let is_valid = signature.is_valid(&self.transaction.body.sender.0, &self.id.to_message());
+        let message = self.id.to_message();
+        let is_valid =
+            self.transaction.iterate_signatures().all(|(key, signature)| signature.is_valid(&key.0, &message));
         is_valid.then_some(()).ok_or(TransactionError::InvalidSignature)
     }
 }
@@ -63,9 +69,9 @@ pub fn verify_signatures<'a>(
 ) -> Result<(), TransactionError> {
     let mut verifier = batch::Verifier::new();
     for entry in entries {
-        let Authorization::Ed25519(signature) = &entry.transaction.authorization;
-        let sender = VerificationKeyBytes::from(entry.transaction.body.sender.0);
-        verifier.queue((sender, Signature::from(signature.0), &entry.id.to_message()));
+        for (key, signature) in entry.transaction.iterate_signatures() {
+            verifier.queue((VerificationKeyBytes::from(key.0), Signature::from(signature.0), &entry.id.to_message()));
+        }
     }
     verifier.verify(random_source).map_err(|_| TransactionError::InvalidSignature)
 }
@@ -76,8 +82,8 @@ pub enum BatchError {
     /// The encoding is too large.
     #[error("batch has {0} bytes, above the limit of {MAX_BATCH_SIZE}")]
     TooLarge(usize),
-    /// The batch is empty or has too many transactions.
-    #[error("batch has {0} transactions, expected 1 to {MAX_BATCH_TRANSACTION_COUNT}")]
+    /// The batch is empty or has too many signatures.
+    #[error("batch has {0} signatures, expected 1 to {MAX_BATCH_TRANSACTION_COUNT}")]
     TransactionCount(usize),
     /// The encoding is malformed.
     #[error(transparent)]
@@ -96,6 +102,7 @@ pub struct Batch {
     digest: Hash,
     bytes: Vec<u8>,
     entries: Vec<BatchEntry>,
+    signature_count: usize,
 }
 
 impl Batch {
@@ -104,9 +111,22 @@ impl Batch {
     /// # Errors
     /// Returns [`BatchError::TransactionCount`] if `entries` is empty or too long.
     pub fn new(entries: Vec<BatchEntry>) -> Result<Self, BatchError> {
-        check_transaction_count(entries.len())?;
+        let signature_count = check_signature_count(entries.iter().map(BatchEntry::count_signatures).sum())?;
         let bytes = encode(&entries.iter().map(BatchEntry::get_transaction).collect::<Vec<_>>());
-        Ok(Self { digest: Self::compute_digest(&bytes), bytes, entries })
+        Ok(Self { digest: Self::compute_digest(&bytes), bytes, entries, signature_count })
+    }
+
+    /// Splits `entries` into the longest runs that each fit in a batch.
+    pub fn split_entries(mut entries: &[BatchEntry]) -> impl Iterator<Item = &[BatchEntry]> {
+        core::iter::from_fn(move || {
+            let mut signature_count = 0;
+            let is_within_limit = |entry: &&BatchEntry| {
+                signature_count += entry.count_signatures();
+                signature_count <= MAX_BATCH_TRANSACTION_COUNT
+            };
+            let run_length = entries.iter().take_while(is_within_limit).count();
+            entries.split_off(..run_length).filter(|run| !run.is_empty())
+        })
     }
 
     /// Decodes `bytes`, the encoding of a `Vec<Transaction>`, without verifying signatures.
@@ -118,12 +138,13 @@ impl Batch {
             return Err(BatchError::TooLarge(bytes.len()));
         }
         let transactions: Vec<Transaction> = decode(&bytes)?;
-        check_transaction_count(transactions.len())?;
+        let signature_count =
+            check_signature_count(transactions.iter().flat_map(Transaction::iterate_signatures).count())?;
         let mut entries = Vec::with_capacity(transactions.len());
         for transaction in transactions {
             entries.push(BatchEntry::new(chain_id, transaction)?);
         }
-        Ok(Self { digest: Self::compute_digest(&bytes), bytes, entries })
+        Ok(Self { digest: Self::compute_digest(&bytes), bytes, entries, signature_count })
     }
 
     /// Returns the digest of the batch that `bytes` encodes. It covers the signatures.
@@ -141,12 +162,17 @@ impl Batch {
         &self.bytes
     }
 
+    /// Returns the number of signatures, which is what the block limit counts.
+    pub fn count_signatures(&self) -> usize {
+        self.signature_count
+    }
+
     /// Returns the transactions in execution order.
     pub fn get_entries(&self) -> &[BatchEntry] {
         &self.entries
     }
 }
 
-fn check_transaction_count(count: usize) -> Result<(), BatchError> {
-    (1..=MAX_BATCH_TRANSACTION_COUNT).contains(&count).then_some(()).ok_or(BatchError::TransactionCount(count))
+fn check_signature_count(count: usize) -> Result<usize, BatchError> {
+    (1..=MAX_BATCH_TRANSACTION_COUNT).contains(&count).then_some(count).ok_or(BatchError::TransactionCount(count))
 }

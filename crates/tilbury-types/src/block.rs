@@ -68,7 +68,7 @@ pub struct Header {
     pub validator_set_hash: Hash,
     /// Hash of the most recently elected set.
     pub elected_set_hash: Hash,
-    /// Commitment to the fields of later protocol versions. Zero in version 1.
+    /// Zero, or the result of [`crate::compute_version_signal`] for the scheduled protocol version.
     pub extension_hash: Hash,
     /// Hash of the block's attestation list.
     pub attestations_root: Hash,

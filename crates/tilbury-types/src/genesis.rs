@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{MerkleFrontier, MerkleTree};
-use crate::state::MAX_ASSET_COUNT;
+use crate::state::{MAX_ASSET_COUNT, is_valid_asset_definition};
 use crate::{
     Address, Amount, AssetId, AssetRecord, BlockId, BlsError, BlsSecretKey, Body, ChainId, ChainParameters, Domain,
     Ed25519SecretKey, Ed25519Signature, Endpoint, Hash, Header, Height, MAX_ENDPOINT_ADDRESS_LENGTH,
@@ -198,8 +198,7 @@ impl Genesis {
         }
         let mut codes = BTreeSet::new();
         for AssetRecord { code, decimals, .. } in &self.assets {
-            let is_alphanumeric = code.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
-            if !((1..=12).contains(&code.len()) && is_alphanumeric && *decimals <= 18 && codes.insert(code)) {
+            if !(is_valid_asset_definition(code, *decimals) && codes.insert(code)) {
                 return Err(GenesisError::InvalidAsset(code.clone()));
             }
         }

@@ -80,6 +80,10 @@ pub enum Domain {
     ProcessIdentity = 30,
     /// The position of a seat in the order of a term's fallback rounds.
     FallbackOrder = 31,
+    /// The `system_hash` of a version 2 state.
+    GovernedSystemState = 32,
+    /// The `extension_hash` that signals support for a protocol version.
+    VersionSignal = 33,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

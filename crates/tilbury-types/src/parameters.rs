@@ -6,7 +6,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Height, MAX_SEAT_COUNT, Slot, Stake, Term};
+use crate::{Height, MAX_BLOCK_LIMIT, MAX_SEAT_COUNT, MIN_BLOCK_LIMIT, Slot, Stake, Term};
+
+/// The block limit that a ceremony or a devnet gives a new chain: one million transfers per second at the default slot duration.
+pub const DEFAULT_BLOCK_LIMIT: u32 = 750_000;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const MIN_SLOT_DURATION_MS: u64 = 10;
@@ -37,7 +40,7 @@ pub struct ChainParameters {
     /// Minimum bonded stake of an electable candidate.
     #[serde(deserialize_with = "crate::json_integer::deserialize_integer")]
     pub minimum_stake: Stake,
-    /// Maximum number of transactions in all batches of a block.
+    /// The initial block limit. Read the current one from the ledger: the authority can change it.
     pub max_block_transaction_count: u32,
 }
 
@@ -59,6 +62,8 @@ pub struct ParameterError {
 
 impl ChainParameters {
     /// Returns the default parameters for a chain with `seat_count` seats that starts at `genesis_time_ms`.
+    ///
+    /// The block limit is the first release's, which test vectors and fixtures hash. See [`DEFAULT_BLOCK_LIMIT`].
     pub fn new(genesis_time_ms: u64, seat_count: u16) -> Self {
         Self {
             genesis_time_ms,
@@ -99,12 +104,11 @@ impl ChainParameters {
         check_range("trusting_period_ms", self.trusting_period_ms, minimum_ms, maximum_ms, reason)?;
         check_range("minimum_stake", self.minimum_stake.0, 1, u64::MAX, "a seat must have voting weight")?;
         let reason = "a block must hold the largest batch and fit in memory";
-        let minimum_count = crate::MAX_BATCH_TRANSACTION_COUNT as u64;
         check_range(
             "max_block_transaction_count",
             self.max_block_transaction_count.into(),
-            minimum_count,
-            1 << 20,
+            MIN_BLOCK_LIMIT.into(),
+            MAX_BLOCK_LIMIT.into(),
             reason,
         )
     }

@@ -1,11 +1,12 @@
 //! Receipts: the authenticated results of executed transactions.
 
+use alloc::boxed::Box;
 use core::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::hash::Hash;
-use crate::{Address, Amount, Domain, TransactionId, Transfer, hash_value};
+use crate::{Address, Amount, AssetId, Domain, GovernanceRequest, STAKING_ASSET, TransactionId, Transfer, hash_value};
 
 /// The outcome of an executed transaction. Every value except `SUCCESS`, known or not, means "not paid".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -34,7 +35,7 @@ define_result_codes! {
     INSUFFICIENT_FUNDS = 1, "insufficient_funds";
     /// The amount is zero.
     ZERO_AMOUNT = 2, "zero_amount";
-    /// The sender of `Admit` is not the authority account.
+    /// The sender is not the authority account.
     NOT_AUTHORITY = 3, "not_authority";
     /// The owner is already admitted.
     ALREADY_ADMITTED = 4, "already_admitted";
@@ -60,8 +61,22 @@ define_result_codes! {
     VOTE_KEY_SLASHED = 14, "vote_key_slashed";
     /// The candidate has reached its limit of staking actions in this block.
     TOO_MANY_ACTIONS = 15, "too_many_actions";
-    /// Another transfer of the sender with this single-use salt has recently succeeded.
+    /// Another transaction of the sender with this single-use salt has recently succeeded.
     SALT_USED = 16, "salt_used";
+    /// The sender is not the issuer of the asset, or the asset does not exist.
+    NOT_ISSUER = 17, "not_issuer";
+    /// The supply would exceed 2^64 - 1.
+    SUPPLY_OVERFLOW = 18, "supply_overflow";
+    /// The issuer has frozen the recipient's account in the asset.
+    RECIPIENT_FROZEN = 19, "recipient_frozen";
+    /// With the price of the recipient's new account, the fee would exceed the offline transaction's maximum.
+    FEE_ABOVE_MAXIMUM = 20, "fee_above_maximum";
+    /// Another asset has the code.
+    ASSET_CODE_USED = 21, "asset_code_used";
+    /// The chain has reached its limit of assets.
+    TOO_MANY_ASSETS = 22, "too_many_assets";
+    /// The version is below the one in effect, or the term has opened.
+    INVALID_SCHEDULE = 23, "invalid_schedule";
 }
 
 impl fmt::Display for ResultCode {
@@ -85,6 +100,8 @@ pub enum ReceiptDetail {
     },
     /// The receipt of a staking action.
     Staking,
+    /// The receipt of a governance action, as signed.
+    Governance(Box<GovernanceRequest>),
 }
 
 /// The result of an executed transaction.
@@ -96,7 +113,7 @@ pub struct Receipt {
     pub sender: Address,
     /// Position among the sender's receipts, starting at 1.
     pub outgoing_sequence: u64,
-    /// The fee paid, in the transfer's asset or else the staking asset.
+    /// The fee paid in [`Receipt::get_fee_asset`], with any account price.
     pub fee: Amount,
     /// The outcome.
     pub code: ResultCode,
@@ -108,6 +125,15 @@ impl Receipt {
     /// Returns the leaf of this receipt in its block's receipt tree.
     pub fn compute_leaf(&self) -> Hash {
         hash_value(Domain::ReceiptLeaf, self)
+    }
+
+    /// Returns the asset of the fee.
+    pub fn get_fee_asset(&self) -> AssetId {
+        match &self.detail {
+            ReceiptDetail::Transfer { transfer, .. } => transfer.asset,
+            ReceiptDetail::Staking => STAKING_ASSET,
+            ReceiptDetail::Governance(request) => request.fee_asset,
+        }
     }
 
     /// Returns the transfer and its incoming sequence number if this is the receipt of a successful transfer.

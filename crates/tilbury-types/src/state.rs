@@ -14,7 +14,13 @@ use crate::{Address, Amount, AssetId, Domain, Hash, Lane, hash_bytes, hash_value
 /// Maximum number of assets. It bounds the size of an account record.
 pub const MAX_ASSET_COUNT: usize = 256;
 
-/// An asset, as defined at genesis.
+/// Returns whether an asset can have `code` and `decimals`.
+pub(crate) fn is_valid_asset_definition(code: &str, decimals: u8) -> bool {
+    let is_alphanumeric = code.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
+    (1..=12).contains(&code.len()) && is_alphanumeric && decimals <= 18
+}
+
+/// An asset.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AssetRecord {

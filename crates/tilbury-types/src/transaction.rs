@@ -1,22 +1,29 @@
-//! Transactions: transfers and staking actions that an account authorizes.
+//! Transactions: transfers, staking actions and governance actions that an account authorizes.
 
 use alloc::boxed::Box;
 use alloc::string::String;
 
+use borsh::de::EnumExt;
+use borsh::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, Amount, AssetId, BlsPublicKey, BlsSignature, ChainId, Domain, Ed25519SecretKey, Ed25519Signature, Lane,
-    MAX_LANE_COUNT, NetworkKey, ShortBytes, Stake, hash_value, is_small_order_key,
+    Address, Amount, AssetId, Authorization, BlsPublicKey, BlsSignature, ChainId, Domain, Ed25519SecretKey,
+    Ed25519Signature, GovernanceRequest, Lane, MAX_LANE_COUNT, NetworkKey, ShortBytes, Stake, TransactionError,
+    hash_value, is_small_order_key,
 };
 
 /// Maximum distance from a block's timestamp to the `valid_until_ms` of a transaction that it executes.
 pub const MAX_VALIDITY_MS: u64 = 5 * 60 * 1000;
+/// The same for a transaction with [`TransactionBody::offline_max_fee`].
+pub const MAX_OFFLINE_VALIDITY_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 /// Maximum length of [`Endpoint::address`].
 pub const MAX_ENDPOINT_ADDRESS_LENGTH: usize = 255;
-/// Upper bound of the encoded size of a transaction that passes [`TransactionBody::check_structure`].
+/// Upper bound of the encoded size of a well-formed transaction, per signature.
 pub const MAX_TRANSACTION_SIZE: usize = 640;
+/// The byte before [`TransactionBody::offline_max_fee`]. No [`Action`] has this tag.
+const OFFLINE_TAG: u8 = 255;
 
 /// Minimum time after a successful transfer with a single-use salt during which its sender cannot use that salt again.
 pub const SINGLE_USE_SALT_LIFETIME_MS: u64 = 15 * 60 * 1000;
@@ -25,7 +32,7 @@ const SINGLE_USE_SALT_PREFIX: u64 = 0x4f4e;
 
 /// Returns the single-use salt whose lower 48 bits are those of `value`.
 ///
-/// In version 2 blocks, only one transfer per sender and single-use salt succeeds within
+/// In version 2 blocks, only one transfer or governance action per sender and single-use salt succeeds within
 /// [`SINGLE_USE_SALT_LIFETIME_MS`]. The others fail with [`crate::ResultCode::SALT_USED`].
 pub fn to_single_use_salt(value: u64) -> u64 {
     SINGLE_USE_SALT_PREFIX << 48 | value & u64::MAX >> 16
@@ -130,6 +137,8 @@ pub enum Action {
     Transfer(Transfer),
     /// A staking action.
     Staking(StakingAction),
+    /// A governance action. It needs protocol version 2.
+    Governance(Box<GovernanceRequest>),
 }
 
 impl Action {
@@ -138,12 +147,13 @@ impl Action {
         match self {
             Self::Transfer(transfer) => transfer.asset,
             Self::Staking(_) => crate::STAKING_ASSET,
+            Self::Governance(request) => request.fee_asset,
         }
     }
 }
 
 /// The part of a transaction that its ID covers.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TransactionBody {
     /// The first bytes of the chain ID. The ID covers the whole chain ID; this field lets a node report a
     /// foreign-chain transaction as such and not as a bad signature.
@@ -154,15 +164,31 @@ pub struct TransactionBody {
     pub salt: u64,
     /// Unix time of the latest block timestamp at which the transaction can execute.
     pub valid_until_ms: u64,
+    /// The highest fee that the sender accepts, if the transaction is an offline one. Such a transaction is valid for
+    /// up to [`MAX_OFFLINE_VALIDITY_MS`], and needs protocol version 2.
+    pub offline_max_fee: Option<Amount>,
     /// What the transaction does.
     pub action: Action,
 }
 
-/// The sender's consent to a transaction ID.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Authorization {
-    /// A signature of [`TransactionId::to_message`] by the sender's key.
-    Ed25519(Ed25519Signature),
+impl BorshSerialize for TransactionBody {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.chain_prefix, self.sender, self.salt, self.valid_until_ms), writer)?;
+        self.offline_max_fee.map_or(Ok(()), |max_fee| BorshSerialize::serialize(&(OFFLINE_TAG, max_fee), writer))?;
+        self.action.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for TransactionBody {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (chain_prefix, sender, salt, valid_until_ms, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let (offline_max_fee, action_tag) = match tag {
+            OFFLINE_TAG => BorshDeserialize::deserialize_reader(reader).map(|(max_fee, tag)| (Some(max_fee), tag))?,
+            _ => (None, tag),
+        };
+        let action = Action::deserialize_variant(reader, action_tag)?;
+        Ok(Self { chain_prefix, sender, salt, valid_until_ms, offline_max_fee, action })
+    }
 }
 
 /// A signed transaction.
@@ -170,44 +196,8 @@ pub enum Authorization {
 pub struct Transaction {
     /// The signed content.
     pub body: TransactionBody,
-    /// The sender's signature.
+    /// The signatures.
     pub authorization: Authorization,
-}
-
-/// A transaction is invalid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TransactionError {
-    /// The transaction is for another chain.
-    #[error("transaction is for a chain whose ID starts with {}", hex::encode(.0))]
-    ForeignChain([u8; 4]),
-    /// The lane is out of range.
-    #[error("lane {0} is not below {MAX_LANE_COUNT}")]
-    InvalidLane(Lane),
-    /// The endpoint's address is too long.
-    #[error("endpoint address has {0} bytes, above the limit of {MAX_ENDPOINT_ADDRESS_LENGTH}")]
-    AddressTooLong(usize),
-    /// An account or a network key has small order.
-    #[error("{0} is a small-order key, for which anyone can sign")]
-    SmallOrderKey(&'static str),
-    /// The authorization is invalid.
-    #[error("signature is not the sender's signature of the transaction ID")]
-    InvalidSignature,
-    /// The validity window has ended.
-    #[error("valid_until_ms {valid_until_ms} is before time_ms {time_ms}")]
-    Expired {
-        /// The transaction's expiry.
-        valid_until_ms: u64,
-        /// The compared time.
-        time_ms: u64,
-    },
-    /// The validity window has not started.
-    #[error("valid_until_ms {valid_until_ms} is more than {MAX_VALIDITY_MS} ms after time_ms {time_ms}")]
-    ValidityTooLong {
-        /// The transaction's expiry.
-        valid_until_ms: u64,
-        /// The compared time.
-        time_ms: u64,
-    },
 }
 
 impl ChainId {
@@ -227,6 +217,11 @@ impl TransactionId {
 }
 
 impl TransactionBody {
+    /// Returns the body of a transaction on the chain `chain_id` that is not an offline one.
+    pub fn new(chain_id: &ChainId, sender: Address, salt: u64, valid_until_ms: u64, action: Action) -> Self {
+        Self { chain_prefix: chain_id.get_prefix(), sender, salt, valid_until_ms, offline_max_fee: None, action }
+    }
+
     /// Returns the transaction's ID on the chain `chain_id`.
     pub fn compute_id(&self, chain_id: &ChainId) -> TransactionId {
         TransactionId(hash_value(Domain::TransactionId, &(chain_id, self)).0)
@@ -246,6 +241,7 @@ impl TransactionBody {
             }
             Action::Staking(StakingAction::Register(registration)) => registration.endpoint.address.len(),
             Action::Staking(StakingAction::SetEndpoint(endpoint)) => endpoint.address.len(),
+            Action::Governance(request) => return request.action.check_structure(),
             _ => 0,
         };
         if address_length > MAX_ENDPOINT_ADDRESS_LENGTH {
@@ -261,31 +257,40 @@ impl TransactionBody {
     /// # Errors
     /// Returns [`TransactionError::SmallOrderKey`] with the name of the field.
     pub fn check_keys(&self) -> Result<(), TransactionError> {
-        let named_key = match &self.action {
-            Action::Transfer(transfer) => Some(("recipient", &transfer.recipient.0)),
-            Action::Staking(StakingAction::Admit(owner)) => Some(("owner", &owner.0)),
-            Action::Staking(StakingAction::Register(registration)) => {
-                Some(("network_key", &registration.endpoint.network_key.0))
-            }
-            Action::Staking(StakingAction::SetEndpoint(endpoint)) => Some(("network_key", &endpoint.network_key.0)),
-            Action::Staking(_) => None,
+        let check_key = |field_name, key| match is_small_order_key(key) {
+            true => Err(TransactionError::SmallOrderKey(field_name)),
+            false => Ok(()),
         };
-        match [("sender", &self.sender.0)].into_iter().chain(named_key).find(|(_, key)| is_small_order_key(key)) {
-            Some((field_name, _)) => Err(TransactionError::SmallOrderKey(field_name)),
-            None => Ok(()),
+        check_key("sender", &self.sender.0)?;
+        match &self.action {
+            Action::Transfer(transfer) => check_key("recipient", &transfer.recipient.0),
+            Action::Staking(StakingAction::Admit(owner)) => check_key("owner", &owner.0),
+            Action::Staking(StakingAction::Register(registration)) => {
+                check_key("network_key", &registration.endpoint.network_key.0)
+            }
+            Action::Staking(StakingAction::SetEndpoint(endpoint)) => check_key("network_key", &endpoint.network_key.0),
+            Action::Staking(_) => Ok(()),
+            Action::Governance(request) => {
+                let (field_name, keys) = request.action.list_granted_keys();
+                keys.iter().try_for_each(|key| check_key(field_name, &key.0))
+            }
         }
     }
 
     /// Checks that a block with the timestamp `time_ms` can execute the transaction.
     ///
     /// # Errors
-    /// Returns [`TransactionError::Expired`] or [`TransactionError::ValidityTooLong`].
+    /// Returns [`TransactionError`] if `time_ms` is after or before the validity window.
     pub fn check_window(&self, time_ms: u64) -> Result<(), TransactionError> {
         let valid_until_ms = self.valid_until_ms;
         match valid_until_ms.checked_sub(time_ms) {
             None => Err(TransactionError::Expired { valid_until_ms, time_ms }),
             Some(0..=MAX_VALIDITY_MS) => Ok(()),
-            Some(_) => Err(TransactionError::ValidityTooLong { valid_until_ms, time_ms }),
+            Some(_) if self.offline_max_fee.is_none() => {
+                Err(TransactionError::ValidityTooLong { valid_until_ms, time_ms })
+            }
+            Some(0..=MAX_OFFLINE_VALIDITY_MS) => Ok(()),
+            Some(_) => Err(TransactionError::OfflineValidityTooLong { valid_until_ms, time_ms }),
         }
     }
 }
@@ -293,9 +298,31 @@ impl TransactionBody {
 impl Transaction {
     /// Builds a transaction from the account of `key` and signs it for the chain `chain_id`.
     pub fn sign(chain_id: &ChainId, key: &Ed25519SecretKey, salt: u64, valid_until_ms: u64, action: Action) -> Self {
-        let sender = key.get_address();
-        let body = TransactionBody { chain_prefix: chain_id.get_prefix(), sender, salt, valid_until_ms, action };
+        let body = TransactionBody::new(chain_id, key.get_address(), salt, valid_until_ms, action);
         let authorization = Authorization::Ed25519(key.sign(&body.compute_id(chain_id).to_message()));
         Self { body, authorization }
+    }
+
+    /// Signs `body` with each of `keys`, which are signers of its sender's account.
+    pub fn sign_with_keys(chain_id: &ChainId, keys: &[&Ed25519SecretKey], body: TransactionBody) -> Self {
+        let message = body.compute_id(chain_id).to_message();
+        let signatures = keys.iter().map(|key| (key.get_address(), key.sign(&message))).collect();
+        Self { body, authorization: Authorization::combine_signatures(signatures) }
+    }
+
+    /// Iterates over the signatures with their keys.
+    pub fn iterate_signatures(&self) -> impl Iterator<Item = (&Address, &Ed25519Signature)> {
+        let (single, multiple) = match &self.authorization {
+            Authorization::Ed25519(signature) => (Some((&self.body.sender, signature)), &[][..]),
+            Authorization::Multisignature(signatures) => (None, &signatures[..]),
+        };
+        single.into_iter().chain(multiple.iter().map(|(key, signature)| (key, signature)))
+    }
+
+    /// Returns whether a version 1 block, and a node of that version, cannot hold this transaction.
+    pub fn needs_version_2(&self) -> bool {
+        self.body.offline_max_fee.is_some()
+            || matches!(self.body.action, Action::Governance(_))
+            || matches!(self.authorization, Authorization::Multisignature(_))
     }
 }

@@ -73,7 +73,14 @@ impl<'a> BatchSigner<'a> {
             steps.extend(first_step..=(timestamp_ms + MAX_VALIDITY_MS) / EXPIRY_STEP_MS);
         }
         let (chain_prefix, sender) = (self.chain_id.get_prefix(), self.sender);
-        let mut body = TransactionBody { chain_prefix, sender, salt: 0, valid_until_ms: 0, action: action.clone() };
+        let mut body = TransactionBody {
+            chain_prefix,
+            sender,
+            salt: 0,
+            valid_until_ms: 0,
+            offline_max_fee: None,
+            action: action.clone(),
+        };
         let (mut recognitions, mut occurrence, mut known_count) = (Vec::new(), 0, row_count);
         while !receipts.is_empty() && occurrence < known_count + OCCURRENCE_LOOKAHEAD {
             body.salt = self.derive_salt(action, occurrence);

@@ -53,7 +53,7 @@ pub(crate) fn check_proposal(tree: &BlockTree, proposal: &Proposal) -> Result<()
     let comparisons = [
         ("hash", header.compute_id() == proposal.content.block),
         ("height", header.height > base.height && tree.parameters.get_term(header.height) == round.term),
-        ("protocol_version", header.protocol_version == PROTOCOL_VERSION_2),
+        ("protocol_version", header.protocol_version >= PROTOCOL_VERSION_2),
         ("proposer", header.proposer == proposal.proposer),
     ];
     match comparisons.into_iter().find(|(_, is_equal)| !is_equal) {

@@ -10,6 +10,8 @@ use tilbury_types::{
 use super::Staking;
 use super::records::{Candidate, CandidateNode, NetworkKeyRecord, UnbondingEntry, VoteKeyRecord};
 use crate::account::Account;
+use crate::error::check_condition;
+use crate::governance::Governance;
 
 /// Maximum number of actions of one candidate in a block. It bounds the pairings that a block can require.
 const MAX_CANDIDATE_ACTION_COUNT: usize = 4;
@@ -19,22 +21,23 @@ const MAX_UNBONDING_ENTRY_COUNT: usize = 16;
 /// What a staking action reads and writes outside the staking state.
 pub(crate) struct ActionContext<'a> {
     pub(crate) sender: &'a mut Account,
+    pub(crate) governance: &'a mut Governance,
     /// The block's timestamp.
     pub(crate) time_ms: u64,
     /// The number of earlier actions of each candidate in this block.
     pub(crate) action_counts: &'a mut BTreeMap<Address, usize>,
 }
 
-fn check_condition(condition: bool, code: ResultCode) -> Result<(), ResultCode> {
-    condition.then_some(()).ok_or(code)
-}
-
 impl Staking {
     pub(crate) fn execute_action(&mut self, action: &StakingAction, context: ActionContext) -> Result<(), ResultCode> {
-        let ActionContext { sender, time_ms, action_counts } = context;
+        let ActionContext { sender, governance, time_ms, action_counts } = context;
         let owner = sender.address;
         if let StakingAction::Admit(admitted_owner) = action {
-            check_condition(owner == self.chain.authority, ResultCode::NOT_AUTHORITY)?;
+            check_condition(owner == governance.state.authority, ResultCode::NOT_AUTHORITY)?;
+            if governance.is_removed(admitted_owner) {
+                governance.update_controls(*admitted_owner, |controls| controls.is_removed = false);
+                return Ok(());
+            }
             check_condition(self.candidates.get(admitted_owner).is_none(), ResultCode::ALREADY_ADMITTED)?;
             self.store_candidate(Candidate::new(*admitted_owner));
             return Ok(());

@@ -26,6 +26,8 @@ pub(super) struct Contender {
     pub(super) vote_key: BlsPublicKey,
     /// Whether `vote_key` is ready.
     pub(super) is_ready: bool,
+    /// Whether the authority has removed the candidate.
+    pub(super) is_removed: bool,
 }
 
 /// The inputs of an election.
@@ -69,9 +71,20 @@ impl Election {
         let mut ranking: Vec<Ranked> =
             self.contenders.iter().map(|contender| (*contender, find_seat(contender.owner))).collect();
         ranking.sort_unstable_by_key(|(contender, _)| (Reverse(contender.stake), contender.owner));
+        self.drop_removed(&mut ranking);
         let demoted_seats = self.find_demoted_seats(&ranking);
         ranking.sort_by_key(|(_, index)| index.is_some_and(|index| demoted_seats.contains(&index)));
         ranking
+    }
+
+    /// Drops the removed newcomers, and as many removed incumbents from the top as one election may replace.
+    fn drop_removed(&self, ranking: &mut Vec<Ranked>) {
+        let mut allowance = self.max_swap_count.min(self.incumbents.len() / 3);
+        ranking.retain(|(contender, index)| {
+            let is_leaving = contender.is_removed && index.is_some() && allowance > 0;
+            allowance -= usize::from(is_leaving);
+            !contender.is_removed || (index.is_some() && !is_leaving)
+        });
     }
 
     /// Returns the seats that lose their rank because their owner has no ready key.

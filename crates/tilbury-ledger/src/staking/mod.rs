@@ -23,6 +23,7 @@ pub use self::operations::OperationRejection;
 use self::records::{Candidate, FenceNonceRecord, NetworkKeyRecord, Table, TermRecord, VoteKeyRecord};
 pub(crate) use self::summary::StakingSummary;
 use self::terms::OpenTerm;
+use crate::governance::Governance;
 use crate::state::Chain;
 use crate::{CandidateView, StakingView, UnbondingView};
 
@@ -81,6 +82,14 @@ impl Staking {
 
     pub(crate) fn get_root_header(&self) -> &Header {
         &self.open_term.root
+    }
+
+    pub(crate) fn get_open_term(&self) -> Term {
+        self.open_term.term
+    }
+
+    pub(crate) fn has_candidate(&self, owner: &Address) -> bool {
+        self.candidates.get(owner).is_some()
     }
 
     pub(crate) fn is_registered(&self, vote_key: &BlsPublicKey) -> bool {
@@ -146,14 +155,14 @@ impl Staking {
         Stake(self.candidates.iter().map(|candidate| candidate.sum_slashable_stake().0).sum())
     }
 
-    pub(crate) fn build_view(&self) -> StakingView {
+    pub(crate) fn build_view(&self, governance: &Governance) -> StakingView {
         let (seated_owners, elected_owners) =
             (self.get_owners(&self.validator_set), self.get_owners(&self.elected_set));
         let (mut candidates, mut admitted_owners) = (Vec::new(), Vec::new());
         for candidate in self.candidates.iter() {
             let Candidate { owner, stake, is_jailed, .. } = **candidate;
             let Some(node) = &candidate.node else {
-                admitted_owners.push(owner);
+                admitted_owners.extend(Some(owner).filter(|owner| !governance.is_removed(owner)));
                 continue;
             };
             let find_seat =
@@ -169,6 +178,7 @@ impl Staking {
                 vote_key: node.vote_key,
                 endpoint: node.endpoint.clone(),
                 is_jailed,
+                is_removed: governance.is_removed(&owner),
                 is_ready: self.is_ready(&node.vote_key),
                 seat: find_seat(&seated_owners),
                 elected_seat: find_seat(&elected_owners),

@@ -9,6 +9,7 @@ use super::Staking;
 use super::election::{Contender, Election, Incumbent};
 use super::records::TermRecord;
 use crate::account_cache::AccountCache;
+use crate::governance::Governance;
 
 /// What the chain has recorded about the open term.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +40,7 @@ impl Staking {
         attestations: &[Attestation],
         fee_pools: &mut [Amount],
         accounts: &mut AccountCache,
+        governance: &mut Governance,
     ) {
         let parameters = self.chain.parameters;
         self.open_term.has_proposed[usize::from(header.proposer.0)] = true;
@@ -46,10 +48,11 @@ impl Staking {
             self.record_attestation(attestation, parameters.get_slot_start_ms(header.slot));
         }
         if parameters.get_elected_term(header.height.next()) > self.elected_term {
-            self.run_election();
+            self.run_election(governance);
         }
         if header.height == parameters.get_last_height(self.open_term.term) {
             self.distribute_fees(fee_pools, accounts);
+            governance.finish_term(&self.validator_set, self.elected_term, &self.elected_set);
             self.previous_set = Some(std::mem::replace(&mut self.validator_set, Arc::clone(&self.elected_set)));
             self.open_term = OpenTerm::new(self.elected_term, header, &self.validator_set);
             self.record_open_term();
@@ -96,8 +99,8 @@ impl Staking {
         }
     }
 
-    fn run_election(&mut self) {
-        if let Some(seats) = self.build_election().elect_seats() {
+    fn run_election(&mut self, governance: &Governance) {
+        if let Some(seats) = self.build_election(governance).elect_seats() {
             let set = self.validator_set.with_seats(seats);
             self.elected_set =
                 Arc::new(set.expect("elected keys are valid and distinct, and stakes within the supply"));
@@ -106,11 +109,12 @@ impl Staking {
         self.record_elected_seats();
     }
 
-    fn build_election(&self) -> Election {
+    fn build_election(&self, governance: &Governance) -> Election {
         let contenders = self.electable_owners.iter().map(|owner| {
             let candidate = self.get_candidate(owner);
             let vote_key = candidate.get_vote_key().expect("an electable candidate is registered");
-            Contender { owner: *owner, stake: candidate.stake, vote_key, is_ready: self.is_ready(&vote_key) }
+            let (is_ready, is_removed) = (self.is_ready(&vote_key), governance.is_removed(owner));
+            Contender { owner: *owner, stake: candidate.stake, vote_key, is_ready, is_removed }
         });
         let incumbents = self.validator_set.get_seats().iter().zip(&self.open_term.has_proposed);
         let incumbents = incumbents.map(|(seat, has_proposed)| {

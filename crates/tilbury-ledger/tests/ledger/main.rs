@@ -3,6 +3,7 @@
 mod blocks;
 mod election;
 mod genesis;
+mod governance;
 mod operations;
 mod properties;
 mod snapshot;

@@ -30,6 +30,7 @@ fn admitted_owner_registers_and_bonds() {
         vote_key: get_vote_key(20),
         endpoint: build_endpoint(20),
         is_jailed: false,
+        is_removed: false,
         is_ready: false,
         seat: None,
         elected_seat: None,

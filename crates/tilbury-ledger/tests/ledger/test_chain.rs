@@ -13,9 +13,10 @@ use tilbury_ledger::{CandidateView, ExecutedBlock, Ledger};
 use tilbury_types::{
     Action, Address, Allocation, Amount, AssetId, Attestation, Batch, BatchEntry, Block, BlockId, BlockTemplate,
     BlsPublicKey, BlsSecretKey, BlsSignature, ChainId, Checkpoint, CheckpointSignature, Ed25519SecretKey, Endpoint,
-    Evidence, Genesis, Hash, Header, Height, Lane, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature,
-    Reference, Registration, ResultCode, SeatIndex, SignedStatement, SignerBitmap, Slot, StakingAction, Statement,
-    Term, Transaction, Transfer, ValidatorSet, Vote, to_version_2_allocations_hash,
+    Evidence, Genesis, GovernanceAction, GovernanceRequest, GovernanceState, Hash, Header, Height, Lane, Operation,
+    PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, Reference, Registration, ResultCode, SeatIndex,
+    SignedStatement, SignerBitmap, Slot, StakingAction, Statement, Term, Transaction, TransactionBody, Transfer,
+    ValidatorSet, Vote, to_version_2_allocations_hash,
 };
 
 pub(crate) const FEE: u64 = 10;
@@ -99,7 +100,11 @@ impl TestChain {
     }
 
     pub(crate) fn with_version_2_genesis() -> Self {
-        let (mut genesis, allocations) = describe_network(6, 3).build();
+        Self::from_version_2_builder(&describe_network(6, 3))
+    }
+
+    pub(crate) fn from_version_2_builder(builder: &GenesisBuilder) -> Self {
+        let (mut genesis, allocations) = builder.build();
         genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
         Self { protocol_version: PROTOCOL_VERSION_2, ..Self::from_genesis((genesis, allocations)) }
     }
@@ -167,8 +172,33 @@ impl TestChain {
     }
 
     pub(crate) fn assert_supplies(&self) {
-        let supplies: Vec<_> = self.genesis.assets.iter().map(|asset| asset.supply).collect();
+        let supplies: Vec<_> = self.get_governance().assets.iter().map(|asset| asset.supply).collect();
         assert_eq!(self.ledger.get_finalized_state().compute_supplies(), supplies);
+    }
+
+    pub(crate) fn get_governance(&self) -> Arc<GovernanceState> {
+        Arc::clone(self.ledger.get_finalized_state().get_governance())
+    }
+
+    /// Signs a governance action whose fee is in `fee_asset`.
+    pub(crate) fn sign_governance(
+        &mut self,
+        key: &Ed25519SecretKey,
+        fee_asset: AssetId,
+        action: GovernanceAction,
+    ) -> Transaction {
+        self.sign_action(key, Action::Governance(Box::new(GovernanceRequest { fee_asset, action })))
+    }
+
+    /// Signs an action of the genesis authority, which also issues the genesis assets.
+    pub(crate) fn sign_as_authority(&mut self, action: GovernanceAction) -> Transaction {
+        self.sign_governance(&derive_authority_key(), AssetId(0), action)
+    }
+
+    /// Returns `body` with the signatures of the accounts `key_indices`.
+    pub(crate) fn sign_jointly(&self, key_indices: &[usize], body: &TransactionBody) -> Transaction {
+        let keys: Vec<_> = key_indices.iter().copied().map(derive_account_key).collect();
+        Transaction::sign_with_keys(&self.chain_id, &Vec::from_iter(&keys), body.clone())
     }
 
     /// Signs a transaction that expires 10 s after the next block.

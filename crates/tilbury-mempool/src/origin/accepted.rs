@@ -29,13 +29,13 @@ impl AcceptedTransactions {
     /// Returns the amount that `entry` would spend, or `None` if the unreserved balance does not cover its fee.
     fn compute_cost(&self, view: &FinalView, entry: &BatchEntry) -> Option<u64> {
         let holding = get_fee_holding(entry);
-        let fee = view.get_fee(holding.1)?;
+        let (fee, balance) = view.quote_fee(entry)?;
         let reserved_total = self.reserved_totals.get(&holding).copied().unwrap_or(0);
-        let remaining_balance = view.get_balance(holding).saturating_sub(reserved_total).checked_sub(fee)?;
+        let remaining_balance = balance.saturating_sub(reserved_total).checked_sub(fee)?;
         let amount = match &entry.get_transaction().body.action {
             Action::Transfer(transfer) => transfer.amount.0,
             Action::Staking(StakingAction::Bond(stake)) => stake.0,
-            Action::Staking(_) => 0,
+            Action::Staking(_) | Action::Governance(_) => 0,
         };
         // An overdraft pays only its fee.
         Some(fee + if amount <= remaining_balance { amount } else { 0 })
@@ -47,8 +47,13 @@ impl AcceptedTransactions {
     }
 
     /// Adds `entry`, which has no reservation. Returns it if it is funded, and otherwise keeps it waiting.
+    ///
+    /// It forgets an entry that `view` refuses, so that a copy with other signatures can be accepted.
     pub(super) fn reserve_funds(&mut self, view: &FinalView, entry: BatchEntry) -> Option<BatchEntry> {
         let cost = self.compute_cost(view, &entry);
+        if cost.is_none() && view.find_refusal(&entry).is_some() {
+            return None;
+        }
         self.reservations.insert(*entry.get_id(), cost.unwrap_or(0));
         let Some(cost) = cost else {
             self.unfunded.push(entry);

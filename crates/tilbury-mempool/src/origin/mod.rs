@@ -89,11 +89,14 @@ impl Origin {
         *self.batched_backlog_count.get_or_insert_with(count_batched) + self.queue.count_ready() + self.verifying_count
     }
 
-    /// Returns the result for `entry` if it is known or there is no room for it, and `None` otherwise.
+    /// Returns the result for `entry` if it is known or refused or there is no room for it, and `None` otherwise.
     fn find_early_result(&self, environment: &Environment, entry: &BatchEntry) -> Option<SubmitResult> {
         let (view, id) = (environment.get_view(), entry.get_id());
         if self.accepted.contains(id) || view.state.is_executed(entry) {
             return Some(Ok(*id));
+        }
+        if let Some(reason) = view.find_refusal(entry) {
+            return Some(Err(TransactionError::from(reason).into()));
         }
         let has_capacity =
             self.queue.has_capacity(&entry.get_transaction().body.sender) && self.accepted.has_capacity(view, entry);

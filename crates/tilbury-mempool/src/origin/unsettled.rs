@@ -58,10 +58,10 @@ impl UnsettledBatches {
     ) {
         let (copies, originals): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|entry| pool.contains_transaction(entry.get_id()));
-        for chunk in originals.chunks(MAX_BATCH_TRANSACTION_COUNT) {
+        for chunk in Batch::split_entries(&originals) {
             self.send_batch(environment, pool, build_batch(chunk.to_vec()), chunk.len() >= MIN_RELAYED_COUNT);
         }
-        for chunk in copies.chunks(MAX_BATCH_TRANSACTION_COUNT) {
+        for chunk in Batch::split_entries(&copies) {
             let (batch, sent_ms) = (build_batch(chunk.to_vec()), environment.time.slot_clock_ms);
             self.batches.push_back(UnsettledBatch { batch, sent_ms, settled_count: 0, is_reserve: true });
         }

@@ -79,7 +79,8 @@ pub struct LedgerJobError {
 /// Runs `job` on `ledger`.
 ///
 /// # Errors
-/// Returns [`LedgerJobError`] if a final block fails, or if `ledger` has no capacity for another block.
+/// Returns [`LedgerJobError`] if a final block fails, or if `ledger` has no capacity for another block or
+/// lacks its protocol version.
 pub fn run_ledger_job(ledger: &mut Ledger, job: LedgerJob) -> Result<LedgerResult, LedgerJobError> {
     let finalized_height = ledger.get_finalized_header().height;
     Ok(match job {
@@ -87,7 +88,11 @@ pub fn run_ledger_job(ledger: &mut Ledger, job: LedgerJob) -> Result<LedgerResul
             Ok(executed) => LedgerResult::Executed(executed),
             // An earlier job has dropped the parent, so the engine has dropped this block or will receive a new tip.
             Err(LedgerError::UnknownBlock(_)) => LedgerResult::Completed,
-            Err(cause @ (LedgerError::TooManyUnfinalizedBlocks | LedgerError::BatchMismatch)) => {
+            Err(
+                cause @ (LedgerError::TooManyUnfinalizedBlocks
+                | LedgerError::BatchMismatch
+                | LedgerError::UnsupportedVersion { .. }),
+            ) => {
                 return Err(LedgerJobError { height: block.header.height, cause });
             }
             Err(error) => LedgerResult::Invalid(hash, error),
@@ -107,12 +112,13 @@ pub fn run_ledger_job(ledger: &mut Ledger, job: LedgerJob) -> Result<LedgerResul
             blocks.retain(|stored| stored.block.header.height > finalized_height);
             import_blocks(ledger, blocks, proof, false)?
         }
-        LedgerJob::Replace { ledger: replacement, stored, proof } => {
+        LedgerJob::Replace { ledger: mut replacement, stored, proof } => {
             let id = stored.block.header.compute_id();
             // The engine may be about to finalize the executed descendants of that block, which must then stay.
             if id.height <= finalized_height || ledger.get_executed_block(&id.hash).is_some() {
                 return Ok(LedgerResult::ImportSkipped);
             }
+            replacement.set_max_protocol_version(ledger.get_max_protocol_version());
             *ledger = *replacement;
             import_blocks(ledger, vec![*stored], proof, true)?
         }

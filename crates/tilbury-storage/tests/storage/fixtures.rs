@@ -11,7 +11,14 @@ pub(crate) const CHAIN_ID: ChainId = ChainId::ZERO;
 
 pub(crate) fn build_batch(salt: u64, transaction_count: usize) -> Arc<Batch> {
     let action = Action::Staking(StakingAction::Withdraw);
-    let body = TransactionBody { chain_prefix: [0; 4], sender: Address([1; 32]), salt, valid_until_ms: 0, action };
+    let body = TransactionBody {
+        chain_prefix: [0; 4],
+        sender: Address([1; 32]),
+        salt,
+        valid_until_ms: 0,
+        offline_max_fee: None,
+        action,
+    };
     let transaction = Transaction { body, authorization: Authorization::Ed25519(Ed25519Signature([2; 64])) };
     Arc::new(Batch::new(vec![BatchEntry::new(&CHAIN_ID, transaction).unwrap(); transaction_count]).unwrap())
 }

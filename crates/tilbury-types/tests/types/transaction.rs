@@ -96,7 +96,7 @@ proptest! {
     fn batch_and_single_verification_agree(flipped_bits in prop::collection::vec(prop::option::weighted(0.2, 0_usize..512), 1..5)) {
         let entries = Vec::from_iter(flipped_bits.iter().enumerate().map(|(sender_index, flipped_bit)| {
             let mut transaction = sign_transfer(sender_index, 0);
-            let Authorization::Ed25519(signature) = &mut transaction.authorization;
+            let Authorization::Ed25519(signature) = &mut transaction.authorization else { unreachable!() };
             flipped_bit.inspect(|bit| signature.0[bit / 8] ^= 1 << (bit % 8));
             build_entry(transaction)
         }));

@@ -10,8 +10,8 @@ use tilbury_types::StakingAction::{Admit, Bond, RotateVoteKey, SetEndpoint, Unbo
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::hash_state_root;
 use tilbury_types::{
-    Action, AssetId, Checkpoint, Domain, Hash, Header, MAX_VALIDITY_MS, Reference, ShortBytes, Slot, Stake,
-    Transaction, Transfer, hash_value,
+    Action, AssetId, BlsPublicKey, Checkpoint, Domain, GovernanceState, Hash, Header, MAX_VALIDITY_MS, Reference,
+    ShortBytes, Slot, Stake, Transaction, Transfer, encode, hash_value,
 };
 
 use super::encode_hex;
@@ -19,6 +19,7 @@ use crate::test_chain::{StoredBlock, TestChain, build_endpoint, build_transfer, 
 
 /// `SystemSummary` as `docs/ledger.md` defines it.
 type SystemSummary = (Hash, u64, Vec<u64>, StakingSummary, Vec<(u64, u64, Hash)>);
+type Version2Summary = ((u64, bool), (u64, Hash), Vec<BlsPublicKey>);
 type StakingSummary = (OpenTerm, u64, u64, Option<Hash>, Hash, Hash, [(u64, Hash); 5]);
 type OpenTerm = (u64, Header, u64, Vec<u32>, Vec<bool>);
 
@@ -127,6 +128,7 @@ fn add_staking_actions(chain: &mut TestChain) {
 
 pub(super) fn build_vectors(chain: &TestChain) -> Value {
     let mut ledger = Ledger::from_genesis(&chain.genesis, &chain.allocations).unwrap();
+    ledger.set_max_protocol_version(chain.ledger.get_max_protocol_version());
     let (mut blocks, mut snapshot_vector, mut allocations_file) = (Vec::new(), Value::Null, Vec::new());
     write_allocations(&chain.allocations, &mut allocations_file).unwrap();
     for StoredBlock { block, batches, executed } in &chain.blocks {
@@ -134,12 +136,21 @@ pub(super) fn build_vectors(chain: &TestChain) -> Value {
         ledger.finalize(&executed.id.hash).unwrap();
         let mut snapshot = Vec::new();
         ledger.take_snapshot().unwrap().write_to(&mut snapshot).unwrap();
-        let (_, _, _, _, accounts_root, summary) =
-            <(u16, Header, Header, MerkleFrontier, Hash, SystemSummary)>::deserialize(&mut &snapshot[..]).unwrap();
-        assert_eq!(
-            hash_state_root(&accounts_root, &hash_value(Domain::SystemState, &summary)),
-            block.header.state_root
-        );
+        let reader = &mut &snapshot[..];
+        let (format_version, _, _, _, accounts_root, summary) =
+            <(u16, Header, Header, MerkleFrontier, Hash, SystemSummary)>::deserialize(reader).unwrap();
+        let mut summary_bytes = encode(&summary);
+        let system_hash = if format_version == 1 {
+            hash_value(Domain::SystemState, &summary)
+        } else {
+            let (extension, governance) = <(Version2Summary, GovernanceState)>::deserialize(reader).unwrap();
+            summary_bytes.extend(encode(&(&extension, &governance)));
+            hash_value(
+                Domain::GovernedSystemState,
+                &(hash_value(Domain::SystemState, &(summary, extension)), governance),
+            )
+        };
+        assert_eq!(hash_state_root(&accounts_root, &system_hash), block.header.state_root);
         if executed.id.height.0 == SNAPSHOT_HEIGHT {
             snapshot_vector = json!({ "height": SNAPSHOT_HEIGHT, "encoding": hex::encode(snapshot) });
         }
@@ -151,7 +162,7 @@ pub(super) fn build_vectors(chain: &TestChain) -> Value {
             "receipts": executed.receipts.iter().map(encode_hex).collect::<Vec<_>>(),
             "applied_operation_count": executed.applied_operations.len(),
             "parent_accounts_root": accounts_root,
-            "parent_system_summary": encode_hex(&summary),
+            "parent_system_summary": hex::encode(summary_bytes),
         }));
     }
     json!({

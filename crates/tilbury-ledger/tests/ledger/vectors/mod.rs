@@ -4,7 +4,9 @@
 
 mod chain;
 mod encodings;
+mod governed_chain;
 mod proofs;
+mod seeded_chains;
 
 use std::path::Path;
 
@@ -15,10 +17,13 @@ fn encode_hex<T: BorshSerialize + ?Sized>(value: &T) -> String {
     hex::encode(tilbury_types::encode(value))
 }
 
+/// The files that release 904d789 wrote. No later code may replace them.
+const RELEASED_FILE_NAMES: [&str; 2] = ["chain.json", "seeded-chains.json"];
+
 fn assert_matches_file(file_name: &str, vectors: &Value) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../test-vectors").join(file_name);
     let text = format!("{vectors:#}\n");
-    if std::env::var_os("UPDATE_TEST_VECTORS").is_some() {
+    if std::env::var_os("UPDATE_TEST_VECTORS").is_some() && !RELEASED_FILE_NAMES.contains(&file_name) {
         std::fs::write(&path, &text).unwrap();
     }
     let committed: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
@@ -35,4 +40,14 @@ fn chain_and_proof_vectors_are_unchanged() {
     let scenario = chain::run_scenario();
     assert_matches_file("chain.json", &chain::build_vectors(&scenario));
     assert_matches_file("proofs.json", &proofs::build_vectors(&scenario));
+}
+
+#[test]
+fn version_2_chain_vectors_are_unchanged() {
+    assert_matches_file("chain-version-2.json", &chain::build_vectors(&governed_chain::run_scenario()));
+}
+
+#[test]
+fn seeded_chains_have_the_headers_and_snapshots_of_the_first_release() {
+    assert_matches_file("seeded-chains.json", &seeded_chains::build_vectors());
 }

@@ -1,0 +1,106 @@
+//! The governance state: roles, assets, fees, the block limit, the protocol version, and the controls of accounts.
+//!
+//! A version 1 state has it too, with the values of the genesis document, but does not commit to it.
+
+mod actions;
+mod charges;
+mod versions;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tilbury_types::state::compute_account_path;
+use tilbury_types::{
+    Address, Amount, AssetId, BlsPublicKey, Domain, Genesis, GovernanceState, Hash, PROTOCOL_VERSION_2, SignerSet,
+    hash_value,
+};
+
+pub(crate) use self::charges::FeeTerms;
+use crate::tree::{Leaf, Tree};
+
+/// The account price of a chain that starts with protocol version 2, in fees.
+const DEFAULT_ACCOUNT_PRICE_FACTOR: u64 = 10;
+/// The kind tag in the leaf of an [`AccountControls`] record. The staking tables have the lower ones.
+const CONTROLS_TABLE_TAG: u8 = 5;
+
+/// What governance actions have set for one account.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct AccountControls {
+    /// The account.
+    pub address: Address,
+    /// The keys that authorize its transactions, or `None` for the key that is its address.
+    pub signers: Option<SignerSet>,
+    /// The assets in which it is frozen, in ascending order.
+    pub frozen_assets: Vec<AssetId>,
+    /// Whether the authority has removed the candidate that it owns.
+    pub is_removed: bool,
+}
+
+impl AccountControls {
+    /// Returns the controls of an account that no governance action has named.
+    pub fn new(address: Address) -> Self {
+        Self { address, signers: None, frozen_assets: Vec::new(), is_removed: false }
+    }
+}
+
+impl Leaf for Arc<AccountControls> {
+    type Key = Address;
+
+    fn get_key(&self) -> &Address {
+        &self.address
+    }
+
+    /// It equals the account's path, so that execution finds the record without another hash.
+    fn compute_path(address: &Address) -> Hash {
+        compute_account_path(address)
+    }
+
+    fn compute_hash(&self) -> Hash {
+        hash_value(Domain::RecordLeaf, &(CONTROLS_TABLE_TAG, self))
+    }
+}
+
+/// The governance state after a block. Cloning copies no record.
+#[derive(Clone, Debug)]
+pub(crate) struct Governance {
+    pub(crate) state: Arc<GovernanceState>,
+    pub(crate) controls: Tree<Arc<AccountControls>>,
+    /// The seated keys whose latest block signalled the scheduled version, in ascending order.
+    pub(crate) signalling_keys: Vec<BlsPublicKey>,
+}
+
+impl Governance {
+    /// Returns the state before the first version 2 block. Only `is_new_chain` gives accounts a price.
+    pub(crate) fn from_genesis(genesis: &Genesis, is_new_chain: bool) -> Self {
+        let price_factor = if is_new_chain { DEFAULT_ACCOUNT_PRICE_FACTOR } else { 0 };
+        let state = GovernanceState {
+            protocol_version: PROTOCOL_VERSION_2,
+            schedule: None,
+            authority: genesis.authority,
+            block_limit: genesis.parameters.max_block_transaction_count,
+            assets: genesis.assets.clone(),
+            account_prices: genesis
+                .assets
+                .iter()
+                .map(|asset| Amount(asset.fee.0.saturating_mul(price_factor)))
+                .collect(),
+        };
+        Self { state: Arc::new(state), controls: Tree::default(), signalling_keys: Vec::new() }
+    }
+
+    pub(crate) fn get_controls(&self, address: &Address) -> Option<&AccountControls> {
+        self.controls.get(address).map(Arc::as_ref)
+    }
+
+    pub(crate) fn is_removed(&self, owner: &Address) -> bool {
+        self.get_controls(owner).is_some_and(|controls| controls.is_removed)
+    }
+
+    /// Applies `update` to the record of `address`, which it creates if necessary.
+    pub(crate) fn update_controls(&mut self, address: Address, update: impl FnOnce(&mut AccountControls)) {
+        let mut controls = self.get_controls(&address).cloned().unwrap_or_else(|| AccountControls::new(address));
+        update(&mut controls);
+        self.controls.insert(Arc::new(controls));
+    }
+}

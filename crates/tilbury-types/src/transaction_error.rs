@@ -1,0 +1,111 @@
+//! The reasons for which a transaction is refused or skipped.
+
+use crate::{
+    Address, Amount, AssetId, Lane, MAX_BLOCK_LIMIT, MAX_ENDPOINT_ADDRESS_LENGTH, MAX_LANE_COUNT,
+    MAX_OFFLINE_VALIDITY_MS, MAX_SIGNER_COUNT, MAX_VALIDITY_MS, MIN_BLOCK_LIMIT,
+};
+
+/// A transaction is invalid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransactionError {
+    /// The transaction is for another chain.
+    #[error("transaction is for a chain whose ID starts with {}", hex::encode(.0))]
+    ForeignChain([u8; 4]),
+    /// The lane is out of range.
+    #[error("lane {0} is not below {MAX_LANE_COUNT}")]
+    InvalidLane(Lane),
+    /// The endpoint's address is too long.
+    #[error("endpoint address has {0} bytes, above the limit of {MAX_ENDPOINT_ADDRESS_LENGTH}")]
+    AddressTooLong(usize),
+    /// An account or a network key has small order.
+    #[error("{0} is a small-order key, for which anyone can sign")]
+    SmallOrderKey(&'static str),
+    /// The authorization is invalid.
+    #[error("signature is not the sender's signature of the transaction ID")]
+    InvalidSignature,
+    /// The validity window has ended.
+    #[error("valid_until_ms {valid_until_ms} is before time_ms {time_ms}")]
+    Expired {
+        /// The transaction's expiry.
+        valid_until_ms: u64,
+        /// The compared time.
+        time_ms: u64,
+    },
+    /// The validity window has not started.
+    #[error("valid_until_ms {valid_until_ms} is more than {MAX_VALIDITY_MS} ms after time_ms {time_ms}")]
+    ValidityTooLong {
+        /// The transaction's expiry.
+        valid_until_ms: u64,
+        /// The compared time.
+        time_ms: u64,
+    },
+    /// The validity window of an offline transaction has not started.
+    #[error("valid_until_ms {valid_until_ms} is more than {MAX_OFFLINE_VALIDITY_MS} ms after time_ms {time_ms}")]
+    OfflineValidityTooLong {
+        /// The transaction's expiry.
+        valid_until_ms: u64,
+        /// The compared time.
+        time_ms: u64,
+    },
+    /// A list of signers or signatures is empty, too long or unordered, or repeats a key.
+    #[error("{0} must have 1 to {MAX_SIGNER_COUNT} distinct keys in ascending order")]
+    InvalidKeyList(&'static str),
+    /// The threshold of a signer set is out of range.
+    #[error("threshold is {threshold}, but must be from 1 to key_count {key_count}")]
+    InvalidThreshold {
+        /// The threshold.
+        threshold: u8,
+        /// The number of keys.
+        key_count: usize,
+    },
+    /// The block limit is out of range.
+    #[error("block limit is {0}, but must be from {MIN_BLOCK_LIMIT} to {MAX_BLOCK_LIMIT}")]
+    InvalidBlockLimit(u32),
+    /// A new asset's code or precision is invalid.
+    #[error("an asset must have a code of 1 to 12 uppercase letters or digits, and at most 18 decimals")]
+    InvalidAssetDefinition,
+    /// A block on the compared state would skip the transaction.
+    #[error(transparent)]
+    Skipped(#[from] SkipReason),
+}
+
+/// Why a state does not let a transaction execute. A skipped transaction has no receipt and does not use up its ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SkipReason {
+    /// The transaction is of a kind that the chain's protocol version lacks.
+    #[error("transaction needs protocol version 2, but the chain has version 1")]
+    NeedsVersion2,
+    /// The fee asset does not exist.
+    #[error("asset {0} does not exist")]
+    UnknownAsset(AssetId),
+    /// A signature is by a key outside the sender's signer set.
+    #[error("key {0} is not a signer of the sender's account")]
+    UnknownSigner(Address),
+    /// There are too few signatures.
+    #[error("signature_count {signature_count} is below the threshold {threshold} of the sender's account")]
+    TooFewSignatures {
+        /// The number of signatures.
+        signature_count: usize,
+        /// The number that the account requires.
+        threshold: u8,
+    },
+    /// The issuer has frozen the sender's holding of the fee asset.
+    #[error("the sender's account is frozen in asset {0}")]
+    SenderFrozen(AssetId),
+    /// The fee exceeds the maximum of an offline transaction.
+    #[error("fee {fee} is above max_fee {max_fee}")]
+    FeeAboveMaximum {
+        /// The fee in the compared state.
+        fee: Amount,
+        /// The signed maximum.
+        max_fee: Amount,
+    },
+    /// The sender cannot pay the fee.
+    #[error("the sender's balance {balance} is below the fee {fee}")]
+    BalanceBelowFee {
+        /// The balance in the fee asset.
+        balance: Amount,
+        /// The fee in the compared state.
+        fee: Amount,
+    },
+}
