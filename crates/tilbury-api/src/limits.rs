@@ -28,5 +28,9 @@ pub const DEFAULT_HEARTBEAT_MS: u64 = 1000;
 pub const MIN_HEARTBEAT_MS: u64 = 100;
 /// Maximum of [`crate::SubscriptionQuery::heartbeat_ms`].
 pub const MAX_HEARTBEAT_MS: u64 = 60_000;
+/// The `heartbeat_ms` from which a subscriber counts as idle, and gets handoffs only when a proof needs them.
+pub const IDLE_HEARTBEAT_MS: u64 = 30_000;
+/// Maximum time for which an idle subscriber's handoffs are deferred. It is also at most a quarter of the trusting period.
+pub const MAX_HANDOFF_DEFERRAL_MS: u64 = 3_600_000;
 /// Minimum time between the answers to two [`crate::ClientMessage::Audit`]s of one subscription.
 pub const MIN_AUDIT_INTERVAL_MS: u64 = 100;

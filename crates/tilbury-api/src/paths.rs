@@ -28,6 +28,8 @@ pub const TRANSACTION_LOOKUP: &str = "/v1/transaction-lookup";
 pub const EVIDENCE: &str = "/v1/evidence";
 /// WebSocket: each binary [`crate::SubmitMessage`] is answered by a binary [`crate::SubmitReply`].
 pub const SUBMISSION_STREAM: &str = "/v1/submit";
+/// The same WebSocket, whose replies [`crate::SubmitReply::decode_with_delay`] decodes.
+pub const SUBMISSION_STREAM_WITH_DELAY: &str = "/v1/submit?delivery_delay";
 /// WebSocket with a [`crate::SubscriptionQuery`]: binary [`crate::ServerMessage`]s and [`crate::ClientMessage`]s.
 pub const SUBSCRIPTION: &str = "/v1/subscribe";
 

@@ -5,10 +5,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tilbury_types::{Height, ResultCode, Transaction, TransactionId};
+use tilbury_types::{DecodeError, Height, ResultCode, Transaction, TransactionId, decode};
 use utoipa::ToSchema;
 
 use crate::ApiError;
+
+/// The header in which the answer to a submission over HTTP has [`crate::Status::delivery_delay_ms`].
+pub const DELIVERY_DELAY_HEADER: &str = "tilbury-delivery-delay-ms";
 
 /// The refusal of one transaction of a binary submission. Transactions without a refusal are accepted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,6 +38,17 @@ pub struct SubmitReply {
     pub request_id: u64,
     /// The refused transactions in ascending order of index, or the refusal of the whole message.
     pub result: Result<Vec<Refusal>, ApiError>,
+}
+
+impl SubmitReply {
+    /// Decodes a reply on [`crate::paths::SUBMISSION_STREAM_WITH_DELAY`], and the [`crate::Status::delivery_delay_ms`]
+    /// that follows it if the gateway has one.
+    ///
+    /// # Errors
+    /// Returns [`DecodeError`] if `bytes` is neither.
+    pub fn decode_with_delay(bytes: &[u8]) -> Result<(Self, Option<u32>), DecodeError> {
+        decode(bytes).map(|(reply, delay_ms)| (reply, Some(delay_ms))).or_else(|_| Ok((decode(bytes)?, None)))
+    }
 }
 
 /// A submission in JSON.

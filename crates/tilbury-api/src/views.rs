@@ -49,6 +49,9 @@ pub struct Status {
     /// The final blocks whose receipts the gateway has pruned or never had, in ascending order.
     #[serde(default)]
     pub missing_receipt_ranges: Vec<HeightRange>,
+    /// Time that the gateway's batches currently take to reach a third of the seats, once it has measured that.
+    #[serde(default)]
+    pub delivery_delay_ms: Option<u32>,
     /// Number of open subscriptions.
     pub subscriber_count: usize,
 }

@@ -15,6 +15,8 @@ pub struct NodeProgress {
     pub is_caught_up: bool,
     /// Whether the node hears a seated validator, to which it can pass transactions.
     pub is_seat_reachable: bool,
+    /// Time that the node's batches take to reach a third of the seats, once it has measured that.
+    pub delivery_delay_ms: Option<u32>,
     /// The highest justified block.
     pub justified_height: Height,
     /// The highest final block.
@@ -45,6 +47,7 @@ impl ChainNode for NodeHandle {
         NodeProgress {
             is_caught_up: status.is_caught_up,
             is_seat_reachable: status.is_seat_reachable,
+            delivery_delay_ms: None,
             justified_height: status.justified.height,
             finalized_height: status.finalized.height,
         }

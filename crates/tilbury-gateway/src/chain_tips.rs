@@ -1,16 +1,15 @@
 //! The newest blocks that the gateway knows: finalized, committed, and executed but not final.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use hashbrown::HashSet;
 use parking_lot::Mutex;
 use tilbury_api::{ErrorCode, FinalityMode};
-use tilbury_ledger::ExecutedBlock;
-use tilbury_types::{FinalityProof, Header, HeaderProof, Height, TransactionId, encode};
+use tilbury_types::{FinalityProof, Header, HeaderProof, Height, encode};
 use tokio::sync::watch;
 
 use crate::failure::{Failure, Result};
+use crate::recent_blocks::IndexedBlock;
 
 /// Maximum time for which a request waits for a height that the client or the node has already seen.
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,32 +36,17 @@ impl Tip {
     }
 }
 
-/// An executed block that is not final.
-pub(crate) struct PendingBlock {
-    pub(crate) executed: Arc<ExecutedBlock>,
-    /// Built by the first look-up, so that pushes never wait for it.
-    transaction_ids: OnceLock<HashSet<TransactionId>>,
-}
-
-impl PendingBlock {
-    pub(crate) fn new(executed: Arc<ExecutedBlock>) -> Self {
-        Self { executed, transaction_ids: OnceLock::new() }
-    }
-
-    pub(crate) fn contains_transaction(&self, id: &TransactionId) -> bool {
-        let collect_ids = || self.executed.receipts.iter().map(|receipt| receipt.id).collect();
-        self.transaction_ids.get_or_init(collect_ids).contains(id)
-    }
-}
-
 /// The state that the push thread and the receipt writer publish. No height in it ever decreases.
 pub(crate) struct ChainTips {
     finalized: watch::Sender<Arc<Tip>>,
     /// The finalized block, or its child once that has a commit certificate.
     committed: watch::Sender<Arc<Tip>>,
+    /// The height up to which every block is in memory or in the receipt store.
+    pub(crate) readable_height: watch::Sender<Height>,
     /// The height up to which the receipt store is complete.
     pub(crate) stored_height: watch::Sender<Height>,
-    pub(crate) pending_blocks: Mutex<Vec<Arc<PendingBlock>>>,
+    /// The executed blocks that are not final.
+    pub(crate) pending_blocks: Mutex<Vec<Arc<IndexedBlock>>>,
 }
 
 impl ChainTips {
@@ -72,6 +56,7 @@ impl ChainTips {
         Self {
             finalized: watch::Sender::new(tip.clone()),
             committed: watch::Sender::new(tip),
+            readable_height: watch::Sender::new(Height(0)),
             stored_height: watch::Sender::new(Height(0)),
             pending_blocks: Mutex::default(),
         }
@@ -117,11 +102,11 @@ impl ChainTips {
         })
     }
 
-    /// Returns the finalized tip once the receipt store holds its block.
-    pub(crate) async fn wait_for_stored_tip(&self) -> Result<Arc<Tip>> {
+    /// Returns the finalized tip once `progress`, which is `readable_height` or `stored_height`, has reached it.
+    pub(crate) async fn wait_for_receipts(&self, progress: &watch::Sender<Height>) -> Result<Arc<Tip>> {
         let tip = self.get_finalized_tip();
         let height = tip.header.height;
-        match wait_for_value(&self.stored_height, |stored_height| *stored_height >= height).await {
+        match wait_for_value(progress, |reached_height| *reached_height >= height).await {
             Some(_) => Ok(tip),
             None => Err(Failure::new(ErrorCode::Overloaded, format!("receipts of height {height} are not stored yet"))),
         }

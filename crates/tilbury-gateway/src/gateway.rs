@@ -94,7 +94,11 @@ impl Gateway {
         let (receipt_directory, retention) =
             (data_directory.join("receipts"), config.get_retention(&genesis.parameters));
         let store = ReceiptStore::open(&receipt_directory, retention)?;
-        let receipts = Arc::new(ReceiptArchive { executed: store.get_source().clone(), imported: Default::default() });
+        let receipts = Arc::new(ReceiptArchive {
+            recent: Default::default(),
+            executed: store.get_source().clone(),
+            imported: Default::default(),
+        });
         let imported_stores = Some(ImportedStores::open(&receipt_directory, retention, receipts.clone())?);
         let operators = config.checkpoint_operators.iter().copied().chain([genesis.authority]);
         let checkpoints = Arc::new(CheckpointStore::open(
@@ -108,16 +112,17 @@ impl Gateway {
 
         let (commands, command_receiver) = std::sync::mpsc::sync_channel(WRITER_QUEUE_CAPACITY);
         let (result_sender, thread_results) = mpsc::channel(2);
-        let (writer_tips, writer_result) = (tips.clone(), result_sender.clone());
+        let (writer_tips, archive, writer_result) = (tips.clone(), receipts.clone(), result_sender.clone());
         spawn_thread("receipt-writer", move || {
             tilbury_node::lower_thread_priority();
-            let _ = writer_result.try_send(run_writer(store, command_receiver, &writer_tips, &parameters));
+            let _ =
+                writer_result.try_send(run_writer(store, command_receiver, &writer_tips, &archive.recent, &parameters));
         })?;
 
         let (events, event_receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
         let is_stopping = Arc::new(AtomicBool::new(false));
-        let dispatcher =
-            Dispatcher::new(parameters, tips.clone(), subscribers.clone(), commands).map_err(GatewayError::Thread)?;
+        let dispatcher = Dispatcher::new(parameters, tips.clone(), receipts.clone(), subscribers.clone(), commands)
+            .map_err(GatewayError::Thread)?;
         let stop_flag = is_stopping.clone();
         spawn_thread("gateway-push", move || dispatcher.run(event_receiver, &stop_flag))?;
         Ok(Self {

@@ -30,6 +30,7 @@ mod receipt_archive;
 mod receipt_importer;
 pub mod receipt_store;
 mod receipt_writer;
+mod recent_blocks;
 mod telemetry;
 mod websocket;
 

@@ -1,9 +1,11 @@
 //! The resources that clients share, each with a bound.
 
 use std::net::IpAddr;
+use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
-use governor::{DefaultKeyedRateLimiter, Quota};
+use governor::{DefaultDirectRateLimiter, DefaultKeyedRateLimiter, Quota};
 use tilbury_api::ErrorCode;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -17,6 +19,10 @@ const RESERVED_FILE_COUNT: usize = 1024;
 /// Subscriptions leave one connection in this many to other requests.
 const REQUEST_CONNECTION_DIVISOR: usize = 32;
 const MAX_SUBMISSION_STREAM_COUNT: usize = 1024;
+/// Rate and burst of the answers that send a subscriber to another gateway at once (`journal/reconnection-storm.md`).
+const MAX_FAILOVER_RATE: NonZeroU32 = NonZeroU32::new(200).unwrap();
+/// Time for which any further such answer waits for the gateway to become current. Released terminals wait for 5 s.
+const FAILOVER_DELAY: Duration = Duration::from_millis(4000);
 
 /// A counted resource whose exhaustion is a refusal.
 pub(crate) struct Capacity {
@@ -65,6 +71,7 @@ pub(crate) struct Limits {
     pub(crate) header_reads: ReadQueue,
     /// Exports of receipts and writes of checkpoints, on one low-priority thread.
     pub(crate) background_jobs: ReadQueue,
+    failover_rate: DefaultDirectRateLimiter,
     request_rates: DefaultKeyedRateLimiter<IpAddr>,
     max_requests_per_second: u32,
 }
@@ -88,6 +95,7 @@ impl Limits {
             lookup_reads: ReadQueue::start("gateway-lookup", thread_count, tilbury_node::lower_thread_priority)?,
             header_reads: ReadQueue::start("gateway-header", 1, || {})?,
             background_jobs: ReadQueue::start("gateway-export", 1, tilbury_node::lower_thread_priority)?,
+            failover_rate: DefaultDirectRateLimiter::direct(Quota::per_second(MAX_FAILOVER_RATE)),
             request_rates: DefaultKeyedRateLimiter::keyed(Quota::per_second(config.max_requests_per_second)),
             max_requests_per_second: config.max_requests_per_second.get(),
         })
@@ -99,6 +107,17 @@ impl Limits {
             let message = format!("{client} exceeds {} requests per second", self.max_requests_per_second);
             Failure::new(ErrorCode::RateLimited, message)
         })
+    }
+
+    /// Returns how long to defer an answer which shows that this gateway is stale or syncing.
+    ///
+    /// When the whole chain stalls, every gateway gives such answers, and each makes a released terminal reconnect.
+    pub(crate) fn get_failover_delay(&self) -> Duration {
+        if self.failover_rate.check().is_ok() {
+            return Duration::ZERO;
+        }
+        metrics::counter!("tilbury_gateway_deferred_answers_total").increment(1);
+        FAILOVER_DELAY
     }
 
     /// Forgets the clients that are below their rate, which bounds the table by the clients of about one second.

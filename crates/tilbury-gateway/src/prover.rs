@@ -22,6 +22,9 @@ use crate::receipt_store::BlockReceiptProofs;
 
 /// Number of blocks by which the gateway may trail its node's finalized height and still answer as current.
 const MAX_EVENT_LAG: u64 = 8;
+/// Released terminals drop a gateway whose finalized block is 4 slots and 5 s old. The margin covers their clocks.
+const STALL_SLOT_COUNT: u64 = 4;
+const STALL_EXTRA_MS: u64 = 4000;
 const MAX_CACHED_ANCESTRY_PROOF_COUNT: usize = 8192;
 const MAX_CACHED_HANDOFF_COUNT: usize = 16;
 const MAX_CACHED_PAGE_COUNT: usize = 256;
@@ -157,6 +160,13 @@ impl Prover {
         Err(Failure::new(ErrorCode::NotCaughtUp, format!("gateway is syncing, at finalized height {height}")))
     }
 
+    /// Returns whether the finalized block is so old that clients count this gateway as stale.
+    pub(crate) fn is_stalled(&self) -> bool {
+        let timestamp_ms = self.parameters.get_slot_start_ms(self.tips.get_finalized_tip().header.slot);
+        tilbury_node::get_time_ms()
+            > timestamp_ms + STALL_SLOT_COUNT * self.parameters.slot_duration_ms + STALL_EXTRA_MS
+    }
+
     pub(crate) fn list_missing_ranges(&self) -> Vec<HeightRange> {
         let stored_height = *self.tips.stored_height.borrow();
         self.receipts.list_missing_ranges(stored_height)
@@ -219,7 +229,7 @@ impl Prover {
         queue: &ReadQueue,
         read: impl FnOnce(&mut ArchiveReader, Arc<Tip>) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let tip = self.tips.wait_for_stored_tip().await?;
+        let tip = self.tips.wait_for_receipts(&self.tips.readable_height).await?;
         let source = self.receipts.clone();
         queue.run_read(move || read(&mut source.create_reader(tip.header.height), tip)).await
     }
@@ -264,7 +274,7 @@ impl Prover {
     pub(crate) async fn find_stream_range(&self, stream: ReceiptStream) -> Result<StreamRange> {
         let (last_sequence, counted_height) = self.read_counter(&stream).await?;
         self.tips.wait_for_tip(FinalityMode::DirectChild, counted_height).await?;
-        self.tips.wait_for_stored_tip().await?;
+        self.tips.wait_for_receipts(&self.tips.stored_height).await?;
         let first_height = self.get_first_receipt_height();
         let search = move |reader: &mut ArchiveReader, _| {
             let first_sequence = reader.find_first_sequence(&stream, last_sequence, first_height)?;

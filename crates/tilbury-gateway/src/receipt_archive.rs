@@ -1,6 +1,7 @@
-//! All receipts of a gateway: the store of the blocks that it executed, and one store per imported range of heights.
+//! All receipts of a gateway: the newest blocks in memory, the store of the blocks that it executed, and one store per imported range of heights.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tilbury_api::{ExportQuery, ExportedBlock, HeightRange, ReceiptStream};
@@ -8,10 +9,12 @@ use tilbury_storage::StorageError;
 use tilbury_types::{Height, Receipt, TransactionId};
 
 use crate::receipt_store::{BlockReceiptProofs, ReceiptReader, ReceiptSource};
+use crate::recent_blocks::{IndexedBlock, RecentBlocks};
 
 type Result<T> = std::result::Result<T, StorageError>;
 
 pub(crate) struct ReceiptArchive {
+    pub(crate) recent: RecentBlocks,
     pub(crate) executed: ReceiptSource,
     pub(crate) imported: RwLock<Vec<ReceiptSource>>,
 }
@@ -23,7 +26,11 @@ impl ReceiptArchive {
 
     /// Returns a reader of the blocks up to `max_height`.
     pub(crate) fn create_reader(&self, max_height: Height) -> ArchiveReader {
-        ArchiveReader(self.list_sources().iter().map(|source| source.create_reader(max_height)).collect())
+        // A block becomes stored before it leaves the memory, so this order misses none.
+        let recent = self.recent.list_blocks(max_height);
+        let unstored = recent.iter().filter(|block| !block.is_stored()).cloned().collect();
+        let stores = self.list_sources().iter().map(|source| source.create_reader(max_height)).collect();
+        ArchiveReader { recent, unstored, stores }
     }
 
     /// Returns the heights that no store has, below a stored block or up to `stored_height`, in ascending order.
@@ -57,11 +64,20 @@ impl ReceiptArchive {
 }
 
 /// Has the methods of [`ReceiptReader`], for all stores of an archive.
-pub(crate) struct ArchiveReader(Vec<ReceiptReader>);
+pub(crate) struct ArchiveReader {
+    recent: Vec<Arc<IndexedBlock>>,
+    /// Those of `recent` that `stores` may lack.
+    unstored: Vec<Arc<IndexedBlock>>,
+    stores: Vec<ReceiptReader>,
+}
 
 impl ArchiveReader {
     fn find_first<T>(&mut self, read: impl Fn(&mut ReceiptReader) -> Result<Option<T>>) -> Result<Option<T>> {
-        self.0.iter_mut().find_map(|reader| read(reader).transpose()).transpose()
+        self.stores.iter_mut().find_map(|reader| read(reader).transpose()).transpose()
+    }
+
+    fn find_recent(&self, id: &TransactionId) -> Option<(&IndexedBlock, u32)> {
+        self.recent.iter().rev().find_map(|block| Some((&**block, block.find_id(id)?)))
     }
 
     pub(crate) fn find_receipt(
@@ -69,11 +85,17 @@ impl ArchiveReader {
         id: &TransactionId,
         from_height: Height,
     ) -> Result<Option<(Height, Receipt)>> {
-        self.find_first(|reader| reader.find_receipt(id, from_height))
+        match self.find_recent(id) {
+            Some((block, index)) => Ok(Some((block.get_height(), block.get_receipt(index).clone()))),
+            None => self.find_first(|reader| reader.find_receipt(id, from_height)),
+        }
     }
 
     pub(crate) fn prove_receipt(&mut self, id: &TransactionId) -> Result<Option<BlockReceiptProofs>> {
-        self.find_first(|reader| reader.prove_receipt(id))
+        match self.find_recent(id) {
+            Some((block, index)) => Ok(Some(block.prove_receipts(&[index]))),
+            None => self.find_first(|reader| reader.prove_receipt(id)),
+        }
     }
 
     pub(crate) fn prove_stream(
@@ -85,16 +107,21 @@ impl ArchiveReader {
         let ((mut next_sequence, last_sequence), mut blocks) = (sequences.into_inner(), Vec::new());
         // The readers are asked in turn, until each one lacks `next_sequence`.
         let mut miss_count = 0;
-        for index in (0..self.0.len()).cycle() {
-            if miss_count == self.0.len() {
+        for index in (0..self.stores.len()).cycle() {
+            if miss_count == self.stores.len() {
                 break;
             }
-            for block in self.0[index].prove_stream(stream, next_sequence..=last_sequence, from_height)? {
+            for block in self.stores[index].prove_stream(stream, next_sequence..=last_sequence, from_height)? {
                 next_sequence += block.receipts.len() as u64;
                 (from_height, miss_count) = (block.height, 0);
                 blocks.push(block);
             }
             miss_count += 1;
+        }
+        for block in &self.unstored {
+            let indices = block.find_stream(stream, next_sequence..=last_sequence);
+            next_sequence += indices.len() as u64;
+            blocks.extend((!indices.is_empty()).then(|| block.prove_receipts(&indices)));
         }
         Ok(blocks)
     }
@@ -114,5 +141,66 @@ impl ArchiveReader {
             if blocks.iter().any(|block| block.height >= from_height) { high = sequence } else { low = sequence + 1 }
         }
         Ok(low)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_ledger::Ledger;
+    use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key};
+    use tilbury_types::*;
+
+    use super::*;
+    use crate::GatewayConfig;
+    use crate::receipt_store::{BlockReceipts, ReceiptStore};
+
+    /// Executes six blocks in which account 0 pays accounts 1, 2 and 1.
+    fn execute_blocks() -> Vec<Arc<IndexedBlock>> {
+        let (genesis, allocations) = GenesisBuilder::new(4, 0, 3).build();
+        let (mut ledger, chain_id) = (Ledger::from_genesis(&genesis, &allocations).unwrap(), genesis.compute_chain_id());
+        let mut parent = genesis.build_header().compute_id();
+        let execute_block = |slot: u64| {
+            let sign_entry = |(salt, account_index)| {
+                let (recipient, reference) = (derive_account_key(account_index).get_address(), Reference::None);
+                let transfer = Transfer { recipient, lane: Lane(0), asset: PAYMENT_ASSET, amount: Amount(1), reference };
+                let transaction = Transaction::sign(&chain_id, &derive_account_key(0), salt, 60_000, Action::Transfer(transfer));
+                BatchEntry::new(&chain_id, transaction).unwrap()
+            };
+            let batch = Arc::new(Batch::new((3 * slot..).zip([1, 2, 1]).map(sign_entry).collect()).unwrap());
+            let (protocol_version, proposer, attestations) = (PROTOCOL_VERSION_1, SeatIndex(0), Vec::new());
+            let template = BlockTemplate { protocol_version, parent, slot: Slot(slot), source: parent, proposer, attestations };
+            let executed = ledger.build_block(template, Vec::new(), &[batch]).unwrap().1;
+            parent = executed.id;
+            IndexedBlock::new(executed)
+        };
+        (1..=6).map(execute_block).collect()
+    }
+
+    #[test]
+    fn answers_do_not_depend_on_how_many_blocks_are_stored() {
+        let (blocks, directory) = (execute_blocks(), tempfile::TempDir::new().unwrap());
+        let retention = GatewayConfig::default().get_retention(&ChainParameters::new(0, 4));
+        let mut store = ReceiptStore::open(directory.path(), retention).unwrap();
+        let (recent, imported) = Default::default();
+        let archive = ReceiptArchive { recent, executed: store.get_source().clone(), imported };
+        blocks.iter().for_each(|block| archive.recent.add_block(block.clone()));
+        let stream = ReceiptStream::Incoming { address: derive_account_key(1).get_address(), lane: Lane(0) };
+        let read_answers = || {
+            let mut reader = archive.create_reader(Height(5));
+            let proofs = Vec::from_iter(blocks.iter().map(|it| reader.prove_receipt(&it.get_receipt(1).id).unwrap()));
+            (proofs, [2..=7, 4..=99].map(|sequences| reader.prove_stream(&stream, sequences, Height(0)).unwrap()))
+        };
+        let expected = read_answers();
+        assert_eq!(expected.0.iter().flatten().count(), 5);
+        let count_receipts = |page: &Vec<BlockReceiptProofs>| Vec::from_iter(page.iter().map(|it| it.receipts.len()));
+        assert_eq!(expected.1.each_ref().map(count_receipts), [[1, 2, 2, 1], [1, 2, 2, 2]]);
+        for block in &blocks {
+            let (receipts, tree) = (&block.executed.receipts, &block.executed.receipt_tree);
+            store.append_block(BlockReceipts { height: block.get_height(), timestamp_ms: 0, receipts, tree }).unwrap();
+            block.mark_stored();
+            archive.recent.prune_blocks();
+            assert_eq!(read_answers(), expected);
+        }
+        assert_eq!(archive.recent.list_blocks(Height(6)).len(), 4);
     }
 }

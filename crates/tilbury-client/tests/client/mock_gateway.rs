@@ -167,6 +167,7 @@ async fn serve_status(State(server): SharedServer) -> Json<Status> {
         is_ready: true,
         first_receipt_height: Height(0),
         missing_receipt_ranges: Vec::new(),
+        delivery_delay_ms: None,
         subscriber_count: 0,
     })
 }

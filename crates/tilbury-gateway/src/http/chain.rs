@@ -31,6 +31,7 @@ pub(super) async fn get_status(State(state): SharedState) -> Json<Status> {
     let heads = pending_blocks.iter().map(|block| (block.executed.header.height, block.executed.header.slot));
     let (head_height, head_slot) = heads.fold(finalized, Ord::max);
     let missing_receipt_ranges = state.prover.list_missing_ranges();
+    let progress = state.prover.node.get_progress();
     Json(Status {
         chain_id: state.chain_id,
         network_name: state.genesis.network_name.clone(),
@@ -38,7 +39,7 @@ pub(super) async fn get_status(State(state): SharedState) -> Json<Status> {
         is_ready: state.check_ready().is_ok(),
         head_height,
         head_timestamp_ms: parameters.get_slot_start_ms(head_slot),
-        justified_height: state.prover.node.get_progress().justified_height.clamp(tip.header.height, head_height),
+        justified_height: progress.justified_height.clamp(tip.header.height, head_height),
         finalized_height: tip.header.height,
         finalized_hash: tip.header.compute_hash(),
         finalized_timestamp_ms: parameters.get_slot_start_ms(tip.header.slot),
@@ -46,6 +47,7 @@ pub(super) async fn get_status(State(state): SharedState) -> Json<Status> {
         term: parameters.get_open_term(tip.header.height),
         first_receipt_height: missing_receipt_ranges.last().map_or(Height(1), |range| range.last_height.next()),
         missing_receipt_ranges,
+        delivery_delay_ms: progress.delivery_delay_ms,
         subscriber_count: state.limits.subscriptions.get_used_count(),
     })
 }

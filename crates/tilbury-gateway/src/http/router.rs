@@ -32,7 +32,6 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::BLOCK_CONTENTS, get(chain::get_block_contents))
         .route(paths::TRANSACTION, get(transactions::get_transaction))
         .route(paths::TRANSACTION_LOOKUP, post(transactions::look_up_transactions))
-        .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
         .route(paths::FINALITY_PROOF, get(proofs::get_finality_proof))
         .route(paths::PAYMENT_PROOF, get(proofs::get_payment_proof))
         .route(paths::RECEIPT_PROOFS, get(proofs::get_receipt_proofs))
@@ -42,6 +41,7 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
     Router::new()
         .route(paths::STATUS, get(chain::get_status))
         .route(paths::READINESS, get(chain::check_readiness))
+        .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
         .route(paths::GENESIS, get(chain::get_genesis))
         .route(paths::OPENAPI, get(openapi::get_document))
         // A set change is valid at any age, and a client checks the timestamp of a page's head.

@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tilbury_api::{
-    ApiError, BINARY_MEDIA_TYPE, ErrorCode, MAX_SUBMIT_MESSAGE_SIZE, MAX_SUBMIT_PIPELINE_DEPTH,
+    ApiError, BINARY_MEDIA_TYPE, DELIVERY_DELAY_HEADER, ErrorCode, MAX_SUBMIT_MESSAGE_SIZE, MAX_SUBMIT_PIPELINE_DEPTH,
     MAX_SUBMIT_TRANSACTION_COUNT, Refusal, SubmitReply, SubmitRequest, SubmitResponse, SubmitResult, paths,
 };
 use tilbury_types::{Transaction, decode, encode};
@@ -90,10 +90,16 @@ pub(super) async fn submit_transactions(
     body: BufferedBody,
 ) -> Result<Response> {
     let media_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()?.split(';').next());
-    if media_type.is_some_and(|media_type| media_type.trim().eq_ignore_ascii_case(BINARY_MEDIA_TYPE)) {
-        return Ok(Binary::encode(&submit_binary(&state, body.get_bytes()).await?).into_response());
+    let mut response = if media_type.is_some_and(|media_type| media_type.trim().eq_ignore_ascii_case(BINARY_MEDIA_TYPE))
+    {
+        Binary::encode(&submit_binary(&state, body.get_bytes()).await?).into_response()
+    } else {
+        Json(submit_json(&state, body.get_bytes()).await?).into_response()
+    };
+    if let Some(delay_ms) = state.prover.node.get_progress().delivery_delay_ms {
+        response.headers_mut().insert(DELIVERY_DELAY_HEADER, delay_ms.into());
     }
-    Ok(Json(submit_json(&state, body.get_bytes()).await?).into_response())
+    Ok(response)
 }
 
 /// Submits evidence of a slashable offense, such as the conflict that froze a light client.
@@ -104,7 +110,8 @@ pub(super) async fn submit_evidence(State(state): SharedState, body: BufferedBod
     Ok(state.prover.node.submit_evidence(decode(body.get_bytes())?).await?)
 }
 
-/// Opens a WebSocket on which each binary `SubmitMessage` is answered by a binary `SubmitReply`.
+/// Opens a WebSocket on which each binary `SubmitMessage` is answered by a binary `SubmitReply`. With the query
+/// `delivery_delay`, the gateway's `delivery_delay_ms` follows each reply as a `u32`, once it is known.
 #[utoipa::path(get, path = paths::SUBMISSION_STREAM, tag = "transactions",
     responses((status = 101, description = "The WebSocket is open")))]
 pub(super) async fn open_submission_stream(
@@ -113,9 +120,10 @@ pub(super) async fn open_submission_stream(
     request: Request,
 ) -> Result<Response> {
     let permit = state.limits.submission_streams.reserve(1)?;
+    let reports_delay = request.uri().path_and_query().is_some_and(|it| *it == paths::SUBMISSION_STREAM_WITH_DELAY);
     let limits = ReadLimits { buffer_size: READ_BUFFER_SIZE, max_message_size: MAX_SUBMIT_MESSAGE_SIZE };
     Ok(upgrade_connection(request, limits, state.limits.write_buffers.clone(), async move |mut socket| {
-        let Err(closure) = serve_submission_stream(&state, &connection, &mut socket).await;
+        let Err(closure) = serve_submission_stream(&state, &connection, reports_delay, &mut socket).await;
         socket.close_connection(closure).await;
         drop(permit);
     }))
@@ -124,6 +132,7 @@ pub(super) async fn open_submission_stream(
 async fn serve_submission_stream(
     state: &Arc<GatewayState>,
     connection: &Connection,
+    reports_delay: bool,
     socket: &mut Socket,
 ) -> std::result::Result<std::convert::Infallible, Closure> {
     let mut replies = FuturesUnordered::<tokio::task::JoinHandle<SubmitReply>>::new();
@@ -136,7 +145,9 @@ async fn serve_submission_stream(
             Some(reply) = replies.next() => {
                 let reply = reply.map_err(|_| ErrorCode::Internal)?;
                 is_ready &= !matches!(reply.result, Err(ApiError { code: ErrorCode::NotCaughtUp, .. }));
-                socket.send_frames(Frames::from_parts(&[&encode(&reply)])).await?;
+                let delay_ms = state.prover.node.get_progress().delivery_delay_ms.filter(|_| reports_delay);
+                let suffix = delay_ms.as_ref().map(encode).unwrap_or_default();
+                socket.send_frames(Frames::from_parts(&[&encode(&reply), &suffix])).await?;
             }
             message = tokio::time::timeout(IDLE_TIMEOUT, socket.receive_message()), if can_read => {
                 if let Some(message) = message.map_err(|_| Closure::ByGateway(CloseCode::Normal))?? {

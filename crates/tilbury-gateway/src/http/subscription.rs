@@ -7,10 +7,11 @@ use axum::extract::{Request, State};
 use axum::response::Response;
 use futures_util::FutureExt;
 use tilbury_api::{DEFAULT_HEARTBEAT_MS, ErrorCode, MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, SubscriptionQuery, paths};
+use tokio::time::{Instant, sleep};
 
 use super::connection::Connection;
 use super::request::Query;
-use super::state::SharedState;
+use super::state::{GatewayState, SharedState};
 use super::upgrade::upgrade_connection;
 use crate::failure::{Failure, Result};
 use crate::prover::check_stream_position;
@@ -19,6 +20,20 @@ use crate::websocket::ReadLimits;
 
 /// Size of a subscriber's read buffer and largest message. It fits a WebSocket control frame.
 const MAX_CLIENT_MESSAGE_SIZE: usize = 128;
+/// Time between two checks of a waiting handshake. It also spreads the handshakes when the gateway has caught up.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Refuses a subscription while the gateway is syncing, after the delay that the rate of such refusals calls for.
+async fn wait_until_caught_up(state: &GatewayState) -> Result<()> {
+    let mut deadline = None;
+    while let Err(failure) = state.prover.check_caught_up() {
+        if *deadline.get_or_insert_with(|| Instant::now() + state.limits.get_failover_delay()) <= Instant::now() {
+            return Err(failure);
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
 
 /// Opens a WebSocket that carries the proofs of a lane's payments, or of a sender's receipts, as binary `ServerMessage`s.
 #[utoipa::path(get, path = paths::SUBSCRIPTION, tag = "proofs", params(SubscriptionQuery),
@@ -29,6 +44,7 @@ pub(super) async fn open_subscription(
     Query(query): Query<SubscriptionQuery>,
     request: Request,
 ) -> Result<Response> {
+    wait_until_caught_up(&state).await?;
     check_stream_position(&query.get_stream(), query.from_sequence)?;
     let heartbeat_ms = query.heartbeat_ms.unwrap_or(DEFAULT_HEARTBEAT_MS);
     if !(MIN_HEARTBEAT_MS..=MAX_HEARTBEAT_MS).contains(&heartbeat_ms) {

@@ -12,7 +12,7 @@ use crate::failure::Result;
 use crate::prover::read_header;
 
 /// Number of IDs per turn on a reader thread, so that a large look-up delays other requests only briefly.
-const LOOKUP_CHUNK_SIZE: usize = 256;
+const LOOKUP_CHUNK_SIZE: usize = 512;
 
 enum Outcome {
     Unknown,
@@ -27,7 +27,7 @@ async fn find_transactions(state: &GatewayState, ids: Vec<TransactionId>, from_h
         let find_outcome = |id| {
             Ok(match reader.find_receipt(id, from_height)? {
                 Some((height, receipt)) => Outcome::Final(height, Box::new(receipt)),
-                None if pending_blocks.iter().any(|block| block.contains_transaction(id)) => Outcome::Pending,
+                None if pending_blocks.iter().any(|block| block.find_id(id).is_some()) => Outcome::Pending,
                 None => Outcome::Unknown,
             })
         };

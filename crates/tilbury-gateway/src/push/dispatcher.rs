@@ -14,8 +14,10 @@ use tilbury_types::{BlockId, ChainParameters, FinalityProof};
 use tokio::sync::mpsc;
 
 use super::registry::{PreparedBlock, SubscriberRegistry};
-use crate::chain_tips::{ChainTips, PendingBlock, Tip};
+use crate::chain_tips::{ChainTips, Tip};
+use crate::receipt_archive::ReceiptArchive;
 use crate::receipt_writer::WriterCommand;
+use crate::recent_blocks::IndexedBlock;
 
 /// Maximum number of blocks that are prepared and not final. A further block is prepared when it is finalized.
 const MAX_PREPARED_BLOCK_COUNT: usize = 16;
@@ -25,6 +27,7 @@ type SharedBlock = Arc<Mutex<PreparedBlock>>;
 pub(crate) struct Dispatcher {
     parameters: ChainParameters,
     tips: Arc<ChainTips>,
+    receipts: Arc<ReceiptArchive>,
     subscribers: Arc<SubscriberRegistry>,
     writer: SyncSender<WriterCommand>,
     preparer: SyncSender<SharedBlock>,
@@ -38,6 +41,7 @@ impl Dispatcher {
     pub(crate) fn new(
         parameters: ChainParameters,
         tips: Arc<ChainTips>,
+        receipts: Arc<ReceiptArchive>,
         subscribers: Arc<SubscriberRegistry>,
         writer: SyncSender<WriterCommand>,
     ) -> std::io::Result<Self> {
@@ -51,7 +55,7 @@ impl Dispatcher {
             }
         })?;
         let prepared_blocks = BTreeMap::new();
-        Ok(Self { parameters, tips, subscribers, writer, preparer, prepared_blocks, deferred_commit: None })
+        Ok(Self { parameters, tips, receipts, subscribers, writer, preparer, prepared_blocks, deferred_commit: None })
     }
 
     /// Handles `events` until the channel closes, the writer fails, or a flush finds `is_stopping` set.
@@ -80,7 +84,7 @@ impl Dispatcher {
         if !is_new || self.prepared_blocks.len() >= MAX_PREPARED_BLOCK_COUNT {
             return;
         }
-        self.tips.pending_blocks.lock().push(Arc::new(PendingBlock::new(executed.clone())));
+        self.tips.pending_blocks.lock().push(IndexedBlock::new(executed.clone()));
         let block = self.prepared_blocks.entry(executed.id).or_insert(create_shared_block(executed));
         // Publishing prepares whatever that thread has not.
         let _ = self.preparer.try_send(block.clone());
@@ -109,11 +113,14 @@ impl Dispatcher {
     ) -> Result<(), SendError<WriterCommand>> {
         let proof_time = Instant::now();
         let proven_height = proof.as_ref().map(|proof| proof.get_proven_header().height);
+        let blocks = Vec::from_iter(blocks.into_iter().map(|executed| self.add_recent_block(executed)));
         if let Some(proof) = proof {
-            self.tips.raise_finalized_tip(&self.create_tip(proof));
+            let tip = self.create_tip(proof);
+            self.tips.readable_height.send_modify(|height| *height = tip.header.height.max(*height));
+            self.tips.raise_finalized_tip(&tip);
             metrics::gauge!("tilbury_gateway_finalized_height").set(self.tips.get_finalized_height().0 as f64);
         }
-        for executed in &blocks {
+        for IndexedBlock { executed, .. } in blocks.iter().map(Arc::as_ref) {
             let prepared = self.prepared_blocks.remove(&executed.id);
             let block = prepared.unwrap_or_else(|| create_shared_block(executed.clone()));
             self.subscribers.publish_block(&mut block.lock(), FinalityMode::DirectChild, proof_time);
@@ -125,8 +132,16 @@ impl Dispatcher {
         proven_height.into_iter().try_for_each(|height| self.writer.send(WriterCommand::Complete(height)))?;
         let height = self.tips.get_finalized_height();
         self.prepared_blocks.retain(|id, _| id.height > height);
-        self.tips.pending_blocks.lock().retain(|block| block.executed.id.height > height);
+        self.tips.pending_blocks.lock().retain(|block| block.get_height() > height);
         Ok(())
+    }
+
+    /// Makes the receipts of the final block `executed` readable, with the indexes that it got while it was pending.
+    fn add_recent_block(&self, executed: Arc<ExecutedBlock>) -> Arc<IndexedBlock> {
+        let pending = self.tips.pending_blocks.lock().iter().find(|block| block.executed.id == executed.id).cloned();
+        let block = pending.unwrap_or_else(|| IndexedBlock::new(executed));
+        self.receipts.recent.add_block(block.clone());
+        block
     }
 
     fn create_tip(&self, proof: Arc<FinalityProof>) -> Arc<Tip> {

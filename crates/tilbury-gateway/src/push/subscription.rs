@@ -8,11 +8,13 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use tilbury_api::{
-    ClientMessage, ErrorCode, FinalityMode, MAX_MESSAGE_RECEIPT_COUNT, MIN_AUDIT_INTERVAL_MS, ReceiptStream,
-    ServerMessage, SubscriptionQuery,
+    ClientMessage, ErrorCode, FinalityMode, IDLE_HEARTBEAT_MS, MAX_HANDOFF_DEFERRAL_MS, MAX_MESSAGE_RECEIPT_COUNT,
+    MIN_AUDIT_INTERVAL_MS, ReceiptStream, ServerMessage, SubscriptionQuery,
 };
-use tilbury_types::{AccountProof, AncestryProof, Header, HeaderProof, Height, ReceiptProof, Term, decode, encode};
-use tokio::time::{Instant, sleep_until};
+use tilbury_types::{
+    AccountProof, AncestryProof, ChainParameters, Header, HeaderProof, Height, ReceiptProof, Term, decode, encode,
+};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_tungstenite::tungstenite::Message;
 
 use super::backlog::encode_backlog_page;
@@ -26,6 +28,8 @@ use crate::websocket::{Closure, Frames, Socket};
 /// The Borsh tags of [`ServerMessage::Payment`] and [`HeaderProof::Ancestry`].
 const PAYMENT_TAG: u8 = 1;
 const ANCESTRY_TAG: u8 = 1;
+/// Number of pushed blocks that a power loss can remove from the node's log. A client that is further ahead fails over.
+const MAX_LOST_BLOCK_COUNT: u64 = 16;
 
 static PUSH_DELAY: LazyLock<metrics::Histogram> = LazyLock::new(|| metrics::histogram!("tilbury_gateway_push_seconds"));
 static SENT_BYTES: LazyLock<metrics::Counter> =
@@ -56,11 +60,21 @@ struct Subscription {
     next_sequence: u64,
     /// The finalized height that the latest replay covered.
     replayed_height: Height,
-    /// Number of blocks after an election at which this subscriber gets the handoff. It spreads the clients' pairings.
+    /// Number of blocks after an election at which this subscriber gets the handoff.
     handoff_delay: u64,
     heartbeat_interval: Duration,
     last_send_time: Instant,
+    /// The earliest time of the next audit's answer.
     next_audit_time: Instant,
+    /// The latest time of the answer that waits for the end of a stall.
+    audit_deadline: Option<Instant>,
+}
+
+/// Returns the number of blocks from an election to its handoff message. The random part spreads the clients' pairings.
+fn draw_handoff_delay(parameters: &ChainParameters, heartbeat_interval: Duration) -> u64 {
+    let is_idle = heartbeat_interval >= Duration::from_millis(IDLE_HEARTBEAT_MS);
+    let idle_ms = if is_idle { MAX_HANDOFF_DEFERRAL_MS.min(parameters.trusting_period_ms / 4) } else { 0 };
+    rand::random_range(0..parameters.switch_delay) + idle_ms / parameters.slot_duration_ms
 }
 
 /// Serves the subscription that `query` describes on `socket` until either side ends it.
@@ -74,7 +88,7 @@ pub(crate) fn run_subscription(
 ) -> impl Future<Output = ()> + use<> {
     let mut subscription = Subscription {
         registration: subscribers.register_subscriber(query.get_stream(), query.finality),
-        handoff_delay: rand::random_range(0..prover.parameters.switch_delay),
+        handoff_delay: draw_handoff_delay(&prover.parameters, heartbeat_interval),
         prover,
         socket,
         client_address,
@@ -86,6 +100,7 @@ pub(crate) fn run_subscription(
         heartbeat_interval,
         last_send_time: Instant::now(),
         next_audit_time: Instant::now(),
+        audit_deadline: None,
     };
     async move {
         let Err(ending) = subscription.serve_client().await;
@@ -108,13 +123,18 @@ impl Subscription {
                 }
                 () = &mut timer => {
                     self.send_due_sets().await?;
+                    if self.audit_deadline.take_if(|it| *it <= Instant::now() || !self.prover.is_stalled()).is_some() {
+                        Box::pin(self.send_account_proof()).await?;
+                    }
                     if self.last_send_time.elapsed() >= self.heartbeat_interval {
                         self.send_heartbeat().await?;
                     }
-                    timer.as_mut().reset(self.last_send_time + self.heartbeat_interval);
+                    timer.as_mut().reset(self.get_wake_time());
                 }
                 message = self.socket.receive_message() => {
                     Box::pin(self.handle_message(message.map_err(Ending::Closed)?)).await?;
+                    let wake_time = timer.deadline().min(self.get_wake_time());
+                    timer.as_mut().reset(wake_time);
                 }
             }
             let dropped_height = self.registration.get_dropped_height();
@@ -123,6 +143,11 @@ impl Subscription {
                 Box::pin(self.replay_backlog()).await?;
             }
         }
+    }
+
+    fn get_wake_time(&self) -> Instant {
+        let heartbeat_time = self.last_send_time + self.heartbeat_interval;
+        self.audit_deadline.map_or(heartbeat_time, |deadline| deadline.min(heartbeat_time))
     }
 
     async fn end_subscription(&mut self, ending: Ending) {
@@ -155,17 +180,19 @@ impl Subscription {
         sent.await
     }
 
-    /// Sends the sets of the terms whose election is at least `handoff_delay` blocks old.
+    /// Once the election of the client's next term is `handoff_delay` blocks old, sends the sets that it lacks.
     async fn send_due_sets(&mut self) -> Result<()> {
-        let due_height = Height(self.prover.tips.get_finalized_height().0.saturating_sub(self.handoff_delay));
-        let due_term = self.prover.parameters.get_elected_term(due_height);
+        let (parameters, height) = (&self.prover.parameters, self.prover.tips.get_finalized_height());
+        let due_term = parameters.get_elected_term(Height(height.0.saturating_sub(self.handoff_delay)));
         if self.client.known_term < due_term { Box::pin(self.send_sets(due_term)).await } else { Ok(()) }
     }
 
     /// Brings the client to the set of `term` or a later one.
     async fn send_sets(&mut self, term: Term) -> Result<()> {
         while self.client.known_term < term {
-            let message = if self.client.known_term.next() == term {
+            // One page is smaller than the handoffs that an idle subscriber has deferred.
+            let elected_term = self.prover.parameters.get_elected_term(self.prover.tips.get_finalized_height());
+            let message = if self.client.known_term.next() == term && elected_term <= term.next() {
                 let proof = self.prover.prove_handoff(term).await?;
                 self.client.apply_handoff(&self.prover.parameters, &proof);
                 ServerMessage::Handoff((*proof).clone())
@@ -220,8 +247,25 @@ impl Subscription {
             None if header.height == self.client.height => {
                 encode_ancestry(&AncestryProof { header: header.clone(), path: Vec::new() })
             }
-            None => encode_ancestry(&*Box::pin(self.prover.prove_ancestry(header.height, self.client.height)).await?),
+            None => {
+                Box::pin(self.wait_for_anchor()).await?;
+                encode_ancestry(&*Box::pin(self.prover.prove_ancestry(header.height, self.client.height)).await?)
+            }
         })
+    }
+
+    /// Waits until this gateway can prove blocks against the client's header. A gateway pushes before it writes, so
+    /// after a restart it can be below a client until the validators have restarted too.
+    async fn wait_for_anchor(&mut self) -> Result<()> {
+        let (prover, height) = (self.prover.clone(), self.client.height);
+        while height.0 <= prover.tips.get_finalized_height().0 + MAX_LOST_BLOCK_COUNT {
+            match timeout_at(self.last_send_time + self.heartbeat_interval, prover.wait_for_anchor(height)).await {
+                Ok(Ok(())) => break,
+                Ok(Err(_)) => {}
+                Err(_) => self.send_heartbeat().await?,
+            }
+        }
+        Ok(prover.wait_for_anchor(height).await?)
     }
 
     async fn send_delivery(&mut self, delivery: &Delivery) -> Result<()> {
@@ -275,7 +319,7 @@ impl Subscription {
                 if let Some(tip) = self.advance_client(height).await? {
                     self.send_message(&ServerMessage::Finality((**tip.get_proof()?).clone())).await?;
                 }
-                self.prover.wait_for_anchor(self.client.height).await?;
+                self.wait_for_anchor().await?;
             } else if page.is_last {
                 return Ok(());
             }
@@ -286,11 +330,22 @@ impl Subscription {
         self.prover.limits.check_request_rate(self.client_address)?;
         match message {
             Some(Message::Binary(bytes)) => match decode(&bytes)? {
-                ClientMessage::Audit => self.send_account_proof().await,
+                ClientMessage::Audit => self.start_audit().await,
             },
             Some(_) => Err(Failure::new(ErrorCode::MalformedRequest, "messages must be binary").into()),
             None => Ok(()),
         }
+    }
+
+    /// Answers an audit, unless the answer must wait for the end of a stall. Payments and heartbeats flow meanwhile.
+    async fn start_audit(&mut self) -> Result<()> {
+        // Every audit gets its own answer.
+        if self.audit_deadline.take().is_some() {
+            self.send_account_proof().await?;
+        }
+        let delay = if self.prover.is_stalled() { self.prover.limits.get_failover_delay() } else { Duration::ZERO };
+        self.audit_deadline = (!delay.is_zero()).then(|| Instant::now() + delay);
+        if delay.is_zero() { self.send_account_proof().await } else { Ok(()) }
     }
 
     async fn send_account_proof(&mut self) -> Result<()> {

@@ -8,6 +8,7 @@ mod proofs;
 mod retention;
 mod scripted_chain;
 mod slow_clients;
+mod stalls;
 mod status_page;
 mod submission;
 mod subscriber;

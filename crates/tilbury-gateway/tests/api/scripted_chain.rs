@@ -24,6 +24,7 @@ const CANDIDATE_COUNT: usize = 6;
 pub(crate) const EPOCH_LENGTH: u64 = 8;
 /// The time that light clients use. Every block of a test is earlier, and inside the trusting period.
 pub(crate) const NOW_MS: u64 = 3_600_000;
+pub(crate) const DELIVERY_DELAY_MS: u32 = 420;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) fn get_address(account_index: usize) -> Address {
@@ -49,7 +50,13 @@ impl ChainNode for ScriptedNode {
         let finalized_height = self.state.lock().0.get_header().height;
         let is_caught_up = self.is_caught_up.load(Ordering::Relaxed);
         let is_seat_reachable = self.is_seat_reachable.load(Ordering::Relaxed);
-        NodeProgress { is_caught_up, is_seat_reachable, justified_height: finalized_height.next(), finalized_height }
+        NodeProgress {
+            is_caught_up,
+            is_seat_reachable,
+            delivery_delay_ms: Some(DELIVERY_DELAY_MS),
+            justified_height: finalized_height.next(),
+            finalized_height,
+        }
     }
 
     fn get_stores(&self) -> &ChainStores {

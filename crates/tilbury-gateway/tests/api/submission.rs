@@ -1,13 +1,13 @@
 use futures_util::SinkExt;
 use serde_json::json;
 use tilbury_api::{
-    ErrorCode, LookupRequest, MAX_SUBMIT_TRANSACTION_COUNT, Refusal, SubmitMessage, SubmitReply, SubmitResponse,
+    DELIVERY_DELAY_HEADER, ErrorCode, LookupRequest, MAX_SUBMIT_TRANSACTION_COUNT, Refusal, SubmitMessage, SubmitReply, SubmitResponse,
     TransactionState, paths,
 };
 use tilbury_types::{Height, ResultCode, Transaction, TransactionId, decode, encode};
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::scripted_chain::{ScriptedChain, send_request};
+use crate::scripted_chain::{DELIVERY_DELAY_MS, ScriptedChain, send_request};
 use crate::subscriber::{open_socket, receive_bytes};
 
 /// Returns a valid transaction, one with a wrong signature and one for another chain.
@@ -77,6 +77,19 @@ async fn submission_stream_answers_every_message_and_survives_bad_ones() {
     let mut expected = vec![(0, Err(ErrorCode::MalformedRequest)), (1, Err(ErrorCode::RequestTooLarge))];
     expected.extend((2..50).map(|request_id| (request_id, Ok(EXPECTED_CODES.to_vec()))));
     assert_eq!(replies, expected);
+}
+
+#[tokio::test]
+async fn answers_report_the_delivery_delay_to_clients_that_can_decode_it() {
+    let chain = ScriptedChain::start();
+    let response = chain.build_binary_post(paths::TRANSACTIONS, vec![0; 4]).send().await.unwrap();
+    assert_eq!(response.headers()[DELIVERY_DELAY_HEADER], DELIVERY_DELAY_MS.to_string());
+    for (path, expected) in [(paths::SUBMISSION_STREAM, None), (paths::SUBMISSION_STREAM_WITH_DELAY, Some(DELIVERY_DELAY_MS))] {
+        let mut socket = open_socket(&chain, path).await.unwrap();
+        socket.send(Message::binary(encode(&SubmitMessage { request_id: 7, transactions: Vec::new() }))).await.unwrap();
+        let reply = SubmitReply::decode_with_delay(&receive_bytes(&mut socket).await).unwrap();
+        assert_eq!(reply, (SubmitReply { request_id: 7, result: Ok(Vec::new()) }, expected));
+    }
 }
 
 #[tokio::test]

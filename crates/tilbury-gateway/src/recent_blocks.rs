@@ -1,0 +1,120 @@
+//! The receipts of the newest blocks, in memory. No push and no proof waits for the receipt store's disk.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use hashbrown::{DefaultHashBuilder, HashTable};
+use parking_lot::Mutex;
+use tilbury_api::ReceiptStream;
+use tilbury_ledger::ExecutedBlock;
+use tilbury_types::{Height, Receipt, ReceiptProof, TransactionId};
+
+use crate::receipt_store::BlockReceiptProofs;
+
+/// Number of final blocks that stay in memory although they are stored. Payers look up their transfers within them.
+const CACHED_BLOCK_COUNT: usize = 4;
+
+/// An executed block with indexes of its receipts. The first reader builds each one, so that no push waits for it.
+pub(crate) struct IndexedBlock {
+    pub(crate) executed: Arc<ExecutedBlock>,
+    hasher: DefaultHashBuilder,
+    /// The index of each receipt, by the hash of its ID.
+    ids: OnceLock<HashTable<u32>>,
+    /// The hash of each stream with the index of each of its receipts, in ascending order.
+    streams: OnceLock<Vec<(u64, u32)>>,
+    is_stored: AtomicBool,
+}
+
+impl IndexedBlock {
+    pub(crate) fn new(executed: Arc<ExecutedBlock>) -> Arc<Self> {
+        let (hasher, ids, streams, is_stored) = Default::default();
+        Arc::new(Self { executed, hasher, ids, streams, is_stored })
+    }
+
+    pub(crate) fn get_height(&self) -> Height {
+        self.executed.id.height
+    }
+
+    /// Records that readers of the receipt store find this block.
+    pub(crate) fn mark_stored(&self) {
+        self.is_stored.store(true, Ordering::Release);
+    }
+
+    pub(crate) fn is_stored(&self) -> bool {
+        self.is_stored.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn get_receipt(&self, index: u32) -> &Receipt {
+        &self.executed.receipts[index as usize]
+    }
+
+    /// Returns the index of the receipt of transaction `id`.
+    pub(crate) fn find_id(&self, id: &TransactionId) -> Option<u32> {
+        let compute_hash = |index: &u32| self.hasher.hash_one(self.get_receipt(*index).id);
+        let build_table = || {
+            let mut table = HashTable::with_capacity(self.executed.receipts.len());
+            for index in 0..self.executed.receipts.len() as u32 {
+                table.insert_unique(compute_hash(&index), index, compute_hash);
+            }
+            table
+        };
+        let table = self.ids.get_or_init(build_table);
+        table.find(self.hasher.hash_one(id), |index| self.get_receipt(*index).id == *id).copied()
+    }
+
+    /// Returns the indices of the receipts of `stream` in `sequences`, or none if the block lacks the first.
+    pub(crate) fn find_stream(&self, stream: &ReceiptStream, sequences: RangeInclusive<u64>) -> Vec<u32> {
+        let entries = self.streams.get_or_init(|| {
+            let mut entries = Vec::with_capacity(2 * self.executed.receipts.len());
+            for (index, receipt) in (0..).zip(&self.executed.receipts) {
+                entries.extend(ReceiptStream::list_positions(receipt).map(|it| (self.hasher.hash_one(it.0), index)));
+            }
+            entries.sort_unstable();
+            entries
+        });
+        let hash = self.hasher.hash_one(stream);
+        let candidates = entries[entries.partition_point(|it| it.0 < hash)..].iter().take_while(|it| it.0 == hash);
+        let receipts =
+            candidates.filter_map(|(_, index)| Some((stream.get_sequence(self.get_receipt(*index))?, *index)));
+        let receipts = receipts.skip_while(|(sequence, _)| sequence < sequences.start()).zip(sequences.clone());
+        receipts.map_while(|((sequence, index), expected)| (sequence == expected).then_some(index)).collect()
+    }
+
+    pub(crate) fn prove_receipts(&self, indices: &[u32]) -> BlockReceiptProofs {
+        let prove_receipt = |&index| {
+            let path = self.executed.receipt_tree.build_path(u64::from(index));
+            ReceiptProof { receipt: self.get_receipt(index).clone(), index, path }
+        };
+        let (receipt_count, receipts) =
+            (self.executed.receipts.len() as u32, indices.iter().map(prove_receipt).collect());
+        BlockReceiptProofs { height: self.get_height(), receipt_count, receipts }
+    }
+}
+
+/// The final blocks that wait for the receipt writer, whose queue bounds their number, and the newest stored ones.
+#[derive(Default)]
+pub(crate) struct RecentBlocks(Mutex<VecDeque<Arc<IndexedBlock>>>);
+
+impl RecentBlocks {
+    pub(crate) fn add_block(&self, block: Arc<IndexedBlock>) {
+        self.0.lock().push_back(block);
+    }
+
+    /// Forgets the stored blocks except the newest.
+    pub(crate) fn prune_blocks(&self) {
+        let mut blocks = self.0.lock();
+        let excess_count = blocks.len().saturating_sub(CACHED_BLOCK_COUNT);
+        let stored_count = blocks.iter().take(excess_count).take_while(|block| block.is_stored()).count();
+        // A large block takes milliseconds to free, which must not hold the lock.
+        let _removed = Vec::from_iter(blocks.drain(..stored_count));
+        drop(blocks);
+    }
+
+    /// Returns the blocks up to `max_height`, in ascending order.
+    pub(crate) fn list_blocks(&self, max_height: Height) -> Vec<Arc<IndexedBlock>> {
+        self.0.lock().iter().filter(|block| block.get_height() <= max_height).cloned().collect()
+    }
+}
