@@ -157,18 +157,22 @@ mod tests {
     /// Executes six blocks in which account 0 pays accounts 1, 2 and 1.
     fn execute_blocks() -> Vec<Arc<IndexedBlock>> {
         let (genesis, allocations) = GenesisBuilder::new(4, 0, 3).build();
-        let (mut ledger, chain_id) = (Ledger::from_genesis(&genesis, &allocations).unwrap(), genesis.compute_chain_id());
+        let (mut ledger, chain_id) =
+            (Ledger::from_genesis(&genesis, &allocations).unwrap(), genesis.compute_chain_id());
         let mut parent = genesis.build_header().compute_id();
         let execute_block = |slot: u64| {
             let sign_entry = |(salt, account_index)| {
                 let (recipient, reference) = (derive_account_key(account_index).get_address(), Reference::None);
-                let transfer = Transfer { recipient, lane: Lane(0), asset: PAYMENT_ASSET, amount: Amount(1), reference };
-                let transaction = Transaction::sign(&chain_id, &derive_account_key(0), salt, 60_000, Action::Transfer(transfer));
+                let transfer =
+                    Transfer { recipient, lane: Lane(0), asset: PAYMENT_ASSET, amount: Amount(1), reference };
+                let transaction =
+                    Transaction::sign(&chain_id, &derive_account_key(0), salt, 60_000, Action::Transfer(transfer));
                 BatchEntry::new(&chain_id, transaction).unwrap()
             };
             let batch = Arc::new(Batch::new((3 * slot..).zip([1, 2, 1]).map(sign_entry).collect()).unwrap());
             let (protocol_version, proposer, attestations) = (PROTOCOL_VERSION_1, SeatIndex(0), Vec::new());
-            let template = BlockTemplate { protocol_version, parent, slot: Slot(slot), source: parent, proposer, attestations };
+            let template =
+                BlockTemplate { protocol_version, parent, slot: Slot(slot), source: parent, proposer, attestations };
             let executed = ledger.build_block(template, Vec::new(), &[batch]).unwrap().1;
             parent = executed.id;
             IndexedBlock::new(executed)

@@ -63,6 +63,11 @@ impl NetworkState {
             }
         }
         conditions.vote_delay_ms += self.get_delay_ms(node.name, FaultAction::DelayVotes);
+        conditions.proposal_delay_ms = self.get_delay_ms(node.name, FaultAction::DelayProposals);
+        conditions.fsync_delay_ms = self.get_delay_ms(node.name, FaultAction::DelayFsync);
+        let get_fault = |action| self.get_fault(node.name, action);
+        conditions.withholds_proposals = get_fault(FaultAction::WithholdProposals).is_some();
+        conditions.clock_offset_ms = get_fault(FaultAction::ShiftClock).and_then(|it| it.offset_ms).unwrap_or(0).into();
         conditions
     }
 }

@@ -35,6 +35,14 @@ pub enum FaultAction {
     Heal,
     /// Sends SIGKILL to every process, and then starts all of them.
     RestartAll,
+    /// Makes the nodes send no proposal.
+    WithholdProposals,
+    /// Delays the proposals of the nodes by `delay_ms`.
+    DelayProposals,
+    /// Adds `delay_ms` to each fsync of the nodes' block log and signer file.
+    DelayFsync,
+    /// Adds `offset_ms` to the wall clock of the nodes.
+    ShiftClock,
     /// Delays what the nodes send to their peers by `delay_ms`. A gateway also receives that much later.
     DelayMessages,
     /// Limits each of the nodes to `core_count` cores.
@@ -54,7 +62,8 @@ impl FaultAction {
     /// Returns the field of a fault that holds the action's value.
     fn get_value_name(self) -> Option<&'static str> {
         match self {
-            Self::DelayVotes | Self::DelayMessages => Some("delay_ms"),
+            Self::DelayVotes | Self::DelayProposals | Self::DelayMessages | Self::DelayFsync => Some("delay_ms"),
+            Self::ShiftClock => Some("offset_ms"),
             Self::LimitCpu => Some("core_count"),
             _ => None,
         }
@@ -67,7 +76,7 @@ impl FaultAction {
             Self::Pause => Some(Self::Resume),
             Self::Partition | Self::DelayVotes => Some(Self::Heal),
             Self::Restart | Self::Resume | Self::Wipe | Self::Heal | Self::RestartAll | Self::Recover => None,
-            Self::DelayMessages | Self::LimitCpu | Self::External => Some(Self::Recover),
+            _ => Some(Self::Recover),
         }
     }
 }

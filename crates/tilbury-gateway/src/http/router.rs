@@ -38,10 +38,11 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
         .route(paths::STREAM_RANGE, get(retention::get_stream_range))
         .route_layer(middleware::from_fn_with_state(state.clone(), require_caught_up));
+    let subscription_guard = middleware::from_fn_with_state(state.clone(), subscription::wait_until_caught_up);
     Router::new()
         .route(paths::STATUS, get(chain::get_status))
         .route(paths::READINESS, get(chain::check_readiness))
-        .route(paths::SUBSCRIPTION, get(subscription::open_subscription))
+        .route(paths::SUBSCRIPTION, get(subscription::open_subscription).route_layer(subscription_guard))
         .route(paths::GENESIS, get(chain::get_genesis))
         .route(paths::OPENAPI, get(openapi::get_document))
         // A set change is valid at any age, and a client checks the timestamp of a page's head.

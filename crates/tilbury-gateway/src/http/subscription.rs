@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::{Request, State};
+use axum::middleware::Next;
 use axum::response::Response;
 use futures_util::FutureExt;
 use tilbury_api::{DEFAULT_HEARTBEAT_MS, ErrorCode, MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, SubscriptionQuery, paths};
@@ -11,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::connection::Connection;
 use super::request::Query;
-use super::state::{GatewayState, SharedState};
+use super::state::SharedState;
 use super::upgrade::upgrade_connection;
 use crate::failure::{Failure, Result};
 use crate::prover::check_stream_position;
@@ -24,7 +25,7 @@ const MAX_CLIENT_MESSAGE_SIZE: usize = 128;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Refuses a subscription while the gateway is syncing, after the delay that the rate of such refusals calls for.
-async fn wait_until_caught_up(state: &GatewayState) -> Result<()> {
+pub(super) async fn wait_until_caught_up(State(state): SharedState, request: Request, next: Next) -> Result<Response> {
     let mut deadline = None;
     while let Err(failure) = state.prover.check_caught_up() {
         if *deadline.get_or_insert_with(|| Instant::now() + state.limits.get_failover_delay()) <= Instant::now() {
@@ -32,7 +33,7 @@ async fn wait_until_caught_up(state: &GatewayState) -> Result<()> {
         }
         sleep(POLL_INTERVAL).await;
     }
-    Ok(())
+    Ok(next.run(request).await)
 }
 
 /// Opens a WebSocket that carries the proofs of a lane's payments, or of a sender's receipts, as binary `ServerMessage`s.
@@ -44,7 +45,6 @@ pub(super) async fn open_subscription(
     Query(query): Query<SubscriptionQuery>,
     request: Request,
 ) -> Result<Response> {
-    wait_until_caught_up(&state).await?;
     check_stream_position(&query.get_stream(), query.from_sequence)?;
     let heartbeat_ms = query.heartbeat_ms.unwrap_or(DEFAULT_HEARTBEAT_MS);
     if !(MIN_HEARTBEAT_MS..=MAX_HEARTBEAT_MS).contains(&heartbeat_ms) {

@@ -13,7 +13,8 @@ use crate::subscriber::{Subscriber, open_socket};
 const STORM_SIZE: usize = 400;
 
 fn build_query(heartbeat_ms: u64) -> SubscriptionQuery {
-    let (address, lane, finality, heartbeat_ms) = (get_address(1), Some(Lane(0)), FinalityMode::DirectChild, Some(heartbeat_ms));
+    let (address, lane, finality, heartbeat_ms) =
+        (get_address(1), Some(Lane(0)), FinalityMode::DirectChild, Some(heartbeat_ms));
     SubscriptionQuery { address, lane, from_sequence: 1, term: Term(0), height: Height(0), finality, heartbeat_ms }
 }
 
@@ -56,14 +57,15 @@ async fn storm_of_handshakes_waits_for_a_syncing_gateway() {
     };
     let catch_up = async {
         let mut previous_count = usize::MAX;
-        while std::mem::replace(&mut previous_count, refusal_count.get()) != refusal_count.get() || previous_count == 0 {
+        while std::mem::replace(&mut previous_count, refusal_count.get()) != refusal_count.get() || previous_count == 0
+        {
             tokio::time::sleep(std::time::Duration::from_millis(500)).await;
         }
         chain.node.is_caught_up.store(true, Ordering::Relaxed);
     };
     let clients = tokio::time::timeout(crate::scripted_chain::TIMEOUT, join_all((0..50).map(connect)));
     tokio::select! {
-        result = clients => _ = result.expect("the refusals never paused"),
+        result = clients => assert!(result.is_ok(), "the refusals never paused"),
         () = async { catch_up.await; std::future::pending().await } => {}
     }
 }
@@ -88,7 +90,8 @@ async fn subscriber_that_is_ahead_of_a_restarted_gateway_waits_for_it() {
     chain_before_restart.produce_blocks(3, 0).await;
     let mut light_client = chain.create_light_client();
     light_client.verify_proof(&chain_before_restart.get_binary("/v1/proofs/finality").await, NOW_MS).unwrap();
-    let mut subscriber = Subscriber::connect_with(&chain, get_lane_stream(1), 2, light_client, FinalityMode::DirectChild).await;
+    let mut subscriber =
+        Subscriber::connect_with(&chain, get_lane_stream(1), 2, light_client, FinalityMode::DirectChild).await;
     // This is longer than the time for which a request waits for a height.
     for _ in 0..25 {
         assert_eq!(subscriber.verify_message().await, "heartbeat");

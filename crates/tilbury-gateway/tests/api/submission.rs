@@ -1,8 +1,8 @@
 use futures_util::SinkExt;
 use serde_json::json;
 use tilbury_api::{
-    DELIVERY_DELAY_HEADER, ErrorCode, LookupRequest, MAX_SUBMIT_TRANSACTION_COUNT, Refusal, SubmitMessage, SubmitReply, SubmitResponse,
-    TransactionState, paths,
+    DELIVERY_DELAY_HEADER, ErrorCode, LookupRequest, MAX_SUBMIT_TRANSACTION_COUNT, Refusal, SubmitMessage, SubmitReply,
+    SubmitResponse, TransactionState, paths,
 };
 use tilbury_types::{Height, ResultCode, Transaction, TransactionId, decode, encode};
 use tokio_tungstenite::tungstenite::Message;
@@ -84,7 +84,9 @@ async fn answers_report_the_delivery_delay_to_clients_that_can_decode_it() {
     let chain = ScriptedChain::start();
     let response = chain.build_binary_post(paths::TRANSACTIONS, vec![0; 4]).send().await.unwrap();
     assert_eq!(response.headers()[DELIVERY_DELAY_HEADER], DELIVERY_DELAY_MS.to_string());
-    for (path, expected) in [(paths::SUBMISSION_STREAM, None), (paths::SUBMISSION_STREAM_WITH_DELAY, Some(DELIVERY_DELAY_MS))] {
+    for (path, expected) in
+        [(paths::SUBMISSION_STREAM, None), (paths::SUBMISSION_STREAM_WITH_DELAY, Some(DELIVERY_DELAY_MS))]
+    {
         let mut socket = open_socket(&chain, path).await.unwrap();
         socket.send(Message::binary(encode(&SubmitMessage { request_id: 7, transactions: Vec::new() }))).await.unwrap();
         let reply = SubmitReply::decode_with_delay(&receive_bytes(&mut socket).await).unwrap();

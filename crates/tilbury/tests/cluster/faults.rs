@@ -87,3 +87,28 @@ fn finality_continues_with_votes_that_miss_the_next_header() {
     let report = run_with_late_votes(200);
     assert!(report["late_attestation_ratio"].as_f64().unwrap() > 0.5, "{}", report["late_attestation_ratio"]);
 }
+
+#[test]
+fn gray_failures_of_one_seat_lose_no_transfer_and_end_one_by_one() {
+    let actions = [
+        json!({"action": "withhold_proposals"}),
+        json!({"action": "delay_proposals", "delay_ms": 300}),
+        json!({"action": "delay_fsync", "delay_ms": 500}),
+        json!({"action": "delay_messages", "delay_ms": 400}),
+        json!({"action": "limit_cpu", "core_count": 0.01}),
+    ];
+    let mut faults = vec![
+        json!({"at_height": 0, "action": "shift_clock", "nodes": ["seat-3"], "offset_ms": -40, "duration_ms": 1000}),
+    ];
+    for (index, mut fault) in actions.into_iter().enumerate() {
+        (fault["at_ms"], fault["duration_ms"]) = ((1500 * index).into(), 2500.into());
+        fault["nodes"] = json!(["validator-3"]);
+        faults.push(fault);
+    }
+    let report = run_with_faults(16, json!(faults));
+    assert_all_verified(&report);
+    let events = report["faults"].as_array().unwrap();
+    assert_eq!(events.iter().filter(|event| event["action"] == "recover").count(), faults.len());
+    assert!(events[0]["at_ms"].as_i64().unwrap() < 0, "the clock was shifted after the start: {}", events[0]);
+    assert!(events.last().unwrap()["catch_up_ms"].as_f64().unwrap() < f64::MAX);
+}
