@@ -42,7 +42,7 @@ impl Consumer {
     fn parse_sequence(self, line: &str) -> Option<u64> {
         let expected_event = match self {
             Self::Terminal => "released",
-            Self::Bridge => "paid_out",
+            Self::Bridge => "paid",
             Self::Npm => return line.strip_prefix("payment ")?.split_once(':')?.0.parse().ok(),
         };
         let event: Value = serde_json::from_str(line).unwrap();
