@@ -1,5 +1,6 @@
 //! Transport benchmarks. `run-wide-area.sh` runs the subcommands that need network namespaces.
 
+mod datagram_cost;
 mod loss;
 mod mesh;
 mod runtime;
@@ -29,6 +30,8 @@ enum Command {
     Send(loss::Arguments),
     /// Runs a full mesh of processes on loopback, and prints the CPU time and latency of some of them.
     Mesh(mesh::Arguments),
+    /// Runs a full mesh of processes that exchange datagrams, and prints the CPU time of each.
+    DatagramCost(datagram_cost::Arguments),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -39,6 +42,7 @@ fn main() -> anyhow::Result<()> {
             Command::Receive(arguments) => loss::run_receiver(arguments).await,
             Command::Send(arguments) => loss::run_sender(arguments).await,
             Command::Mesh(arguments) => mesh::run_mesh(arguments).await,
+            Command::DatagramCost(arguments) => datagram_cost::run_mesh(arguments).await,
         }
     }))?
 }
