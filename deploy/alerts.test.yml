@@ -213,6 +213,17 @@ tests:
               summary: A peer's send queue is full.
   - interval: 1m
     input_series:
+      - { series: 'tilbury_network_udp_blocked{instance="faulty"}', values: 1x30 }
+      - { series: 'tilbury_network_udp_blocked{instance="healthy"}', values: 0x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburyUdpBlocked
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: Datagrams reach few peers. Open the peer port for UDP.
+  - interval: 1m
+    input_series:
       - { series: 'tilbury_mempool_backlog_transactions{instance="faulty"}', values: 100001x30 }
       - { series: 'tilbury_mempool_backlog_transactions{instance="healthy"}', values: 100000x30 }
     alert_rule_test:

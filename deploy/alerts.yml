@@ -98,6 +98,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A peer's send queue is full.
+      - alert: TilburyUdpBlocked
+        expr: tilbury_network_udp_blocked == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Datagrams reach few peers. Open the peer port for UDP.
       - alert: TilburyBacklog
         expr: tilbury_mempool_backlog_transactions > 100000
         for: 1m

@@ -1,8 +1,8 @@
 #!/bin/bash
-# Compares TCP and QUIC between two network namespaces. Needs root and Debian's iproute2, nftables, vde-switch and
+# Compares TCP and datagrams between two network namespaces. Needs root and Debian's iproute2, nftables, vde-switch and
 # vde-wirefilter. Run `cargo build --release` first.
 #
-# Usage: run-wide-area.sh ROUND_TRIP_MS LOSS_PERCENT SLOT_COUNT [PARTITION_SECONDS]
+# Usage: [CONGESTION_CONTROL=cubic] run-wide-area.sh ROUND_TRIP_MS LOSS_PERCENT SLOT_COUNT [PARTITION_SECONDS]
 set -euo pipefail
 round_trip_ms=$1 loss_percent=$2 slot_count=$3 partition_seconds=${4:-}
 benchmark=$(dirname "$(realpath "$0")")/target/release/transport-benchmark
@@ -28,6 +28,7 @@ create_host() {
     ip -n "$link" link set "tap$2" master "bridge$2" up
     ip -n "$1" link set eth0 address "02:00:00:00:00:0$2" up
     ip -n "$1" address add "192.0.2.$2/24" dev eth0
+    ip -n "$1" route replace 192.0.2.0/24 dev eth0 congctl lock "${CONGESTION_CONTROL:-bbr}"
     ip -n "$1" neighbour add "192.0.2.$((3 - $2))" lladdr "02:00:00:00:00:0$((3 - $2))" dev eth0
     ip netns exec "$1" nft 'add table ip faults; add chain ip faults input { type filter hook input priority 0; }'
 }
@@ -46,7 +47,7 @@ ip netns exec "$link" setsid -f sh -c \
     "sleep infinity | wirefilter -v $work_directory/hub:tap://tap2 -d $((round_trip_ms / 2))" </dev/null >/dev/null 2>&1
 set_loss_percent "$loss_percent"
 
-arguments=(--receiver 192.0.2.2 --certificate-file "$work_directory/certificate" --slot-count "$slot_count")
+arguments=(--receiver 192.0.2.2 --slot-count "$slot_count")
 ip netns exec "$receiver" "$benchmark" receive "${arguments[@]}" &
 sleep 1
 ip netns exec "$sender" "$benchmark" send "${arguments[@]}" &

@@ -18,8 +18,11 @@ static RECEIVED_COUNT: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 enum Transport {
+    /// QUIC datagrams with a fixed congestion window.
     Quic,
+    /// The same, with acknowledgements delayed by up to 300 ms.
     QuicRareAcks,
+    /// UDP under AES-128-GCM, with a fixed key and nonce.
     Udp,
 }
 

@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cpu_time::ProcessTime;
-use tilbury_network::{Channel, Event, LinkConditions};
+use tilbury_network::{Event, LinkConditions};
+use tilbury_types::Priority;
 use tilbury_types::fixtures::derive_network_key;
 use tokio::process::Command;
 use tokio::time::{Instant, interval, sleep_until};
 
-use crate::sample::{CONSENSUS_MESSAGE_SIZE, build_message, format_percentiles, measure_message, start_node};
+use crate::sample::{
+    CONSENSUS_MESSAGE_SIZE, broadcast_message, build_message, format_percentiles, measure_message, start_node,
+};
 
 const WARMUP_DURATION: Duration = Duration::from_secs(3);
 const MEASURED_DURATION: Duration = Duration::from_secs(5);
@@ -30,9 +33,9 @@ pub struct Arguments {
     /// The injected one-way delay of every link.
     #[arg(long, default_value_t = 0)]
     delay_ms: u64,
-    /// Sends consensus messages twice.
+    /// Drops all datagrams, so that messages use TCP.
     #[arg(long)]
-    duplicate: bool,
+    without_udp: bool,
     #[arg(long, hide = true, default_value_t = 0)]
     index: usize,
     #[arg(long, hide = true, default_value = "127.0.0.1:0")]
@@ -42,10 +45,13 @@ pub struct Arguments {
 pub async fn run_mesh(arguments: Arguments) -> Result<()> {
     let Arguments { node_count, index, .. } = arguments;
     let (network, mut receivers) = start_node(index, "127.0.0.1:0".parse()?, arguments.seed_address)?;
-    network.set_consensus_duplication(arguments.duplicate);
     let delay = Duration::from_millis(arguments.delay_ms);
     let delays = (0..node_count).map(|peer| (derive_network_key(peer).get_network_key(), delay)).collect();
-    network.set_link_conditions(LinkConditions { delays, ..Default::default() });
+    network.set_link_conditions(LinkConditions {
+        delays,
+        datagram_loss_percent: if arguments.without_udp { 100 } else { 0 },
+        ..Default::default()
+    });
     let mut children = Vec::new();
     for child_index in (1..node_count).filter(|_| index == 0) {
         let mut command = Command::new(std::env::current_exe()?);
@@ -61,9 +67,9 @@ pub async fn run_mesh(arguments: Arguments) -> Result<()> {
     let (mut latencies_us, mut bulk_size) = (Vec::new(), 0);
     while Instant::now() < end_time {
         tokio::select! {
-            _ = consensus_ticks.tick() => network.broadcast(Channel::Consensus, build_message(CONSENSUS_MESSAGE_SIZE)),
+            _ = consensus_ticks.tick() => broadcast_message(&network, Priority::Consensus, build_message(CONSENSUS_MESSAGE_SIZE)),
             _ = bulk_ticks.tick(), if index == 0 && arguments.bulk_rate > 0 => {
-                network.broadcast(Channel::Bulk, build_message(BULK_MESSAGE_SIZE));
+                broadcast_message(&network, Priority::Gossip, build_message(BULK_MESSAGE_SIZE));
             }
             Some(message) = receivers.bulk.recv() => bulk_size += message.payload.len(),
             Some(event) = receivers.events.recv() => if let Event::Message(message) = event {

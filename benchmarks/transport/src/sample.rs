@@ -1,11 +1,11 @@
 //! Timestamped messages, percentiles and node setup. All processes share the machine's clock.
 
 use std::net::SocketAddr;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tilbury_network::{Bytes, Network, NetworkConfig, Receivers};
 use tilbury_types::fixtures::derive_network_key;
-use tilbury_types::{ChainId, Endpoint};
+use tilbury_types::{ChainId, Endpoint, Outbound, Priority};
 
 pub const CONSENSUS_MESSAGE_SIZE: usize = 200;
 
@@ -30,10 +30,18 @@ pub fn format_percentiles(mut samples_us: Vec<u64>) -> String {
     samples_us.sort_unstable();
     let get_ms = |fraction: f64| {
         let index = (samples_us.len().saturating_sub(1) as f64 * fraction) as usize;
-        samples_us.get(index).map_or(f64::NAN, |sample| *sample as f64 / 1000.0)
+        samples_us
+            .get(index)
+            .filter(|sample| **sample < u64::MAX)
+            .map_or(f64::INFINITY, |sample| *sample as f64 / 1000.0)
     };
     let [p50, p90, p99, p999, max] = [0.5, 0.9, 0.99, 0.999, 1.0].map(get_ms);
     format!("n={} p50={p50:.1} p90={p90:.1} p99={p99:.1} p99.9={p999:.1} max={max:.1} ms", samples_us.len())
+}
+
+pub fn broadcast_message(network: &Network, priority: Priority, payload: Bytes) {
+    let message = Outbound { to: network.get_peers(), priority, expiry_us: u64::MAX, payload };
+    network.send_messages(0, [(message, Duration::ZERO)]);
 }
 
 /// Starts node `index`. Its seed is node 0 at `seed_address`.

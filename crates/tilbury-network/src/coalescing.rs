@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use crate::limits::COALESCING_INTERVAL;
 
-/// Time after a request, a response or a large frame during which the thread does not sleep.
+/// Time after a sync message or a large frame during which the thread does not sleep.
 const BUSY_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]

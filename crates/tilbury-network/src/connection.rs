@@ -3,22 +3,21 @@
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::BufMut;
-use tilbury_types::decode;
+use tilbury_types::{decode, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
+use crate::conditions::{Direction, PACKET_SIZE};
 use crate::error::ConnectionError;
 use crate::frame::{FRAME_HEADER_SIZE, Frame, FrameKind, Route};
-use crate::limits::MAX_DUPLICATED_MESSAGE_SIZE;
 use crate::session::Session;
 use crate::shared::{ENDPOINT_EXCHANGE_INTERVAL, Shared};
 use crate::tls::Stream;
-use crate::{Event, Message, Permit, Request, RequestError};
+use crate::token_bucket::TokenBucket;
 
 /// A peer may send this much time's worth of its frame rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
@@ -45,57 +44,47 @@ async fn write_frames(
     mut output: WriteHalf<Stream>,
 ) -> Result<Infallible, ConnectionError> {
     let counters = &shared.counters.traffic[route as usize];
-    let (mut frames, mut next_message_id) = (Vec::new(), 0);
+    let mut frames = Vec::new();
     loop {
         session.send_queues[route as usize].pop_released(&mut frames).await;
-        shared.wait_until_unblocked(&session.peer).await;
-        if route == Route::Consensus {
-            number_and_duplicate_messages(shared, session, &mut frames, &mut next_message_id);
-        }
+        shared.faults.wait_until_unblocked(&session.peer).await;
         if frames.iter().any(|frame| frame.kind.is_busy_traffic(route, frame.payload.len())) {
             shared.coalescer.record_busy_traffic();
         }
         let headers: Vec<_> = frames.iter().map(Frame::encode_header).collect();
         let parts = headers.iter().zip(&frames).flat_map(|(header, frame)| [&header[..], &frame.payload]);
-        let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
-        let mut remaining = &mut slices[..];
-        while !remaining.is_empty() {
-            match output.write_vectored(remaining).await? {
-                0 => return Err(io::Error::from(io::ErrorKind::WriteZero).into()),
-                size => IoSlice::advance_slices(&mut remaining, size),
+        if shared.faults.get_rate_limit(Direction::Upload).is_none() {
+            write_slices(&mut output, &mut parts.map(IoSlice::new).collect::<Vec<_>>()).await?;
+        } else {
+            for packet in parts.collect::<Vec<_>>().concat().chunks(PACKET_SIZE) {
+                shared.faults.delay_packet(Direction::Upload, packet.len()).await;
+                write_slices(&mut output, &mut [IoSlice::new(packet)]).await?;
             }
         }
-        output.flush().await?;
         counters.sent_frames.add(frames.len());
         counters.sent_bytes.add(frames.drain(..).map(|frame| frame.payload.len()).sum());
     }
 }
 
-/// Assigns IDs in the order of sending, which differs from the order of queuing if a message had an extra delay.
-fn number_and_duplicate_messages(shared: &Shared, session: &Session, frames: &mut [Frame], next_id: &mut u32) {
-    let queue = &session.send_queues[Route::Requests as usize];
-    for frame in frames.iter_mut().filter(|frame| frame.kind == FrameKind::Message) {
-        frame.id = std::mem::replace(next_id, next_id.wrapping_add(1));
-        // A duplicate that waits behind a response would arrive after its original.
-        if shared.duplicates_consensus.load(Ordering::Relaxed)
-            && frame.payload.len().max(queue.get_size()) <= MAX_DUPLICATED_MESSAGE_SIZE
-        {
-            queue
-                .push_frames([(Frame { kind: FrameKind::Duplicate, ..frame.clone() }, Duration::ZERO)], Duration::ZERO);
+async fn write_slices(output: &mut WriteHalf<Stream>, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+    while !slices.is_empty() {
+        match output.write_vectored(slices).await? {
+            0 => return Err(io::ErrorKind::WriteZero.into()),
+            size => IoSlice::advance_slices(&mut slices, size),
         }
     }
+    output.flush().await
 }
 
 async fn read_frames(
     shared: &Shared,
-    session: &Arc<Session>,
+    session: &Session,
     route: Route,
     mut input: ReadHalf<Stream>,
 ) -> Result<Infallible, ConnectionError> {
     let counters = &shared.counters.traffic[route as usize];
     let frame_interval = Duration::from_secs(1) / route.get_limits().frames_per_second;
-    // The time by which all frames so far would have arrived at the maximum rate.
-    let mut rate_time = Instant::now();
+    let mut frame_bucket = TokenBucket::default();
     let mut next_exchange_time = Instant::now();
     loop {
         let frame = read_frame(shared, session, route, &mut input).await?;
@@ -104,28 +93,32 @@ async fn read_frames(
         let now = Instant::now();
         match frame.kind {
             FrameKind::Heartbeat => {}
-            FrameKind::Ping => drop(session.send(route, Frame::new_empty(FrameKind::Pong, frame.id))),
-            FrameKind::Pong => session.record_pong(frame.id),
-            FrameKind::Message => deliver_message(shared, session, route, frame).await,
-            FrameKind::Duplicate => {
-                if let Some(permit) = session.budget.try_acquire(Route::Consensus, frame.payload.len()) {
-                    deliver_consensus_message(shared, session, frame, permit);
-                }
+            FrameKind::Ping => {
+                let payload = encode(&shared.faults.read_clock_ms()).into();
+                session.send_frame(route, Frame { kind: FrameKind::Pong, id: frame.id, payload });
             }
-            FrameKind::Request => {
-                drop(Request::admit_frame(session, frame).map(|request| shared.requests.send(request)))
+            FrameKind::Pong => {
+                let clock_difference_ms = decode::<i64>(&frame.payload)?.saturating_sub(shared.faults.read_clock_ms());
+                session.ping.lock().record_pong(frame.id, clock_difference_ms, now);
             }
-            FrameKind::Response => session.pending_requests.complete_request(frame.id, Ok(frame.payload)),
-            FrameKind::Decline => session.pending_requests.complete_request(frame.id, Err(RequestError::Declined)),
+            FrameKind::Duplicate if !session.path.lock().reassembler.mark_delivered(frame.id) => {}
+            FrameKind::Message | FrameKind::Duplicate => {
+                let size = frame.payload.len();
+                let permit = match session.budget.try_acquire(route, size) {
+                    Some(permit) => permit,
+                    None => session.pause_reading(route, session.budget.acquire(route, size)).await,
+                };
+                shared.deliver_message(session, route, frame.payload, permit);
+            }
             FrameKind::Endpoints if now < next_exchange_time => {}
             FrameKind::Endpoints => {
                 next_exchange_time = now + ENDPOINT_EXCHANGE_INTERVAL / 2;
                 shared.address_book.lock().learn_endpoints(decode(&frame.payload)?, now);
             }
         }
-        rate_time = rate_time.max(now) + frame_interval;
-        if rate_time > now + BURST_DURATION {
-            session.pause_reading(route, sleep_until(rate_time - BURST_DURATION)).await;
+        let backlog = frame_bucket.consume(now, frame_interval);
+        if backlog > BURST_DURATION {
+            session.pause_reading(route, sleep(backlog - BURST_DURATION)).await;
         }
     }
 }
@@ -144,42 +137,15 @@ async fn read_frame(
     }
     let mut payload = Vec::with_capacity(size).limit(size);
     loop {
-        shared.wait_until_unblocked(&session.peer).await;
+        shared.faults.wait_until_unblocked(&session.peer).await;
         session.record_receipt(route);
         if !payload.has_remaining_mut() {
             return Ok(Frame { kind, id, payload: payload.into_inner().into() });
         }
-        if input.read_buf(&mut payload).await? == 0 {
-            return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+        let max_size = shared.faults.get_rate_limit(Direction::Download).map_or(size, |_| PACKET_SIZE);
+        match input.read_buf(&mut (&mut payload).limit(max_size)).await? {
+            0 => return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
+            read_size => shared.faults.delay_packet(Direction::Download, read_size).await,
         }
-    }
-}
-
-async fn deliver_message(shared: &Shared, session: &Session, route: Route, frame: Frame) {
-    let size = frame.payload.len();
-    let permit = match session.budget.try_acquire(route, size) {
-        Some(permit) => permit,
-        None => session.pause_reading(route, session.budget.acquire(route, size)).await,
-    };
-    if route != Route::Consensus {
-        // A send fails only if the application has dropped the receiver, and so does not use these messages.
-        let _ = (if route == Route::Bulk { &shared.bulk } else { &shared.sync }).send(Message {
-            peer: session.peer,
-            payload: frame.payload,
-            permit,
-        });
-    } else {
-        deliver_consensus_message(shared, session, frame, permit);
-    }
-}
-
-/// Delivers `frame` if it is the next message. Any other frame is a second copy, or a duplicate ahead of its turn.
-fn deliver_consensus_message(shared: &Shared, session: &Session, frame: Frame, permit: Permit) {
-    // This lock orders the message before the session's `Disconnected` event.
-    let _peers = shared.peers.read();
-    let mut next_id = session.next_message_id.lock();
-    if frame.id == *next_id && !session.closed.is_cancelled() {
-        *next_id = next_id.wrapping_add(1);
-        let _ = shared.events.send(Event::Message(Message { peer: session.peer, payload: frame.payload, permit }));
     }
 }

@@ -15,8 +15,9 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use crate::address_book::DialOutcome;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::Route;
-use crate::handshake::{Offer, Reply, read_value, write_value};
+use crate::handshake::{Offer, Reply, derive_path, read_value, write_value};
 use crate::limits::HANDSHAKE_TIMEOUT;
+use crate::session::SessionParameters;
 use crate::shared::{Role, Shared};
 use crate::socket::{create_socket, has_spare_descriptors};
 
@@ -117,9 +118,11 @@ async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, sockets: Vec<TcpS
         let (stream, key) = shared.tls.connect(socket).await?;
         if key == peer { Ok(stream) } else { Err(ConnectionError::UnexpectedKey(key)) }
     };
+    shared.faults.delay_handshake(Some(&peer)).await;
     let mut streams = try_join_all(sockets.into_iter().map(connect_stream)).await?;
-    shared.wait_until_unblocked(&peer).await;
+    shared.faults.wait_until_unblocked(&peer).await;
     let Some(guard) = OfferGuard::acquire(shared, peer) else { return Ok(()) };
+    shared.faults.delay_handshake(Some(&peer)).await;
     let session_id = rand::random();
     for (route, stream) in Route::ALL.into_iter().zip(&mut streams) {
         let offer = Offer {
@@ -133,6 +136,8 @@ async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, sockets: Vec<TcpS
     }
     let stream = &mut streams[Route::Consensus as usize];
     let introduction = read_value::<Reply>(stream).await??.verify(&peer, stream)?;
-    shared.start_session(&shared.admit_session(peer, session_id, introduction, Role::Dialer)?, streams);
+    let path = derive_path(stream, &shared.local_key, &peer)?;
+    let parameters = SessionParameters { id: session_id, peer, introduction, path };
+    shared.start_session(&shared.admit_session(parameters, Role::Dialer)?, streams);
     Ok(())
 }

@@ -6,12 +6,10 @@ use std::net::SocketAddr;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{ChainId, DecodeError, NetworkKey};
 
-use crate::limits::MAX_REQUEST_SIZE;
-
 /// The network could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
-    /// The listening socket could not be bound.
+    /// The TCP or the UDP socket could not be bound.
     #[error("cannot listen for peers on {address}: {cause}")]
     Listen {
         /// The configured address.
@@ -32,26 +30,6 @@ pub enum StartError {
     /// The TLS library refused the key or the configuration.
     #[error("cannot configure TLS: {0}")]
     Tls(#[from] rustls::Error),
-}
-
-/// A request got no response.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RequestError {
-    /// The peer has no session, or the session ended before the response arrived.
-    #[error("peer is not connected")]
-    Disconnected,
-    /// The timeout elapsed.
-    #[error("request timed out")]
-    Timeout,
-    /// The peer is at a limit, or its application dropped the request.
-    #[error("peer declined the request")]
-    Declined,
-    /// The send queue for the peer is full.
-    #[error("send queue for the peer is full")]
-    QueueFull,
-    /// The request is too large.
-    #[error("request has {0} bytes, above the limit of {MAX_REQUEST_SIZE}")]
-    TooLarge(usize),
 }
 
 /// The reason for which a node does not accept a session. It is sent to the dialer.

@@ -2,13 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
+use tilbury_types::Priority;
 
-use crate::Channel;
 use crate::error::ConnectionError;
 use crate::limits::{
     BULK_LIMITS, CONSENSUS_LIMITS, ConnectionLimits, MAX_ADDRESS_LENGTH, MAX_BULK_MESSAGE_SIZE,
-    MAX_CONSENSUS_MESSAGE_SIZE, MAX_DUPLICATED_MESSAGE_SIZE, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_REQUEST_SIZE,
-    MAX_RESPONSE_SIZE, MIN_BUSY_FRAME_SIZE, REQUEST_LIMITS,
+    MAX_CONSENSUS_MESSAGE_SIZE, MAX_DATAGRAM_MESSAGE_SIZE, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_SYNC_MESSAGE_SIZE,
+    MIN_BUSY_FRAME_SIZE, SYNC_LIMITS,
 };
 
 pub(crate) const FRAME_HEADER_SIZE: usize = 9;
@@ -18,28 +18,28 @@ pub(crate) const FRAME_HEADER_SIZE: usize = 9;
 pub(crate) enum Route {
     Consensus,
     Bulk,
-    Requests,
+    Sync,
 }
 
 impl Route {
     pub(crate) const COUNT: usize = 3;
-    pub(crate) const ALL: [Self; Self::COUNT] = [Self::Consensus, Self::Bulk, Self::Requests];
+    pub(crate) const ALL: [Self; Self::COUNT] = [Self::Consensus, Self::Bulk, Self::Sync];
 
     pub(crate) fn get_limits(self) -> &'static ConnectionLimits {
         match self {
             Self::Consensus => &CONSENSUS_LIMITS,
             Self::Bulk => &BULK_LIMITS,
-            Self::Requests => &REQUEST_LIMITS,
+            Self::Sync => &SYNC_LIMITS,
         }
     }
 }
 
-impl From<Channel> for Route {
-    fn from(channel: Channel) -> Self {
-        match channel {
-            Channel::Consensus => Self::Consensus,
-            Channel::Bulk => Self::Bulk,
-            Channel::Sync => Self::Requests,
+impl From<Priority> for Route {
+    fn from(priority: Priority) -> Self {
+        match priority {
+            Priority::Consensus => Self::Consensus,
+            Priority::Fetch | Priority::Gossip => Self::Bulk,
+            Priority::Sync => Self::Sync,
         }
     }
 }
@@ -49,17 +49,12 @@ pub(crate) enum FrameKind {
     Heartbeat,
     /// Asks for a `Pong` with the same ID.
     Ping,
+    /// The sender's Unix time in milliseconds, as an `i64`.
     Pong,
-    /// On the consensus connection, the ID counts the session's messages from zero.
     Message,
-    Request,
-    /// Answers the request with the same ID.
-    Response,
-    /// Ends the request with the same ID without a response.
-    Decline,
     /// A `Vec<Endpoint>`: the addresses that the sender's peers advertise.
     Endpoints,
-    /// A copy of the consensus message with the same ID.
+    /// A consensus message that also travels as datagrams with the same ID.
     Duplicate,
 }
 
@@ -67,23 +62,20 @@ impl FrameKind {
     /// Returns whether a frame of this kind with a payload of `size` bytes may travel on `route`.
     pub(crate) fn is_allowed(self, route: Route, size: usize) -> bool {
         match (self, route) {
-            (Self::Heartbeat, _) | (Self::Ping | Self::Pong, Route::Consensus) | (Self::Decline, Route::Requests) => {
-                size == 0
-            }
+            (Self::Heartbeat, _) | (Self::Ping, Route::Consensus) => size == 0,
+            (Self::Pong, Route::Consensus) => size == size_of::<i64>(),
             (Self::Message, Route::Consensus) => size <= MAX_CONSENSUS_MESSAGE_SIZE,
             (Self::Message, Route::Bulk) => size <= MAX_BULK_MESSAGE_SIZE,
-            (Self::Duplicate, Route::Requests) => size <= MAX_DUPLICATED_MESSAGE_SIZE,
-            (Self::Message | Self::Request, Route::Requests) => size <= MAX_REQUEST_SIZE,
-            (Self::Response, Route::Requests) => size <= MAX_RESPONSE_SIZE,
-            (Self::Endpoints, Route::Requests) => size <= 4 + MAX_EXCHANGED_ENDPOINT_COUNT * (36 + MAX_ADDRESS_LENGTH),
+            (Self::Duplicate, Route::Consensus) => size <= MAX_DATAGRAM_MESSAGE_SIZE,
+            (Self::Message, Route::Sync) => size <= MAX_SYNC_MESSAGE_SIZE,
+            (Self::Endpoints, Route::Sync) => size <= 4 + MAX_EXCHANGED_ENDPOINT_COUNT * (36 + MAX_ADDRESS_LENGTH),
             _ => false,
         }
     }
 
     /// Returns whether a frame of this kind with a payload of `size` bytes on `route` suspends wakeup coalescing.
     pub(crate) fn is_busy_traffic(self, route: Route, size: usize) -> bool {
-        matches!((self, route), (Self::Message | Self::Request | Self::Response, Route::Requests))
-            || size >= MIN_BUSY_FRAME_SIZE
+        (self, route) == (Self::Message, Route::Sync) || size >= MIN_BUSY_FRAME_SIZE
     }
 }
 
@@ -97,11 +89,6 @@ pub(crate) struct Frame {
 impl Frame {
     pub(crate) fn new_empty(kind: FrameKind, id: u32) -> Self {
         Self { kind, id, payload: Bytes::new() }
-    }
-
-    /// The writer assigns the ID.
-    pub(crate) fn new_message(payload: Bytes) -> Self {
-        Self { kind: FrameKind::Message, id: 0, payload }
     }
 
     pub(crate) fn encode_header(&self) -> [u8; FRAME_HEADER_SIZE] {
@@ -136,7 +123,7 @@ mod tests {
 
     #[test]
     fn encodes_header() {
-        let frame = Frame { kind: FrameKind::Response, id: 0x0102, payload: "abc".into() };
+        let frame = Frame { kind: FrameKind::Duplicate, id: 0x0102, payload: "abc".into() };
         assert_eq!(frame.encode_header(), [3, 0, 0, 0, 5, 2, 1, 0, 0]);
     }
 
@@ -146,9 +133,8 @@ mod tests {
             (Route::Consensus, FrameKind::Heartbeat, 0),
             (Route::Consensus, FrameKind::Message, MAX_CONSENSUS_MESSAGE_SIZE),
             (Route::Bulk, FrameKind::Message, MAX_BULK_MESSAGE_SIZE),
-            (Route::Requests, FrameKind::Request, MAX_REQUEST_SIZE),
-            (Route::Requests, FrameKind::Response, MAX_RESPONSE_SIZE),
-            (Route::Requests, FrameKind::Duplicate, MAX_DUPLICATED_MESSAGE_SIZE),
+            (Route::Sync, FrameKind::Message, MAX_SYNC_MESSAGE_SIZE),
+            (Route::Consensus, FrameKind::Duplicate, MAX_DATAGRAM_MESSAGE_SIZE),
         ] {
             assert_eq!(decode_header(limit, kind as u8, route), Some((kind, 7, limit)));
             assert_eq!(decode_header(limit + 1, kind as u8, route), None);
@@ -159,6 +145,6 @@ mod tests {
     fn refuses_unknown_kinds_and_kinds_of_other_routes() {
         let list_allowed_kinds =
             |route| (0..=u8::MAX).filter(|kind| decode_header(0, *kind, route).is_some()).collect::<Vec<_>>();
-        assert_eq!(Route::ALL.map(list_allowed_kinds), [vec![0, 1, 2, 3], vec![0, 3], vec![0, 3, 4, 5, 6, 7, 8]]);
+        assert_eq!(Route::ALL.map(list_allowed_kinds), [vec![0, 1, 3, 5], vec![0, 3], vec![0, 3, 4]]);
     }
 }

@@ -7,9 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{ChainId, Domain, Ed25519SecretKey, Ed25519Signature, NetworkKey, decode, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::datagram::path::Path;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::Route;
-use crate::tls::{Stream, export_binding};
+use crate::tls::{Stream, export_secret};
+
+const BINDING_LABEL: &[u8] = b"EXPERIMENTAL tilbury process key";
+const DATAGRAM_LABEL: &[u8] = b"EXPERIMENTAL tilbury datagrams";
 
 /// What a node tells each peer about itself.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -17,6 +21,7 @@ pub(crate) struct Introduction {
     /// A key that the process generated at its start. It distinguishes processes with one network key.
     pub(crate) process_key: NetworkKey,
     pub(crate) advertised_address: Option<String>,
+    pub(crate) version: String,
     pub(crate) hello: Vec<u8>,
 }
 
@@ -28,7 +33,7 @@ pub(crate) struct BoundIntroduction {
 }
 
 fn build_binding_message(stream: &Stream, sender: &NetworkKey) -> Result<Vec<u8>, ConnectionError> {
-    Ok(encode(&(Domain::ConnectionBinding as u8, export_binding(stream, &sender.0)?)))
+    Ok(encode(&(Domain::ConnectionBinding as u8, export_secret::<32>(stream, BINDING_LABEL, sender)?)))
 }
 
 impl BoundIntroduction {
@@ -66,6 +71,13 @@ pub(crate) struct Offer {
 
 pub(crate) type Reply = Result<BoundIntroduction, Refusal>;
 
+/// Returns the datagram path between `local_key` and `peer`, whose consensus connection is `stream`.
+pub(crate) fn derive_path(stream: &Stream, local_key: &NetworkKey, peer: &NetworkKey) -> Result<Path, ConnectionError> {
+    let [send_secret, receive_secret] = [local_key, peer].map(|sender| export_secret(stream, DATAGRAM_LABEL, sender));
+    let (peer_address, is_dialer) = (stream.get_ref().0.get_ref().peer_addr()?, matches!(stream, Stream::Client(_)));
+    Ok(Path::new(peer_address, is_dialer, &send_secret?, &receive_secret?))
+}
+
 pub(crate) async fn write_value(stream: &mut Stream, value: &impl BorshSerialize) -> Result<(), ConnectionError> {
     let bytes = encode(value);
     let size = u16::try_from(bytes.len()).expect("the sizes of the introduction's fields are checked at start");
@@ -99,8 +111,12 @@ mod tests {
     #[tokio::test]
     async fn introduction_is_valid_only_on_its_own_connection_and_from_its_own_sender() {
         let (process_key, sender) = (derive_network_key(1), NetworkKey([1; 32]));
-        let introduction =
-            Introduction { process_key: process_key.get_network_key(), advertised_address: None, hello: vec![7] };
+        let introduction = Introduction {
+            process_key: process_key.get_network_key(),
+            advertised_address: None,
+            version: String::new(),
+            hello: vec![7],
+        };
         let ((client, server), (_, other_server)) = (connect_streams().await, connect_streams().await);
         let bound = BoundIntroduction::sign(introduction, &process_key, &sender, &client).unwrap();
         assert_eq!(bound.clone().verify(&sender, &server).unwrap().hello, [7]);

@@ -1,8 +1,7 @@
 //! Authenticated, encrypted connections between nodes. Payloads are opaque. `docs/network.md` specifies the protocol.
 //!
-//! A *session* with a peer consists of one TLS connection per [`Channel`] and one for requests, so that none queues
-//! behind another. They are established and closed together. Within a session, each channel delivers in order. A
-//! message is lost if the peer is not connected, its send queue is full, or the session ends.
+//! A *session* with a peer consists of three TLS connections, so that no class of traffic queues behind another, and of
+//! a path for UDP datagrams, which carry the small messages. Messages may be lost and reordered.
 
 #![forbid(unsafe_code)]
 
@@ -11,6 +10,7 @@ mod address_book;
 mod coalescing;
 mod conditions;
 mod connection;
+mod datagram;
 mod dialer;
 mod error;
 mod frame;
@@ -20,18 +20,19 @@ mod listener;
 mod message;
 mod metrics;
 mod network;
-mod request;
+mod ping;
 mod send_queue;
 mod session;
 mod shared;
 pub mod socket;
 mod tls;
+mod token_bucket;
 
 pub use address::{PeerAddressError, parse_peer_address};
 pub use bytes::Bytes;
 pub use conditions::LinkConditions;
-pub use error::{RequestError, StartError};
-pub use message::{Channel, Event, Hello, Message, Permit, Receivers};
-pub use metrics::{NetworkMetrics, TrafficMetrics};
+pub use datagram::monitor::DatagramState;
+pub use error::StartError;
+pub use message::{Event, Hello, Message, Permit, Receivers};
+pub use metrics::{NetworkMetrics, PeerState, TrafficMetrics};
 pub use network::{Network, NetworkConfig};
-pub use request::{Request, Responder};

@@ -4,16 +4,18 @@ use std::time::Duration;
 
 const MIB: usize = 1 << 20;
 
-/// Maximum size of a message on [`crate::Channel::Consensus`].
+/// Maximum size of a consensus message.
 pub const MAX_CONSENSUS_MESSAGE_SIZE: usize = MIB;
-/// Maximum size of a message on [`crate::Channel::Bulk`]: a batch and the node's header.
+/// Maximum size of a fetch or gossip message: a batch and the node's header.
 pub const MAX_BULK_MESSAGE_SIZE: usize = tilbury_types::MAX_BATCH_SIZE + 1024;
-/// Maximum size of a consensus message that [`crate::Network::set_consensus_duplication`] sends twice.
-pub const MAX_DUPLICATED_MESSAGE_SIZE: usize = 16 << 10;
-/// Maximum size of a request, and of a message on [`crate::Channel::Sync`].
-pub const MAX_REQUEST_SIZE: usize = MIB;
-/// Maximum size of a response.
-pub const MAX_RESPONSE_SIZE: usize = 16 * MIB;
+/// Maximum size of a sync message.
+pub const MAX_SYNC_MESSAGE_SIZE: usize = MIB;
+/// Maximum size of a message that travels as datagrams.
+pub const MAX_DATAGRAM_MESSAGE_SIZE: usize = 32 << 10;
+/// Bytes per second of datagrams to or from one peer, redundancy included. Further messages use TCP.
+pub const DATAGRAM_BYTES_PER_SECOND: u64 = 1_000_000;
+/// Maximum length of the version that a peer reports.
+pub const MAX_VERSION_LENGTH: usize = 32;
 /// Maximum size of [`crate::NetworkConfig::hello`].
 pub const MAX_HELLO_SIZE: usize = 1024;
 /// Maximum length of a `host:port` address that a peer advertises.
@@ -29,8 +31,6 @@ pub const MAX_LEARNED_ENDPOINT_COUNT: usize = 1024;
 pub const MAX_LEARNED_DIAL_COUNT: usize = 64;
 /// Maximum number of endpoints in one peer exchange message.
 pub const MAX_EXCHANGED_ENDPOINT_COUNT: usize = 256;
-/// Maximum number of unanswered requests from one peer. Further requests are declined.
-pub const MAX_CONCURRENT_REQUEST_COUNT: usize = 32;
 
 /// Time within which each stage of a dial, or of an inbound connection's handshake, must complete.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -79,10 +79,6 @@ pub const BULK_LIMITS: ConnectionLimits = ConnectionLimits {
     silence_timeout: Duration::from_secs(20),
 };
 
-/// The limits of the request connection. A request above `receive_queue_size` is declined, and reading continues.
-pub const REQUEST_LIMITS: ConnectionLimits = ConnectionLimits {
-    send_queue_size: 4 * MAX_RESPONSE_SIZE + MIB,
-    receive_queue_size: 4 * MIB,
-    frames_per_second: 2_000,
-    ..BULK_LIMITS
-};
+/// The limits of the sync connection.
+pub const SYNC_LIMITS: ConnectionLimits =
+    ConnectionLimits { receive_queue_size: 4 * MIB, frames_per_second: 2_000, ..BULK_LIMITS };

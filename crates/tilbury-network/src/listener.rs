@@ -7,14 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tilbury_types::NetworkKey;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::datagram;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::Route;
-use crate::handshake::{Offer, Reply, read_value, write_value};
+use crate::handshake::{Offer, Reply, derive_path, read_value, write_value};
 use crate::limits::{HANDSHAKE_TIMEOUT, MAINTENANCE_INTERVAL, MAX_INBOUND_HANDSHAKE_COUNT};
+use crate::session::SessionParameters;
 use crate::shared::{Role, Shared};
 use crate::socket::{create_socket, has_spare_descriptors};
 use crate::tls::Stream;
@@ -48,12 +50,20 @@ struct Listener {
     next_warning_time: Instant,
 }
 
-pub(crate) fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = create_socket(address)?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    // After a restart, all peers connect at once.
-    socket.listen(2 * MAX_INBOUND_HANDSHAKE_COUNT as u32)
+/// Binds the TCP and the UDP socket to the same port.
+pub(crate) fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
+    loop {
+        let socket = create_socket(address)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        // After a restart, all peers connect at once.
+        let listener = socket.listen(2 * MAX_INBOUND_HANDSHAKE_COUNT as u32)?;
+        match datagram::socket::bind_socket(listener.local_addr()?) {
+            // The kernel has chosen a port that is free only for TCP.
+            Err(error) if address.port() == 0 && error.kind() == io::ErrorKind::AddrInUse => {}
+            result => return Ok((listener, result?)),
+        }
+    }
 }
 
 pub(crate) async fn run_listener(shared: Arc<Shared>, socket: TcpListener) {
@@ -134,24 +144,27 @@ impl Listener {
 }
 
 async fn read_offer(shared: Arc<Shared>, socket: TcpStream) -> TaskResult {
+    shared.faults.delay_handshake(None).await;
     let (mut stream, peer) = shared.tls.accept(socket).await?;
     let offer = read_value(&mut stream).await?;
     Ok(Some(OfferedStream { peer, offer, stream }))
 }
 
 async fn reply_to_offer(shared: Arc<Shared>, peer: NetworkKey, offer: Offer, mut streams: Vec<Stream>) -> TaskResult {
-    shared.wait_until_unblocked(&peer).await;
+    shared.faults.wait_until_unblocked(&peer).await;
     let stream = &mut streams[Route::Consensus as usize];
     let introduction = offer.introduction.ok_or(ConnectionError::UnboundIntroduction)?.verify(&peer, stream)?;
     let own_introduction = shared.bind_introduction(stream)?;
     let admission = if offer.chain_id == shared.chain_id {
         let role = Role::Listener { replaced_session_id: offer.replaced_session_id };
-        shared.admit_session(peer, offer.session_id, introduction, role)
+        let path = derive_path(stream, &shared.local_key, &peer)?;
+        shared.admit_session(SessionParameters { id: offer.session_id, peer, introduction, path }, role)
     } else {
         Err(Refusal::ChainMismatch { dialer: offer.chain_id, listener: shared.chain_id })
     };
     let reply: Reply = admission.clone().map(|_| own_introduction);
     // If the write fails or this task is evicted, an admitted session ends at its silence timeout.
+    shared.faults.delay_handshake(Some(&peer)).await;
     write_value(stream, &reply).await?;
     shared.start_session(&admission?, streams);
     Ok(None)

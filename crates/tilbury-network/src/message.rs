@@ -7,20 +7,8 @@ use tilbury_types::NetworkKey;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Request;
 use crate::frame::Route;
-use crate::limits::{MAX_CONCURRENT_REQUEST_COUNT, MESSAGE_OVERHEAD};
-
-/// A class of one-way messages with its own connection and queues.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Channel {
-    /// Small messages whose latency matters.
-    Consensus,
-    /// Batches.
-    Bulk,
-    /// Final blocks and snapshots. It shares the connection of the requests.
-    Sync,
-}
+use crate::limits::MESSAGE_OVERHEAD;
 
 /// A payload from an authenticated peer.
 #[derive(Debug)]
@@ -51,7 +39,7 @@ pub struct Hello {
 pub enum Event {
     /// A session started.
     Connected(Hello),
-    /// A message on [`Channel::Consensus`].
+    /// A consensus message.
     Message(Message),
     /// The session ended.
     Disconnected(NetworkKey),
@@ -62,12 +50,10 @@ pub enum Event {
 pub struct Receivers {
     /// Session changes and consensus messages.
     pub events: UnboundedReceiver<Event>,
-    /// Messages on [`Channel::Bulk`].
+    /// Fetch and gossip messages.
     pub bulk: UnboundedReceiver<Message>,
-    /// Messages on [`Channel::Sync`].
+    /// Sync messages.
     pub sync: UnboundedReceiver<Message>,
-    /// Requests.
-    pub requests: UnboundedReceiver<Request>,
 }
 
 /// A message's share of its sender's receive queue. Dropping it lets the network read more from that peer.
@@ -82,15 +68,11 @@ pub struct Permit {
 #[derive(Debug)]
 pub(crate) struct ReceiveBudget {
     bytes: [Arc<Semaphore>; Route::COUNT],
-    pub(crate) requests: Arc<Semaphore>,
 }
 
 impl ReceiveBudget {
     pub(crate) fn new() -> Self {
-        Self {
-            bytes: Route::ALL.map(|route| Arc::new(Semaphore::new(route.get_limits().receive_queue_size))),
-            requests: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT)),
-        }
+        Self { bytes: Route::ALL.map(|route| Arc::new(Semaphore::new(route.get_limits().receive_queue_size))) }
     }
 
     pub(crate) fn try_acquire(self: &Arc<Self>, route: Route, size: usize) -> Option<Permit> {
@@ -101,6 +83,10 @@ impl ReceiveBudget {
     pub(crate) async fn acquire(self: &Arc<Self>, route: Route, size: usize) -> Permit {
         let bytes = self.bytes[route as usize].clone().acquire_many_owned((size + MESSAGE_OVERHEAD) as u32).await;
         Permit { _bytes: bytes.expect("the semaphore is never closed"), _budget: self.clone() }
+    }
+
+    pub(crate) fn has_capacity(&self, route: Route, size: usize) -> bool {
+        self.bytes[route as usize].available_permits() >= size + MESSAGE_OVERHEAD
     }
 
     pub(crate) fn get_used_size(&self, route: Route) -> usize {

@@ -1,8 +1,28 @@
 //! Counters and gauges.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
+use tilbury_types::NetworkKey;
+
+use crate::DatagramState;
 use crate::frame::Route;
+
+/// What this node knows about a connected peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerState {
+    /// The peer.
+    pub peer: NetworkKey,
+    /// The release that it claims to run, in printable ASCII.
+    pub version: String,
+    /// The measured round trip, injected delays included.
+    pub round_trip: Option<Duration>,
+    /// How far its clock is ahead of this node's. The error is at most half a round trip.
+    pub clock_offset_ms: Option<i64>,
+    /// How this node's datagrams reach it.
+    pub datagram_state: DatagramState,
+}
 
 /// The traffic of one kind of connection, summed over all peers. Frames include heartbeats.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,7 +35,7 @@ pub struct TrafficMetrics {
     pub received_frame_count: u64,
     /// Their payload bytes.
     pub received_byte_count: u64,
-    /// Frames that were not sent because they were too large or the peer's send queue was full.
+    /// Frames that were not sent because they were too large, expired, or found the peer's send queue full.
     pub dropped_frame_count: u64,
     /// Bytes now in send queues.
     pub send_queue_size: u64,
@@ -34,12 +54,16 @@ pub struct NetworkMetrics {
     pub failed_dial_count: u64,
     /// Inbound connections whose handshake failed or was refused.
     pub failed_accept_count: u64,
-    /// Traffic on [`crate::Channel::Consensus`].
+    /// Whether most peers confirm no datagram, which points at this node's firewall.
+    pub is_udp_blocked: bool,
+    /// Consensus messages over TCP.
     pub consensus: TrafficMetrics,
-    /// Traffic on [`crate::Channel::Bulk`].
+    /// Fetch and gossip messages over TCP.
     pub bulk: TrafficMetrics,
-    /// Requests, responses and peer exchange.
-    pub requests: TrafficMetrics,
+    /// Sync messages and peer exchange.
+    pub sync: TrafficMetrics,
+    /// UDP packets, which count as frames. Their messages wait in the receive queues of `consensus` and `bulk`.
+    pub datagrams: TrafficMetrics,
 }
 
 #[derive(Debug, Default)]
@@ -61,7 +85,21 @@ pub(crate) struct TrafficCounters {
     pub(crate) sent_bytes: Counter,
     pub(crate) received_frames: Counter,
     pub(crate) received_bytes: Counter,
-    pub(crate) dropped_frames: Counter,
+    pub(crate) dropped_frames: Arc<Counter>,
+}
+
+impl TrafficCounters {
+    /// Returns the counts, with queue sizes of zero.
+    pub(crate) fn read_metrics(&self) -> TrafficMetrics {
+        TrafficMetrics {
+            sent_frame_count: self.sent_frames.get_value(),
+            sent_byte_count: self.sent_bytes.get_value(),
+            received_frame_count: self.received_frames.get_value(),
+            received_byte_count: self.received_bytes.get_value(),
+            dropped_frame_count: self.dropped_frames.get_value(),
+            ..TrafficMetrics::default()
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -70,4 +108,5 @@ pub(crate) struct Counters {
     pub(crate) failed_dials: Counter,
     pub(crate) failed_accepts: Counter,
     pub(crate) traffic: [TrafficCounters; Route::COUNT],
+    pub(crate) datagrams: TrafficCounters,
 }

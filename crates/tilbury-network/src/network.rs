@@ -6,28 +6,28 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey, Outbound, Priority};
 use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::address::{Lookup, look_up_address};
-use crate::frame::{Frame, Route};
+use crate::datagram::shards::split_message;
+use crate::datagram::socket::{run_receiver, run_sender};
+use crate::frame::{FrameKind, Route};
 use crate::handshake::Introduction;
-use crate::limits::{MAX_ADDRESS_LENGTH, MAX_HELLO_SIZE, MAX_REQUEST_SIZE};
-use crate::listener::{bind_socket, run_listener};
-use crate::request::send_request;
-use crate::send_queue::SendQueue;
-use crate::session::Session;
+use crate::limits::{MAX_ADDRESS_LENGTH, MAX_DATAGRAM_MESSAGE_SIZE, MAX_HELLO_SIZE};
+use crate::listener::{bind_sockets, run_listener};
+use crate::send_queue::{Schedule, SendQueue};
+use crate::session::{PreparedMessage, Session};
 use crate::shared::Shared;
 use crate::tls::Tls;
-use crate::{Channel, LinkConditions, NetworkMetrics, Receivers, RequestError, StartError, TrafficMetrics};
+use crate::{LinkConditions, NetworkMetrics, PeerState, Receivers, StartError, TrafficMetrics};
 
 /// The parameters of [`Network::start`].
 #[derive(Clone, Debug)]
 pub struct NetworkConfig {
-    /// The TCP address to listen on. Port 0 selects a free port.
+    /// The TCP and UDP address to listen on. Port 0 selects a free port.
     pub listen_address: SocketAddr,
     /// The `host:port` at which peers reach this node. The default is the listen address, unless that is a wildcard.
     pub advertised_address: Option<String>,
@@ -45,7 +45,7 @@ pub struct NetworkConfig {
 
 /// A handle to a running network, which stops when the last clone is dropped.
 ///
-/// Only [`Network::start`] and [`Network::request`] need a Tokio runtime. Only [`Network::sleep_if_idle`] blocks.
+/// Only [`Network::start`] needs a Tokio runtime. Only [`Network::sleep_if_idle`] blocks.
 #[derive(Clone)]
 pub struct Network {
     shared: Arc<Shared>,
@@ -82,32 +82,36 @@ impl Network {
             config.advertised_address.as_ref().map_or(0, String::len),
             MAX_ADDRESS_LENGTH,
         )?;
-        let (listen_address, socket) = bind_socket(config.listen_address)
-            .and_then(|socket| Ok((socket.local_addr()?, socket)))
+        let (listen_address, (listener, udp_socket)) = bind_sockets(config.listen_address)
+            .and_then(|sockets| Ok((sockets.0.local_addr()?, sockets)))
             .map_err(|cause| StartError::Listen { address: config.listen_address, cause })?;
         let default_address = (!listen_address.ip().is_unspecified()).then(|| listen_address.to_string());
         let advertised_address = config.advertised_address.or(default_address);
         let (event_sender, events) = unbounded_channel();
         let (bulk_sender, bulk) = unbounded_channel();
         let (sync_sender, sync) = unbounded_channel();
-        let (request_sender, requests) = unbounded_channel();
         let shared = Arc::new(Shared {
             local_key: config.secret_key.get_network_key(),
             chain_id: config.chain_id,
-            introduction: Introduction { process_key, advertised_address, hello: config.hello },
+            introduction: Introduction {
+                process_key,
+                advertised_address,
+                version: env!("CARGO_PKG_VERSION").into(),
+                hello: config.hello,
+            },
             process_key: config.process_key,
             lookup,
             tls: Tls::new(&config.secret_key)?,
             peers: Default::default(),
             address_book: Default::default(),
-            conditions: Default::default(),
-            duplicates_consensus: false.into(),
-            counters: Arc::default(),
-            coalescer: Arc::default(),
+            faults: Arc::default(),
+            datagram_queue: Default::default(),
+            is_udp_blocked: false.into(),
+            counters: Default::default(),
+            coalescer: Default::default(),
             events: event_sender,
             bulk: bulk_sender,
             sync: sync_sender,
-            requests: request_sender,
             shutdown: CancellationToken::new(),
         });
         let shutdown_guard = Arc::new(shared.shutdown.clone().drop_guard());
@@ -118,9 +122,12 @@ impl Network {
             _shutdown_guard: shutdown_guard,
         };
         network.set_known_peers(Vec::new());
-        shared.spawn_task(run_listener(shared.clone(), socket));
+        let udp_socket = Arc::new(udp_socket);
+        shared.spawn_task(run_sender(shared.clone(), udp_socket.clone()));
+        shared.spawn_task(run_receiver(shared.clone(), udp_socket));
+        shared.spawn_task(run_listener(shared.clone(), listener));
         shared.spawn_task(shared.clone().run_maintenance());
-        Ok((network, Receivers { events, bulk, sync, requests }))
+        Ok((network, Receivers { events, bulk, sync }))
     }
 
     /// Returns the bound address.
@@ -137,59 +144,24 @@ impl Network {
     ///
     /// A message may be lost or reordered. [`Priority::Fetch`] and [`Priority::Gossip`] arrive in [`Receivers::bulk`].
     pub fn send_messages(&self, now_us: u64, messages: impl IntoIterator<Item = (Outbound, Duration)>) {
-        for (message, extra_delay) in messages.into_iter().filter(|(message, _)| message.expiry_us >= now_us) {
-            let channel = match message.priority {
-                Priority::Consensus => Channel::Consensus,
-                Priority::Fetch | Priority::Gossip => Channel::Bulk,
-                Priority::Sync => Channel::Sync,
-            };
-            message.to.iter().for_each(|peer| self.send_delayed(*peer, channel, message.payload.clone(), extra_delay));
+        let (now, mut transmissions) = (Instant::now(), Vec::new());
+        for (Outbound { to, priority, expiry_us, payload }, extra_delay) in messages {
+            let (route, size) = (Route::from(priority), payload.len());
+            if !FrameKind::Message.is_allowed(route, size) {
+                tracing::error!(?priority, size, "outbound message exceeds the size limit and is dropped");
+                self.shared.counters.traffic[route as usize].dropped_frames.add(to.len());
+                continue;
+            }
+            let shards = (route != Route::Sync && size <= MAX_DATAGRAM_MESSAGE_SIZE).then(|| split_message(&payload));
+            let lifetime = Some(Duration::from_micros(expiry_us.saturating_sub(now_us)));
+            let schedule = Schedule { is_low_priority: priority == Priority::Gossip, lifetime, extra_delay };
+            let message = PreparedMessage { priority, payload, shards, schedule };
+            for session in to.iter().filter_map(|peer| self.get_session(peer)) {
+                session.send_message(&message, now, &mut transmissions);
+            }
         }
-    }
-
-    /// Queues `payload` for `peer`. It is dropped if `peer` is not connected or a limit is exceeded.
-    pub fn send(&self, peer: NetworkKey, channel: Channel, payload: Bytes) {
-        self.send_delayed(peer, channel, payload, Duration::ZERO);
-    }
-
-    /// Queues `payload` for every connected peer, without copying it.
-    pub fn broadcast(&self, channel: Channel, payload: Bytes) {
-        self.broadcast_delayed(channel, payload, Duration::ZERO);
-    }
-
-    /// As [`Network::send`], but holds `payload` for `extra_delay`, during which later messages overtake it.
-    pub fn send_delayed(&self, peer: NetworkKey, channel: Channel, payload: Bytes, extra_delay: Duration) {
-        if let Some(session) = self.get_session(&peer) {
-            session.send_together(channel.into(), [(Frame::new_message(payload), extra_delay)]);
-        }
-    }
-
-    /// As [`Network::broadcast`], but holds `payload` for `extra_delay`, during which later messages overtake it.
-    pub fn broadcast_delayed(&self, channel: Channel, payload: Bytes, extra_delay: Duration) {
-        self.broadcast_together(channel, &[(payload, extra_delay)]);
-    }
-
-    /// As [`Network::broadcast_delayed`] for each of `messages`. Small ones with the same delay share one write.
-    pub fn broadcast_together(&self, channel: Channel, messages: &[(Bytes, Duration)]) {
-        if messages.is_empty() {
-            return;
-        }
-        for session in self.shared.peers.read().sessions.values() {
-            let frames = messages.iter().map(|(payload, delay)| (Frame::new_message(payload.clone()), *delay));
-            session.send_together(channel.into(), frames);
-        }
-    }
-
-    /// Sends `payload` to `peer` as a request, and returns the response.
-    ///
-    /// # Errors
-    /// Returns [`RequestError`] if no response arrives within `timeout`.
-    pub async fn request(&self, peer: NetworkKey, payload: Bytes, timeout: Duration) -> Result<Bytes, RequestError> {
-        if payload.len() > MAX_REQUEST_SIZE {
-            return Err(RequestError::TooLarge(payload.len()));
-        }
-        let session = self.get_session(&peer).ok_or(RequestError::Disconnected)?;
-        tokio::time::timeout(timeout, send_request(&session, payload)).await.unwrap_or(Err(RequestError::Timeout))
+        self.shared.datagram_queue.push_transmissions(transmissions);
+        self.shared.coalescer.interrupt_sleep();
     }
 
     /// Replaces the peers that, like the seeds, are always dialed and admitted. Existing sessions stay.
@@ -209,15 +181,12 @@ impl Network {
 
     /// Returns the measured round trip to `peer`, injected delays included.
     pub fn get_round_trip(&self, peer: NetworkKey) -> Option<Duration> {
-        self.get_session(&peer)?.get_round_trip()
+        self.get_session(&peer)?.ping.lock().estimate_round_trip()
     }
 
-    /// Sets whether small consensus messages are also sent on the request connection. The peer delivers the first copy.
-    ///
-    /// A lost packet then costs no retransmission delay. It is off by default because it doubles the packets and the
-    /// CPU time of consensus traffic. Turn it on where links lose packets. See `journal/transport-under-loss.md`.
-    pub fn set_consensus_duplication(&self, is_enabled: bool) {
-        self.shared.duplicates_consensus.store(is_enabled, Ordering::Relaxed);
+    /// Returns the state of each connected peer, in ascending order of their keys.
+    pub fn list_peer_states(&self) -> Vec<PeerState> {
+        self.get_peers().iter().filter_map(|peer| Some(self.get_session(peer)?.get_peer_state())).collect()
     }
 
     /// Declares that no message is urgent until `end_time`. `None` ends that idle period.
@@ -228,36 +197,34 @@ impl Network {
     /// Blocks for up to [`crate::limits::COALESCING_INTERVAL`] during an idle period, so that the frames that arrive
     /// meanwhile share one wakeup. It is the `on_thread_park` callback of a single-threaded runtime.
     ///
-    /// It delays no outbound frame, and returns at once for 1 s after a request, a response or a frame of
+    /// It delays no outbound frame, and returns at once for 1 s after a sync message or a frame of
     /// [`crate::limits::MIN_BUSY_FRAME_SIZE`].
     pub fn sleep_if_idle(&self) {
         self.shared.coalescer.sleep_if_idle(|| {
             let peers = self.shared.peers.read();
             let queues = peers.sessions.values().flat_map(|session| &session.send_queues);
-            queues.filter_map(SendQueue::get_next_write_time).min()
+            queues
+                .filter_map(SendQueue::get_next_write_time)
+                .chain(self.shared.datagram_queue.get_next_write_time())
+                .min()
         });
     }
 
     /// Replaces the injected link conditions. It is for test networks only.
     pub fn set_link_conditions(&self, conditions: LinkConditions) {
-        self.shared.conditions.send_replace(conditions);
+        self.shared.faults.set_conditions(conditions);
     }
 
     /// Returns the counters and gauges.
     pub fn get_metrics(&self) -> NetworkMetrics {
         let (counters, peers) = (&self.shared.counters, self.shared.peers.read());
-        let [consensus, bulk, requests] = Route::ALL.map(|route| {
-            let traffic = &counters.traffic[route as usize];
+        let [consensus, bulk, sync] = Route::ALL.map(|route| {
             let send_queues = peers.sessions.values().map(|session| &session.send_queues[route as usize]);
             let budgets = peers.budgets.values().filter_map(Weak::upgrade);
             TrafficMetrics {
-                sent_frame_count: traffic.sent_frames.get_value(),
-                sent_byte_count: traffic.sent_bytes.get_value(),
-                received_frame_count: traffic.received_frames.get_value(),
-                received_byte_count: traffic.received_bytes.get_value(),
-                dropped_frame_count: traffic.dropped_frames.get_value(),
                 send_queue_size: send_queues.map(|queue| queue.get_size() as u64).sum(),
                 receive_queue_size: budgets.map(|budget| budget.get_used_size(route) as u64).sum(),
+                ..counters.traffic[route as usize].read_metrics()
             }
         });
         NetworkMetrics {
@@ -265,9 +232,11 @@ impl Network {
             session_count: counters.sessions.get_value(),
             failed_dial_count: counters.failed_dials.get_value(),
             failed_accept_count: counters.failed_accepts.get_value(),
+            is_udp_blocked: self.shared.is_udp_blocked.load(Ordering::Relaxed),
             consensus,
             bulk,
-            requests,
+            sync,
+            datagrams: counters.datagrams.read_metrics(),
         }
     }
 }

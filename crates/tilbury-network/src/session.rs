@@ -1,44 +1,45 @@
-//! The state of a session with one peer.
+//! The state of a session with one peer, and the choice between datagrams and TCP for each message.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tilbury_types::NetworkKey;
-use tokio::sync::watch;
+use tilbury_types::{NetworkKey, Priority};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::LinkConditions;
-use crate::coalescing::WakeupCoalescer;
+use crate::conditions::FaultInjector;
+use crate::datagram::path::{Path, REPEAT_DELAY};
+use crate::datagram::queue::Transmission;
+use crate::datagram::shards::{Layout, MessageHeader, Shard};
 use crate::frame::{Frame, FrameKind, Route};
 use crate::handshake::Introduction;
-use crate::limits::{COALESCING_INTERVAL, MAX_ADDRESS_LENGTH, REDIAL_SILENCE};
+use crate::limits::{CONSENSUS_LIMITS, MAX_ADDRESS_LENGTH, MAX_VERSION_LENGTH, REDIAL_SILENCE};
 use crate::message::ReceiveBudget;
 use crate::metrics::Counters;
-use crate::request::PendingRequests;
-use crate::send_queue::SendQueue;
-use crate::shared::Shared;
+use crate::ping::PingState;
+use crate::send_queue::{Schedule, SendQueue};
+use crate::{DatagramState, PeerState};
 
-const PING_INTERVAL: Duration = Duration::from_secs(5);
-/// Number of round trips from which the estimate is computed.
-const ROUND_TRIP_SAMPLE_COUNT: usize = 6;
+/// Time without a confirmed datagram after which UDP counts as blocked. A silent peer's session ends earlier.
+const BLOCKED_UDP_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Debug, Default)]
-struct PingState {
-    id: u32,
-    send_time: Option<Instant>,
-    /// The latest first.
-    round_trips: VecDeque<Duration>,
+/// A message for any number of sessions.
+pub(crate) struct PreparedMessage {
+    pub(crate) priority: Priority,
+    pub(crate) payload: Bytes,
+    /// The contents of its shards, if it may travel as datagrams.
+    pub(crate) shards: Option<Vec<Bytes>>,
+    pub(crate) schedule: Schedule,
 }
 
-impl PingState {
-    /// Returns the shortest recent round trip whose difference from the latest one wakeup coalescing can explain.
-    fn estimate_round_trip(&self) -> Option<Duration> {
-        let lower_bound = self.round_trips.front()?.saturating_sub(2 * COALESCING_INTERVAL);
-        self.round_trips.iter().copied().filter(|round_trip| *round_trip >= lower_bound).min()
-    }
+/// What a completed handshake has established.
+pub(crate) struct SessionParameters {
+    pub(crate) id: u64,
+    pub(crate) peer: NetworkKey,
+    pub(crate) introduction: Introduction,
+    pub(crate) path: Path,
 }
 
 #[derive(Debug)]
@@ -49,82 +50,109 @@ pub(crate) struct Session {
     pub(crate) advertised_address: Option<String>,
     pub(crate) send_queues: [SendQueue; Route::COUNT],
     pub(crate) budget: Arc<ReceiveBudget>,
-    pub(crate) pending_requests: PendingRequests,
-    /// The ID of the next consensus message to deliver.
-    pub(crate) next_message_id: Mutex<u32>,
+    pub(crate) path: Mutex<Path>,
+    pub(crate) ping: Mutex<PingState>,
     pub(crate) closed: CancellationToken,
-    /// When each connection last received bytes, or `None` while this node itself has paused reading.
+    version: String,
+    start_time: Instant,
+    /// When each connection last received bytes, or `None` while this node itself has paused reading. Datagrams count
+    /// for the consensus connection.
     receive_times: [Mutex<Option<Instant>>; Route::COUNT],
-    ping: Mutex<PingState>,
-    conditions: watch::Receiver<LinkConditions>,
-    counters: Arc<Counters>,
-    coalescer: Arc<WakeupCoalescer>,
+    /// When a datagram without extra delay was last queued.
+    datagram_time: Mutex<Option<Instant>>,
+    faults: Arc<FaultInjector>,
 }
 
 impl Session {
     pub(crate) fn new(
-        shared: &Shared,
-        id: u64,
-        peer: NetworkKey,
-        introduction: &Introduction,
+        SessionParameters { id, peer, introduction, path }: SessionParameters,
         budget: Arc<ReceiveBudget>,
+        closed: CancellationToken,
+        faults: Arc<FaultInjector>,
+        counters: &Counters,
     ) -> Self {
+        let start_time = Instant::now();
+        let create_queue = |route: Route| {
+            SendQueue::new(route.get_limits().send_queue_size, counters.traffic[route as usize].dropped_frames.clone())
+        };
         Self {
             id,
             peer,
             process_key: introduction.process_key,
-            advertised_address: introduction.advertised_address.clone().filter(|text| text.len() <= MAX_ADDRESS_LENGTH),
-            send_queues: Route::ALL.map(|route| SendQueue::new(route.get_limits().send_queue_size)),
+            advertised_address: introduction.advertised_address.filter(|text| text.len() <= MAX_ADDRESS_LENGTH),
+            send_queues: Route::ALL.map(create_queue),
             budget,
-            pending_requests: PendingRequests::default(),
-            next_message_id: Mutex::new(0),
-            closed: shared.shutdown.child_token(),
-            receive_times: Route::ALL.map(|_| Mutex::new(Some(Instant::now()))),
+            path: Mutex::new(path),
             ping: Mutex::default(),
-            conditions: shared.conditions.subscribe(),
-            counters: shared.counters.clone(),
-            coalescer: shared.coalescer.clone(),
+            closed,
+            version: introduction.version.chars().filter(char::is_ascii_graphic).take(MAX_VERSION_LENGTH).collect(),
+            start_time,
+            receive_times: Route::ALL.map(|_| Mutex::new(Some(start_time))),
+            datagram_time: Mutex::new(None),
+            faults,
         }
     }
 
-    /// Queues `frame`, and returns whether it was within the limits.
-    pub(crate) fn send(&self, route: Route, frame: Frame) -> bool {
-        self.send_together(route, [(frame, Duration::ZERO)])
+    /// Queues one of the network's own frames.
+    pub(crate) fn send_frame(&self, route: Route, frame: Frame) {
+        self.send_queues[route as usize].push_frame(frame, Schedule::default(), self.faults.get_delay(&self.peer));
     }
 
-    /// Queues `frames` atomically, each with its extra delay. Returns whether all were within the limits.
-    pub(crate) fn send_together(&self, route: Route, frames: impl IntoIterator<Item = (Frame, Duration)>) -> bool {
-        let mut frame_count = 0;
-        let allowed_frames = frames.into_iter().filter(|(frame, _)| {
-            frame_count += 1;
-            let (kind, size) = (frame.kind, frame.payload.len());
-            let is_allowed = kind.is_allowed(route, size);
-            if !is_allowed {
-                tracing::error!(?route, ?kind, size, "outbound frame exceeds the size limit and is dropped");
+    /// Queues `message` on a connection, appends its datagrams to `output`, or both.
+    pub(crate) fn send_message(
+        self: &Arc<Self>,
+        message: &PreparedMessage,
+        now: Instant,
+        output: &mut Vec<Transmission>,
+    ) {
+        let PreparedMessage { priority, ref payload, ref shards, schedule } = *message;
+        let (route, link_delay) = (Route::from(priority), self.faults.get_delay(&self.peer));
+        let mut frame = Frame { kind: FrameKind::Message, id: 0, payload: payload.clone() };
+        if let Some(contents) = shards
+            && let Some(plan) = self.path.lock().plan_message(priority, Layout::new(payload.len()), now)
+        {
+            let message = MessageHeader { route, id: plan.message_id, size: payload.len() as u16 };
+            let to_shard = |index: usize| Shard { message, index: index as u8, content: contents[index].clone() };
+            let transmissions = plan.transmissions.into_iter().map(|indices| indices.map(to_shard).collect());
+            self.schedule_datagrams(transmissions, schedule, now, output);
+            if !plan.has_tcp_copy {
+                return;
             }
-            is_allowed
-        });
-        let queued_count = self.send_queues[route as usize].push_frames(allowed_frames, self.get_link_delay());
-        self.coalescer.interrupt_sleep();
-        if queued_count < frame_count {
-            self.counters.traffic[route as usize].dropped_frames.add(frame_count - queued_count);
+            (frame.kind, frame.id) = (FrameKind::Duplicate, plan.message_id);
         }
-        queued_count == frame_count
+        self.send_queues[route as usize].push_frame(frame, schedule, link_delay);
     }
 
-    fn get_link_delay(&self) -> Duration {
-        self.conditions.borrow().delays.get(&self.peer).copied().unwrap_or_default()
+    fn schedule_datagrams(
+        self: &Arc<Self>,
+        transmissions: impl IntoIterator<Item = Vec<Shard>>,
+        Schedule { is_low_priority, extra_delay, .. }: Schedule,
+        now: Instant,
+        output: &mut Vec<Transmission>,
+    ) {
+        if extra_delay.is_zero() {
+            *self.datagram_time.lock() = Some(now);
+        }
+        let first_release_time = now + self.faults.get_delay(&self.peer) + extra_delay;
+        output.extend((0..).zip(transmissions).map(|(index, shards)| Transmission {
+            session: self.clone(),
+            shards,
+            release_time: first_release_time + index * REPEAT_DELAY,
+            is_low_priority,
+        }));
     }
 
     pub(crate) fn record_receipt(&self, route: Route) {
-        *self.receive_times[route as usize].lock() = Some(Instant::now());
+        if let Some(time) = self.receive_times[route as usize].lock().as_mut() {
+            *time = Instant::now();
+        }
     }
 
     /// Awaits `future` without counting the time as the peer's silence on `route`.
     pub(crate) async fn pause_reading<T>(&self, route: Route, future: impl Future<Output = T>) -> T {
         *self.receive_times[route as usize].lock() = None;
         let output = future.await;
-        self.record_receipt(route);
+        *self.receive_times[route as usize].lock() = Some(Instant::now());
         output
     }
 
@@ -134,54 +162,44 @@ impl Session {
 
     /// Returns whether the peer was heard recently enough that the session needs no replacement.
     pub(crate) fn is_responsive(&self) -> bool {
-        // An injected delay does not apply to the handshake, so each new session starts with that much silence.
-        self.get_silence(Route::Consensus, Instant::now()) < REDIAL_SILENCE + self.get_link_delay()
+        // The listener hears nothing for the first round trip, however long that is.
+        let awaits_first_frame = *self.receive_times[Route::Consensus as usize].lock() == Some(self.start_time);
+        awaits_first_frame || self.get_silence(Route::Consensus, Instant::now()) < REDIAL_SILENCE
     }
 
     pub(crate) fn has_timed_out(&self, now: Instant) -> bool {
         Route::ALL.into_iter().any(|route| self.get_silence(route, now) > route.get_limits().silence_timeout)
     }
 
-    /// Sends a ping if one is due, and a heartbeat on each idle connection.
-    pub(crate) fn send_heartbeats(&self, now: Instant) {
-        let mut ping = self.ping.lock();
-        if ping.send_time.is_none_or(|time| now - time >= PING_INTERVAL) {
-            (ping.id, ping.send_time) = (ping.id.wrapping_add(1), Some(Instant::now()));
-            self.send(Route::Consensus, Frame::new_empty(FrameKind::Ping, ping.id));
+    pub(crate) fn is_udp_blocked(&self, now: Instant) -> bool {
+        now - self.path.lock().monitor.get_confirmation_time().unwrap_or(self.start_time) > BLOCKED_UDP_TIMEOUT
+    }
+
+    /// Sends a ping if one is due, and a heartbeat on each idle connection. Appends heartbeat datagrams to `output`.
+    pub(crate) fn send_heartbeats(self: &Arc<Self>, now: Instant, output: &mut Vec<Transmission>) {
+        if let Some(id) = self.ping.lock().start_ping(Instant::now()) {
+            self.send_frame(Route::Consensus, Frame::new_empty(FrameKind::Ping, id));
         }
-        for route in Route::ALL {
+        if self.datagram_time.lock().is_none_or(|time| now - time >= CONSENSUS_LIMITS.heartbeat_interval) {
+            self.schedule_datagrams([Vec::new(), Vec::new()], Schedule::default(), now, output);
+        }
+        let uses_datagrams =
+            matches!(self.path.lock().monitor.get_state(now), DatagramState::Clean | DatagramState::Lossy);
+        for route in Route::ALL.into_iter().filter(|route| *route != Route::Consensus || !uses_datagrams) {
             if now - self.send_queues[route as usize].get_last_push_time() >= route.get_limits().heartbeat_interval {
-                self.send(route, Frame::new_empty(FrameKind::Heartbeat, 0));
+                self.send_frame(route, Frame::new_empty(FrameKind::Heartbeat, 0));
             }
         }
     }
 
-    pub(crate) fn record_pong(&self, id: u32) {
-        let mut ping = self.ping.lock();
-        if let Some(send_time) = ping.send_time.filter(|_| ping.id == id) {
-            ping.round_trips.truncate(ROUND_TRIP_SAMPLE_COUNT - 1);
-            ping.round_trips.push_front(send_time.elapsed());
+    pub(crate) fn get_peer_state(&self) -> PeerState {
+        let ping = self.ping.lock();
+        PeerState {
+            peer: self.peer,
+            version: self.version.clone(),
+            round_trip: ping.estimate_round_trip(),
+            clock_offset_ms: ping.estimate_clock_offset_ms(),
+            datagram_state: self.path.lock().monitor.get_state(Instant::now()),
         }
-    }
-
-    pub(crate) fn get_round_trip(&self) -> Option<Duration> {
-        self.ping.lock().estimate_round_trip()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn round_trip_excludes_coalescing_delays_and_follows_larger_changes() {
-        let estimate_ms = |samples_ms: &[u64]| {
-            let round_trips = samples_ms.iter().copied().map(Duration::from_millis).collect();
-            PingState { round_trips, ..PingState::default() }.estimate_round_trip().map(|estimate| estimate.as_millis())
-        };
-        assert_eq!(estimate_ms(&[]), None);
-        assert_eq!(estimate_ms(&[91, 76, 80]), Some(76));
-        assert_eq!(estimate_ms(&[200, 76, 80]), Some(200));
-        assert_eq!(estimate_ms(&[20, 76, 80]), Some(20));
     }
 }

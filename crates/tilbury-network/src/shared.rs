@@ -1,7 +1,7 @@
 //! The state that all tasks share, and the rules that admit and close sessions.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,14 +10,15 @@ use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey, encode};
 use tokio::sync::mpsc::UnboundedSender;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::address::Lookup;
 use crate::address_book::AddressBook;
 use crate::coalescing::WakeupCoalescer;
+use crate::conditions::FaultInjector;
 use crate::connection::run_connection;
+use crate::datagram::queue::DatagramQueue;
 use crate::dialer::run_dial;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::{Frame, FrameKind, Route};
@@ -25,9 +26,9 @@ use crate::handshake::{BoundIntroduction, Introduction};
 use crate::limits::{MAINTENANCE_INTERVAL, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_OTHER_PEER_COUNT};
 use crate::message::ReceiveBudget;
 use crate::metrics::Counters;
-use crate::session::Session;
+use crate::session::{Session, SessionParameters};
 use crate::tls::{Stream, Tls};
-use crate::{Event, Hello, LinkConditions, Message, Request};
+use crate::{Event, Hello, Message, Permit};
 
 /// Interval at which a node sends the endpoints of its peers to all of them, in addition to each session's start.
 pub(crate) const ENDPOINT_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
@@ -35,6 +36,8 @@ pub(crate) const ENDPOINT_EXCHANGE_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Peers {
     pub(crate) sessions: HashMap<NetworkKey, Arc<Session>>,
+    /// The same sessions, by the ID in their inbound datagrams.
+    pub(crate) sessions_by_path_id: HashMap<u64, Arc<Session>>,
     /// The budgets of the peers that have a session or unprocessed messages.
     pub(crate) budgets: HashMap<NetworkKey, Weak<ReceiveBudget>>,
     /// Seeds and known peers.
@@ -77,7 +80,7 @@ pub(crate) enum Role {
     Listener { replaced_session_id: Option<u64> },
 }
 
-/// Lock order: `address_book`, then `peers`, then `conditions`.
+/// Lock order: `address_book`, then `peers`, then the locks of a session.
 pub(crate) struct Shared {
     pub(crate) local_key: NetworkKey,
     pub(crate) chain_id: ChainId,
@@ -87,14 +90,14 @@ pub(crate) struct Shared {
     pub(crate) tls: Tls,
     pub(crate) peers: RwLock<Peers>,
     pub(crate) address_book: Mutex<AddressBook>,
-    pub(crate) conditions: watch::Sender<LinkConditions>,
-    pub(crate) duplicates_consensus: AtomicBool,
-    pub(crate) counters: Arc<Counters>,
-    pub(crate) coalescer: Arc<WakeupCoalescer>,
+    pub(crate) faults: Arc<FaultInjector>,
+    pub(crate) datagram_queue: DatagramQueue,
+    pub(crate) is_udp_blocked: AtomicBool,
+    pub(crate) counters: Counters,
+    pub(crate) coalescer: WakeupCoalescer,
     pub(crate) events: UnboundedSender<Event>,
     pub(crate) bulk: UnboundedSender<Message>,
     pub(crate) sync: UnboundedSender<Message>,
-    pub(crate) requests: UnboundedSender<Request>,
     pub(crate) shutdown: CancellationToken,
 }
 
@@ -114,14 +117,19 @@ impl Shared {
         BoundIntroduction::sign(self.introduction.clone(), &self.process_key, &self.local_key, stream)
     }
 
-    fn is_blocked(&self, peer: &NetworkKey) -> bool {
-        self.conditions.borrow().blocked_peers.contains(peer)
-    }
-
-    pub(crate) async fn wait_until_unblocked(&self, peer: &NetworkKey) {
-        if self.is_blocked(peer) {
-            // The wait cannot fail, because `self` holds the sender.
-            let _ = self.conditions.subscribe().wait_for(|conditions| !conditions.blocked_peers.contains(peer)).await;
+    /// Passes `payload` to the application. A send fails only if that has dropped the receiver, and so has no use for it.
+    pub(crate) fn deliver_message(&self, session: &Session, route: Route, payload: Bytes, permit: Permit) {
+        let message = Message { peer: session.peer, payload, permit };
+        match route {
+            Route::Consensus => {
+                // This lock orders the message before the session's `Disconnected` event.
+                let _peers = self.peers.read();
+                if !session.closed.is_cancelled() {
+                    let _ = self.events.send(Event::Message(message));
+                }
+            }
+            Route::Bulk => drop(self.bulk.send(message)),
+            Route::Sync => drop(self.sync.send(message)),
         }
     }
 
@@ -129,18 +137,11 @@ impl Shared {
     ///
     /// A responsive session is never replaced by another process, nor by an offer that the peer sent without knowing
     /// that session. Of two simultaneous offers, the one from the greater key is accepted.
-    pub(crate) fn admit_session(
-        &self,
-        peer: NetworkKey,
-        session_id: u64,
-        introduction: Introduction,
-        role: Role,
-    ) -> Result<Arc<Session>, Refusal> {
+    pub(crate) fn admit_session(&self, parameters: SessionParameters, role: Role) -> Result<Arc<Session>, Refusal> {
+        let (peer, process_key) = (parameters.peer, parameters.introduction.process_key);
         let mut peers = self.peers.write();
         let responsive_session = peers.sessions.get(&peer).filter(|session| session.is_responsive());
-        if peer == self.local_key
-            || responsive_session.is_some_and(|session| session.process_key != introduction.process_key)
-        {
+        if peer == self.local_key || responsive_session.is_some_and(|session| session.process_key != process_key) {
             return Err(Refusal::DuplicateKey);
         }
         if let Role::Listener { replaced_session_id } = role {
@@ -150,13 +151,14 @@ impl Shared {
             }
         }
         let budget = peers.get_or_create_budget(peer)?;
-        let permit = budget.try_acquire(Route::Consensus, introduction.hello.len()).ok_or(Refusal::AtCapacity)?;
-        let session = Arc::new(Session::new(self, session_id, peer, &introduction, budget));
-        session.send(Route::Requests, build_endpoints_frame(peers.list_endpoints()));
-        if let Some(replaced_session) = peers.sessions.insert(peer, session.clone()) {
-            self.announce_end(&replaced_session);
-        }
-        let (process_key, payload) = (introduction.process_key, Bytes::from(introduction.hello));
+        let (payload, path_id) = (Bytes::from(parameters.introduction.hello.clone()), parameters.path.get_receive_id());
+        let permit = budget.try_acquire(Route::Consensus, payload.len()).ok_or(Refusal::AtCapacity)?;
+        let closed = self.shutdown.child_token();
+        let session = Arc::new(Session::new(parameters, budget, closed, self.faults.clone(), &self.counters));
+        session.send_frame(Route::Sync, build_endpoints_frame(peers.list_endpoints()));
+        self.remove_session(&mut peers, peer);
+        peers.sessions.insert(peer, session.clone());
+        peers.sessions_by_path_id.insert(path_id, session.clone());
         let _ = self.events.send(Event::Connected(Hello { peer, process_key, payload, permit }));
         self.counters.sessions.add(1);
         tracing::debug!(%peer, ?role, "peer connected");
@@ -173,17 +175,18 @@ impl Shared {
     pub(crate) fn close_session(&self, session: &Session, cause: &ConnectionError) {
         let mut peers = self.peers.write();
         if !session.closed.is_cancelled() {
-            peers.sessions.remove(&session.peer);
-            self.announce_end(session);
+            self.remove_session(&mut peers, session.peer);
             drop(peers);
             tracing::info!(peer = %session.peer, %cause, "peer disconnected");
         }
     }
 
-    /// The caller holds the write lock of `peers`.
-    fn announce_end(&self, session: &Session) {
-        session.closed.cancel();
-        let _ = self.events.send(Event::Disconnected(session.peer));
+    fn remove_session(&self, peers: &mut Peers, peer: NetworkKey) {
+        if let Some(session) = peers.sessions.remove(&peer) {
+            peers.sessions_by_path_id.remove(&session.path.lock().get_receive_id());
+            session.closed.cancel();
+            let _ = self.events.send(Event::Disconnected(peer));
+        }
     }
 
     pub(crate) fn list_sessions(&self) -> Vec<Arc<Session>> {
@@ -194,20 +197,24 @@ impl Shared {
     pub(crate) async fn run_maintenance(self: Arc<Self>) {
         let mut next_exchange_time = Instant::now() + ENDPOINT_EXCHANGE_INTERVAL;
         loop {
-            let now = Instant::now();
+            let (now, mut heartbeats) = (Instant::now(), Vec::new());
             for session in self.list_sessions() {
                 if session.has_timed_out(now) {
                     self.close_session(&session, &ConnectionError::Timeout);
                 } else {
-                    session.send_heartbeats(now);
+                    session.send_heartbeats(now, &mut heartbeats);
                 }
             }
+            self.datagram_queue.push_transmissions(heartbeats);
+            self.detect_blocked_udp(now);
             if now >= next_exchange_time {
                 next_exchange_time = now + ENDPOINT_EXCHANGE_INTERVAL;
                 self.exchange_endpoints(now);
             }
             let needs_dial = |peer: &NetworkKey| {
-                *peer != self.local_key && !self.peers.read().has_responsive_session(peer) && !self.is_blocked(peer)
+                *peer != self.local_key
+                    && !self.peers.read().has_responsive_session(peer)
+                    && !self.faults.is_blocked(peer)
             };
             for endpoint in self.address_book.lock().start_due_dials(now, needs_dial) {
                 self.spawn_task(run_dial(self.clone(), endpoint));
@@ -216,12 +223,27 @@ impl Shared {
         }
     }
 
+    /// Logs when most peers stop confirming datagrams. A few such peers have the cause at their end.
+    fn detect_blocked_udp(&self, now: Instant) {
+        let sessions = &self.peers.read().sessions;
+        let blocked_count = sessions.values().filter(|session| session.is_udp_blocked(now)).count();
+        let is_blocked = 2 * blocked_count > sessions.len();
+        if self.is_udp_blocked.swap(is_blocked, Ordering::Relaxed) != is_blocked && is_blocked {
+            tracing::warn!(
+                blocked_count,
+                peer_count = sessions.len(),
+                "no UDP datagram reaches most peers, so this node uses TCP and packet loss delays its messages: allow \
+                 UDP to and from network.listen_address"
+            );
+        }
+    }
+
     fn exchange_endpoints(&self, now: Instant) {
         let endpoints = self.peers.read().list_endpoints();
         self.address_book.lock().learn_endpoints(endpoints.clone(), now);
         let frame = build_endpoints_frame(endpoints);
         for session in self.list_sessions() {
-            session.send(Route::Requests, frame.clone());
+            session.send_frame(Route::Sync, frame.clone());
         }
     }
 }

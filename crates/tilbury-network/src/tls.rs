@@ -22,12 +22,14 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// The ALPN identifier, which versions the handshake and the frames.
 const PROTOCOL_NAME: &[u8] = b"tilbury/2";
-const EXPORTER_LABEL: &[u8] = b"EXPERIMENTAL tilbury process key";
 /// The DER encodings of RFC 8410 keys, up to the 32 key bytes.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// rustls reads 4 KiB at a time, so a buffer below it saves system calls on large frames.
 const READ_BUFFER_SIZE: usize = 64 << 10;
+/// Bytes that may wait in the kernel. The rest waits in the send queue, where priority and expiry apply.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_SIZE: u32 = 128 << 10;
 
 pub(crate) type Stream = TlsStream<BufReader<TcpStream>>;
 
@@ -80,14 +82,16 @@ impl Tls {
 
 fn configure_socket(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_SIZE)?;
     Ok(BufReader::with_capacity(READ_BUFFER_SIZE, socket))
 }
 
-/// Returns 32 bytes that both ends of `stream`, and nobody else, can derive for `context` (RFC 8446, section 7.5).
-pub(crate) fn export_binding(stream: &Stream, context: &[u8]) -> io::Result<[u8; 32]> {
+/// Returns bytes that both ends of `stream`, and nobody else, can derive (RFC 8446, section 7.5).
+pub(crate) fn export_secret<const N: usize>(stream: &Stream, label: &[u8], sender: &NetworkKey) -> io::Result<[u8; N]> {
     let result = match stream {
-        TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, Some(context)),
-        TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, Some(context)),
+        TlsStream::Client(stream) => stream.get_ref().1.export_keying_material([0; N], label, Some(&sender.0)),
+        TlsStream::Server(stream) => stream.get_ref().1.export_keying_material([0; N], label, Some(&sender.0)),
     };
     result.map_err(io::Error::other)
 }

@@ -20,6 +20,8 @@ impl InjectedFaults {
         network.set_link_conditions(LinkConditions {
             delays: conditions.link_delays_ms.iter().map(|(peer, delay_ms)| (*peer, to_duration(*delay_ms))).collect(),
             blocked_peers: conditions.blocked_peers.iter().copied().collect(),
+            clock_offset_ms: conditions.clock_offset_ms,
+            ..LinkConditions::default()
         });
         *self.0.write() = conditions;
     }

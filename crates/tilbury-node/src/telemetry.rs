@@ -99,6 +99,7 @@ pub(crate) fn render_metrics(node: &NodeHandle) -> String {
         ("tilbury_candidate_ready", candidate.is_some_and(|candidate| candidate.is_ready).into()),
         ("tilbury_candidate_jailed", candidate.is_some_and(|candidate| candidate.is_jailed).into()),
         ("tilbury_peers", network.peer_count),
+        ("tilbury_network_udp_blocked", network.is_udp_blocked.into()),
         ("tilbury_block_log_bytes", node.stores.blocks.get_total_size()),
     ] {
         gauge!(name).set(value as f64);
@@ -112,8 +113,12 @@ pub(crate) fn render_metrics(node: &NodeHandle) -> String {
     counter!("tilbury_expected_votes_total").absolute(expected_vote_count);
     counter!("tilbury_missed_votes_total").absolute(missed_vote_count);
     counter!("tilbury_missed_slots_total").absolute(status.finalized_slot.0 - status.finalized.height.0);
-    for (channel, traffic) in [("consensus", network.consensus), ("bulk", network.bulk), ("requests", network.requests)]
-    {
+    for (channel, traffic) in [
+        ("consensus", network.consensus),
+        ("bulk", network.bulk),
+        ("requests", network.sync),
+        ("datagrams", network.datagrams),
+    ] {
         let labels = [("channel", channel)];
         counter!("tilbury_network_sent_bytes_total", &labels).absolute(traffic.sent_byte_count);
         counter!("tilbury_network_received_bytes_total", &labels).absolute(traffic.received_byte_count);

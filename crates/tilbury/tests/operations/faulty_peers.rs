@@ -1,14 +1,15 @@
 //! Peers without a seat that send malformed or unsigned data.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tilbury_api::{ErrorCode, Refusal, paths};
 use tilbury_client::get_unix_time_ms;
-use tilbury_network::{Channel, NetworkConfig, Receivers};
+use tilbury_network::{NetworkConfig, Receivers};
 use tilbury_types::fixtures::{derive_account_key, derive_network_key};
 use tilbury_types::{
-    Action, Address, Amount, AssetId, ChainId, Endpoint, Lane, NetworkKey, Reference, Transaction, Transfer, decode,
-    encode,
+    Action, Address, Amount, AssetId, ChainId, Endpoint, Lane, NetworkKey, Outbound, Priority, Reference, Transaction,
+    Transfer, decode, encode,
 };
 
 use crate::network::Network;
@@ -42,8 +43,13 @@ impl TestPeer {
         Self { network, receivers, node_key: status.network_key }
     }
 
+    fn send_message(&self, priority: Priority, payload: Vec<u8>) {
+        let message = Outbound { to: vec![self.node_key], priority, expiry_us: u64::MAX, payload: payload.into() };
+        self.network.send_messages(0, [(message, Duration::ZERO)]);
+    }
+
     fn send_batch(&self, kind_tag: u8, batch_bytes: &[u8]) {
-        self.network.send(self.node_key, Channel::Bulk, encode(&(kind_tag, batch_bytes)).into());
+        self.send_message(Priority::Gossip, encode(&(kind_tag, batch_bytes)));
     }
 }
 
@@ -76,7 +82,7 @@ fn malformed_and_forged_batches_are_dropped_before_relay() {
     let (node, chain_id) = (&network.validators[0], network.gateway.fetch_status().chain_id);
     let [faulty_peer, honest_peer, mut observer] = [0, 1, 2].map(|key_index| TestPeer::connect_to(node, key_index));
     let valid_bytes = encode(&vec![sign_transaction(&network, &chain_id)]);
-    faulty_peer.network.send(faulty_peer.node_key, Channel::Consensus, vec![0; 100].into());
+    faulty_peer.send_message(Priority::Consensus, vec![0; 100]);
     for bytes in
         [&valid_bytes[..valid_bytes.len() - 1], &[255; 4], &[0; 4], &encode_forged_batch(&network, &chain_id, 1..3)]
     {

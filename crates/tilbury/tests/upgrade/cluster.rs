@@ -24,7 +24,7 @@ impl Version {
     pub(crate) fn build_command(self) -> Command {
         let program = match self {
             Self::Released => std::env::var("RELEASED_BINARY").expect("scripts/check-upgrade sets RELEASED_BINARY"),
-            Self::Current => env!("CARGO_BIN_EXE_tilbury").into(),
+            Self::Current => std::env::var("CURRENT_BINARY").unwrap_or(env!("CARGO_BIN_EXE_tilbury").into()),
         };
         let mut command = Command::new(program);
         command.arg("--json");

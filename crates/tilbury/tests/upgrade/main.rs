@@ -1,7 +1,7 @@
 //! Upgrades a running chain of the released binary, under load from released clients. `scripts/check-upgrade` runs it.
 //!
 //! A seed selects the moment and the manner of the stop. `UPGRADE_SEEDS=A..B` selects the seeds, and `UPGRADE_SLOT_MS`
-//! the slot duration.
+//! the slot duration. `CURRENT_BINARY` replaces the binary that Cargo has built.
 
 mod checks;
 mod clients;

@@ -1,12 +1,14 @@
 //! Networks on loopback sockets.
 
-use std::collections::{HashMap, HashSet};
+mod datagrams;
+mod limited_links;
+
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
 use tilbury_network::limits::*;
 use tilbury_network::*;
-use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey};
+use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey, Outbound, Priority};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -71,8 +73,22 @@ impl Node {
         timeout(TIMEOUT, self.receivers.bulk.recv()).await.unwrap().unwrap()
     }
 
-    async fn receive_request(&mut self) -> Request {
-        timeout(TIMEOUT, self.receivers.requests.recv()).await.unwrap().unwrap()
+    fn send_together(
+        &self,
+        to: &[NetworkKey],
+        priority: Priority,
+        messages: impl IntoIterator<Item = (Bytes, Duration)>,
+    ) {
+        let to_outbound = |payload| Outbound { to: to.to_vec(), priority, expiry_us: u64::MAX, payload };
+        self.network.send_messages(0, messages.into_iter().map(|(payload, delay)| (to_outbound(payload), delay)));
+    }
+
+    fn send_message(&self, peer: NetworkKey, priority: Priority, payload: Bytes) {
+        self.send_together(&[peer], priority, [(payload, Duration::ZERO)]);
+    }
+
+    fn broadcast_message(&self, priority: Priority, payload: Bytes) {
+        self.send_together(&self.network.get_peers(), priority, [(payload, Duration::ZERO)]);
     }
 
     fn set_delay(&self, peer: NetworkKey, delay: Duration) {
@@ -104,79 +120,30 @@ fn build_payload(size: usize) -> Bytes {
 #[tokio::test]
 async fn delivers_sync_messages_to_their_own_receiver() {
     let (first, mut second) = start_pair().await;
-    first.network.send(second.key, Channel::Sync, build_payload(70_000));
+    first.send_message(second.key, Priority::Sync, build_payload(70_000));
     let message = timeout(TIMEOUT, second.receivers.sync.recv()).await.unwrap().unwrap();
     assert_eq!((message.peer, message.payload), (first.key, build_payload(70_000)));
 }
 
 #[tokio::test]
-async fn delivers_messages_in_order_up_to_size_limits() {
+async fn delivers_messages_up_to_size_limits() {
     let (first, mut second) = start_pair().await;
     for size in [0, 1, 70_000, MAX_CONSENSUS_MESSAGE_SIZE + 1, MAX_CONSENSUS_MESSAGE_SIZE] {
-        first.network.send(second.key, Channel::Consensus, build_payload(size));
+        first.send_message(second.key, Priority::Consensus, build_payload(size));
     }
     for size in [MAX_BULK_MESSAGE_SIZE + 1, MAX_BULK_MESSAGE_SIZE] {
-        first.network.broadcast(Channel::Bulk, build_payload(size));
+        first.broadcast_message(Priority::Gossip, build_payload(size));
     }
-    for size in [0, 1, 70_000, MAX_CONSENSUS_MESSAGE_SIZE] {
-        assert!(second.receive_consensus().await == build_payload(size));
+    let mut payloads = BTreeSet::new();
+    for _ in 0..4 {
+        payloads.insert(second.receive_consensus().await);
     }
+    assert!(payloads == [0, 1, 70_000, MAX_CONSENSUS_MESSAGE_SIZE].map(build_payload).into());
     let message = second.receive_bulk().await;
     assert!(message.peer == first.key && message.payload == build_payload(MAX_BULK_MESSAGE_SIZE));
     let metrics = first.network.get_metrics();
     assert_eq!((metrics.consensus.dropped_frame_count, metrics.bulk.dropped_frame_count), (1, 1));
     assert_eq!(second.network.get_metrics().bulk.received_byte_count, MAX_BULK_MESSAGE_SIZE as u64);
-}
-
-#[tokio::test]
-async fn reports_each_request_outcome() {
-    let (first, mut second) = start_pair().await;
-    let peer = second.key;
-    let request = |timeout| {
-        tokio::spawn({
-            let network = first.network.clone();
-            async move { network.request(peer, "query".into(), timeout).await }
-        })
-    };
-    for (response_size, expected) in [
-        (MAX_RESPONSE_SIZE, Ok(build_payload(MAX_RESPONSE_SIZE))),
-        (MAX_RESPONSE_SIZE + 1, Err(RequestError::Declined)),
-    ] {
-        let outcome = request(TIMEOUT);
-        let received = second.receive_request().await;
-        assert_eq!((received.peer, &received.payload[..]), (first.key, &b"query"[..]));
-        received.responder.respond(build_payload(response_size));
-        assert!(outcome.await.unwrap() == expected);
-    }
-    assert_eq!(request(Duration::from_millis(20)).await.unwrap(), Err(RequestError::Timeout));
-    second.receive_request().await.responder.respond("late".into());
-    let oversized = first.network.request(peer, build_payload(MAX_REQUEST_SIZE + 1), TIMEOUT).await;
-    assert_eq!(oversized, Err(RequestError::TooLarge(MAX_REQUEST_SIZE + 1)));
-
-    let outcome = request(TIMEOUT);
-    let _unanswered = second.receive_request().await;
-    drop(second.network);
-    assert_eq!(outcome.await.unwrap(), Err(RequestError::Disconnected));
-}
-
-#[tokio::test]
-async fn declines_requests_above_concurrency_limit() {
-    let (first, mut second) = start_pair().await;
-    let (network, peer) = (first.network.clone(), second.key);
-    let outcomes = tokio::spawn(async move {
-        join_all(
-            (0..MAX_CONCURRENT_REQUEST_COUNT as u8).map(|index| network.request(peer, vec![index].into(), TIMEOUT)),
-        )
-        .await
-    });
-    let mut requests = Vec::new();
-    for _ in 0..MAX_CONCURRENT_REQUEST_COUNT {
-        requests.push(second.receive_request().await);
-    }
-    assert_eq!(first.network.request(peer, Bytes::new(), TIMEOUT).await, Err(RequestError::Declined));
-    requests.into_iter().rev().for_each(|request| request.responder.respond(request.payload));
-    let expected: Vec<_> = (0..MAX_CONCURRENT_REQUEST_COUNT as u8).map(|index| Ok(Bytes::from(vec![index]))).collect();
-    assert_eq!(outcomes.await.unwrap(), expected);
 }
 
 #[tokio::test]
@@ -203,7 +170,7 @@ async fn reconnects_to_restarted_peer() {
     let mut restarted = Node::start(build_config(1, &[&first]));
     first.expect_disconnected(peer).await;
     first.expect_connected(peer).await;
-    first.network.send(peer, Channel::Bulk, "batch".into());
+    first.send_message(peer, Priority::Gossip, "batch".into());
     assert_eq!(restarted.receive_bulk().await.payload, "batch");
 }
 
@@ -251,7 +218,7 @@ async fn closes_malformed_and_idle_connections() {
         socket.write_all(input).await.unwrap();
         timeout(TIMEOUT, socket.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
     }
-    first.network.broadcast(Channel::Consensus, "vote".into());
+    first.broadcast_message(Priority::Consensus, "vote".into());
     assert_eq!(second.receive_consensus().await, "vote");
 }
 
@@ -263,13 +230,13 @@ async fn slow_peer_loses_only_its_own_bulk_messages() {
     slow.expect_connected(fast.key).await;
     let payload = build_payload(MAX_BULK_MESSAGE_SIZE);
     for _ in 0..3 * BULK_LIMITS.send_queue_size / payload.len() {
-        first.network.broadcast(Channel::Bulk, payload.clone());
+        first.broadcast_message(Priority::Gossip, payload.clone());
         assert_eq!(fast.receive_bulk().await.payload.len(), payload.len());
     }
     let metrics = first.network.get_metrics().bulk;
     assert!(metrics.dropped_frame_count > 0 && metrics.send_queue_size <= BULK_LIMITS.send_queue_size as u64);
     assert!(slow.network.get_metrics().bulk.receive_queue_size <= BULK_LIMITS.receive_queue_size as u64);
-    first.network.broadcast(Channel::Consensus, "vote".into());
+    first.broadcast_message(Priority::Consensus, "vote".into());
     assert_eq!(slow.receive_consensus().await, "vote");
 }
 
@@ -277,7 +244,7 @@ async fn slow_peer_loses_only_its_own_bulk_messages() {
 async fn keeps_session_while_application_holds_all_permits() {
     let (first, mut second) = start_pair().await;
     for _ in 0..3 {
-        first.network.broadcast(Channel::Consensus, build_payload(MAX_CONSENSUS_MESSAGE_SIZE));
+        first.broadcast_message(Priority::Consensus, build_payload(MAX_CONSENSUS_MESSAGE_SIZE));
     }
     sleep(CONSENSUS_LIMITS.silence_timeout + Duration::from_millis(500)).await;
     assert_eq!(second.receivers.events.len(), 1);
@@ -290,24 +257,26 @@ async fn keeps_session_while_application_holds_all_permits() {
 async fn limits_frame_rate() {
     let (first, mut second) = start_pair().await;
     let (start_time, message_count) = (Instant::now(), 2 * CONSENSUS_LIMITS.frames_per_second);
-    (0..message_count).for_each(|index| first.network.broadcast(Channel::Consensus, index.to_string().into()));
-    for index in 0..message_count {
-        assert_eq!(second.receive_consensus().await, index.to_string());
+    (0..message_count).for_each(|index| first.broadcast_message(Priority::Consensus, index.to_string().into()));
+    let mut payloads = BTreeSet::new();
+    while payloads.len() < message_count as usize {
+        payloads.insert(second.receive_consensus().await);
     }
-    assert!(start_time.elapsed() >= Duration::from_millis(990));
+    // A burst of datagrams can overtake a quarter of a second's frames.
+    assert!(start_time.elapsed() >= Duration::from_millis(740));
 }
 
 #[tokio::test]
-async fn link_delay_preserves_order_and_extra_delay_does_not() {
+async fn link_delay_preserves_order_on_a_connection_and_extra_delay_does_not() {
     let (first, mut second) = start_pair().await;
     let (start_time, delay) = (Instant::now(), Duration::from_millis(100));
     first.set_delay(second.key, delay);
-    first.network.broadcast_delayed(Channel::Consensus, "third".into(), 3 * delay);
-    first.network.broadcast(Channel::Consensus, "first".into());
+    first.send_together(&[second.key], Priority::Sync, [("third".into(), 3 * delay)]);
+    first.broadcast_message(Priority::Sync, "first".into());
     first.set_delay(second.key, Duration::ZERO);
-    first.network.broadcast(Channel::Consensus, "second".into());
+    first.broadcast_message(Priority::Sync, "second".into());
     for (expected, minimum_delay) in [("first", delay), ("second", delay), ("third", 4 * delay)] {
-        assert_eq!(second.receive_consensus().await, expected);
+        assert_eq!(timeout(TIMEOUT, second.receivers.sync.recv()).await.unwrap().unwrap().payload, expected);
         assert!(start_time.elapsed() >= minimum_delay);
     }
     second.set_delay(first.key, delay);
@@ -315,7 +284,7 @@ async fn link_delay_preserves_order_and_extra_delay_does_not() {
 }
 
 #[tokio::test]
-async fn broadcast_together_drops_and_delays_each_message_by_itself() {
+async fn drops_and_delays_each_message_by_itself() {
     let (first, mut second) = start_pair().await;
     let messages = [
         ("delayed".into(), Duration::from_millis(50)),
@@ -323,7 +292,7 @@ async fn broadcast_together_drops_and_delays_each_message_by_itself() {
         (build_payload(MAX_CONSENSUS_MESSAGE_SIZE + 1), Duration::ZERO),
         ("second".into(), Duration::ZERO),
     ];
-    first.network.broadcast_together(Channel::Consensus, &messages);
+    first.send_together(&[second.key], Priority::Consensus, messages);
     for expected in ["first", "second", "delayed"] {
         assert_eq!(second.receive_consensus().await, expected);
     }
@@ -337,8 +306,8 @@ async fn blocked_link_times_out_and_heals() {
         .network
         .set_link_conditions(LinkConditions { blocked_peers: HashSet::from([second.key]), ..Default::default() });
     for node in [&first, &second] {
-        node.network.broadcast(Channel::Consensus, "lost".into());
-        node.network.broadcast(Channel::Bulk, "lost".into());
+        node.broadcast_message(Priority::Consensus, "lost".into());
+        node.broadcast_message(Priority::Gossip, "lost".into());
     }
     first.expect_disconnected(second.key).await;
     second.expect_disconnected(first.key).await;
@@ -347,23 +316,8 @@ async fn blocked_link_times_out_and_heals() {
     first.network.set_link_conditions(LinkConditions::default());
     first.expect_connected(second.key).await;
     second.expect_connected(first.key).await;
-    second.network.broadcast(Channel::Consensus, "vote".into());
+    second.broadcast_message(Priority::Consensus, "vote".into());
     assert_eq!(first.receive_consensus().await, "vote");
-}
-
-#[tokio::test]
-async fn delivers_duplicated_messages_once_and_in_order() {
-    let (first, mut second) = start_pair().await;
-    first.network.set_consensus_duplication(true);
-    let sizes = [1, 2, MAX_CONSENSUS_MESSAGE_SIZE, 3, MAX_DUPLICATED_MESSAGE_SIZE + 1, 4];
-    for _ in 0..10 {
-        sizes.into_iter().for_each(|size| first.network.broadcast(Channel::Consensus, build_payload(size)));
-        for size in sizes {
-            assert_eq!(second.receive_consensus().await.len(), size);
-        }
-    }
-    wait_until(|| second.network.get_metrics().requests.received_frame_count > 40).await;
-    assert!(second.receivers.events.is_empty());
 }
 
 #[tokio::test]
@@ -371,14 +325,36 @@ async fn keeps_session_with_link_delay_above_redial_silence() {
     let (first, mut second) = start_pair().await;
     first.set_delay(second.key, REDIAL_SILENCE + Duration::from_millis(200));
     second.set_delay(first.key, REDIAL_SILENCE + Duration::from_millis(200));
-    first.network.broadcast(Channel::Consensus, "vote".into());
+    first.broadcast_message(Priority::Consensus, "vote".into());
     assert_eq!(second.receive_consensus().await, "vote");
+}
+
+#[tokio::test]
+async fn session_survives_a_step_of_one_second_in_the_link_delay() {
+    let (first, mut second) = start_pair().await;
+    datagrams::wait_for_state(&first, DatagramState::Clean).await;
+    first.set_delay(second.key, Duration::from_secs(1));
+    first.broadcast_message(Priority::Consensus, "vote".into());
+    assert_eq!(second.receive_consensus().await, "vote");
+    sleep(HANDSHAKE_TIMEOUT).await;
+    assert_eq!([first, second].map(|node| node.network.get_metrics().session_count), [1; 2]);
+}
+
+#[tokio::test]
+async fn reports_the_version_and_the_clock_offset_of_a_peer() {
+    let first = Node::start(build_config(0, &[]));
+    first.network.set_link_conditions(LinkConditions { clock_offset_ms: -3_600_000, ..Default::default() });
+    let second = Node::start(build_config(1, &[&first]));
+    wait_until(|| second.network.get_round_trip(first.key).is_some()).await;
+    let state = second.network.list_peer_states().remove(0);
+    assert_eq!((state.peer, state.version.as_str()), (first.key, env!("CARGO_PKG_VERSION")));
+    assert!(state.clock_offset_ms.unwrap().abs_diff(-3_600_000) <= state.round_trip.unwrap().as_millis() as u64 + 2);
 }
 
 #[test]
 fn sends_from_thread_outside_the_runtime() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let (first, mut second) = runtime.block_on(start_pair());
-    first.network.broadcast(Channel::Bulk, "batch".into());
+    first.broadcast_message(Priority::Gossip, "batch".into());
     assert_eq!(second.receivers.bulk.blocking_recv().unwrap().payload, "batch");
 }

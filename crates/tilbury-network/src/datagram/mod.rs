@@ -1,0 +1,12 @@
+//! Small messages as unordered UDP datagrams, with redundancy instead of retransmission.
+//!
+//! A message is split into [`shards`], which a [`path::Path`] packs into packets under a [`cipher`] that the session's
+//! TLS handshake has keyed. Each packet reports what its sender has received, from which the peer's [`monitor`] decides
+//! between datagrams and TCP. `journal/datagrams.md` explains why this is not QUIC.
+
+pub(crate) mod cipher;
+pub(crate) mod monitor;
+pub(crate) mod path;
+pub(crate) mod queue;
+pub(crate) mod shards;
+pub(crate) mod socket;

@@ -1,0 +1,211 @@
+//! The datagram state of one session: its keys, its redundancy and its rate limits. It performs no I/O.
+
+use std::net::{IpAddr, SocketAddr};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tilbury_types::{Priority, decode, encode};
+use tokio::time::Instant;
+
+use super::cipher::{CIPHER_OVERHEAD, Cipher, ReplayWindow, Secret};
+use super::monitor::{DatagramState, PathMonitor, Report};
+use super::shards::{Layout, MAX_SHARD_SIZE, Reassembler, SHARD_OVERHEAD, Shard};
+use crate::frame::Route;
+use crate::limits::{CONSENSUS_LIMITS, DATAGRAM_BYTES_PER_SECOND};
+use crate::token_bucket::{TokenBucket, compute_transfer_time};
+
+/// Maximum size of a UDP payload. It fits IPv6's minimum MTU of 1,280 bytes, so no path fragments it.
+pub(crate) const MAX_PACKET_SIZE: usize = 1232;
+/// Bytes of a packet that remain for shards, after the report and their count.
+pub(crate) const MAX_CONTENT_SIZE: usize = MAX_PACKET_SIZE - CIPHER_OVERHEAD - size_of::<Report>() - 4;
+const _: () = assert!(MAX_SHARD_SIZE + SHARD_OVERHEAD == MAX_CONTENT_SIZE);
+
+/// Time between the transmissions of an urgent message, so that a short burst of loss takes only one.
+pub(crate) const REPEAT_DELAY: Duration = Duration::from_millis(10);
+/// This much time's worth of [`DATAGRAM_BYTES_PER_SECOND`] may be sent at once. Gossip may use half of it.
+const SEND_BURST: Duration = Duration::from_millis(250);
+/// The same for the receiver, which may read late.
+const RECEIVE_BURST: Duration = Duration::from_secs(1);
+
+/// How one message travels to one peer.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Plan {
+    pub(crate) message_id: u32,
+    /// The shard indices of each transmission. They are [`REPEAT_DELAY`] apart.
+    pub(crate) transmissions: Vec<Range<usize>>,
+    pub(crate) has_tcp_copy: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Path {
+    /// The address of the peer's TCP connection. Datagrams go nowhere else, so that nobody can direct them at a third party.
+    peer_ip: IpAddr,
+    /// The port that this node dialed, or else the source port of the peer's latest packet.
+    peer_port: Option<u16>,
+    is_dialer: bool,
+    send_cipher: Cipher,
+    last_packet_number: u64,
+    last_message_id: u32,
+    send_bucket: TokenBucket,
+    pub(crate) monitor: PathMonitor,
+    receive_cipher: Cipher,
+    replay_window: ReplayWindow,
+    accepted_count: u64,
+    receive_bucket: TokenBucket,
+    pub(crate) reassembler: Reassembler,
+}
+
+/// Returns the tokens that a shard of `size` bytes costs. The minimum keeps the frame rate of the consensus connection.
+fn compute_cost(size: usize) -> Duration {
+    let min_cost = Duration::from_secs(1) / CONSENSUS_LIMITS.frames_per_second;
+    compute_transfer_time(size, DATAGRAM_BYTES_PER_SECOND).max(min_cost)
+}
+
+impl Path {
+    /// Creates the path to `peer_address`, the remote address of a TCP connection.
+    pub(crate) fn new(
+        peer_address: SocketAddr,
+        is_dialer: bool,
+        send_secret: &Secret,
+        receive_secret: &Secret,
+    ) -> Self {
+        Self {
+            peer_ip: peer_address.ip(),
+            peer_port: is_dialer.then_some(peer_address.port()),
+            is_dialer,
+            send_cipher: Cipher::new(send_secret),
+            last_packet_number: 0,
+            last_message_id: 0,
+            send_bucket: TokenBucket::default(),
+            monitor: PathMonitor::default(),
+            receive_cipher: Cipher::new(receive_secret),
+            replay_window: ReplayWindow::default(),
+            accepted_count: 0,
+            receive_bucket: TokenBucket::default(),
+            reassembler: Reassembler::new(),
+        }
+    }
+
+    /// Returns the ID that the peer's packets carry.
+    pub(crate) fn get_receive_id(&self) -> u64 {
+        self.receive_cipher.path_id
+    }
+
+    /// Returns how a message travels as datagrams, or `None` if it must use TCP.
+    pub(crate) fn plan_message(&mut self, priority: Priority, layout: Layout, now: Instant) -> Option<Plan> {
+        let shard_count = layout.data_count + layout.group_count;
+        let (data, parity) = (0..layout.data_count, layout.data_count..shard_count);
+        let (transmissions, has_tcp_copy) = match (priority, self.monitor.get_state(now)) {
+            (Priority::Consensus | Priority::Fetch, DatagramState::Clean) => (vec![data, parity], false),
+            (Priority::Consensus | Priority::Fetch, DatagramState::Lossy) => (vec![data.clone(), parity, data], false),
+            (Priority::Gossip, DatagramState::Clean) => (vec![data], false),
+            (Priority::Gossip, DatagramState::Lossy) => (vec![Range { start: 0, end: shard_count }], false),
+            (Priority::Consensus, _) => (vec![data], true),
+            _ => return None,
+        };
+        let cost = compute_cost(layout.shard_size) * transmissions.iter().map(Range::len).sum::<usize>() as u32;
+        self.send_bucket.try_consume(
+            now,
+            cost,
+            if priority == Priority::Gossip { SEND_BURST / 2 } else { SEND_BURST },
+        )?;
+        self.last_message_id = self.last_message_id.wrapping_add(1);
+        Some(Plan { message_id: self.last_message_id, transmissions, has_tcp_copy })
+    }
+
+    /// Returns the packet with `shards` and its destination, unless that is not known yet.
+    pub(crate) fn seal_packet(&mut self, shards: &[Shard]) -> Option<(Vec<u8>, SocketAddr)> {
+        let (address, highest_number) = ((self.peer_ip, self.peer_port?).into(), self.replay_window.highest_number);
+        let report = Report { highest_number, lost_count: highest_number.saturating_sub(self.accepted_count) };
+        self.last_packet_number += 1;
+        Some((self.send_cipher.seal_packet(self.last_packet_number, &encode(&(report, shards))), address))
+    }
+
+    /// Returns the messages that `packet` completes, or `None` unless it is authentic and new.
+    ///
+    /// Shards above the rate limit, or for a route without `has_capacity`, are refused and reported as lost. The peer then
+    /// changes to TCP, which applies backpressure.
+    pub(crate) fn open_packet(
+        &mut self,
+        packet: &mut [u8],
+        source_port: u16,
+        now: Instant,
+        has_capacity: impl Fn(Route) -> bool,
+    ) -> Option<Vec<(Route, Bytes)>> {
+        let (packet_number, content) = self.receive_cipher.open_packet(packet)?;
+        let (report, mut shards): (Report, Vec<Shard>) = decode(content).ok()?;
+        if !self.replay_window.insert_number(packet_number) {
+            return None;
+        }
+        if !self.is_dialer && packet_number == self.replay_window.highest_number {
+            self.peer_port = Some(source_port);
+        }
+        self.monitor.record_report(report, now);
+        let shard_count = shards.len();
+        shards.retain(|shard| {
+            has_capacity(shard.message.route)
+                && self.receive_bucket.try_consume(now, compute_cost(shard.content.len()), RECEIVE_BURST).is_some()
+        });
+        self.accepted_count += u64::from(shards.len() == shard_count);
+        let insert_shard = |shard: Shard| Some((shard.message.route, self.reassembler.insert_shard(shard)?));
+        Some(shards.into_iter().filter_map(insert_shard).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::datagram::shards::MessageHeader;
+
+    const ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 7400);
+
+    fn build_shard(id: u32) -> Shard {
+        Shard { message: MessageHeader { route: Route::Consensus, id, size: 4 }, index: 0, content: "vote".into() }
+    }
+
+    /// Passes a packet with `shards` from `sender` to `receiver`, and returns the number of delivered messages.
+    fn transfer_packet(sender: &mut Path, receiver: &mut Path, shards: &[Shard], now: Instant) -> usize {
+        receiver.open_packet(&mut sender.seal_packet(shards).unwrap().0, 9000, now, |_| true).unwrap().len()
+    }
+
+    /// Returns a dialer whose path is confirmed, and its listener.
+    fn connect_paths(now: Instant) -> (Path, Path) {
+        let mut dialer = Path::new(ADDRESS, true, &[1; 40], &[2; 40]);
+        let mut listener = Path::new(ADDRESS, false, &[2; 40], &[1; 40]);
+        assert_eq!(listener.seal_packet(&[]), None);
+        transfer_packet(&mut dialer, &mut listener, &[], now);
+        transfer_packet(&mut listener, &mut dialer, &[], now);
+        (dialer, listener)
+    }
+
+    #[test]
+    fn only_the_listener_follows_the_source_port_and_not_that_of_a_replay() {
+        let now = Instant::now();
+        let (mut dialer, mut listener) = connect_paths(now);
+        let (packet, address) = dialer.seal_packet(&[build_shard(1)]).unwrap();
+        assert_eq!(address, ADDRESS);
+        assert_eq!(listener.open_packet(&mut packet.clone(), 9001, now, |_| true).unwrap().len(), 1);
+        assert_eq!(listener.open_packet(&mut packet.clone(), 9002, now, |_| true), None);
+        assert_eq!(listener.seal_packet(&[]).unwrap().1, SocketAddr::new(ADDRESS.ip(), 9001));
+    }
+
+    #[test]
+    fn gossip_leaves_half_of_the_burst_to_consensus() {
+        let (now, layout) = (Instant::now(), Layout::new(1000));
+        let (mut path, _) = connect_paths(now);
+        let mut count_plans = |priority| std::iter::from_fn(|| path.plan_message(priority, layout, now)).count();
+        assert_eq!([Priority::Gossip, Priority::Consensus].map(&mut count_plans), [126, 63]);
+    }
+
+    #[test]
+    fn shards_above_the_rate_limit_are_refused_and_move_the_sender_to_tcp() {
+        let now = Instant::now();
+        let (mut sender, mut receiver) = connect_paths(now);
+        let send_message = |id| transfer_packet(&mut sender, &mut receiver, &[build_shard(id)], now);
+        assert_eq!((0..3000).map(send_message).sum::<usize>(), 2001);
+        transfer_packet(&mut receiver, &mut sender, &[], now);
+        assert_eq!(sender.plan_message(Priority::Fetch, Layout::new(4), now), None);
+        assert!(sender.plan_message(Priority::Consensus, Layout::new(4), now).unwrap().has_tcp_copy);
+    }
+}
