@@ -73,4 +73,10 @@ pub struct TestConditions {
     pub link_delays_ms: BTreeMap<NetworkKey, f64>,
     /// Peers with which the node exchanges nothing.
     pub blocked_peers: BTreeSet<NetworkKey>,
+    /// The limit of what the node sends to all peers together.
+    pub upload_mbit_per_second: Option<f64>,
+    /// The limit of what the node receives from all peers together.
+    pub download_mbit_per_second: Option<f64>,
+    /// The share of the node's outbound datagrams that is lost.
+    pub datagram_loss_percent: u32,
 }

@@ -17,11 +17,14 @@ pub(crate) struct InjectedFaults(Arc<RwLock<TestConditions>>);
 impl InjectedFaults {
     pub(crate) fn set_conditions(&self, network: &Network, conditions: TestConditions) {
         let to_duration = |delay_ms: f64| Duration::try_from_secs_f64(delay_ms / 1000.0).unwrap_or_default();
+        let to_bytes_per_second = |mbit_per_second: f64| (mbit_per_second * 125_000.0) as u64;
         network.set_link_conditions(LinkConditions {
             delays: conditions.link_delays_ms.iter().map(|(peer, delay_ms)| (*peer, to_duration(*delay_ms))).collect(),
             blocked_peers: conditions.blocked_peers.iter().copied().collect(),
             clock_offset_ms: conditions.clock_offset_ms,
-            ..LinkConditions::default()
+            upload_bytes_per_second: conditions.upload_mbit_per_second.map(to_bytes_per_second),
+            download_bytes_per_second: conditions.download_mbit_per_second.map(to_bytes_per_second),
+            datagram_loss_percent: conditions.datagram_loss_percent,
         });
         *self.0.write() = conditions;
     }

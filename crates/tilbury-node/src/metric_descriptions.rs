@@ -21,7 +21,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("requested_batches_total", "Batches that a block named before they arrived."),
     ("network_sent_bytes_total", "Bytes sent to peers."),
     ("network_received_bytes_total", "Bytes received from peers."),
-    ("network_dropped_frames_total", "Messages dropped at a full send queue."),
+    ("network_dropped_frames_total", "Messages that expired in a send queue or found it full."),
     ("invalid_messages_total", "Malformed messages from peers."),
     ("invalid_consensus_messages_total", "Messages that consensus rejected."),
 ];
@@ -50,6 +50,7 @@ const GAUGES: &[(&str, &str)] = &[
     ("yielding", "1 if a quorum finds this validator late, so that it leaves its turns to other seats."),
     ("block_log_bytes", "Size of the block log."),
     ("peers", "Connected peers."),
+    ("network_udp_blocked", "1 if datagrams reach less than half of the peers."),
     ("network_send_queue_bytes", "Bytes that wait to be sent."),
     ("network_receive_queue_bytes", "Received bytes that wait to be processed."),
 ];
