@@ -40,3 +40,5 @@ number; order and at-most-once delivery are unchanged.
 The switch is off by default. With 65 processes and 1,500 messages/s each, it raises the CPU time from 0.074-0.091 to
 0.112 cores per node (one run), out of a budget of 0.12, and gains nothing on a lossless link. Turning it on per peer
 from the kernel's retransmission counter would give both; that needs `TCP_INFO` and was not built.
+
+The switch was later deleted: in a real cluster it cost 70% more bytes for a p99 of 2,858 ms instead of 3,200. See [datagrams.md](datagrams.md).
