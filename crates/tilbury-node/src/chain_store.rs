@@ -41,6 +41,7 @@ impl ChainStores {
 pub(crate) struct Archives {
     pub(crate) history: HistoryStore,
     pub(crate) terms: TermArchive,
+    parameters: ChainParameters,
 }
 
 impl Archives {
@@ -52,6 +53,16 @@ impl Archives {
     ) -> Result<(), StorageError> {
         headers.iter().try_for_each(|header| self.history.append(header))?;
         terms.iter().try_for_each(|(term, record)| self.terms.append_record(*term, record))
+    }
+
+    /// See [`ChainWriter::archive_block`].
+    pub(crate) fn archive_block(
+        &mut self,
+        block: &ExecutedBlock,
+        proof: Option<&FinalityProof>,
+    ) -> Result<(), StorageError> {
+        let terms = derive_term_records(&self.parameters, block, proof, self.terms.get_reader().get_election_count());
+        self.append_history(std::slice::from_ref(&block.header), &terms)
     }
 
     pub(crate) fn sync_files(&mut self) -> Result<(), StorageError> {
@@ -67,7 +78,6 @@ pub struct ChainWriter {
     /// Readers of everything that this writer stores.
     pub stores: ChainStores,
     pub(crate) archives: Arc<Mutex<Archives>>,
-    parameters: ChainParameters,
 }
 
 impl ChainWriter {
@@ -98,8 +108,8 @@ impl ChainWriter {
             terms: terms.get_reader().clone(),
             snapshots: SnapshotStore::open(&data_directory.join("snapshots"))?,
         };
-        let archives = Arc::new(Mutex::new(Archives { history, terms }));
-        Ok((Self { log, stores, archives, parameters: genesis.parameters }, recovered))
+        let archives = Arc::new(Mutex::new(Archives { history, terms, parameters: genesis.parameters }));
+        Ok((Self { log, stores, archives }, recovered))
     }
 
     /// Records the header, checkpoint signatures, election and term root of the final `block`. Repeating a block has
@@ -108,9 +118,7 @@ impl ChainWriter {
     /// # Errors
     /// Returns [`StorageError`] if a write fails or an earlier block is missing.
     pub fn archive_block(&self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
-        let mut archives = self.archives.lock();
-        let terms = derive_term_records(&self.parameters, block, proof, self.stores.terms.get_election_count());
-        archives.append_history(std::slice::from_ref(&block.header), &terms)
+        self.archives.lock().archive_block(block, proof)
     }
 
     /// Makes the archived blocks durable. It must precede the publication of a snapshot.

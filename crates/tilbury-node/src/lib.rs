@@ -5,6 +5,7 @@
 //! | driver | runs the replica: consensus, the mempool, the fetcher and sync |
 //! | ledger | executes and builds blocks |
 //! | storage | writes the block log and the signer file |
+//! | archive | appends to the header history and the term archive |
 //! | snapshot | writes snapshots |
 //! | verifiers | verify the signatures of transactions and operations |
 //! | network | peer connections, and the decoding of gossip |

@@ -30,6 +30,13 @@ impl Finalization {
         self.blocks.last().expect("a finalization has at least one block")
     }
 
+    /// Iterates over the blocks' results. The last one comes with the proof.
+    pub fn iterate_with_proof(&self) -> impl Iterator<Item = (&ExecutedBlock, Option<&FinalityProof>)> {
+        let last_height = self.get_height();
+        let blocks = self.blocks.iter().map(|block| &*block.executed);
+        blocks.map(move |block| (block, (block.id.height == last_height).then_some(&*self.proof)))
+    }
+
     /// Returns the height of the last block.
     pub fn get_height(&self) -> Height {
         self.proof.get_proven_header().height

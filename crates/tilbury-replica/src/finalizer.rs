@@ -1,6 +1,7 @@
 //! Takes final blocks, from the engine or from sync, to the ledger, the disk and clients.
 //!
-//! The ledger and the log finalize a block concurrently. Nothing that is derived from it leaves before the log has.
+//! The ledger and the log finalize a block concurrently. Clients see it once it is archived. A validator archives it only
+//! after the log's fsync. Any other node need not wait for its own disk, because a quorum stored the block before it voted.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,41 +17,65 @@ use crate::{ChainUpdate, Finalization, Job, LedgerJob, ReplicaEffect, StorageJob
 
 /// A step that follows the write of a final block.
 enum Continuation {
-    PublishState(FinalizedState, Arc<FinalityProof>),
+    PublishStored(Finalization),
     WriteSnapshot(Snapshot),
     EndImport,
 }
 
 pub(crate) struct Finalizer {
+    is_validator: bool,
     /// The highest height that the engine knows as final. The storage jobs up to it are queued.
     finalized_height: Height,
     stored_height: Height,
-    /// Each waits for its predecessors, and until `stored_height` reaches its height.
+    archived_height: Height,
+    /// The ledger's states that wait until their block is archived.
+    unpublished_states: VecDeque<(FinalizedState, Arc<FinalityProof>)>,
+    /// Each waits for its predecessors, and until its height is stored and archived.
     continuations: VecDeque<(Height, Continuation)>,
     snapshots: SnapshotSchedule,
 }
 
 impl Finalizer {
-    pub(crate) fn new(height: Height, snapshots: SnapshotSchedule) -> Self {
-        Self { finalized_height: height, stored_height: height, continuations: VecDeque::new(), snapshots }
+    pub(crate) fn new(is_validator: bool, height: Height, snapshots: SnapshotSchedule) -> Self {
+        Self {
+            is_validator,
+            finalized_height: height,
+            stored_height: height,
+            archived_height: height,
+            unpublished_states: VecDeque::new(),
+            continuations: VecDeque::new(),
+            snapshots,
+        }
     }
 
     /// Queues the jobs for blocks that the engine has finalized.
     pub(crate) fn start_finalization(&mut self, finalization: Finalization, router: &mut Router) {
         assert_eq!(finalization.blocks[0].executed.id.height, self.finalized_height.next(), "finality has no gap");
-        self.finalized_height = finalization.get_height();
         let proof = finalization.proof.clone();
-        router.run_storage_job(StorageJob::Finalize(finalization));
+        self.start_writes(finalization, StorageJob::Finalize, router);
         router.run_ledger_job(LedgerJob::Finalize(proof));
+    }
+
+    fn start_writes(
+        &mut self,
+        finalization: Finalization,
+        to_job: fn(Finalization) -> StorageJob,
+        router: &mut Router,
+    ) {
+        self.finalized_height = finalization.get_height();
+        if !self.is_validator {
+            router.push_effect(ReplicaEffect::Run(Job::Archive(finalization.clone())));
+        }
+        router.run_storage_job(to_job(finalization.clone()));
+        self.continuations.push_back((self.finalized_height, Continuation::PublishStored(finalization)));
     }
 
     /// Records the ledger's `state` after the block of `proof`.
     pub(crate) fn record_state(&mut self, state: FinalizedState, proof: Arc<FinalityProof>, router: &mut Router) {
-        let height = state.get_header().height;
-        if self.snapshots.start_write_if_due(height) {
+        if self.snapshots.start_write_if_due(state.get_header().height) {
             router.run_ledger_job(LedgerJob::TakeSnapshot);
         }
-        self.continuations.push_back((height, Continuation::PublishState(state, proof)));
+        self.unpublished_states.push_back((state, proof));
     }
 
     /// Stores the blocks that the ledger has imported. The engine kept running, and may have finalized some or all.
@@ -64,8 +89,7 @@ impl Finalizer {
         let (height, proof) = (finalization.get_height(), finalization.proof.clone());
         finalization.blocks.retain(|block| block.executed.id.height > self.finalized_height);
         if !finalization.blocks.is_empty() {
-            self.finalized_height = height;
-            router.run_storage_job(if is_snapshot { StorageJob::Reset } else { StorageJob::Finalize }(finalization));
+            self.start_writes(finalization, if is_snapshot { StorageJob::Reset } else { StorageJob::Finalize }, router);
             router.push_step(Step::Consensus(Input::Synced(Box::new(state.to_tip(Some((*proof).clone()))))));
         }
         if is_snapshot {
@@ -82,7 +106,13 @@ impl Finalizer {
 
     pub(crate) fn record_stored(&mut self, finalization: Finalization, router: &mut Router) {
         self.stored_height = finalization.get_height();
-        router.push_step(Step::Sync(SyncInput::Finalized(Box::new(finalization.proof.get_proven_header().clone()))));
+        if self.is_validator {
+            router.push_effect(ReplicaEffect::Run(Job::Archive(finalization)));
+        }
+    }
+
+    pub(crate) fn record_archived(&mut self, finalization: Finalization, router: &mut Router) {
+        self.archived_height = finalization.get_height();
         router.push_effect(ReplicaEffect::Publish(ChainUpdate::Finalized(finalization)));
     }
 
@@ -102,10 +132,18 @@ impl Finalizer {
     }
 
     pub(crate) fn run_ready_continuations(&mut self, router: &mut Router) {
-        while let Some((_, next)) = self.continuations.pop_front_if(|(height, _)| *height <= self.stored_height) {
+        while let Some((state, proof)) =
+            self.unpublished_states.pop_front_if(|(state, _)| state.get_header().height <= self.archived_height)
+        {
+            router.push_effect(ReplicaEffect::Publish(ChainUpdate::State(state, proof)));
+        }
+        let written_height = self.stored_height.min(self.archived_height);
+        while let Some((_, next)) = self.continuations.pop_front_if(|(height, _)| *height <= written_height) {
             match next {
-                Continuation::PublishState(state, proof) => {
-                    router.push_effect(ReplicaEffect::Publish(ChainUpdate::State(state, proof)));
+                Continuation::PublishStored(finalization) => {
+                    let header = Box::new(finalization.proof.get_proven_header().clone());
+                    router.push_step(Step::Sync(SyncInput::Finalized(header)));
+                    router.push_effect(ReplicaEffect::Publish(ChainUpdate::Stored(finalization)));
                 }
                 Continuation::WriteSnapshot(snapshot) => {
                     router.push_effect(ReplicaEffect::Run(Job::Snapshot(snapshot)))

@@ -125,8 +125,11 @@ pub enum ChainUpdate {
     Executed(Arc<ExecutedBlock>),
     /// A commit certificate for an executed block. Its executed ancestors are committed too.
     Committed(Arc<FinalityProof>),
-    /// Blocks are final, on disk and archived. Heights jump after a snapshot was imported.
+    /// Blocks are final and archived. Only on a validator are they also in the log. Heights jump after a snapshot was
+    /// imported.
     Finalized(Finalization),
+    /// The blocks of an earlier [`ChainUpdate::Finalized`] are in the log, and survive a power loss.
+    Stored(Finalization),
     /// The ledger's state after the block of this proof, which an earlier [`ChainUpdate::Finalized`] contained.
     State(FinalizedState, Arc<FinalityProof>),
 }

@@ -32,7 +32,7 @@ impl LatencyMeter {
             ChainUpdate::Executed(executed) => {
                 return drop(self.executed_blocks.insert(executed.id.hash, executed.clone()));
             }
-            ChainUpdate::State(..) => return,
+            ChainUpdate::State(..) | ChainUpdate::Stored(_) => return,
             ChainUpdate::Committed(proof) => (proof, 1),
             ChainUpdate::Finalized(finalization) => {
                 self.executed_blocks

@@ -54,9 +54,11 @@ impl Publisher {
                 self.events.send_event(ChainEvent::Committed(proof)).await?;
             }
             ChainUpdate::Finalized(Finalization { blocks, proof }) => {
-                self.publish_finalized_header(proof.get_proven_header());
                 let executed_blocks = blocks.iter().map(|block| block.executed.clone()).collect();
                 self.events.send_event(ChainEvent::Finalized { blocks: executed_blocks, proof: Some(proof) }).await?;
+            }
+            ChainUpdate::Stored(Finalization { blocks, proof }) => {
+                self.publish_finalized_header(proof.get_proven_header());
                 blocks.iter().for_each(|block| self.record_final_block(block));
             }
             ChainUpdate::State(state, proof) => self.publish_state(state, Some(proof)),

@@ -1,5 +1,6 @@
 //! The threads that run the replica's jobs. A job that fails stops the node, and is never answered.
 
+mod archive;
 mod ledger;
 mod snapshots;
 mod storage;
@@ -9,7 +10,7 @@ use std::thread::JoinHandle;
 
 use crossbeam_channel::{Sender, bounded, unbounded};
 use tilbury_ledger::Snapshot;
-use tilbury_replica::{Job, JobResult, LedgerJob, StorageJob};
+use tilbury_replica::{Finalization, Job, JobResult, LedgerJob, StorageJob};
 use tilbury_types::ChainId;
 use tokio::sync::mpsc;
 
@@ -22,7 +23,7 @@ use crate::NodeError;
 use crate::supervisor::Supervisor;
 use crate::sync::SyncRunner;
 
-/// Number of jobs that the driver can queue for the storage thread before it blocks.
+/// Number of jobs that the driver can queue for the storage or archive thread before it blocks.
 const STORAGE_QUEUE_LENGTH: usize = 1024;
 
 /// The way back to the driver.
@@ -42,7 +43,8 @@ pub(crate) struct Workers {
     results: ResultSender,
     ledger: Sender<LedgerJob>,
     storage: Sender<StorageJob>,
-    storage_thread: JoinHandle<()>,
+    archive: Sender<Finalization>,
+    writer_threads: [JoinHandle<()>; 2],
     snapshots: Sender<Snapshot>,
     verifiers: VerifierPool,
     sync_runner: SyncRunner,
@@ -63,17 +65,25 @@ impl Workers {
         supervisor.spawn_thread("ledger", move || ledger_worker.run_jobs(&jobs, &sender))?;
         let ((snapshots, jobs), sender) = (unbounded(), results.clone());
         supervisor.spawn_thread("snapshot", move || snapshot_worker.run_jobs(&jobs, &sender))?;
+        let ((archive, jobs), sender) = (bounded(STORAGE_QUEUE_LENGTH), results.clone());
+        let archives = storage_worker.writer.archives.clone();
+        let archive_thread =
+            supervisor.spawn_thread("archive", move || archive::run_archive_jobs(&archives, &jobs, &sender))?;
         let ((storage, jobs), sender) = (bounded(STORAGE_QUEUE_LENGTH), results.clone());
         let storage_thread = supervisor.spawn_thread("storage", move || storage_worker.run_jobs(&jobs, &sender))?;
         let verifiers = VerifierPool::start(supervisor, chain_id, &results)?;
-        let supervisor = supervisor.clone();
-        Ok((Self { supervisor, results, ledger, storage, storage_thread, snapshots, verifiers, sync_runner }, receiver))
+        let (supervisor, writer_threads) = (supervisor.clone(), [storage_thread, archive_thread]);
+        Ok((
+            Self { supervisor, results, ledger, storage, archive, writer_threads, snapshots, verifiers, sync_runner },
+            receiver,
+        ))
     }
 
     pub(crate) fn start_job(&self, job: Job) -> Result<(), NodeError> {
         let is_queued = match job {
             Job::Ledger(job) => self.ledger.send(job).is_ok(),
             Job::Storage(job) => self.storage.send(job).is_ok(),
+            Job::Archive(finalization) => self.archive.send(finalization).is_ok(),
             Job::Snapshot(snapshot) => self.snapshots.send(snapshot).is_ok(),
             Job::Verify(job) => self.verifiers.queue_job(job),
             Job::Sync(id, job) => {
@@ -90,8 +100,8 @@ impl Workers {
 
     /// Waits until the queued writes are on disk.
     pub(crate) fn finish_writes(self) {
-        drop(self.storage);
-        // A panic of the thread has been reported already.
-        let _ = self.storage_thread.join();
+        drop((self.storage, self.archive));
+        // A panic of a thread has been reported already.
+        self.writer_threads.into_iter().for_each(|thread| drop(thread.join()));
     }
 }

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
-use tilbury_ledger::ExecutedBlock;
 use tilbury_replica::{JobResult, Storage, StorageJob, run_storage_jobs};
 use tilbury_storage::{RetentionPolicy, SignerFile, StorageError, StoredBlock};
 use tilbury_types::{BlockId, FinalityProof, Height};
@@ -13,7 +12,7 @@ use crate::faults::InjectedFaults;
 use crate::{ChainWriter, NodeError, StorageSection};
 
 pub(crate) struct StorageWorker {
-    writer: ChainWriter,
+    pub(super) writer: ChainWriter,
     signer_file: Option<SignerFile>,
     retention: RetentionPolicy,
     faults: InjectedFaults,
@@ -40,7 +39,7 @@ impl StorageWorker {
             results.send_result(JobResult::Storage(run_storage_jobs(&mut self, group)?));
             metrics::histogram!("tilbury_fsync_seconds").record(start_time.elapsed());
         }
-        Ok(self.writer.sync_archives()?)
+        Ok(())
     }
 }
 
@@ -73,9 +72,5 @@ impl Storage for StorageWorker {
     fn write_signer_file(&mut self, content: &[u8]) -> Result<(), StorageError> {
         self.faults.delay_fsync();
         self.signer_file.iter_mut().try_for_each(|file| file.write(content))
-    }
-
-    fn archive_block(&mut self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
-        self.writer.archive_block(block, proof)
     }
 }

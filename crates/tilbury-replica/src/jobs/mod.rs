@@ -10,6 +10,8 @@ use tilbury_mempool::{VerificationJob, VerificationResult};
 use tilbury_sync::{SyncJob, SyncJobId, SyncJobResult};
 use tilbury_types::Height;
 
+use crate::Finalization;
+
 /// Work for the driver, which answers with [`crate::ReplicaInput::Done`]. If a job fails, the node stops.
 #[derive(Debug)]
 pub enum Job {
@@ -17,6 +19,9 @@ pub enum Job {
     Ledger(LedgerJob),
     /// Call [`run_storage_jobs`], in order with the other storage jobs, and with all that are queued at once.
     Storage(StorageJob),
+    /// Add the blocks to the header history and the term archive, in order with the other such jobs. It needs no fsync,
+    /// and must not wait for one: a restart repeats it. The archives can thus be ahead of the log, or behind it.
+    Archive(Finalization),
     /// Call [`VerificationJob::run`], in any order.
     Verify(VerificationJob),
     /// Call [`SyncJob::run`], in any order.
@@ -39,6 +44,8 @@ pub enum JobResult {
     },
     /// The result of a group of storage jobs.
     Storage(StorageResult),
+    /// The blocks are readable in the archives.
+    Archive(Finalization),
     /// The result of a verification.
     Verify(VerificationResult),
     /// The result of a job of sync.

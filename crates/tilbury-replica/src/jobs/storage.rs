@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use tilbury_consensus::PersistId;
-use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_types::{BlockId, FinalityProof, Height};
 
@@ -34,9 +33,6 @@ pub trait Storage {
 
     /// Atomically and durably replaces the content of the signer file.
     fn write_signer_file(&mut self, content: &[u8]) -> Result<(), StorageError>;
-
-    /// Adds the final `block` to the header history and the term archive. `proof` proves exactly `block`.
-    fn archive_block(&mut self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError>;
 }
 
 /// Work for the thread that owns the [`Storage`]. These jobs complete in order.
@@ -114,12 +110,6 @@ pub fn run_storage_jobs(
     }
     if let Some(content) = signer_content {
         storage.write_signer_file(&content)?;
-    }
-    for finalization in &result.finalizations {
-        let last_id = finalization.get_last_block().executed.id;
-        for executed in finalization.blocks.iter().map(|block| &block.executed) {
-            storage.archive_block(executed, Some(&*finalization.proof).filter(|_| executed.id == last_id))?;
-        }
     }
     Ok(result)
 }

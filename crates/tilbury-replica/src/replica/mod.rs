@@ -58,7 +58,7 @@ impl Replica {
             fetcher: Fetcher::new(!random_seed),
             sync,
             peers: PeerTable::new(state.get_child_validator_set().clone()),
-            finalizer: Finalizer::new(state.get_header().height, snapshots),
+            finalizer: Finalizer::new(is_validator, state.get_header().height, snapshots),
             router,
             mempool: Mempool::new(mempool_config, state),
             is_caught_up: false,
@@ -290,6 +290,7 @@ impl Replica {
                 persist_id.into_iter().for_each(|id| self.router.push_step(Step::Consensus(Input::Persisted(id))));
                 finalizations.into_iter().for_each(|it| self.finalizer.record_stored(it, &mut self.router));
             }
+            JobResult::Archive(finalization) => self.finalizer.record_archived(finalization, &mut self.router),
             JobResult::Verify(result) => self.router.push_step(Step::Mempool(MempoolInput::Verified(result))),
             JobResult::Sync(id, result) => self.router.push_step(Step::Sync(SyncInput::Done(id, result))),
             JobResult::Snapshot { oldest_height } => self.finalizer.end_snapshot(oldest_height, &mut self.router),

@@ -173,7 +173,11 @@ impl Safety {
                 &finalization.proof
             }
             ChainUpdate::State(_, proof) => proof,
+            ChainUpdate::Stored(finalization) => &finalization.proof,
         };
+        if cluster.get_machines()[node].validator.is_none() && !matches!(update, ChainUpdate::Stored(_)) {
+            return Ok(());
+        }
         durability::check_reported_block(node, &cluster.get_machines()[node].hardware.disk, proof.get_proven_header())
     }
 

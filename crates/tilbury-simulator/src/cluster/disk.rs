@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use tilbury_consensus::SignerState;
 use tilbury_consensus::StateRecord;
-use tilbury_ledger::{ExecutedBlock, Ledger, Snapshot};
+use tilbury_ledger::{Ledger, Snapshot};
 use tilbury_replica::{Storage, StorageJob, run_storage_jobs};
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_sync::{MemoryStore, SyncStore};
@@ -255,10 +255,5 @@ impl Storage for Disk {
         self.start_durable_operation()?;
         self.signer_file = Some(content.to_vec());
         Ok(())
-    }
-
-    fn archive_block(&mut self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
-        self.start_operation()?;
-        self.data.store.archive_block(block, proof)
     }
 }

@@ -58,6 +58,12 @@ impl Workers {
                 let result = result.map(|result| JobResult::Sync(id, result)).map_err(|error| error.to_string());
                 (result, start_us + cpu_factor * PAIRING_US)
             }
+            Job::Archive(finalization) => {
+                let result = finalization
+                    .iterate_with_proof()
+                    .try_for_each(|(block, proof)| disk.get_store().archive_block(block, proof));
+                (result.map(|()| JobResult::Archive(finalization)).map_err(|error| error.to_string()), start_us)
+            }
             Job::Snapshot(snapshot) => {
                 let oldest_height = disk.write_snapshot(&snapshot);
                 (Ok(JobResult::Snapshot { oldest_height }), start_us + environment.draw_sync_us(self.id.node))

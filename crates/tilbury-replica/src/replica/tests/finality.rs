@@ -6,7 +6,7 @@ use tilbury_consensus::Effect;
 use tilbury_types::{Hash, Height};
 
 use super::harness::Harness;
-use crate::{JobResult, ReplicaInput};
+use crate::{JobResult, ReplicaInput, Role};
 
 const NO_SNAPSHOTS: u64 = 1000;
 
@@ -21,7 +21,7 @@ fn list_finalization_writes(harness: &Harness) -> Vec<&str> {
 }
 
 #[test]
-fn publishes_nothing_and_writes_no_snapshot_before_the_log_is_synced() {
+fn validator_publishes_nothing_and_writes_no_snapshot_before_the_log_is_synced() {
     let mut harness = Harness::new(2);
     harness.execute_blocks(2);
     harness.finalize_blocks(1, 2);
@@ -32,6 +32,17 @@ fn publishes_nothing_and_writes_no_snapshot_before_the_log_is_synced() {
     harness.submit_input(ReplicaInput::Done(JobResult::Snapshot { oldest_height: Height(2) }));
     harness.run_storage_jobs();
     assert_eq!(harness.storage.0.last().unwrap(), "prune 2");
+}
+
+#[test]
+fn gateway_publishes_before_the_log_is_synced_and_writes_its_snapshot_afterwards() {
+    let mut harness = Harness::with_role(Role::Gateway, 2);
+    harness.execute_blocks(2);
+    harness.finalize_blocks(1, 2);
+    harness.run_ledger_jobs();
+    assert_eq!((&harness.outputs, harness.stored_height), (&vec!["final 2".into(), "state 2".into()], Height(0)));
+    harness.run_storage_jobs();
+    assert_eq!((&harness.outputs[2..], harness.stored_height), (&["snapshot 2".into()][..], Height(2)));
 }
 
 #[test]

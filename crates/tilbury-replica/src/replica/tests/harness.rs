@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tilbury_consensus::{Config, Consensus, Effect, Input, RestoredState};
+use tilbury_ledger::Ledger;
 use tilbury_ledger::fixture::GenesisBuilder;
-use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{
@@ -58,10 +58,6 @@ impl Storage for RecordingStorage {
     fn write_signer_file(&mut self, content: &[u8]) -> Result<(), StorageError> {
         self.record_call(format!("signer {content:?}"))
     }
-
-    fn archive_block(&mut self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
-        self.record_call(format!("archive {}{}", block.id.height, if proof.is_some() { " with proof" } else { "" }))
-    }
 }
 
 pub(crate) struct Harness {
@@ -76,10 +72,16 @@ pub(crate) struct Harness {
     pub(crate) storage: RecordingStorage,
     /// The published finalizations and states, the started snapshots and the warnings, as texts.
     pub(crate) outputs: Vec<String>,
+    /// The height of the last [`ChainUpdate::Stored`].
+    pub(crate) stored_height: Height,
 }
 
 impl Harness {
     pub(crate) fn new(snapshot_interval_blocks: u64) -> Self {
+        Self::with_role(Role::Validator, snapshot_interval_blocks)
+    }
+
+    pub(crate) fn with_role(role: Role, snapshot_interval_blocks: u64) -> Self {
         let (genesis, allocations) = GenesisBuilder::new(4, 0, 1).build();
         let ledger = Ledger::from_genesis(&genesis, &allocations).unwrap();
         let (mut builder, mut parent) = (ledger.clone(), genesis.build_header().compute_id());
@@ -105,7 +107,7 @@ impl Harness {
         let config = ReplicaConfig {
             genesis: Arc::new(genesis),
             own_key: NetworkKey::ZERO,
-            role: Role::Validator,
+            role,
             verifier_count: 1,
             snapshot_interval_blocks,
             random_seed: 0,
@@ -121,6 +123,7 @@ impl Harness {
             storage_jobs: Vec::new(),
             storage: RecordingStorage::default(),
             outputs: Vec::new(),
+            stored_height: Height(0),
         }
     }
 
@@ -226,6 +229,8 @@ impl Harness {
                 ReplicaEffect::Publish(ChainUpdate::State(it, _)) => {
                     self.outputs.push(format!("state {}", it.get_header().height))
                 }
+                ReplicaEffect::Run(Job::Archive(it)) => self.submit_input(ReplicaInput::Done(JobResult::Archive(it))),
+                ReplicaEffect::Publish(ChainUpdate::Stored(it)) => self.stored_height = it.get_height(),
                 ReplicaEffect::Warn(_) => self.outputs.push("warning".into()),
                 _ => {}
             }

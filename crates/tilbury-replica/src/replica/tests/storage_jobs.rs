@@ -13,13 +13,12 @@ fn build_persist(id: u8, has_state: bool) -> StorageJob {
 }
 
 #[test]
-fn group_has_one_fsync_that_precedes_the_last_signer_state_and_the_archive() {
+fn group_has_one_fsync_that_precedes_the_last_signer_state() {
     let (harness, mut storage) = (Harness::new(1), RecordingStorage::default());
     let blocks = vec![harness.get_block(1).clone(), harness.get_block(2).clone()];
     let finalize = StorageJob::Finalize(Finalization { blocks, proof: Arc::new(harness.build_proof(2)) });
     let result = run_storage_jobs(&mut storage, [build_persist(1, true), finalize, build_persist(2, false)]).unwrap();
-    let expected_calls =
-        ["state [1]", "block 1", "block 2", "final [1, 2]", "sync", "signer [2]", "archive 1", "archive 2 with proof"];
+    let expected_calls = ["state [1]", "block 1", "block 2", "final [1, 2]", "sync", "signer [2]"];
     assert_eq!(storage.0, expected_calls);
     assert_eq!((result.persist_id, result.finalizations.len()), (Some(PersistId(2)), 1));
 }
