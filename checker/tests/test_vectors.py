@@ -8,20 +8,20 @@ from typing import Any
 import pytest
 
 from history_checker.protocol.blocks import decode_transactions, read_block
-from history_checker.protocol.encoding import Domain, InvalidDataError, decode
+from history_checker.protocol.encoding import InvalidDataError, decode
 from history_checker.protocol.genesis import decode_genesis
 from history_checker.protocol.ledger import Ledger
 from history_checker.protocol.light_client import LightClient
 from history_checker.protocol.merkle import AppendOnlyTree, compute_path_root
 from history_checker.protocol.proofs import read_proof
-from history_checker.protocol.signatures import verify_ed25519, verify_possession, verify_statement
+from history_checker.protocol.signatures import verify_possession, verify_statement
 from history_checker.protocol.statements import read_statement
-from history_checker.protocol.transactions import read_transaction
+from history_checker.protocol.transactions import read_transaction, verify_authorization
 
 VECTOR_DIRECTORY = Path(__file__).parents[2] / "test-vectors"
-ENCODINGS, CHAIN, PROOFS = (
+ENCODINGS, CHAIN, CHAIN_2, PROOFS = (
     json.loads((VECTOR_DIRECTORY / f"{name}.json").read_text())
-    for name in ("encodings", "chain", "proofs")
+    for name in ("encodings", "chain", "chain-version-2", "proofs")
 )
 CHAIN_ID = bytes.fromhex(ENCODINGS["chain_id"])
 VOTE_KEY = bytes.fromhex(ENCODINGS["vote_key"]["public_key"])
@@ -47,8 +47,8 @@ def test_statement_round_trips_and_verifies(case: dict[str, str]) -> None:
 def test_transaction_has_expected_id_and_signature(case: dict[str, str]) -> None:
     item = decode(bytes.fromhex(case["encoding"]), partial(read_transaction, chain_id=CHAIN_ID))
     assert item.id.hex() == case["id"]
-    assert verify_ed25519(item.sender, Domain.AUTHORIZATION, item.id, item.signature)
-    assert not verify_ed25519(item.sender, Domain.AUTHORIZATION, bytes(32), item.signature)
+    assert verify_authorization(item)
+    assert not verify_authorization(item._replace(id=bytes(32)))
 
 
 @pytest.mark.parametrize("case", ENCODINGS["merkle_trees"])
@@ -60,21 +60,25 @@ def test_merkle_tree_has_expected_root(case: dict[str, Any]) -> None:
         assert root.hex() == case["root"]
 
 
-def test_chain_replays_to_expected_receipts_and_state() -> None:
-    assert GENESIS.chain_id.hex() == CHAIN["chain_id"]
-    assert GENESIS.header.encoding.hex() == CHAIN["genesis_header"]
-    ledger = Ledger(GENESIS, bytes.fromhex(CHAIN["allocations_file"]))
-    for case in CHAIN["blocks"]:
+@pytest.mark.parametrize("chain", [CHAIN, CHAIN_2], ids=["version 1", "version 2"])
+def test_chain_replays_to_expected_receipts_and_state(chain: dict[str, Any]) -> None:
+    genesis = decode_genesis(bytes.fromhex(chain["genesis_encoding"]))
+    assert genesis.chain_id.hex() == chain["chain_id"]
+    assert genesis.header.encoding.hex() == chain["genesis_header"]
+    ledger = Ledger(genesis, bytes.fromhex(chain["allocations_file"]))
+    for case in chain["blocks"]:
         block = decode(bytes.fromhex(case["block"]), read_block)
         batches = [bytes.fromhex(batch) for batch in case["batches"]]
         assert block.header.hash.hex() == case["hash"]
-        assert ledger.encode_system_summary().hex() == case["parent_system_summary"]
+        assert b"".join(ledger.encode_system_state()).hex() == case["parent_system_summary"]
         assert ledger.accounts.compute_root().hex() == case["parent_accounts_root"]
         ledger.verify_state_root(block.header)
+        if block.header.protocol_version >= 2:  # The ledger does not read this field.
+            block = block._replace(proposer_signature=bytes(96))
         ledger.verify_signatures(block)
         count_before = ledger.applied_operation_count
         receipts = ledger.execute_block(
-            block, decode_transactions(GENESIS.chain_id, block, batches)
+            block, decode_transactions(genesis.chain_id, block, batches)
         )
         assert [receipt.encode().hex() for receipt in receipts] == case["receipts"]
         assert ledger.applied_operation_count - count_before == case["applied_operation_count"]

@@ -8,13 +8,12 @@ from pathlib import Path
 
 from ..history import History, RecordKind, decode_block_contents
 from ..protocol.blocks import decode_transactions
-from ..protocol.encoding import Domain, InvalidDataError, decode
+from ..protocol.encoding import InvalidDataError, decode
 from ..protocol.ledger import Ledger
 from ..protocol.light_client import LightClient
 from ..protocol.proofs import HandoffProof, read_proof
-from ..protocol.signatures import verify_ed25519
 from ..protocol.statements import BlockId
-from ..protocol.transactions import Receipt, ResultCode
+from ..protocol.transactions import Receipt, ResultCode, verify_authorization
 from ..report import Report, Rule
 from .finality import FinalBlocks
 from .votes import SignedStatements
@@ -96,8 +95,8 @@ def verify_transaction_signatures(
         generator = random.Random(f"{history.seed}/{block.header.height}")
         for item in transactions:
             if generator.random() < sample_ratio:
-                report.counts["transaction_signature_count"] += 1
-                if not verify_ed25519(item.sender, Domain.AUTHORIZATION, item.id, item.signature):
+                report.counts["transaction_signature_count"] += len(item.signatures)
+                if not verify_authorization(item):
                     evidence = f"{block.header.id}: {item.id.hex()} has an invalid signature"
                     report.add_violation(Rule.INVALID_BLOCK, evidence)
     return report

@@ -5,7 +5,6 @@ from collections.abc import Iterable
 from itertools import combinations
 
 from ..history import JsonObject
-from ..protocol.blocks import MAX_PROTOCOL_VERSION
 from ..protocol.encoding import decode
 from ..protocol.signatures import verify_statement
 from ..protocol.statements import (
@@ -54,7 +53,7 @@ class SignedStatements:
 
 
 def find_conflicts(statements: set[Statement]) -> list[tuple[Statement, Statement]]:
-    """Return the pairs that the newest protocol version forbids one key to sign."""
+    """Return the pairs that protocol version 2 forbids one key to sign."""
     conflicts = []
     by_claim: defaultdict[tuple[object, ...], list[Statement]] = defaultdict(list)
     by_position: dict[tuple[object, ...], Statement] = {}
@@ -68,9 +67,7 @@ def find_conflicts(statements: set[Statement]) -> list[tuple[Statement, Statemen
         if claim := get_block_claim(statement):
             by_claim[claim[0]].append(statement)
     for pair in (pair for group in by_claim.values() for pair in combinations(group, 2)):
-        is_new_conflict = is_conflicting(*pair, MAX_PROTOCOL_VERSION) and not is_conflicting(
-            *pair, 1
-        )
+        is_new_conflict = is_conflicting(*pair, 2) and not is_conflicting(*pair, 1)
         if is_new_conflict or is_breaking_lock(*pair):
             conflicts.append(pair)
     for outer in statements:

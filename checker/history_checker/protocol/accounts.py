@@ -37,6 +37,9 @@ class Accounts:
     def __len__(self) -> int:
         return len(self._accounts)
 
+    def __contains__(self, address: bytes) -> bool:
+        return address in self._accounts
+
     def get_balance(self, address: bytes, asset: int) -> int:
         account = self._accounts.get(address)
         return 0 if account is None else account.balances.get(asset, 0)

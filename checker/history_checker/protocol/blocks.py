@@ -20,9 +20,8 @@ from .statements import (
 from .transactions import Transaction, read_transaction
 from .validator_set import MAX_SEAT_COUNT, QuorumSignature, read_quorum_signature
 
-MAX_PROTOCOL_VERSION = 2
 MAX_BATCH_COUNT = 2048
-MAX_BATCH_TRANSACTION_COUNT = 2048
+MAX_BATCH_SIGNATURE_COUNT = 2048
 MAX_OPERATION_COUNT = 128
 MAX_ATTESTATION_COUNT = 16
 MAX_CACHED_HEADER_COUNT = 4096
@@ -152,6 +151,7 @@ def decode_transactions(chain_id: bytes, block: Block, batches: list[bytes]) -> 
     transactions = []
     for batch in batches:
         items = decode(batch, lambda r: r.read_list(lambda r: read_transaction(r, chain_id)))
-        require(1 <= len(items) <= MAX_BATCH_TRANSACTION_COUNT, f"batch size {len(items)}")
+        count = sum(len(item.signatures) for item in items)
+        require(1 <= count <= MAX_BATCH_SIGNATURE_COUNT, f"a batch has {count} signatures")
         transactions += items
     return transactions

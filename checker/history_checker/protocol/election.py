@@ -19,6 +19,10 @@ def _rank_contenders(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> 
         ),
         key=lambda candidate: (-candidate.stake, candidate.owner),
     )
+    removed = [c.owner for c in ranking if state.governance.get_controls(c.owner).is_removed]
+    leaver_count = min(state.parameters.max_swap_count, len(state.validator_set.seats) // 3)
+    staying = [owner for owner in removed if owner in seats_by_owner][leaver_count:]
+    ranking = [c for c in ranking if c.owner not in removed or c.owner in staying]
     flags = zip(state.validator_set.seats, state.open_term.has_proposed, strict=True)
     if not state.validator_set.has_quorum({seat.vote_key for seat, flag in flags if flag}):
         return ranking
@@ -80,7 +84,7 @@ def _elect_set(state: StakingState) -> ValidatorSet:
         is_kept = owner in incumbent_seats and owner in selected
         positions.append(selected[owner] if is_kept else next(newcomers, None))
     seats = [seat for seat in positions if seat is not None] + list(newcomers)
-    if state.protocol_version >= 2 and len(seats) >= MIN_CAPPED_SEAT_COUNT:
+    if state.governance.protocol_version >= 2 and len(seats) >= MIN_CAPPED_SEAT_COUNT:
         seats = cap_stakes(seats)
     if seats:
         result = ValidatorSet(seats)

@@ -49,6 +49,8 @@ class Domain(IntEnum):
     RECORD_LEAF = 26
     VERSION_2_ALLOCATIONS = 27
     SINGLE_USE_SALT = 28
+    GOVERNED_SYSTEM_STATE = 32
+    VERSION_SIGNAL = 33
 
 
 def compute_hash(domain: Domain, message: bytes) -> bytes:

@@ -41,6 +41,8 @@ class Parameters(NamedTuple):
 
 
 class Asset(NamedTuple):
+    code: bytes
+    decimals: int
     supply: int
     fee: int
     issuer: bytes
@@ -65,9 +67,8 @@ class Genesis(NamedTuple):
 
 
 def _read_asset(reader: Reader) -> Asset:
-    reader.read_bytes()  # code
-    reader.read_u8()  # decimals
-    return Asset(reader.read_u64(), reader.read_u64(), reader.read_hash())
+    code, decimals = reader.read_bytes(), reader.read_u8()
+    return Asset(code, decimals, reader.read_u64(), reader.read_u64(), reader.read_hash())
 
 
 def _read_validator(reader: Reader, ceremony_id: bytes) -> GenesisValidator:

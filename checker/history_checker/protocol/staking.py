@@ -54,8 +54,12 @@ class StakingExecutor:
         return self._update_node(candidate, action)
 
     def _admit_owner(self, sender: bytes, owner: bytes) -> ResultCode:
-        if sender != self._genesis.authority:
+        governance = self._state.governance
+        if sender != governance.authority:
             return ResultCode.NOT_AUTHORITY
+        if governance.get_controls(owner).is_removed:
+            governance.open_controls(owner).is_removed = False
+            return ResultCode.SUCCESS
         if owner in self._state.candidates:
             return ResultCode.ALREADY_ADMITTED
         self._state.candidates[owner] = Candidate(owner)
@@ -148,7 +152,7 @@ class StakingExecutor:
         first, *others = operation.signed_statements
         if not others and any(term.checkpoint == first.statement for term in self._state.terms):
             return False
-        signers = operation.get_offenders(self._state.protocol_version)
+        signers = operation.get_offenders(self._state.governance.protocol_version)
         offenders = list(filter(self._state.is_slashable, signers))
         for vote_key in offenders:
             self._slash_key(vote_key)
@@ -162,6 +166,6 @@ class StakingExecutor:
         for entry in candidate.unbonding:
             entry.stake -= _get_penalty(entry.stake)
         candidate.unbonding = [entry for entry in candidate.unbonding if entry.stake]
-        issuer = self._genesis.assets[STAKING_ASSET].issuer
+        issuer = self._state.governance.assets[STAKING_ASSET].issuer
         penalty = stake_before - candidate.get_total_stake()
         self._accounts.add_balance(issuer, STAKING_ASSET, penalty)

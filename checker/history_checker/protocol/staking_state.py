@@ -13,6 +13,7 @@ from .encoding import (
     encode_u64,
 )
 from .genesis import Genesis
+from .governance_state import GovernanceState
 from .merkle import SparseTree
 from .statements import Checkpoint
 from .validator_set import ValidatorSet
@@ -97,12 +98,12 @@ class OpenTerm:
 
 
 class StakingState:
-    """`timestamp_ms` and `protocol_version` are those of the block in execution."""
+    """`timestamp_ms` is the timestamp of the block in execution."""
 
-    def __init__(self, genesis: Genesis) -> None:
+    def __init__(self, genesis: Genesis, governance: GovernanceState) -> None:
         self.parameters = genesis.parameters
         self.timestamp_ms = 0
-        self.protocol_version = 1
+        self.governance = governance
         self.candidates: dict[bytes, Candidate] = {}
         self.vote_keys: dict[bytes, VoteKeyRecord] = {}
         self.network_key_owners: dict[bytes, bytes] = {}

@@ -5,8 +5,16 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from .encoding import Domain, Reader, compute_hash, require
+from .governance_actions import (
+    GovernanceKind,
+    GovernanceRequest,
+    read_governance_request,
+    require_signer_list,
+)
+from .signatures import verify_ed25519
 
 LANE_COUNT = 256
+OFFLINE_TAG = 255
 MAX_REFERENCE_LENGTH = 64
 MAX_ENDPOINT_ADDRESS_LENGTH = 255
 
@@ -33,6 +41,13 @@ class ResultCode(IntEnum):
     VOTE_KEY_SLASHED = 14
     TOO_MANY_ACTIONS = 15
     SALT_USED = 16
+    NOT_ISSUER = 17
+    SUPPLY_OVERFLOW = 18
+    RECIPIENT_FROZEN = 19
+    FEE_ABOVE_MAXIMUM = 20
+    ASSET_CODE_USED = 21
+    TOO_MANY_ASSETS = 22
+    INVALID_SCHEDULE = 23
 
 
 class ReferenceKind(IntEnum):
@@ -88,20 +103,31 @@ class Transaction(NamedTuple):
     sender: bytes
     salt: int
     valid_until_ms: int
-    action: Transfer | StakingAction
-    signature: bytes
+    # Only an offline transaction has one.
+    max_fee: int | None
+    action: Transfer | StakingAction | GovernanceRequest
+    # Each key with its signature.
+    signatures: list[tuple[bytes, bytes]]
+    needs_version_2: bool
 
     def list_ed25519_keys(self) -> list[bytes]:
-        """Return the sender, and any recipient, admitted owner or network key."""
+        """Return the keys that must not be of small order."""
         action = self.action
         if isinstance(action, Transfer):
             return [self.sender, action.recipient]
+        if isinstance(action, GovernanceRequest):
+            roles = (
+                GovernanceKind.SET_AUTHORITY,
+                GovernanceKind.ADD_ASSET,
+                GovernanceKind.SET_ISSUER,
+            )
+            return [self.sender, *([action.address] if action.kind in roles else action.keys)]
         named_key = action.endpoint.network_key if action.endpoint else action.owner
         return [self.sender, named_key] if named_key else [self.sender]
 
 
 class Receipt(NamedTuple):
-    """`transfer` is `None` for a staking action."""
+    """`transfer` is `None` for a staking or governance action."""
 
     id: bytes
     sender: bytes
@@ -110,17 +136,27 @@ class Receipt(NamedTuple):
     code: int
     transfer: Transfer | None
     incoming_sequence: int
+    governance_encoding: bytes = b""
 
     def encode(self) -> bytes:
         prefix = _RECEIPT_PREFIX.pack(*self[:5])
         if self.transfer is None:
-            return prefix + b"\1"
+            return prefix + (
+                b"\2" + self.governance_encoding if self.governance_encoding else b"\1"
+            )
         return b"".join(
             (prefix, b"\0", self.transfer.encoding, self.incoming_sequence.to_bytes(8, "little"))
         )
 
     def compute_leaf(self) -> bytes:
         return compute_hash(Domain.RECEIPT_LEAF, self.encode())
+
+
+def verify_authorization(item: Transaction) -> bool:
+    return all(
+        verify_ed25519(key, Domain.AUTHORIZATION, item.id, signature)
+        for key, signature in item.signatures
+    )
 
 
 def read_transfer(reader: Reader) -> Transfer:
@@ -167,29 +203,45 @@ def _read_staking_action(reader: Reader) -> StakingAction:
     return StakingAction(kind)
 
 
+def _read_action(reader: Reader) -> Transfer | StakingAction | GovernanceRequest:
+    if tag := reader.read_tag(3):
+        return _read_staking_action(reader) if tag == 1 else read_governance_request(reader)
+    transfer = read_transfer(reader)
+    require(transfer.lane < LANE_COUNT, "the transfer's lane is not below 256")
+    return transfer
+
+
 def read_transaction(reader: Reader, chain_id: bytes) -> Transaction:
     """Read a transaction, which must be well-formed for `chain_id`."""
     start = reader.offset
     prefix = reader.read_fixed(_BODY_PREFIX.size)
     chain_prefix, sender, salt, valid_until_ms = _BODY_PREFIX.unpack(prefix)
     require(chain_id.startswith(chain_prefix), "chain_prefix differs from the chain ID")
-    action: Transfer | StakingAction
-    if reader.read_tag(2) == 0:
-        action = read_transfer(reader)
-        require(action.lane < LANE_COUNT, "the transfer's lane is not below 256")
-    else:
-        action = _read_staking_action(reader)
+    max_fee = None
+    if reader.data[reader.offset : reader.offset + 1] == OFFLINE_TAG.to_bytes():
+        reader.read_u8()
+        max_fee = reader.read_u64()
+    action = _read_action(reader)
     transaction_id = compute_hash(Domain.TRANSACTION_ID, chain_id + reader.get_bytes_since(start))
-    reader.read_tag(1)
-    return Transaction(transaction_id, sender, salt, valid_until_ms, action, reader.read_fixed(64))
+    if is_multisignature := reader.read_tag(2) == 1:
+        signatures = reader.read_list(lambda r: (r.read_hash(), r.read_fixed(64)))
+        require_signer_list([key for key, _ in signatures])
+    else:
+        signatures = [(sender, reader.read_fixed(64))]
+    is_new = is_multisignature or max_fee is not None or isinstance(action, GovernanceRequest)
+    return Transaction(
+        transaction_id, sender, salt, valid_until_ms, max_fee, action, signatures, is_new
+    )
 
 
 def read_receipt(reader: Reader) -> Receipt:
     transaction_id, sender, outgoing_sequence, fee, code = _RECEIPT_PREFIX.unpack(
         reader.read_fixed(_RECEIPT_PREFIX.size)
     )
-    transfer = None if reader.read_tag(2) else read_transfer(reader)
-    incoming_sequence = 0 if transfer is None else reader.read_u64()
+    tag = reader.read_tag(3)
+    transfer = read_transfer(reader) if tag == 0 else None
+    incoming = 0 if transfer is None else reader.read_u64()
+    encoding = read_governance_request(reader).encoding if tag == 2 else b""
     return Receipt(
-        transaction_id, sender, outgoing_sequence, fee, code, transfer, incoming_sequence
+        transaction_id, sender, outgoing_sequence, fee, code, transfer, incoming, encoding
     )

@@ -50,7 +50,7 @@ pub struct ClusterOptions {
     #[arg(long, default_value_t = 22)]
     pub switch_delay: u64,
     /// Maximum number of transactions in a block.
-    #[arg(long, default_value_t = 150_000)]
+    #[arg(long, default_value_t = tilbury_types::DEFAULT_BLOCK_LIMIT)]
     pub max_block_transactions: u32,
     /// Number of funded accounts.
     #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u32).range(2..=100_000_000))]

@@ -1,0 +1,112 @@
+"""The roles, assets and account controls, which protocol version 2 lets a chain change."""
+
+from dataclasses import dataclass, field
+
+from .encoding import (
+    Domain,
+    compute_hash,
+    encode_list,
+    encode_option,
+    encode_u16,
+    encode_u32,
+    encode_u64,
+)
+from .genesis import Genesis
+from .merkle import SparseTree
+from .validator_set import ValidatorSet
+
+MAX_AMOUNT = 2**64 - 1
+ACCOUNT_PRICE_FACTOR = 10
+CONTROLS_TABLE = 5
+
+
+@dataclass
+class AccountControls:
+    """`signer_keys` is empty until the account sets its signers."""
+
+    threshold: int = 1
+    signer_keys: tuple[bytes, ...] = ()
+    frozen_assets: set[int] = field(default_factory=set)
+    is_removed: bool = False
+
+    def encode_value(self) -> bytes:
+        signers = self.threshold.to_bytes() + encode_list(self.signer_keys)
+        return (
+            encode_option(signers if self.signer_keys else None)
+            + encode_list(map(encode_u16, sorted(self.frozen_assets)))
+            + self.is_removed.to_bytes()
+        )
+
+
+_NO_CONTROLS = AccountControls()
+
+
+class GovernanceState:
+    """While `protocol_version` is 1, it keeps the values of the genesis document."""
+
+    def __init__(self, genesis: Genesis, protocol_version: int) -> None:
+        self.protocol_version = protocol_version
+        # The version and its term.
+        self.schedule: tuple[int, int] | None = None
+        self.authority = genesis.authority
+        self.block_limit = genesis.parameters.max_block_transaction_count
+        self.assets = list(genesis.assets)
+        factor = ACCOUNT_PRICE_FACTOR if protocol_version >= 2 else 0
+        self.account_prices = [min(factor * asset.fee, MAX_AMOUNT) for asset in self.assets]
+        self.fee_pools = [0] * len(self.assets)
+        self.signalling_keys: set[bytes] = set()
+        self._controls: dict[bytes, AccountControls] = {}
+        self._tree = SparseTree()
+
+    def get_controls(self, address: bytes) -> AccountControls:
+        return self._controls.get(address, _NO_CONTROLS)
+
+    def open_controls(self, address: bytes) -> AccountControls:
+        """Return the record of `address` for modification, and create it if it is absent."""
+        return self._controls.setdefault(address, AccountControls())
+
+    def get_signal(self) -> bytes | None:
+        """Return the `extension_hash` with which a proposer supports the scheduled version."""
+        if self.schedule is None:
+            return None
+        return compute_hash(Domain.VERSION_SIGNAL, encode_u16(self.schedule[0]))
+
+    def end_term(self, term: int, ending_set: ValidatorSet, next_set: ValidatorSet) -> None:
+        if self.schedule is None:
+            return
+        version, first_term = self.schedule
+        if first_term <= term + 1 and ending_set.has_quorum(self.signalling_keys):
+            self.protocol_version, self.schedule, self.signalling_keys = version, None, set()
+        self.signalling_keys &= next_set.vote_keys
+
+    def encode_summary(self) -> bytes:
+        """Return the fields of `Version2Summary` after `lag_state`."""
+        leaves = {
+            compute_hash(Domain.ACCOUNT_PATH, address): compute_hash(
+                Domain.RECORD_LEAF, CONTROLS_TABLE.to_bytes() + address + record.encode_value()
+            )
+            for address, record in self._controls.items()
+        }
+        digest = encode_u64(len(leaves)) + self._tree.update_leaves(leaves)
+        return digest + encode_list(sorted(self.signalling_keys))
+
+    def encode(self) -> bytes:
+        schedule = self.schedule
+        return (
+            encode_u16(self.protocol_version)
+            + encode_option(
+                None if schedule is None else encode_u16(schedule[0]) + encode_u64(schedule[1])
+            )
+            + self.authority
+            + encode_u32(self.block_limit)
+            + encode_list(
+                encode_u32(len(code))
+                + code
+                + decimals.to_bytes()
+                + encode_u64(supply)
+                + encode_u64(fee)
+                + issuer
+                for code, decimals, supply, fee, issuer in self.assets
+            )
+            + encode_list(map(encode_u64, self.account_prices))
+        )
