@@ -57,6 +57,13 @@ pub enum BlsError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PublicKeyPoint(pub(crate) PublicKey);
 
+impl PublicKeyPoint {
+    /// Returns the big-endian x and y coordinates.
+    pub fn to_uncompressed(&self) -> [u8; 96] {
+        self.0.serialize()
+    }
+}
+
 impl BlsPublicKey {
     /// Decompresses the key without the subgroup check, which registration performs.
     ///
@@ -87,6 +94,14 @@ impl BlsPublicKey {
 }
 
 impl BlsSignature {
+    /// Returns the big-endian x and y coordinates, each as `c1` and then `c0`.
+    ///
+    /// # Errors
+    /// Returns [`BlsError::MalformedSignature`] if this is not a non-identity curve point.
+    pub fn to_uncompressed(&self) -> Result<[u8; 192], BlsError> {
+        Ok(self.decompress()?.serialize())
+    }
+
     /// Adds `signatures` without verifying them.
     ///
     /// # Errors

@@ -43,7 +43,7 @@ pub fn hash_history_leaf(block_hash: &Hash) -> Hash {
 }
 
 /// Iterates over the `(level, index)` of each sibling of leaf `index`, from the leaf upwards.
-fn iterate_siblings(index: u64, leaf_count: u64) -> impl Iterator<Item = (u32, u64)> {
+pub fn iterate_siblings(index: u64, leaf_count: u64) -> impl Iterator<Item = (u32, u64)> {
     let last_index = leaf_count.saturating_sub(1);
     (0..u64::BITS - last_index.leading_zeros())
         .map(move |level| (level, (index >> level) ^ 1))

@@ -20,6 +20,7 @@ mod node;
 mod operator_arguments;
 mod output_file;
 mod payments;
+mod relay;
 mod sender_arguments;
 mod signer;
 #[cfg(feature = "test-tools")]
@@ -50,6 +51,7 @@ pub(crate) enum Command {
     Invoice(invoice::Arguments),
     Bridge(bridge::Arguments),
     Payments(payments::Arguments),
+    Relay(Box<relay::Arguments>),
     Light(light::Arguments),
     Node(node::Arguments),
     Key(key::Arguments),
@@ -77,6 +79,7 @@ impl Command {
             Self::Invoice(arguments) => invoice::run_command(arguments, output),
             Self::Bridge(arguments) => bridge::run_command(arguments, output),
             Self::Payments(arguments) => payments::run_command(arguments, output),
+            Self::Relay(arguments) => relay::run_command(*arguments, output),
             Self::Light(arguments) => light::run_command(arguments, output),
             Self::Node(arguments) => node::run_command(arguments, output),
             Self::Key(arguments) => key::run_command(arguments, output),

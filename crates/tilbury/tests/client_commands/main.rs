@@ -3,11 +3,14 @@
 mod acting_once;
 mod cluster;
 mod crashes;
+#[path = "../../../tilbury-relay/tests/evm/node.rs"]
+mod evm_node;
 mod faulty_proxy;
 mod http_clients;
 mod offline;
 mod payer_links;
 mod paying_once;
 mod payments;
+mod relay;
 mod sender;
 mod workspace;

@@ -1,0 +1,247 @@
+// SPDX-License-Identifier: UNLICENSED
+pragma solidity 0.8.37;
+
+import {IERC20Metadata} from "@openzeppelin/contracts/token/ERC20/extensions/IERC20Metadata.sol";
+import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
+import {ReentrancyGuardTransient} from "@openzeppelin/contracts/utils/ReentrancyGuardTransient.sol";
+
+import {Borsh} from "./Borsh.sol";
+import {Header, Headers} from "./Headers.sol";
+import {PartnerAddresses} from "./PartnerAddresses.sol";
+import {ChainParameters} from "./Proofs.sol";
+import {TilburyLightClient} from "./TilburyLightClient.sol";
+import {Witness} from "./ValidatorSets.sol";
+
+/// @title Pays out ERC-20 tokens for the final payments to one lane of a Tilbury account
+/// @notice Each sequence number of the lane is paid or parked exactly once, in order.
+contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
+    using Borsh for bytes;
+    using SafeERC20 for IERC20Metadata;
+
+    enum Outcome {
+        Paid,
+        UnknownAsset,
+        BadAddress,
+        InexactAmount,
+        AboveLimit,
+        TransferFailed,
+        RateLimited
+    }
+
+    /// @dev Amounts are in base units of the Tilbury asset. Each half of the structure fits in one slot.
+    struct Asset {
+        IERC20Metadata token;
+        /// @dev The token's decimals minus the asset's.
+        int8 decimalShift;
+        uint64 limit;
+        uint64 periodIndex;
+        uint64 periodAmount;
+    }
+
+    struct Payment {
+        address recipient;
+        uint16 asset;
+        uint64 amount;
+    }
+
+    /// @dev A transfer gets at least about this much gas, so that a relayer cannot park a payment by withholding gas.
+    uint256 private constant MIN_TRANSFER_GAS = 300_000;
+    uint256 private constant MAX_DECIMALS = 36;
+    /// @dev The offsets in a transfer's receipt. Its result code and its kind are both zero for a payment.
+    uint256 private constant SENDER_OFFSET = 32;
+    uint256 private constant RESULT_OFFSET = 80;
+    uint256 private constant RECIPIENT_OFFSET = 83;
+    uint256 private constant LANE_OFFSET = 115;
+    uint256 private constant ASSET_OFFSET = 117;
+    uint256 private constant AMOUNT_OFFSET = 119;
+    uint256 private constant REFERENCE_OFFSET = 127;
+    uint256 private constant PARTNER_ADDRESS_OFFSET = 129;
+    uint256 private constant PARTNER_ADDRESS_TAG = 2;
+
+    /// @notice The Tilbury account whose payments are paid out.
+    bytes32 public immutable ACCOUNT;
+    /// @notice The lane of that account.
+    uint16 public immutable LANE;
+    /// @notice The length of a period of the rate limit.
+    uint256 public immutable PERIOD_S;
+
+    /// @notice The first sequence number that is neither paid nor parked.
+    uint64 public nextSequence;
+    mapping(uint16 asset => Asset) public assets;
+    /// @notice The parked payments. The amount of any other is zero.
+    mapping(uint64 sequence => Payment) public parkedPayments;
+
+    /// @notice These sequence numbers are paid, except those with a `Parked` event.
+    event Processed(uint256 firstSequence, uint256 lastSequence);
+    event Parked(uint256 indexed sequence, Outcome cause, bytes32 transactionId, bytes32 sender, Payment payment);
+    /// @notice A parked payment is paid to `recipient` or, if that is zero, cancelled.
+    event Resolved(uint256 indexed sequence, address recipient);
+    event AssetSet(uint16 indexed asset, address token, uint8 assetDecimals, uint64 limit);
+
+    error InvalidConfiguration();
+    /// @notice A receipt is not that of a payment to the lane.
+    error NotAPayment();
+    /// @notice The receipts skip `expectedSequence`.
+    error OutOfOrder(uint256 sequence, uint256 expectedSequence);
+    /// @notice Every receipt is below `nextSequence`.
+    error AlreadyProcessed(uint256 nextSequence);
+    /// @notice The next payment must wait for the next period.
+    error RateLimited(uint256 sequence);
+    error NotParked(uint256 sequence);
+    error StillUnpayable(Outcome cause);
+    error InsufficientGas();
+
+    constructor(
+        ChainParameters memory chain,
+        address admin,
+        bytes32 account,
+        uint16 lane,
+        uint64 firstSequence,
+        uint256 periodS
+    ) TilburyLightClient(chain, admin) {
+        require(firstSequence != 0 && periodS != 0, InvalidConfiguration());
+        (ACCOUNT, LANE, nextSequence, PERIOD_S) = (account, lane, firstSequence, periodS);
+    }
+
+    /// @notice Applies `proof`, and pays the receipts of `blocks`, each of which is its proven block or an ancestor.
+    /// It skips receipts that are already processed, and stops at the rate limit.
+    /// @dev It does not depend on the finalized header, so that another relayer's update cannot invalidate it.
+    function payOut(
+        bytes calldata proof,
+        Witness calldata witness,
+        Headers.BlockReceipts[] calldata blocks
+    ) external nonReentrant {
+        (Header memory proven, bool isFrozen) = _applyProof(proof, witness);
+        if (isFrozen) return;
+        uint256 firstSequence = nextSequence;
+        (uint256 sequence, bool isLimited) = (firstSequence, false);
+        for (uint256 index; index < blocks.length && !isLimited; ++index) {
+            Headers.checkReceipts(blocks[index], proven);
+            (sequence, isLimited) = _processReceipts(blocks[index].receipts, sequence);
+        }
+        require(sequence != firstSequence || !isLimited, RateLimited(sequence));
+        require(sequence != firstSequence, AlreadyProcessed(sequence));
+        nextSequence = uint64(sequence);
+        emit Processed(firstSequence, sequence - 1);
+    }
+
+    /// @notice Pays a parked payment whose cause has ended. Anyone may call it.
+    function retryPayment(uint64 sequence) external {
+        _payParked(sequence, parkedPayments[sequence].recipient);
+    }
+
+    /// @notice Pays a parked payment to `recipient`, within the rate limit.
+    function redirectPayment(uint64 sequence, address recipient) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        _payParked(sequence, recipient);
+    }
+
+    /// @notice Forgets a parked payment. Call it before refunding that payment on Tilbury.
+    function cancelPayment(uint64 sequence) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        _removeParked(sequence);
+        emit Resolved(sequence, address(0));
+    }
+
+    /// @notice Maps `asset` to `token`, of which at most `limit` base units of the asset are paid per period.
+    function setAsset(
+        uint16 asset,
+        IERC20Metadata token,
+        uint8 assetDecimals,
+        uint64 limit
+    ) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        uint8 tokenDecimals = token.decimals();
+        require(tokenDecimals <= MAX_DECIMALS && assetDecimals <= MAX_DECIMALS, InvalidConfiguration());
+        Asset storage record = assets[asset];
+        (record.token, record.decimalShift, record.limit) = (token, int8(tokenDecimals) - int8(assetDecimals), limit);
+        emit AssetSet(asset, address(token), assetDecimals, limit);
+    }
+
+    /// @notice Sends the contract's own funds to `recipient`.
+    function withdrawTokens(
+        IERC20Metadata token,
+        address recipient,
+        uint256 amount
+    ) external onlyRole(DEFAULT_ADMIN_ROLE) {
+        token.safeTransfer(recipient, amount);
+    }
+
+    /// @dev `entries` are verified. It returns the next sequence number, and whether the rate limit stops that one.
+    function _processReceipts(bytes calldata entries, uint256 sequence) private returns (uint256, bool) {
+        while (entries.length != 0) {
+            bytes calldata receipt;
+            (receipt, entries) = Headers.takeReceipt(entries);
+            require(
+                receipt.length >= REFERENCE_OFFSET + 9 &&
+                    bytes3(receipt.readWord(RESULT_OFFSET)) == 0 &&
+                    receipt.readWord(RECIPIENT_OFFSET) == ACCOUNT &&
+                    receipt.readUint16(LANE_OFFSET) == LANE,
+                NotAPayment()
+            );
+            unchecked {
+                uint256 receiptSequence = receipt.readUint64(receipt.length - 8);
+                if (receiptSequence < sequence) continue;
+                if (receiptSequence > sequence) revert OutOfOrder(receiptSequence, sequence);
+                if (!_processPayment(receipt, sequence)) return (sequence, true);
+                ++sequence;
+            }
+        }
+        return (sequence, false);
+    }
+
+    /// @dev It returns whether the payment is paid or parked.
+    function _processPayment(bytes calldata receipt, uint256 sequence) private returns (bool) {
+        address recipient;
+        if (receipt.readUint8(REFERENCE_OFFSET) == PARTNER_ADDRESS_TAG) {
+            recipient = PartnerAddresses.parseAddress(receipt[PARTNER_ADDRESS_OFFSET:receipt.length - 8]);
+        }
+        (uint16 asset, uint64 amount) = (
+            uint16(receipt.readUint16(ASSET_OFFSET)),
+            uint64(receipt.readUint64(AMOUNT_OFFSET))
+        );
+        Outcome outcome = _transferTokens(recipient, asset, amount);
+        if (outcome == Outcome.RateLimited) return false;
+        if (outcome != Outcome.Paid) {
+            Payment memory payment = Payment(recipient, asset, amount);
+            parkedPayments[uint64(sequence)] = payment;
+            emit Parked(sequence, outcome, receipt.readWord(0), receipt.readWord(SENDER_OFFSET), payment);
+        }
+        return true;
+    }
+
+    function _payParked(uint64 sequence, address recipient) private nonReentrant {
+        _checkUsable();
+        Payment memory payment = _removeParked(sequence);
+        Outcome outcome = _transferTokens(recipient, payment.asset, payment.amount);
+        require(outcome == Outcome.Paid, StillUnpayable(outcome));
+        emit Resolved(sequence, recipient);
+    }
+
+    function _removeParked(uint64 sequence) private returns (Payment memory payment) {
+        payment = parkedPayments[sequence];
+        require(payment.amount != 0, NotParked(sequence));
+        delete parkedPayments[sequence];
+    }
+
+    function _transferTokens(address recipient, uint16 asset, uint256 amount) private returns (Outcome) {
+        Asset storage record = assets[asset];
+        (IERC20Metadata token, int256 decimalShift, uint256 limit) = (record.token, record.decimalShift, record.limit);
+        if (address(token) == address(0)) return Outcome.UnknownAsset;
+        if (recipient == address(0) || recipient == address(this) || recipient == address(token)) {
+            return Outcome.BadAddress;
+        }
+        if (amount > limit) return Outcome.AboveLimit;
+        // The amounts are below 2^64 and the scale is at most 10^36.
+        unchecked {
+            uint256 scale = 10 ** uint256(decimalShift < 0 ? -decimalShift : decimalShift);
+            if (decimalShift < 0 && amount % scale != 0) return Outcome.InexactAmount;
+            uint64 periodIndex = uint64(block.timestamp / PERIOD_S);
+            uint256 periodAmount = (record.periodIndex == periodIndex ? record.periodAmount : 0) + amount;
+            if (periodAmount > limit) return Outcome.RateLimited;
+            if (gasleft() < MIN_TRANSFER_GAS) revert InsufficientGas();
+            if (!token.trySafeTransfer(recipient, decimalShift < 0 ? amount / scale : amount * scale)) {
+                return Outcome.TransferFailed;
+            }
+            (record.periodIndex, record.periodAmount) = (periodIndex, uint64(periodAmount));
+        }
+        return Outcome.Paid;
+    }
+}

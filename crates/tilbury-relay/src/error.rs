@@ -1,0 +1,43 @@
+//! The reasons for which a step of a relayer fails.
+
+use tilbury_client::GatewayError;
+use tilbury_types::{Height, Term};
+
+/// A step has failed. A relayer logs it and tries again, with the next gateway.
+#[derive(Debug, thiserror::Error)]
+pub enum RelayError {
+    /// The partner chain's node is unreachable, or has refused a request.
+    #[error("partner node: {0}")]
+    Partner(String),
+    /// The contract refuses the call.
+    #[error("the contract refuses the call: {0}")]
+    Reverted(String),
+    /// A transaction was not mined in time. The next one replaces it.
+    #[error("transaction with nonce {nonce} is not mined at max_fee_per_gas {max_fee_per_gas}")]
+    NotMined {
+        /// Its nonce.
+        nonce: u64,
+        /// Its fee, in wei.
+        max_fee_per_gas: u128,
+    },
+    /// A gateway is unreachable, or has refused a request.
+    #[error(transparent)]
+    Gateway(#[from] GatewayError),
+    /// A gateway's answer is not what was requested.
+    #[error("gateway's answer has no {0}")]
+    UnexpectedAnswer(&'static str),
+    /// The contract does not hold the set that signed a proof.
+    #[error("the contract does not hold the set of term {0}")]
+    SetNotHeld(Term),
+    /// The contract's finalized block is not the gateway's, and no proof by a held set shows that.
+    #[error(
+        "the contract and the gateway have different blocks at height {0}: a guardian must compare them, and freeze the contract if it is wrong"
+    )]
+    UnprovenFork(Height),
+    /// The contract verifies nothing until its administrator recovers it.
+    #[error("the contract is {0}: its administrator must run `tilbury relay trust`")]
+    Unusable(&'static str),
+    /// A light client's state cannot start or recover the contract.
+    #[error("the light client's state is {0}")]
+    UnusableState(&'static str),
+}

@@ -1,0 +1,149 @@
+//! Paying each sequence number once, parking, and the rate limit.
+
+use alloy::primitives::Address as EvmAddress;
+use alloy::providers::Provider;
+use tilbury_relay::calldata::encode_receipts;
+use tilbury_relay::contract::TilburyBridge::{Parked, cancelPaymentCall, redirectPaymentCall, retryPaymentCall};
+use tilbury_types::*;
+
+use crate::support::*;
+
+const RECIPIENT: EvmAddress = EvmAddress::repeat_byte(0xab);
+
+fn build_valid_payment(sequence: u64, amount: u64) -> Receipt {
+    build_payment(sequence, 0, amount, &RECIPIENT.to_string())
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_forged_replayed_and_out_of_order_payments_revert() {
+    let mut fixture = Fixture::create().await;
+    let token = fixture.add_token(0, 6).await;
+    let edit_transfer = |edit: fn(&mut Transfer)| {
+        let mut receipt = build_valid_payment(1, 100);
+        let ReceiptDetail::Transfer { transfer, .. } = &mut receipt.detail else { unreachable!() };
+        edit(transfer);
+        receipt
+    };
+    let mut receipts: Vec<_> = (1..=3).map(|sequence| build_valid_payment(sequence, sequence)).collect();
+    receipts.extend([
+        edit_transfer(|transfer| transfer.lane = Lane(0)),
+        edit_transfer(|transfer| transfer.recipient = Address([3; 32])),
+        Receipt { code: ResultCode::INSUFFICIENT_FUNDS, ..build_valid_payment(1, 100) },
+        Receipt { detail: ReceiptDetail::Staking, ..build_valid_payment(1, 100) },
+    ]);
+    let mut forged = fixture.append_payments(receipts, &[0]);
+    let (chain, finality) = (fixture.chain.clone(), fixture.chain.prove_finality(Height(1)));
+    let build_call = |indices: &[u32]| build_payout(&chain, finality.clone(), indices);
+    let mut entries = forged.blocks[0].receipts.to_vec();
+    entries[5 + 120] = 1;
+    forged.blocks[0].receipts = entries.into();
+    assert_eq!(get_error_name(fixture.send_call(&forged).await), "ReceiptMismatch");
+    for (indices, expected) in [
+        (&[1][..], "OutOfOrder"),
+        (&[0, 2], "OutOfOrder"),
+        (&[0, 0], "MalformedMerkleProof"),
+        (&[3], "NotAPayment"),
+        (&[4], "NotAPayment"),
+        (&[5], "NotAPayment"),
+        (&[6], "NotAPayment"),
+    ] {
+        assert_eq!(get_error_name(fixture.send_call(&build_call(indices)).await), expected, "{indices:?}");
+    }
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 0);
+    fixture.send_call(&build_call(&[0, 1])).await.unwrap();
+    assert_eq!(get_error_name(fixture.send_call(&build_call(&[0, 1])).await), "AlreadyProcessed");
+    fixture.send_call(&build_call(&[1, 2])).await.unwrap();
+    assert_eq!((fetch_balance(&token, RECIPIENT).await, fixture.fetch_state().await.next_sequence), (60_000, 4));
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_pays_ancestors_of_the_proven_block_and_nothing_of_a_fork() {
+    let mut fixture = Fixture::create().await;
+    let token = fixture.add_token(0, 2).await;
+    let mut fork = fixture.chain.clone();
+    fork.append_block(vec![build_valid_payment(1, 500)]);
+    fork.extend_to(Height(6));
+    fixture.append_payments(vec![build_valid_payment(1, 1)], &[0]);
+    fixture.append_payments(vec![build_valid_payment(2, 2)], &[0]);
+    let mut call = fixture.append_payments(vec![build_valid_payment(3, 4)], &[0]);
+    let prove_block = |chain: &tilbury_light::test_chain::TestChain, height| {
+        encode_receipts(
+            &chain.prove_payment(HeaderProof::Ancestry(chain.prove_ancestry(Height(height), Height(5))), &[0]),
+        )
+    };
+    call.blocks.insert(0, prove_block(&fork, 1));
+    assert_eq!(get_error_name(fixture.send_call(&call).await), "AncestryMismatch");
+    call.blocks.splice(..1, [1, 3].map(|height| prove_block(&fixture.chain, height)));
+    fixture.send_call(&call).await.unwrap();
+
+    fork.append_block(vec![build_valid_payment(4, 500)]);
+    fork.append_block(Vec::new());
+    fixture.chain.extend_to(Height(8));
+    fixture
+        .send_call(&build_update(&fixture.chain, &Proof::Finality(fixture.chain.prove_finality(Height(7)))))
+        .await
+        .unwrap();
+    fixture.send_call(&build_payout(&fork, fork.prove_finality(Height(7)), &[0])).await.unwrap();
+    assert_eq!((fetch_balance(&token, RECIPIENT).await, fixture.fetch_state().await.is_frozen), (7, true));
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_parks_what_it_cannot_pay_and_resolves_each_once() {
+    let mut fixture = Fixture::create().await;
+    let (token, coarse_token) = (fixture.add_token(0, 2).await, fixture.add_token(1, 0).await);
+    let (text, blocked) = (RECIPIENT.to_string(), EvmAddress::repeat_byte(7));
+    fixture.admin.send_transaction(token.setBlocked(blocked, true).into_transaction_request()).await.unwrap();
+    let call = fixture.append_payments(
+        vec![
+            build_payment(1, 9, 1, &text),
+            build_payment(2, 0, 2, "acct-123456789012345"),
+            build_payment(3, 1, 150, &text),
+            build_valid_payment(4, LIMIT + 1),
+            build_payment(5, 0, 16, &blocked.to_string()),
+            build_payment(6, 1, 300, &text),
+        ],
+        &[0, 1, 2, 3, 4, 5],
+    );
+    let receipt = fixture.send_call(&call).await.unwrap();
+    let parked = receipt.logs().iter().filter_map(|log| log.log_decode::<Parked>().ok());
+    let causes: Vec<_> = parked.map(|log| (log.data().sequence.to::<u8>(), log.data().cause)).collect();
+    assert_eq!(causes, [(1, 1), (2, 2), (3, 3), (4, 4), (5, 5)]);
+    assert_eq!(fetch_balance(&coarse_token, RECIPIENT).await, 3);
+
+    let retry = retryPaymentCall { sequence: 5 };
+    assert_eq!(get_error_name(fixture.send_call(&retry).await), "StillUnpayable");
+    fixture.admin.send_transaction(token.setBlocked(blocked, false).into_transaction_request()).await.unwrap();
+    fixture.send_call(&retry).await.unwrap();
+    let (redirect, cancel) =
+        (redirectPaymentCall { sequence: 2, recipient: RECIPIENT }, cancelPaymentCall { sequence: 1 });
+    assert_eq!(get_error_name(fixture.send_call(&redirect).await), "AccessControlUnauthorizedAccount");
+    assert_eq!(get_error_name(fixture.send_call(&cancel).await), "AccessControlUnauthorizedAccount");
+    fixture.send_as_admin(&redirect).await.unwrap();
+    fixture.send_as_admin(&cancel).await.unwrap();
+    for sequence in [1, 2, 5, 6, 7] {
+        assert_eq!(get_error_name(fixture.send_call(&retryPaymentCall { sequence }).await), "NotParked");
+    }
+    assert_eq!((fetch_balance(&token, blocked).await, fetch_balance(&token, RECIPIENT).await), (16, 2));
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_rate_limit_delays_a_payment_and_little_gas_does_not_park_it() {
+    let mut fixture = Fixture::create().await;
+    let token = fixture.add_token(0, 2).await;
+    let now_s = tilbury_client::get_unix_time_ms() / 1000;
+    fixture.advance_time(PERIOD_S - now_s % PERIOD_S + 10).await;
+    let call = fixture.append_payments(vec![build_valid_payment(1, LIMIT), build_valid_payment(2, 1)], &[0, 1]);
+    let error = fixture.relayer.get_provider().call(fixture.build_request(&call).gas_limit(500_000)).await.unwrap_err();
+    let cause = error.as_error_resp().unwrap().as_decoded_error();
+    assert_eq!(cause, Some(tilbury_relay::contract::TilburyBridge::InsufficientGas));
+    fixture.send_call(&call).await.unwrap();
+    assert_eq!(get_error_name(fixture.send_call(&call).await), "RateLimited");
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, LIMIT.into());
+    fixture.advance_time(PERIOD_S).await;
+    fixture.send_call(&call).await.unwrap();
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, u128::from(LIMIT) + 1);
+}

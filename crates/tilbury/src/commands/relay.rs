@@ -1,0 +1,215 @@
+//! `tilbury relay`: deploys, administers and serves the bridge contract on an EVM chain.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use alloy::primitives::Address as EvmAddress;
+use anyhow::{Context, anyhow, ensure};
+use serde_json::json;
+use tilbury_client::{read_light_client, read_small_file};
+use tilbury_relay::{BridgeConfig, Partner, PartnerConfig, Relayer, deploy_bridge, set_asset, trust_header};
+use tilbury_types::{Address, Lane};
+
+use super::client_arguments::{GatewayArguments, GenesisArguments, create_lane_parser, create_runtime, parse_price};
+use crate::logging::run_with_logging;
+use crate::output::Output;
+
+const WEI_PER_GWEI: u128 = 1_000_000_000;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Deploy and serve the contract that pays out a lane's final payments on an EVM chain.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tilbury relay run --rpc-url http://127.0.0.1:8545 --key relayer.key \
+                        --contract 0x5FbDB2315678afecb367f032d93F642f64180aa3 --gateway http://127.0.0.1:7402")]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Carry payments, validator sets and conflicts to the contract, until the process is stopped. Anyone may run it.
+    #[command(
+        after_help = "Example:\n  tilbury relay run --rpc-url URL --key relayer.key --contract 0x... --gateway URL"
+    )]
+    Run {
+        #[command(flatten)]
+        target: ContractArguments,
+        #[command(flatten)]
+        gateways: GatewayArguments,
+        /// Time between two steps that find nothing to do, or that fail.
+        #[arg(long, default_value_t = 1000)]
+        poll_interval_ms: u64,
+    },
+    /// Deploy a contract that trusts the finalized header of a light client. The key becomes its administrator.
+    #[command(after_help = "Example:\n  tilbury relay deploy --rpc-url URL --key admin.key --state light.state \
+                            --address til1... --first-sequence 1")]
+    Deploy {
+        #[command(flatten)]
+        partner: PartnerArguments,
+        /// A state file that `tilbury light sync` has brought up to date.
+        #[arg(long, value_name = "FILE")]
+        state: PathBuf,
+        /// The bridge's account on Tilbury.
+        #[arg(long)]
+        address: Address,
+        /// The lane of that account. No other bridge may pay it out.
+        #[arg(long, default_value = "0", value_parser = create_lane_parser())]
+        lane: Lane,
+        /// The first payment to pay out: 1 for a new lane, and otherwise the one after the last that was paid.
+        #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+        first_sequence: u64,
+        /// The length of a period of the rate limit.
+        #[arg(long, default_value_t = 86_400, value_parser = clap::value_parser!(u64).range(1..))]
+        period_s: u64,
+    },
+    /// Map an asset to an ERC-20 token, and set its rate limit. It needs the administrator's key.
+    #[command(after_help = "Example:\n  tilbury relay set-asset --rpc-url URL --key admin.key --contract 0x... \
+                            --genesis genesis.json --asset USD --token 0x... --limit 1000000")]
+    SetAsset {
+        #[command(flatten)]
+        target: ContractArguments,
+        #[command(flatten)]
+        genesis: GenesisArguments,
+        /// The asset's code.
+        #[arg(long)]
+        asset: String,
+        /// The token's contract.
+        #[arg(long, value_parser = parse_evm_address)]
+        token: EvmAddress,
+        /// The most that is paid per period. A single payment above it is parked.
+        #[arg(long, value_name = "AMOUNT")]
+        limit: String,
+    },
+    /// Recover a frozen or expired contract from a light client's finalized header. It needs the administrator's key.
+    #[command(
+        after_help = "Example:\n  tilbury relay trust --rpc-url URL --key admin.key --contract 0x... --state light.state"
+    )]
+    Trust {
+        #[command(flatten)]
+        target: ContractArguments,
+        /// A state file that follows the true chain.
+        #[arg(long, value_name = "FILE")]
+        state: PathBuf,
+    },
+    /// Show what the contract trusts, and its next sequence number.
+    #[command(after_help = "Example:\n  tilbury relay status --rpc-url URL --key relayer.key --contract 0x...")]
+    Status {
+        #[command(flatten)]
+        target: ContractArguments,
+    },
+}
+
+#[derive(clap::Args)]
+struct PartnerArguments {
+    /// The JSON-RPC URL of a node of the EVM chain.
+    #[arg(long, value_name = "URL")]
+    rpc_url: String,
+    /// A file with the hexadecimal private key of the account that pays for gas. Each process needs its own account.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The highest fee per gas.
+    #[arg(long, default_value_t = 500)]
+    max_fee_gwei: u64,
+    /// Time after which a transaction that is not mined is replaced by one with a higher fee.
+    #[arg(long, default_value_t = 60_000)]
+    replacement_timeout_ms: u64,
+}
+
+#[derive(clap::Args)]
+struct ContractArguments {
+    #[command(flatten)]
+    partner: PartnerArguments,
+    /// The bridge contract.
+    #[arg(long, value_parser = parse_evm_address)]
+    contract: EvmAddress,
+}
+
+fn parse_evm_address(text: &str) -> anyhow::Result<EvmAddress> {
+    Ok(if text == text.to_lowercase() { text.parse()? } else { EvmAddress::parse_checksummed(text, None)? })
+}
+
+impl PartnerArguments {
+    fn create_partner(&self) -> anyhow::Result<Partner> {
+        let (path, content) = (self.key.display(), read_small_file(&self.key)?);
+        let mode = std::fs::metadata(&self.key)?.permissions().mode();
+        ensure!(mode & 0o077 == 0, "{path} is accessible to other users; set its mode with chmod 600");
+        let signer = String::from_utf8_lossy(&content).trim().parse();
+        Ok(Partner::new(PartnerConfig {
+            url: self.rpc_url.parse().context("--rpc-url is not a URL")?,
+            client: alloy::transports::http::reqwest::Client::builder().timeout(REQUEST_TIMEOUT).build()?,
+            signer: signer.map_err(|_| anyhow!("{path} does not hold a private key of 64 hexadecimal digits"))?,
+            max_fee_per_gas: u128::from(self.max_fee_gwei) * WEI_PER_GWEI,
+            replacement_timeout: Duration::from_millis(self.replacement_timeout_ms),
+        }))
+    }
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    run_with_logging(output, || create_runtime()?.block_on(run_subcommand(arguments.command, output)))
+}
+
+async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> {
+    let (partner, contract) = match command {
+        Command::Run { target, gateways, poll_interval_ms } => {
+            let partner = target.partner.create_partner()?;
+            partner.fetch_state(target.contract).await.context("cannot read the contract")?;
+            let relayer = Relayer::new(partner, target.contract, gateways.create_pool()?);
+            return run_relayer(relayer, Duration::from_millis(poll_interval_ms), output).await;
+        }
+        Command::Deploy { partner, state, address, lane, first_sequence, period_s } => {
+            let (mut partner, client) = (partner.create_partner()?, read_light_client(&state)?);
+            let config = BridgeConfig { account: address, lane, first_sequence, period_s };
+            let contract = deploy_bridge(&mut partner, client.get_chain_id(), client.get_parameters(), config).await?;
+            (trust_header(&mut partner, contract, &client).await)
+                .with_context(|| format!("contract {contract} is deployed; start it with `tilbury relay trust`"))?;
+            (partner, contract)
+        }
+        Command::SetAsset { target, genesis, asset, token, limit } => {
+            let (mut partner, genesis) = (target.partner.create_partner()?, genesis.read_genesis()?);
+            let chain_id = partner.fetch_state(target.contract).await?.chain_id;
+            ensure!(chain_id == genesis.compute_chain_id(), "--genesis is not that of the contract's chain {chain_id}");
+            let (asset, limit) = parse_price(&genesis, Some(&asset), &limit).context("invalid --asset or --limit")?;
+            set_asset(
+                &mut partner,
+                target.contract,
+                (asset, genesis.assets[usize::from(asset.0)].decimals),
+                token,
+                limit,
+            )
+            .await?;
+            (partner, target.contract)
+        }
+        Command::Trust { target, state } => {
+            let mut partner = target.partner.create_partner()?;
+            trust_header(&mut partner, target.contract, &read_light_client(&state)?).await?;
+            (partner, target.contract)
+        }
+        Command::Status { target } => (target.partner.create_partner()?, target.contract),
+    };
+    let state = partner.fetch_state(contract).await?;
+    let (status, height) = (state.get_unusable_cause().unwrap_or("usable"), state.finalized.height);
+    let view = json!({
+        "contract": contract, "status": status, "chain_id": state.chain_id, "address": state.account, "lane": state.lane,
+        "finalized_height": height, "finalized_hash": state.finalized.hash, "next_sequence": state.next_sequence,
+    });
+    output.print_result(
+        &view,
+        format!("contract {contract} is {status} at height {height}; next payment {}", state.next_sequence),
+    )
+}
+
+async fn run_relayer(mut relayer: Relayer, poll_interval: Duration, output: Output) -> anyhow::Result<()> {
+    loop {
+        match relayer.run_step().await {
+            Ok(Some(step)) => {
+                output.print_result(&step, format!("{}: {}, {} gas", step.kind, step.transaction, step.gas_used))?;
+                continue;
+            }
+            Ok(None) => {}
+            Err(cause) => tracing::warn!(%cause, "relay step failed"),
+        }
+        tokio::time::sleep(poll_interval).await;
+    }
+}

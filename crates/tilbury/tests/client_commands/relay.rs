@@ -1,0 +1,122 @@
+//! Relayers and the bridge contract, against a cluster and a local EVM node.
+
+use std::os::unix::fs::PermissionsExt;
+
+use alloy::primitives::{Address, U256};
+use alloy::providers::{Provider, ProviderBuilder};
+use alloy::signers::local::PrivateKeySigner;
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+use crate::evm_node::{TestToken, start_evm_node};
+use crate::workspace::wait_until;
+
+const ROUND_COUNT: u8 = 6;
+const ROW_COUNT: u8 = 40;
+
+#[test]
+#[ignore = "needs anvil"]
+fn evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transaction_and_a_reorganization() {
+    let (cluster, node, runtime) = (Cluster::start(16), start_evm_node(), tokio::runtime::Runtime::new().unwrap());
+    let workspace = &cluster.workspace;
+    for (index, key) in node.keys.iter().enumerate() {
+        workspace.write_file(&format!("evm-{index}.key"), format!("{key}\n"));
+        std::fs::set_permissions(workspace.get_path(&format!("evm-{index}.key")), PermissionsExt::from_mode(0o600))
+            .unwrap();
+    }
+    let signer: PrivateKeySigner = node.keys[3].parse().unwrap();
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let provider = ProviderBuilder::new().wallet(signer).connect_reqwest(client, node.url.parse().unwrap()).erased();
+    let call_node = |method: &'static str, parameters: Value| -> Value {
+        runtime.block_on(provider.raw_request(method.into(), parameters)).unwrap()
+    };
+    let format_partner = |key_index: u8| format!("--rpc-url {} --key evm-{key_index}.key", node.url);
+    let (gateways, bridge_address) = (cluster.format_gateway_arguments(), cluster.get_address(0));
+
+    workspace.run_command("light init --genesis genesis.json --state light.state");
+    let arguments = format!("{} --state light.state --address {bridge_address} --first-sequence 1", format_partner(0));
+    let deployment = workspace.run_command(&format!("relay deploy {arguments}")).remove(0);
+    let contract: Address = deployment["contract"].as_str().unwrap().parse().unwrap();
+    let token = runtime.block_on(async {
+        let token = TestToken::deploy(provider.clone(), 6).await.unwrap();
+        token.mintTokens(contract, U256::from(u64::MAX)).send().await.unwrap().get_receipt().await.unwrap();
+        token
+    });
+    let format_target = |key_index| format!("{} --contract {contract}", format_partner(key_index));
+    let asset = format!("--genesis genesis.json --asset USD --token {} --limit 100000", token.address());
+    workspace.run_command(&format!("relay set-asset {} {asset}", format_target(0)));
+
+    let start_relayer = |key_index| {
+        let timing = "--poll-interval-ms 100 --replacement-timeout-ms 1000";
+        workspace.spawn_command(&format!("relay run {} {gateways} {timing}", format_target(key_index)), "relay.jsonl")
+    };
+    let fetch_status = || workspace.run_command(&format!("relay status {}", format_target(0))).remove(0);
+    let wait_for_rounds = |round_count: u8| {
+        let next_sequence = u64::from(round_count) * u64::from(ROW_COUNT) + 1;
+        wait_until("the contract has paid", || fetch_status()["next_sequence"] == next_sequence);
+    };
+    let get_amount = |round: u8, row: u8| 10 * u64::from(round) + u64::from(row);
+    let pay_round = |round: u8| {
+        let format_row =
+            |row| format!("{bridge_address},{},USD,{}\n", get_amount(round, row), Address::repeat_byte(row));
+        let rows: String = (1..=ROW_COUNT).map(format_row).collect();
+        workspace.write_file(&format!("round-{round}.csv"), format!("recipient,amount,asset,partner_address\n{rows}"));
+        let chain = cluster.format_chain_arguments();
+        workspace
+            .run_command(&format!("transfer {chain} --key payer.key --file round-{round}.csv --batch round-{round}"));
+    };
+    let get_pending_fee = || {
+        let pending = call_node("txpool_content", json!([]))["pending"].take();
+        let transaction = pending.as_object()?.values().next()?.as_object()?.values().next()?;
+        transaction["maxFeePerGas"].as_str()?.parse::<U256>().ok()
+    };
+
+    let mut relayers = vec![start_relayer(1)];
+    pay_round(0);
+    wait_for_rounds(1);
+    let snapshot = call_node("evm_snapshot", json!([]));
+    pay_round(1);
+    wait_for_rounds(2);
+    assert_eq!(call_node("evm_revert", json!([snapshot])), true);
+    wait_for_rounds(2);
+
+    // The successor of a relayer that is killed with a stuck transaction outbids that transaction.
+    call_node("evm_setAutomine", json!([false]));
+    pay_round(2);
+    wait_until("a transaction is pending", || get_pending_fee().is_some());
+    relayers.clear();
+    let stuck_fee = get_pending_fee();
+    relayers.push(start_relayer(1));
+    wait_until("the transaction is replaced", || get_pending_fee() > stuck_fee);
+    relayers.push(start_relayer(2));
+    call_node("evm_setIntervalMining", json!([1]));
+    for round in 3..ROUND_COUNT {
+        let key_index = 1 + (round + 1) % 2;
+        let index = usize::from(key_index - 1);
+        pay_round(round);
+        drop(relayers.remove(index));
+        relayers.insert(index, start_relayer(key_index));
+        wait_for_rounds(round + 1);
+    }
+
+    for row in 1..=ROW_COUNT {
+        let expected: u64 = (0..ROUND_COUNT).map(|round| get_amount(round, row) * 1_000_000).sum();
+        let balance = runtime.block_on(async { token.balanceOf(Address::repeat_byte(row)).call().await });
+        assert_eq!(balance.unwrap(), U256::from(expected), "recipient {row}");
+    }
+    let status = fetch_status();
+    assert!(status["status"] == "usable" && status["finalized_height"].as_u64() > Some(20), "{status}");
+}
+
+#[test]
+fn error_does_not_show_the_access_key_of_the_rpc_url() {
+    let workspace = crate::workspace::Workspace::create();
+    workspace.write_file("evm.key", "11".repeat(32));
+    let arguments =
+        format!("relay status --rpc-url http://127.0.0.1:0/v2/secret --key evm.key --contract {}", Address::ZERO);
+    std::fs::set_permissions(workspace.get_path("evm.key"), PermissionsExt::from_mode(0o644)).unwrap();
+    assert!(workspace.run_failing_command(&arguments).ends_with("chmod 600"));
+    std::fs::set_permissions(workspace.get_path("evm.key"), PermissionsExt::from_mode(0o600)).unwrap();
+    let error = workspace.run_failing_command(&arguments);
+    assert!(error.starts_with("partner node: ") && !error.contains("secret"), "{error}");
+}
