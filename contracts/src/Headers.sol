@@ -22,16 +22,18 @@ struct Header {
 /// @title Block headers, their ancestry and their receipts
 library Headers {
     using Borsh for bytes;
+    using Merkle for Merkle.Cursor;
 
     /// @notice Receipts of one block, with their proof.
     struct BlockReceipts {
+        /// @dev It is empty for the final header itself.
         bytes header;
-        /// @dev The path to the history root of a final header. It is empty for that header itself.
+        /// @dev The path from `header` to the history root of the final header.
         bytes ancestry;
         uint32 receiptCount;
         /// @dev For each receipt: its index as four big-endian bytes, its size as one byte, and its encoding.
         bytes receipts;
-        /// @dev See `Merkle.computeRoot`.
+        /// @dev See `Merkle`.
         bytes nodes;
     }
 
@@ -65,39 +67,48 @@ library Headers {
 
     /// @notice Reverts unless `path` connects `ancestor` to the history of `descendant`.
     function checkAncestry(Header memory ancestor, bytes calldata path, Header memory descendant) internal view {
-        Merkle.Leaf[] memory leaves = new Merkle.Leaf[](1);
-        leaves[0] = Merkle.Leaf(ancestor.height, sha256(abi.encodePacked(Domain.HISTORY_LEAF, ancestor.hash)));
-        bytes32 root = Merkle.computeRoot(leaves, descendant.height, path);
+        Merkle.Cursor memory cursor = Merkle.createCursor(descendant.height, path);
+        bytes32 leafHash = sha256(abi.encodePacked(Domain.HISTORY_LEAF, ancestor.hash));
+        bytes32 root = cursor.computeRoot(cursor.addLeaf(leafHash, ancestor.height, Merkle.NO_INDEX));
         require(root == descendant.historyRoot, AncestryMismatch(ancestor.height));
     }
 
     /// @notice Reverts unless the receipts of `proof` are in `finalHeader` or in an ancestor of it.
-    function checkReceipts(BlockReceipts calldata proof, Header memory finalHeader) internal view {
-        Header memory header = decodeHeader(proof.header);
-        if (header.hash != finalHeader.hash || proof.ancestry.length != 0) {
+    /// @return header The block that has them.
+    function checkReceipts(
+        BlockReceipts calldata proof,
+        Header memory finalHeader
+    ) internal view returns (Header memory header) {
+        header = finalHeader;
+        if (proof.header.length != 0 || proof.ancestry.length != 0) {
+            header = decodeHeader(proof.header);
             checkAncestry(header, proof.ancestry, finalHeader);
         }
+        Merkle.Cursor memory cursor = Merkle.createCursor(proof.receiptCount, proof.nodes);
         bytes calldata entries = proof.receipts;
-        uint256 count;
-        for (uint256 offset; offset < entries.length; ++count) {
-            offset += RECEIPT_PREFIX_SIZE + entries.readUint8(offset + 4);
-        }
-        Merkle.Leaf[] memory leaves = new Merkle.Leaf[](count);
-        for (uint256 position; position < count; ++position) {
-            Merkle.Leaf memory leaf = leaves[position];
+        uint256 nextIndex = uint256(entries.readWord(0)) >> 224;
+        bytes32 node;
+        do {
             bytes calldata receipt;
-            leaf.index = uint32(bytes4(entries.readWord(0)));
             (receipt, entries) = takeReceipt(entries);
-            leaf.hash = Merkle.hashData(Domain.RECEIPT_LEAF, receipt);
-        }
-        bytes32 root = Merkle.computeRoot(leaves, proof.receiptCount, proof.nodes);
-        require(root == header.receiptsRoot, ReceiptMismatch(header.height));
+            uint256 index = nextIndex;
+            nextIndex = entries.length == 0 ? Merkle.NO_INDEX : uint256(entries.readWord(0)) >> 224;
+            node = cursor.addLeaf(Merkle.hashData(Domain.RECEIPT_LEAF, receipt), index, nextIndex);
+        } while (entries.length != 0);
+        require(cursor.computeRoot(node) == header.receiptsRoot, ReceiptMismatch(header.height));
     }
 
     /// @notice Splits `BlockReceipts.receipts` after its first entry, and returns that receipt's encoding.
-    function takeReceipt(bytes calldata entries) internal pure returns (bytes calldata, bytes calldata) {
-        (bytes calldata prefix, bytes calldata tail) = entries.take(RECEIPT_PREFIX_SIZE);
-        return tail.take(prefix.readUint8(4));
+    function takeReceipt(bytes calldata entries) internal pure returns (bytes calldata receipt, bytes calldata tail) {
+        uint256 size;
+        assembly ("memory-safe") {
+            receipt.offset := add(entries.offset, RECEIPT_PREFIX_SIZE)
+            receipt.length := byte(4, calldataload(entries.offset))
+            size := add(RECEIPT_PREFIX_SIZE, receipt.length)
+            tail.offset := add(entries.offset, size)
+            tail.length := sub(entries.length, size)
+        }
+        if (size > entries.length) revert Borsh.MalformedEncoding();
     }
 
     /// @notice Returns whether `header` names another block than `hash` at `height`, as itself, its parent or its source.

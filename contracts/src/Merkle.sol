@@ -5,78 +5,96 @@ import {Borsh} from "./Borsh.sol";
 import {Domain} from "./Domain.sol";
 
 /// @title The append-only Merkle trees of receipts and of block hashes
+/// @notice A proof of several leaves is checked from left to right. Each leaf is hashed towards the root until it is the
+/// left sibling of the next leaf's ancestor, so the proof lists its nodes in that order.
 library Merkle {
-    struct Leaf {
-        uint256 index;
-        bytes32 hash;
+    /// @notice The state of a proof's check.
+    struct Cursor {
+        uint256 leafCount;
+        /// @dev The calldata offsets of the first unused node, and of the end of the nodes.
+        uint256 nodeOffset;
+        uint256 nodeEndOffset;
+        /// @dev For each level, the left sibling that an earlier leaf has computed, or zero.
+        bytes32[64] leftSiblings;
     }
 
-    /// @notice There is no leaf, an index is repeated or out of range, or a node is missing or unused.
+    /// @dev The `nextIndex` of the last leaf.
+    uint256 internal constant NO_INDEX = type(uint256).max;
+
+    /// @notice An index is repeated or out of range, or a node is missing or unused.
     error MalformedMerkleProof();
 
-    /// @notice Returns the root of the tree with `leafCount` leaves that contains `leaves`, which it overwrites.
-    /// @param leaves In strictly ascending order of index.
-    /// @param nodes The siblings that the leaves do not determine, level by level from the leaves, and from the left.
-    function computeRoot(
-        Leaf[] memory leaves,
-        uint256 leafCount,
-        bytes calldata nodes
-    ) internal view returns (bytes32) {
-        uint256 count = leaves.length;
-        require(count > 0 && leaves[count - 1].index < leafCount, MalformedMerkleProof());
-        for (uint256 index = 1; index < count; ++index) {
-            require(leaves[index - 1].index < leaves[index].index, MalformedMerkleProof());
+    /// @param nodes The siblings that the leaves do not determine.
+    function createCursor(uint256 leafCount, bytes calldata nodes) internal pure returns (Cursor memory cursor) {
+        assembly ("memory-safe") {
+            mstore(cursor, leafCount)
+            mstore(add(cursor, 32), nodes.offset)
+            mstore(add(cursor, 64), add(nodes.offset, nodes.length))
         }
-        bool isValid = true;
+    }
+
+    /// @notice Adds the leaf at `index`, which precedes that at `nextIndex`. For the last leaf it returns the top node.
+    function addLeaf(
+        Cursor memory cursor,
+        bytes32 leafHash,
+        uint256 index,
+        uint256 nextIndex
+    ) internal view returns (bytes32 node) {
+        if (index >= nextIndex || index >= cursor.leafCount) revert MalformedMerkleProof();
         uint8 nodeDomain = Domain.MERKLE_NODE;
         // This loop is most of a payment's execution, and costs three times as much in Solidity.
         assembly ("memory-safe") {
-            let buffer := mload(0x40)
-            mstore8(buffer, nodeDomain)
-            let nextNode := nodes.offset
-            let end := add(add(leaves, 32), shl(5, count))
+            node := leafHash
+            // The two children follow the domain, which is the last byte of the word before them.
+            let children := add(mload(0x40), 32)
+            mstore(sub(children, 32), nodeDomain)
+            let nodeOffset := mload(add(cursor, 32))
+            let pending := mload(add(cursor, 96))
             for {
-                let lastIndex := sub(leafCount, 1)
+                let lastIndex := sub(mload(cursor), 1)
             } lastIndex {
                 lastIndex := shr(1, lastIndex)
+                index := shr(1, index)
+                nextIndex := shr(1, nextIndex)
+                pending := add(pending, 32)
             } {
-                let output := add(leaves, 32)
-                for {
-                    let input := output
-                } lt(input, end) {
-                    output := add(output, 32)
-                } {
-                    let leaf := mload(input)
-                    let index := mload(leaf)
-                    input := add(input, 32)
-                    mstore(output, leaf)
-                    mstore(leaf, shr(1, index))
-                    let siblingIndex := xor(index, 1)
+                switch and(index, 1)
+                case 0 {
+                    if eq(add(index, 1), nextIndex) {
+                        mstore(pending, node)
+                        break
+                    }
                     // A last node without a sibling moves up unchanged.
-                    if gt(siblingIndex, lastIndex) {
+                    if eq(index, lastIndex) {
                         continue
                     }
-                    let sibling := calldataload(nextNode)
-                    nextNode := add(nextNode, 32)
-                    if lt(input, end) {
-                        if eq(mload(mload(input)), siblingIndex) {
-                            sibling := mload(add(mload(input), 32))
-                            nextNode := sub(nextNode, 32)
-                            input := add(input, 32)
-                        }
-                    }
-                    let offset := shl(5, and(index, 1))
-                    leaf := add(leaf, 32)
-                    mstore(add(add(buffer, 1), offset), mload(leaf))
-                    mstore(sub(add(buffer, 33), offset), sibling)
-                    isValid := and(isValid, staticcall(gas(), 2, buffer, 65, leaf, 32))
+                    mstore(children, node)
+                    mstore(add(children, 32), calldataload(nodeOffset))
+                    nodeOffset := add(nodeOffset, 32)
                 }
-                end := output
+                default {
+                    mstore(add(children, 32), node)
+                    node := mload(pending)
+                    mstore(pending, 0)
+                    if iszero(node) {
+                        node := calldataload(nodeOffset)
+                        nodeOffset := add(nodeOffset, 32)
+                    }
+                    mstore(children, node)
+                }
+                if iszero(staticcall(gas(), 2, sub(children, 1), 65, 0, 32)) {
+                    revert(0, 0)
+                }
+                node := mload(0)
             }
-            isValid := and(isValid, eq(nextNode, add(nodes.offset, nodes.length)))
+            mstore(add(cursor, 32), nodeOffset)
         }
-        require(isValid, MalformedMerkleProof());
-        return sha256(abi.encodePacked(Domain.MERKLE_ROOT, Borsh.encodeUint64(leafCount), leaves[0].hash));
+    }
+
+    /// @notice Returns the root of the tree whose top node `addLeaf` has returned.
+    function computeRoot(Cursor memory cursor, bytes32 topNode) internal pure returns (bytes32) {
+        require(cursor.nodeOffset == cursor.nodeEndOffset, MalformedMerkleProof());
+        return sha256(abi.encodePacked(Domain.MERKLE_ROOT, Borsh.encodeUint64(cursor.leafCount), topNode));
     }
 
     /// @notice Returns the SHA-256 of `domain` followed by `data`, without allocating memory.

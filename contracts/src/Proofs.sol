@@ -30,7 +30,6 @@ struct Update {
     uint256 newTerm;
     bool isCheckpoint;
     SetSummary newSummary;
-    bytes newSeats;
 }
 
 /// @title Finality proofs, handoff proofs and checkpoint certificates, in the encoding that gateways serve
@@ -206,8 +205,9 @@ library Proofs {
         bytes calldata changes;
         (seatCount, tail) = data.take(2);
         (changes, tail) = tail.takeList(ValidatorSets.CHANGE_SIZE);
-        (update.newSummary, update.newSeats) = witness.applyDifference(seatCount.readUint16(0), changes);
-        require(ValidatorSets.hashSeats(update.newSeats) == update.proven.electedSetHash, SetHashMismatch());
+        bytes memory seats;
+        (update.newSummary, seats) = witness.applyDifference(seatCount.readUint16(0), changes);
+        require(ValidatorSets.hashSeats(seats) == update.proven.electedSetHash, SetHashMismatch());
     }
 
     function _takeSignature(

@@ -26,8 +26,6 @@ contract TilburyLightClient is AccessControl {
     struct HeldSet {
         bytes32 setHash;
         bytes32 summaryHash;
-        /// @dev The block of this chain whose `SetLearned` event has the seats.
-        uint64 logBlockNumber;
     }
 
     /// @dev The set that signed the latest checkpoint. It is no longer held, but can still prove a conflict.
@@ -55,7 +53,7 @@ contract TilburyLightClient is AccessControl {
     HeldSet[2] private _sets;
     CheckpointSigner private _checkpointSigner;
 
-    event SetLearned(uint256 indexed term, bytes seats);
+    event SetLearned(uint256 indexed term, bytes32 setHash);
     event HeaderTrusted(uint256 height, bytes32 hash);
     event Frozen();
 
@@ -137,7 +135,7 @@ contract TilburyLightClient is AccessControl {
             UnusableHeader()
         );
         uint256 term = chain.getTerm(header.height);
-        _storeSet(term, header.validatorSetHash, ValidatorSets.summarizeSeats(seats, ys), seats);
+        _storeSet(term, header.validatorSetHash, ValidatorSets.summarizeSeats(seats, ys));
         _progress = Progress(uint64(header.height), uint64(timestampMs), uint64(term), false, false);
         _finalizedHash = header.hash;
         delete _checkpointSigner;
@@ -193,7 +191,7 @@ contract TilburyLightClient is AccessControl {
         }
         if (update.newTerm != 0) {
             progress.hasNextSet = !update.isCheckpoint;
-            _storeSet(update.newTerm, update.proven.electedSetHash, update.newSummary, update.newSeats);
+            _storeSet(update.newTerm, update.proven.electedSetHash, update.newSummary);
         }
         if (highest.height > progress.finalizedHeight) {
             progress.finalizedHeight = uint64(highest.height);
@@ -217,9 +215,9 @@ contract TilburyLightClient is AccessControl {
         emit Frozen();
     }
 
-    function _storeSet(uint256 term, bytes32 setHash, SetSummary memory summary, bytes memory seats) private {
-        _sets[term % 2] = HeldSet(setHash, keccak256(abi.encode(summary)), uint64(block.number));
-        emit SetLearned(term, seats);
+    function _storeSet(uint256 term, bytes32 setHash, SetSummary memory summary) private {
+        _sets[term % 2] = HeldSet(setHash, keccak256(abi.encode(summary)));
+        emit SetLearned(term, setHash);
     }
 
     function _verifyProof(

@@ -57,23 +57,28 @@ library ValidatorSets {
     /// @dev The caller has checked the witness's summary, and its seats if there are any.
     function sumSignerKeys(Witness calldata witness, bytes calldata bitmap) internal view returns (G1Point memory sum) {
         (uint256 seatCount, uint256 totalStake) = (witness.summary.seatCount, witness.summary.totalStake);
-        require(bitmap.length == (seatCount + 7) / 8, MalformedBitmap());
         sum = witness.summary.keySum;
         uint256 signedStake = totalStake;
         bytes calldata ys = witness.absentYs;
-        for (uint256 firstSeat; firstSeat < seatCount; firstSeat += 8) {
-            uint256 bits = bitmap.readUint8(firstSeat >> 3);
-            uint256 seatBits = seatCount - firstSeat < 8 ? (1 << (seatCount - firstSeat)) - 1 : 0xff;
-            require(bits | seatBits == seatBits, MalformedBitmap());
-            for (uint256 index = firstSeat; (bits ^ seatBits) >> (index - firstSeat) != 0; ++index) {
-                if ((bits >> (index - firstSeat)) & 1 == 1) continue;
-                require(witness.seats.length != 0, WitnessMismatch());
-                bytes calldata seat = _getSeat(witness.seats, index);
-                signedStake -= seat.readUint64(KEY_SIZE);
-                ys = _addSeatKey(sum, seat, ys, true);
+        // A checked set has at most `MAX_SEAT_COUNT` seats, whose total stake is below 2^64.
+        unchecked {
+            require(bitmap.length == (seatCount + 7) >> 3, MalformedBitmap());
+            for (uint256 firstSeat; firstSeat < seatCount; firstSeat += 8) {
+                uint256 seatBits = seatCount - firstSeat < 8 ? (1 << (seatCount - firstSeat)) - 1 : 0xff;
+                uint256 absentBits = bitmap.readUint8(firstSeat >> 3) ^ seatBits;
+                if (absentBits == 0) continue;
+                require(absentBits <= seatBits, MalformedBitmap());
+                bytes calldata seats = witness.seats;
+                require(seats.length != 0, WitnessMismatch());
+                for (uint256 index = firstSeat; absentBits != 0; (index, absentBits) = (index + 1, absentBits >> 1)) {
+                    if (absentBits & 1 == 0) continue;
+                    bytes calldata seat = _getSeat(seats, index);
+                    signedStake -= seat.readUint64(KEY_SIZE);
+                    ys = _addSeatKey(sum, seat, ys, true);
+                }
             }
+            require(3 * signedStake > 2 * totalStake, InsufficientStake(signedStake, totalStake));
         }
-        require(3 * signedStake > 2 * totalStake, InsufficientStake(signedStake, totalStake));
         require(ys.length == 0, WitnessMismatch());
     }
 
@@ -162,18 +167,31 @@ library ValidatorSets {
     /// @dev It finds a repeated key with a hash table of the keys' digests.
     function _checkSet(SetSummary memory summary, bytes memory seats) private pure {
         require(summary.totalStake <= type(uint64).max, InvalidSet());
-        uint256[] memory table = new uint256[](3 * summary.seatCount);
-        for (uint256 offset; offset < seats.length; offset += SEAT_SIZE) {
-            uint256 digest;
-            assembly ("memory-safe") {
-                digest := keccak256(add(add(seats, 32), offset), 48)
+        uint256[] memory table = new uint256[](2 * summary.seatCount);
+        bool isRepeated;
+        assembly ("memory-safe") {
+            let end := add(add(seats, 32), mload(seats))
+            for {
+                let seat := add(seats, 32)
+            } lt(seat, end) {
+                seat := add(seat, SEAT_SIZE)
+            } {
+                let digest := keccak256(seat, 48)
+                for {
+                    let position := digest
+                } 1 {
+                    position := add(position, 1)
+                } {
+                    let entry := add(add(table, 32), shl(5, mod(position, mload(table))))
+                    if iszero(mload(entry)) {
+                        mstore(entry, digest)
+                        break
+                    }
+                    isRepeated := or(isRepeated, eq(mload(entry), digest))
+                }
             }
-            uint256 position = digest % table.length;
-            for (; table[position] != 0; position = (position + 1) % table.length) {
-                require(table[position] != digest, InvalidSet());
-            }
-            table[position] = digest;
         }
+        require(!isRepeated, InvalidSet());
     }
 
     /// @dev The caller ensures that `seats` has a seat at `index`.

@@ -26,8 +26,7 @@ contract VerifierHarness is TilburyLightClient {
     ) external returns (uint256 provenHeight) {
         (Header memory proven, bool isFrozen) = _applyProof(proof, witness);
         require(!isFrozen, ClientFrozen());
-        Headers.checkReceipts(receipts, proven);
-        return Headers.decodeHeader(receipts.header).height;
+        return Headers.checkReceipts(receipts, proven).height;
     }
 
     function parseAddress(bytes calldata text) external pure returns (address) {

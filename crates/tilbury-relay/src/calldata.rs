@@ -6,8 +6,8 @@ use alloy::primitives::{Bytes, U256};
 use tilbury_types::bls::{PublicKeyPoint, aggregate_public_keys};
 use tilbury_types::merkle::iterate_siblings;
 use tilbury_types::{
-    ChainId, ChainParameters, FinalityCertificate, FinalityProof, HeaderProof, PaymentProof, Proof, QuorumSignature,
-    SeatIndex, SetDifference, Term, ValidatorSet, encode,
+    ChainId, ChainParameters, FinalityCertificate, FinalityProof, Hash, Header, HeaderProof, PaymentProof, Proof,
+    QuorumSignature, ReceiptProof, SeatIndex, SetDifference, Term, ValidatorSet, encode,
 };
 
 use crate::contract::Headers::BlockReceipts;
@@ -106,28 +106,34 @@ pub fn build_witness(set: &ValidatorSet, proof: &Proof) -> Witness {
     }
 }
 
-/// Joins the paths of `proof` into one, which omits each node that another of its receipts determines.
-pub fn encode_receipts(proof: &PaymentProof) -> BlockReceipts {
-    let (mut receipts, mut nodes, mut unused_nodes) = (Vec::new(), BTreeMap::new(), Vec::new());
-    for entry in &proof.receipts {
+/// Joins the paths of `proof` into one, in the order that the contract's `Merkle` library reads it. It omits each node that
+/// another receipt determines, and the header if that is `final_header`.
+pub fn encode_receipts(proof: &PaymentProof, final_header: &Header) -> BlockReceipts {
+    let (mut receipts, mut nodes) = (Vec::new(), Vec::<&Hash>::new());
+    for (position, entry) in proof.receipts.iter().enumerate() {
         let receipt = encode(&entry.receipt);
         let size = u8::try_from(receipt.len()).expect("a receipt has at most 201 bytes");
         receipts.extend(entry.index.to_be_bytes().into_iter().chain([size]).chain(receipt));
+        let (earlier, later) = (&proof.receipts[..position], &proof.receipts[position + 1..]);
         let mut path = entry.path.iter();
-        nodes.extend(iterate_siblings(entry.index.into(), proof.receipt_count.into()).zip(&mut path));
-        unused_nodes.extend(path);
+        let mut is_joined = false;
+        for ((level, index), node) in iterate_siblings(entry.index.into(), proof.receipt_count.into()).zip(&mut path) {
+            let is_below = |other: &ReceiptProof| u64::from(other.index) >> level == index;
+            is_joined |= later.iter().any(is_below);
+            nodes.extend(Some(node).filter(|_| !is_joined && !earlier.iter().any(is_below)));
+        }
+        nodes.extend(path);
     }
-    let is_determined = |level: u32, index| proof.receipts.iter().any(|entry| u64::from(entry.index) >> level == index);
-    nodes.retain(|(level, index), _| !is_determined(*level, *index));
+    let header = proof.header.get_proven_header();
     let ancestry = match &proof.header {
         HeaderProof::Ancestry(ancestry) => ancestry.path.iter().flat_map(|hash| hash.0).collect(),
         HeaderProof::Finality(_) => Bytes::new(),
     };
     BlockReceipts {
-        header: encode(proof.header.get_proven_header()).into(),
+        header: if header == final_header { Bytes::new() } else { encode(header).into() },
         ancestry,
         receiptCount: proof.receipt_count,
         receipts: receipts.into(),
-        nodes: nodes.into_values().chain(unused_nodes).flat_map(|hash| hash.0).collect(),
+        nodes: nodes.into_iter().flat_map(|hash| hash.0).collect(),
     }
 }

@@ -4,17 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use alloy::eips::eip1559::Eip1559Estimation;
-use alloy::primitives::{Address, U256};
+use alloy::primitives::Address;
 use alloy::providers::{DynProvider, Provider, ProviderBuilder};
 use alloy::rpc::types::{TransactionReceipt, TransactionRequest};
 use alloy::signers::local::PrivateKeySigner;
 use alloy::transports::http::reqwest::{Client, Url};
-use tilbury_types::{Address as Account, BlockId, ChainId, Hash, Height, Lane, Term, ValidatorSet, decode, encode};
+use tilbury_types::{Address as Account, BlockId, ChainId, Hash, Height, Lane, Term};
 
 use crate::RelayError;
 use crate::contract::TilburyBridge::{self, TilburyBridgeErrors};
 
-const SEAT_SIZE: usize = 56;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How to reach the partner chain, and what to pay there.
@@ -51,8 +50,8 @@ pub struct BridgeState {
     pub trusting_period_ms: u64,
     /// Whether a conflict or a guardian has frozen it, or it is new.
     pub is_frozen: bool,
-    /// The held validator sets. A new contract has none.
-    pub sets: BTreeMap<Term, ValidatorSet>,
+    /// The hashes of the held validator sets. A new contract has none.
+    pub set_hashes: BTreeMap<Term, Hash>,
 }
 
 impl BridgeState {
@@ -106,7 +105,7 @@ impl Partner {
     /// Reads the state of `contract` in the latest block.
     ///
     /// # Errors
-    /// Returns [`RelayError::Partner`] if a request fails, or the node lacks the event of a held set.
+    /// Returns [`RelayError::Partner`] if a request fails.
     pub async fn fetch_state(&self, contract: Address) -> Result<BridgeState, RelayError> {
         let bridge = TilburyBridge::new(contract, &self.provider);
         let read_values = async {
@@ -116,21 +115,11 @@ impl Partner {
         };
         let (trusted, chain, (account, lane), next_sequence) =
             read_values.await.map_err(|error| self.convert_error(error))?;
-        let (progress, mut sets) = (trusted.progress, BTreeMap::new());
-        for term in (progress.term..=progress.term + u64::from(progress.hasNextSet))
-            .filter(|_| !trusted.finalizedHash.is_zero())
-        {
-            let held_set = &trusted.sets[term as usize % 2];
-            let filter = bridge.SetLearned_filter().topic1(U256::from(term));
-            let filter = filter.from_block(held_set.logBlockNumber).to_block(held_set.logBlockNumber);
-            let events = filter.query().await.map_err(|error| self.convert_error(error))?;
-            let mut logged_sets = events.iter().filter_map(|(event, _)| decode_set(&event.seats));
-            let set = logged_sets.find(|set| set.get_hash().0 == held_set.setHash.0);
-            sets.insert(
-                Term(term),
-                set.ok_or_else(|| RelayError::Partner(format!("no SetLearned event of term {term}")))?,
-            );
-        }
+        let progress = trusted.progress;
+        let held_terms = progress.term..=progress.term + u64::from(progress.hasNextSet);
+        let set_hashes = (held_terms.filter(|_| !trusted.finalizedHash.is_zero()))
+            .map(|term| (Term(term), Hash(trusted.sets[term as usize % 2].setHash.0)))
+            .collect();
         Ok(BridgeState {
             chain_id: ChainId(chain.chainId.0),
             account: Account(account.0),
@@ -140,7 +129,7 @@ impl Partner {
             finalized_timestamp_ms: progress.finalizedTimestampMs,
             trusting_period_ms: chain.trustingPeriodMs,
             is_frozen: progress.isFrozen,
-            sets,
+            set_hashes,
         })
     }
 
@@ -188,10 +177,6 @@ impl Partner {
             Err(_) => Err(RelayError::NotMined { nonce, max_fee_per_gas: fees.max_fee_per_gas }),
         }
     }
-}
-
-fn decode_set(seats: &[u8]) -> Option<ValidatorSet> {
-    decode(&[&encode(&((seats.len() / SEAT_SIZE) as u32))[..], seats].concat()).ok()
 }
 
 /// Nodes accept a replacement only if both of its fees are at least 10% higher.

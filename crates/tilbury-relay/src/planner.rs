@@ -7,7 +7,7 @@ use alloy::sol_types::SolCall;
 use tilbury_api::{BlockContents, BlockView, ReceiptPage, paths};
 use tilbury_client::{Gateway, GatewayError, limit_response_time};
 use tilbury_light::{CatchUpPage, CatchUpStep};
-use tilbury_types::{FinalityCertificate, FinalityProof, Hash, Height, Proof, encode};
+use tilbury_types::{FinalityCertificate, FinalityProof, Hash, Height, Proof, ValidatorSet, encode};
 
 use crate::calldata::{build_witness, encode_receipts, get_certificate, get_signature};
 use crate::contract::TilburyBridge::{Witness, payOutCall, submitConflictCall, submitProofCall};
@@ -66,7 +66,8 @@ impl Planner<'_> {
     /// Returns the next handoff or checkpoint, if the contract needs one before it can verify `head`.
     pub(crate) async fn fetch_set_change(&self, head: &FinalityProof) -> Result<Option<Proof>, RelayError> {
         let (signer_term, _) = get_certificate(head).ok_or(RelayError::UnexpectedAnswer("direct-child certificate"))?;
-        let Some(known_term) = self.state.sets.keys().last().filter(|known_term| **known_term < signer_term) else {
+        let Some(known_term) = self.state.set_hashes.keys().last().filter(|known_term| **known_term < signer_term)
+        else {
             return Ok(None);
         };
         let bytes = limit_request(self.gateway.fetch_bytes(&format!("{}?term={known_term}", paths::CATCH_UP))).await?;
@@ -94,25 +95,35 @@ impl Planner<'_> {
         }
     }
 
-    fn encode_proof(&self, proof: &Proof) -> Result<(Bytes, Witness), RelayError> {
+    async fn encode_proof(&self, proof: &Proof) -> Result<(Bytes, Witness), RelayError> {
         let (term, _) = get_signature(proof).ok_or(RelayError::UnexpectedAnswer("direct-child certificate"))?;
-        let set = self.state.sets.get(&term).ok_or(RelayError::SetNotHeld(term))?;
-        Ok((encode(proof).into(), build_witness(set, proof)))
+        let set_hash = self.state.set_hashes.get(&term).ok_or(RelayError::SetNotHeld(term))?;
+        let set: ValidatorSet =
+            limit_request(self.gateway.fetch_binary(&paths::fill_path(paths::VALIDATOR_SET, term))).await?;
+        if set.get_hash() != *set_hash {
+            return Err(RelayError::UnexpectedAnswer("validator set that the contract holds"));
+        }
+        Ok((encode(proof).into(), build_witness(&set, proof)))
     }
 
-    pub(crate) fn encode_update(&self, proof: &Proof) -> Result<Vec<u8>, RelayError> {
-        let (proof, witness) = self.encode_proof(proof)?;
+    pub(crate) async fn encode_update(&self, proof: &Proof) -> Result<Vec<u8>, RelayError> {
+        let (proof, witness) = self.encode_proof(proof).await?;
         Ok(submitProofCall { proof, witness }.abi_encode())
     }
 
-    pub(crate) fn encode_payout(&self, head: &Proof, page: &ReceiptPage) -> Result<Vec<u8>, RelayError> {
-        let (proof, witness) = self.encode_proof(head)?;
-        Ok(payOutCall { proof, witness, blocks: page.proofs.iter().map(encode_receipts).collect() }.abi_encode())
+    pub(crate) async fn encode_payout(&self, head: &FinalityProof, page: &ReceiptPage) -> Result<Vec<u8>, RelayError> {
+        let (proof, witness) = self.encode_proof(&Proof::Finality(head.clone())).await?;
+        let blocks = page.proofs.iter().map(|proof| encode_receipts(proof, head.get_proven_header())).collect();
+        Ok(payOutCall { proof, witness, blocks }.abi_encode())
     }
 
-    pub(crate) fn encode_conflict(&self, first: FinalityProof, second: FinalityProof) -> Result<Vec<u8>, RelayError> {
+    pub(crate) async fn encode_conflict(
+        &self,
+        first: FinalityProof,
+        second: FinalityProof,
+    ) -> Result<Vec<u8>, RelayError> {
         let (first, second) =
-            (self.encode_proof(&Proof::Finality(first))?, self.encode_proof(&Proof::Finality(second))?);
+            (self.encode_proof(&Proof::Finality(first)).await?, self.encode_proof(&Proof::Finality(second)).await?);
         Ok(submitConflictCall {
             firstProof: first.0,
             firstWitness: first.1,

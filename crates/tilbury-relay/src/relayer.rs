@@ -80,17 +80,16 @@ impl Relayer {
             return Ok(None);
         }
         if let Some(proof) = planner.fetch_set_change(&head).await? {
-            return self.send_call("set_change", planner.encode_update(&proof)?).await;
+            return self.send_call("set_change", planner.encode_update(&proof).await?).await;
         }
         planner.add_late_signers(&mut head).await;
-        let head = Proof::Finality(head);
         if let Some(page) = page {
-            match self.send_call("payout", planner.encode_payout(&head, &page)?).await {
+            match self.send_call("payout", planner.encode_payout(&head, &page).await?).await {
                 Err(RelayError::Reverted(_)) if is_refresh_due => {}
                 result => return result,
             }
         }
-        self.send_call("refresh", planner.encode_update(&head)?).await
+        self.send_call("refresh", planner.encode_update(&Proof::Finality(head)).await?).await
     }
 
     /// Submits the gateway's proof for the contract's finalized height, if it is for another block.
@@ -109,7 +108,7 @@ impl Relayer {
         let proof = planner.fetch_finality(trusted.height).await?;
         let is_rival =
             proof.get_proven_header().height == trusted.height && proof.get_proven_header().compute_id() != trusted;
-        match planner.encode_update(&Proof::Finality(proof)) {
+        match planner.encode_update(&Proof::Finality(proof)).await {
             Ok(calldata) if is_rival => self.send_call("conflict", calldata).await,
             _ => Err(RelayError::UnprovenFork(trusted.height)),
         }
@@ -126,7 +125,7 @@ impl Relayer {
             return Ok(None);
         }
         let calldata =
-            first.encode_conflict(first.fetch_finality(height).await?, second.fetch_finality(height).await?)?;
+            first.encode_conflict(first.fetch_finality(height).await?, second.fetch_finality(height).await?).await?;
         self.send_call("conflict", calldata).await
     }
 

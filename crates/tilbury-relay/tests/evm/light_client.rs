@@ -36,7 +36,7 @@ async fn evm_follows_sets_that_shrink_grow_and_change_stakes() {
         fixture.send_call(&build_update(&fixture.chain, &Proof::Handoff(handoff))).await.unwrap();
         fixture.send_call(&finality).await.unwrap();
         let state = fixture.fetch_state().await;
-        assert_eq!(Vec::from_iter(state.sets), [(Term(term), (**fixture.chain.get_set(Term(term))).clone())]);
+        assert_eq!(Vec::from_iter(state.set_hashes), [(Term(term), fixture.chain.get_set(Term(term)).get_hash())]);
     }
     assert_eq!(get_error_name(fixture.send_call(&build_finality(&fixture.chain, 30)).await), "SetDropped");
 }

@@ -71,6 +71,7 @@ async fn evm_pays_ancestors_of_the_proven_block_and_nothing_of_a_fork() {
     let prove_block = |chain: &tilbury_light::test_chain::TestChain, height| {
         encode_receipts(
             &chain.prove_payment(HeaderProof::Ancestry(chain.prove_ancestry(Height(height), Height(5))), &[0]),
+            chain.prove_finality(Height(5)).get_proven_header(),
         )
     };
     call.blocks.insert(0, prove_block(&fork, 1));

@@ -132,7 +132,10 @@ pub(crate) fn build_payout(chain: &TestChain, finality: FinalityProof, indices: 
     payOutCall {
         proof,
         witness,
-        blocks: vec![encode_receipts(&chain.prove_payment(HeaderProof::Finality(finality), indices))],
+        blocks: vec![encode_receipts(
+            &chain.prove_payment(HeaderProof::Finality(finality.clone()), indices),
+            finality.get_proven_header(),
+        )],
     }
 }
 

@@ -92,8 +92,13 @@ impl Verifiers {
             // The contract's ancestry proofs lead to the proof in the same call. Without one, it must refuse.
             HeaderProof::Ancestry(_) => self.last_proof.clone().unwrap_or(proof.clone()),
         };
+        let final_header = match &finality {
+            Proof::Finality(proof) => proof.get_proven_header(),
+            Proof::Handoff(proof) => proof.finality.get_proven_header(),
+            _ => payment.header.get_proven_header(),
+        };
         let submitProofCall { proof, witness } = self.build_update(encode(&finality), &finality);
-        let (witness, receipts) = (convert_value(&witness), convert_value(&encode_receipts(payment)));
+        let (witness, receipts) = (convert_value(&witness), convert_value(&encode_receipts(payment, final_header)));
         VerifierHarness::verifyReceiptsCall { proof, witness, receipts }.abi_encode()
     }
 
