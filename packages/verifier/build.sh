@@ -1,19 +1,18 @@
-#!/bin/sh
-# Rebuilds verifier.wasm. It needs Rust's wasm32-unknown-unknown target, clang and llvm-ar, and installs nothing.
-set -eu
+#!/usr/bin/env bash
+# Rebuilds verifier.wasm. With --check, it fails if the committed module differs instead.
+# The module is reproducible with the toolchain that .ci/run installs; CROSS_TOOLCHAIN names its prefix.
+set -euo pipefail
 cd "$(dirname "$0")"
-repository=$(cd ../.. && pwd)
-target_directory=${CARGO_TARGET_DIR:-$repository/target}
+PATH=${CROSS_TOOLCHAIN:+$CROSS_TOOLCHAIN/bin:}$PATH
+export CARGO_TARGET_DIR=$PWD/../../target/cross RUSTC_BOOTSTRAP=1
+export CC_wasm32_unknown_unknown=clang AR_wasm32_unknown_unknown=llvm-ar CFLAGS_wasm32_unknown_unknown=-O3
 
-export CC_wasm32_unknown_unknown="${CC_wasm32_unknown_unknown:-clang}"
-export AR_wasm32_unknown_unknown="${AR_wasm32_unknown_unknown:-llvm-ar}"
-export CFLAGS_wasm32_unknown_unknown=-O3
-# The prefixes keep local paths out of the module's panic messages.
-export RUSTFLAGS="-C link-arg=-zstack-size=262144 --remap-path-prefix=${CARGO_HOME:-$HOME/.cargo}=cargo"
-RUSTFLAGS="$RUSTFLAGS --remap-path-prefix=$(rustc --print sysroot)=rust"
-for source_directory in "${CARGO_HOME:-$HOME/.cargo}"/registry/src/*; do
-    RUSTFLAGS="$RUSTFLAGS --remap-path-prefix=$source_directory=crates"
-done
-
-cargo build --locked --profile wasm --target wasm32-unknown-unknown --package tilbury-wasm
-install -m 644 "$target_directory/wasm32-unknown-unknown/wasm/tilbury_wasm.wasm" verifier.wasm
+cargo build --locked --profile wasm --target wasm32-unknown-unknown --package tilbury-wasm -Zbuild-std=std,panic_abort \
+    -Ztrim-paths --config 'profile.wasm.trim-paths="all"' \
+    --config 'target.wasm32-unknown-unknown.rustflags=["-Clink-arg=-zstack-size=262144"]'
+module=$CARGO_TARGET_DIR/wasm32-unknown-unknown/wasm/tilbury_wasm.wasm
+if [[ ${1:-} == --check ]]; then
+    cmp "$module" verifier.wasm || { echo "verifier.wasm is outdated: run packages/verifier/build.sh" >&2 && exit 1; }
+else
+    install -m 644 "$module" verifier.wasm
+fi

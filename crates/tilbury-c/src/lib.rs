@@ -14,3 +14,8 @@ pub use boundary::{TilburyCode, tilbury_get_error_message};
 pub use client::*;
 pub use values::*;
 pub use verification::*;
+
+// Replaces blst's generic field arithmetic, which needs three times as many instructions. It is off by default because
+// blst must then be compiled with `armv7/weak_field.h`, as scripts/build-armv7 does. See journal/verifier-targets.md.
+#[cfg(all(target_arch = "arm", feature = "armv7-field"))]
+core::arch::global_asm!(include_str!("../armv7/field.s"), options(raw));
