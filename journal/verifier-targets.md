@@ -23,7 +23,25 @@ Instructions for one hash to G2, Miller loop and final exponentiation:
 
 The last row takes a whole payment proof from 122.6 to 65.6 million. The larger code may cost instruction-cache misses that
 QEMU does not show, so the documentation gives the flags and a program to time them, and the build does not force them.
-Assembly for the field multiplication would gain more, but that is a cryptographic primitive and belongs in blst.
+
+## ARM assembly
+
+66 million instructions are about 170 ms on a terminal, which is more than consensus version 2 gains. The first decision,
+that a field multiplication "belongs in blst", did not survive that comparison.
+
+| option | result |
+|---|---|
+| A second pairing library with 32-bit code (mcl) | not built: terminals and validators would then judge a malformed point by different code, and its 32-bit routines are LLVM IR that needs a C++ runtime in the firmware |
+| A patched copy of blst | 20,000 lines to keep current for six functions |
+| **Six of blst's functions as weak symbols, replaced by UMAAL routines** | **22.6 million**, with blst unchanged |
+
+The routines keep six words of one factor and six of the sum in registers, so a row of six multiplications needs three
+further instructions. They branch on the highest word instead of subtracting in constant time, so they are linked only into
+the C library, which holds no secret. `tests/check_field.c` compares them with bit-by-bit arithmetic, including the sums that
+differ from the modulus only in the lowest word, which no test vector reaches.
+
+Left: verification runs two Miller loops where one would do. blst's safe interface offers no hash to G2 by itself, and the
+target of 25 million is met without it.
 
 The standard library for ARMv7 was built from source with `-Zbuild-std`, because no prebuilt one was available.
 
