@@ -17,7 +17,6 @@ use crate::support::connect_partner;
 
 alloy::sol!(
     #[sol(rpc)]
-    #[expect(clippy::too_many_arguments, reason = "the functions have the parameters of the contract's")]
     VerifierHarness,
     "artifacts/VerifierHarness.json"
 );
