@@ -87,3 +87,18 @@ to TCP for 3 s. Every packet reports the highest number and the count of lost pa
 
 On TCP, priority and expiry apply only to what has not reached the kernel, whose buffers grow to megabytes. `TCP_NOTSENT_LOWAT` keeps
 that at 128 KiB.
+
+## Clients on cellular links
+
+Clients keep TCP. A pushed payment is one packet, so nothing behind it reveals its loss, and Linux waits at least 200 ms. Gateways now set
+`TCP_RTO_MIN_US`. 200 connections per setting at the same time, one push of 1,200 bytes every 1.5 s on average, a round trip of 80 ± 20 ms and
+1% loss; about 9,400 pushes each, in ms:
+
+| minimum timeout | p50 | p99.5 | p99.9 | retransmissions |
+|---|--:|--:|--:|--:|
+| 200, the default | 48 | 362 | 379 | 207 |
+| 50 | 48 | 200 | 273 | 206 |
+| 20, chosen | 48 | 168 | 217 | 197 |
+
+The fear was spurious retransmissions; there were no more than with the default. In the prototype's cluster, the option at both ends took the p99
+from 2,098 to 2,070 ms. The SDK does not set it, because reqwest does not expose its sockets.

@@ -44,6 +44,26 @@ fn set_bbr(_socket: &impl AsFd) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
+/// Lowers the minimum retransmission timeout of `socket`, and of the sockets that it accepts, from 200 ms to 20 ms.
+///
+/// A pushed payment is one packet, so only that timeout reveals its loss. Linux before 6.15 keeps its default.
+#[cfg(target_os = "linux")]
+pub fn lower_retransmission_timeout(socket: &impl AsFd) {
+    if let Err(cause) = nix::sys::socket::setsockopt(socket, options::MinRetransmissionTimeout, &20_000) {
+        tracing::info!(%cause, "cannot set TCP_RTO_MIN_US, so a lost packet delays a client by 200 ms or more");
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod options {
+    use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
+
+    /// From `linux/tcp.h`.
+    const TCP_RTO_MIN_US: libc::c_int = 45;
+
+    sockopt_impl!(MinRetransmissionTimeout, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, libc::c_int);
+}
+
 /// Returns whether the new `socket` leaves [`RESERVED_DESCRIPTOR_COUNT`] descriptors, or half of the limit if that is
 /// less. Otherwise the caller closes it.
 ///
@@ -52,4 +72,22 @@ pub fn has_spare_descriptors(socket: &impl AsRawFd) -> bool {
     getrlimit(Resource::Nofile)
         .current
         .is_none_or(|limit| (socket.as_raw_fd() as u64) < limit - RESERVED_DESCRIPTOR_COUNT.min(limit / 2))
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use nix::errno::Errno;
+    use nix::sys::socket::getsockopt;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn accepted_socket_inherits_the_retransmission_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        lower_retransmission_timeout(&listener);
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let timeout_us = getsockopt(&listener.accept().await.unwrap().0, options::MinRetransmissionTimeout);
+        assert!(matches!(timeout_us, Ok(20_000) | Err(Errno::ENOPROTOOPT)), "got {timeout_us:?}");
+    }
 }

@@ -42,6 +42,7 @@ pub(crate) fn start_server(address: SocketAddr, state: Arc<GatewayState>) -> io:
         let options = socket2::SockRef::from(&socket);
         options.set_tcp_notsent_lowat(64 << 10)?;
         options.set_tcp_user_timeout(Some(Duration::from_secs(30)))?;
+        tilbury_network::socket::lower_retransmission_timeout(&socket);
     }
     socket.bind(address)?;
     let listener = socket.listen(LISTEN_BACKLOG)?;
