@@ -19,8 +19,8 @@ A validator takes a snapshot when it is more than 500 blocks behind. A gateway t
 because a snapshot leaves a gap in its receipts. A snapshot is loaded, and so checked against the state root, while it
 streams to disk, and replaces the ledger only afterwards. A node briefly holds two ledgers.
 
-Headers and term records are backfilled *before* the snapshot, not in the background. The stores are then always
-contiguous, and no reader has a "not yet" case. The cost grows with the chain's age: 348 bytes per block, 14.6 GB per year.
+Headers and terms were first downloaded *before* the snapshot, so that the stores were contiguous and no reader had a "not yet"
+case. That cost 14 to 19 minutes per year of chain; [bounded-history.md](bounded-history.md) replaced it.
 
 ## The trusting period
 

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tilbury_api::{ErrorCode, FinalityMode, HeightRange, MAX_PAGE_RECEIPT_COUNT, ReceiptStream, StreamRange};
 use tilbury_light::{CatchUpPage, CatchUpPlanner, SignedRoot, TermSource};
-use tilbury_storage::{HistoryReader, StorageError, TermArchiveReader};
+use tilbury_storage::{HistoryStore, StorageError, TermArchive};
 use tilbury_types::{
     AncestryProof, ChainParameters, FinalityProof, HandoffProof, Header, HeaderProof, Height, MAX_LANE_COUNT,
     PaymentProof, Term, ValidatorSet,
@@ -50,7 +50,7 @@ impl ProofCaches {
     }
 }
 
-struct ArchivedTerms(TermArchiveReader);
+struct ArchivedTerms(TermArchive);
 
 impl TermSource for ArchivedTerms {
     type Error = StorageError;
@@ -73,24 +73,45 @@ fn report_missing_header(height: Height) -> Failure {
     Failure::new(ErrorCode::NotFinal, format!("header {height} is not final on this gateway"))
 }
 
-pub(crate) fn read_header(history: &HistoryReader, height: Height) -> Result<Header> {
-    history.read_header(height)?.ok_or_else(|| report_missing_header(height))
+/// Explains why a read that needs the headers from `first_height` to `last_height` has found nothing.
+fn report_missing_headers(history: &HistoryStore, first_height: Height, last_height: Height) -> Failure {
+    match history.find_gap(last_height).and_then(|gap| Ok((gap, history.read_end_height()?))) {
+        Ok((Some(gap), end_height)) if last_height < end_height && first_height <= *gap.end() => {
+            let message = format!("this gateway lacks the headers from height {} to {}", gap.start(), gap.end());
+            Failure::new(ErrorCode::Pruned, message)
+        }
+        Ok(_) => report_missing_header(last_height),
+        Err(error) => error.into(),
+    }
+}
+
+fn report_missing_election(terms: &TermArchive, term: Term) -> Failure {
+    match terms.read_end_term() {
+        Ok(end_term) if term < end_term => Failure::new(ErrorCode::Pruned, format!("this gateway lacks term {term}")),
+        Ok(_) => Failure::new(ErrorCode::NotFinal, format!("election of term {term} is not final")),
+        Err(error) => error.into(),
+    }
+}
+
+pub(crate) fn read_header(history: &HistoryStore, height: Height) -> Result<Header> {
+    history.read_header(height)?.ok_or_else(|| report_missing_headers(history, height, height))
 }
 
 /// Proves the header at `height` against the header at `anchor_height`, which is not lower.
 pub(crate) fn build_ancestry_proof(
-    history: &HistoryReader,
+    history: &HistoryStore,
     height: Height,
     anchor_height: Height,
 ) -> Result<AncestryProof> {
     if height == anchor_height {
         return Ok(AncestryProof { header: read_header(history, height)?, path: Vec::new() });
     }
-    history.build_ancestry_proof(height, anchor_height)?.ok_or_else(|| report_missing_header(anchor_height))
+    let proof = history.build_ancestry_proof(height, anchor_height)?;
+    proof.ok_or_else(|| report_missing_headers(history, height, anchor_height.previous().unwrap_or_default()))
 }
 
 /// Proves the header at `height` with the certificate of `tip`.
-pub(crate) fn build_finality_proof(history: &HistoryReader, tip: &Tip, height: Height) -> Result<FinalityProof> {
+pub(crate) fn build_finality_proof(history: &HistoryStore, tip: &Tip, height: Height) -> Result<FinalityProof> {
     let proof = FinalityProof::clone(tip.get_proof()?);
     if height == tip.header.height {
         return Ok(proof);
@@ -109,7 +130,7 @@ pub(crate) fn build_finality_proof(history: &HistoryReader, tip: &Tip, height: H
 
 /// Completes `block` with an ancestry proof if it is at or below `anchor_height`, and with `tip`'s certificate otherwise.
 pub(crate) fn build_payment_proof(
-    history: &HistoryReader,
+    history: &HistoryStore,
     tip: &Tip,
     anchor_height: Option<Height>,
     block: BlockReceiptProofs,
@@ -177,7 +198,7 @@ impl Prover {
         self.list_missing_ranges().last().map_or(Height(1), |range| range.last_height.next())
     }
 
-    pub(crate) fn get_history(&self) -> HistoryReader {
+    pub(crate) fn get_history(&self) -> HistoryStore {
         self.node.get_stores().history.clone()
     }
 
@@ -203,15 +224,15 @@ impl Prover {
         let read = move || match terms.read_handoff(term)? {
             Some(proof) => Ok(Arc::new(proof)),
             None if term == Term(0) => Err(Failure::new(ErrorCode::NotFound, "genesis defines the set of term 0")),
-            None => Err(Failure::new(ErrorCode::NotFinal, format!("election of term {term} is not final"))),
+            None => Err(report_missing_election(&terms.0, term)),
         };
         self.caches.handoffs.get_or_insert_async(&term, self.limits.header_reads.run_read(read)).await
     }
 
     pub(crate) async fn read_validator_set(&self, term: Term) -> Result<Arc<ValidatorSet>> {
         let terms = ArchivedTerms(self.node.get_stores().terms.clone());
-        let set = self.limits.bulk_reads.run_read(move || Ok(terms.read_validator_set(term)?)).await?;
-        set.ok_or_else(|| Failure::new(ErrorCode::NotFinal, format!("election of term {term} is not final")))
+        let read = move || terms.read_validator_set(term)?.ok_or_else(|| report_missing_election(&terms.0, term));
+        self.limits.bulk_reads.run_read(read).await
     }
 
     /// Returns the next page for a client whose newest set is that of `known_term`.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tilbury_api::{ExportedBlock, HeightRange, paths};
 use tilbury_client::{Gateway, GatewayError, GatewayPool, limit_response_time};
-use tilbury_storage::{HistoryReader, StorageError};
+use tilbury_storage::{HistoryStore, StorageError};
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{ChainParameters, Height, Receipt};
 
@@ -37,7 +37,7 @@ pub(crate) struct ReceiptImporter {
     pub(crate) stores: ImportedStores,
     pub(crate) archive: Arc<ReceiptArchive>,
     pub(crate) tips: Arc<ChainTips>,
-    pub(crate) history: HistoryReader,
+    pub(crate) history: HistoryStore,
     pub(crate) parameters: ChainParameters,
 }
 

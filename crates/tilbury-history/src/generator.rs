@@ -80,7 +80,7 @@ pub fn write_history(
             (is_election || height == final_height).then(|| generator.prove_finality(executed, child.executed.id));
         let proof = proof.transpose()?;
         generator.ledger.finalize(&executed.id.hash)?;
-        writer.archive_block(executed, proof.as_ref())?;
+        writer.stores.archive_block(executed, proof.as_ref())?;
         if is_election {
             check_swap_count(&parameters, executed)?;
             visit_set(&executed.elected_set);
@@ -207,7 +207,7 @@ impl Generator {
         let BuiltBlock { mut block, executed } = last;
         block.proposer_signature =
             self.sign_as_seat(&executed.validator_set, block.header.proposer, &block.to_proposal())?;
-        writer.sync_archives()?;
+        writer.stores.sync_archives()?;
         let mut snapshot_writer = writer.stores.snapshots.create_writer(executed.id.height)?;
         self.ledger.take_snapshot().context("no block is final")?.write_to(&mut snapshot_writer)?;
         snapshot_writer.publish()?;

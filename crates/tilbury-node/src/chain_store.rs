@@ -1,30 +1,35 @@
 //! The layout of a data directory, and what a node derives from each final block.
 
 use std::path::Path;
-use std::sync::Arc;
 
-use parking_lot::Mutex;
 use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::{
-    BlockLog, BlockLogReader, HistoryReader, HistoryStore, RecoveredLog, SnapshotStore, StorageError, TermArchive,
-    TermArchiveReader, TermElection, TermRecord,
+    BlockLog, BlockLogReader, FileFormat, HistoryStore, RecoveredLog, SnapshotStore, StorageError, TermArchive,
+    TermElection, TermRecord, read_atomic_file, write_atomic_file,
 };
-use tilbury_sync::derive_term_records;
-use tilbury_types::{ChainParameters, FinalityProof, Genesis, Header, Height, Term};
+use tilbury_sync::{HistoryRetention, derive_term_records};
+use tilbury_types::{ChainParameters, FinalityProof, Genesis, Height, Term};
 
 use crate::NodeError;
 
-/// Concurrent readers of the finalized chain.
+const GENESIS_HASH_FORMAT: FileFormat = FileFormat { magic: *b"TLBYGENH", version: 1 };
+/// The size of a file of headers or terms, unless the block log's segments are smaller.
+const MAX_SPAN_SIZE: u64 = 32 << 20;
+
+/// The finalized chain. Clones may be used concurrently.
+///
+/// The headers and terms are synced before each snapshot; a restart appends those of the later blocks again.
 #[derive(Clone)]
 pub struct ChainStores {
     /// The retained blocks and their finality proofs.
     pub blocks: BlockLogReader,
-    /// All headers.
-    pub history: HistoryReader,
-    /// All validator sets, handoff proofs and checkpoint signatures.
-    pub terms: TermArchiveReader,
+    /// The retained headers.
+    pub history: HistoryStore,
+    /// The retained validator sets, handoff proofs and checkpoint signatures.
+    pub terms: TermArchive,
     /// The ledger snapshots.
     pub snapshots: SnapshotStore,
+    parameters: ChainParameters,
 }
 
 impl ChainStores {
@@ -35,39 +40,39 @@ impl ChainStores {
     pub fn read_exact_proof(&self, height: Height) -> Result<Option<FinalityProof>, StorageError> {
         Ok(self.blocks.read_proof(height)?.filter(|proof| proof.get_proven_header().height == height))
     }
-}
 
-/// The stores that outlive pruning. They are synced before each snapshot; a restart appends the later blocks again.
-pub(crate) struct Archives {
-    pub(crate) history: HistoryStore,
-    pub(crate) terms: TermArchive,
-    parameters: ChainParameters,
-}
-
-impl Archives {
-    /// Items that are stored already have no effect.
-    pub(crate) fn append_history(
-        &mut self,
-        headers: &[Header],
-        terms: &[(Term, TermRecord)],
-    ) -> Result<(), StorageError> {
-        headers.iter().try_for_each(|header| self.history.append(header))?;
-        terms.iter().try_for_each(|(term, record)| self.terms.append_record(*term, record))
+    /// Records the header, checkpoint signatures, election and term root of the final `block`. Repeating a block has
+    /// no effect. `proof`, if present, proves exactly `block`; the root of a term must have one.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if a write fails or an earlier block is missing.
+    pub fn archive_block(&self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
+        let has_election = self.terms.has_election(self.parameters.get_elected_term(block.id.height))?;
+        self.history.append(&block.header)?;
+        let records = derive_term_records(&self.parameters, block, proof.filter(|_| !has_election));
+        records.iter().try_for_each(|(term, record)| self.terms.append_record(*term, record))
     }
 
-    /// See [`ChainWriter::archive_block`].
-    pub(crate) fn archive_block(
-        &mut self,
-        block: &ExecutedBlock,
-        proof: Option<&FinalityProof>,
-    ) -> Result<(), StorageError> {
-        let terms = derive_term_records(&self.parameters, block, proof, self.terms.get_reader().get_election_count());
-        self.append_history(std::slice::from_ref(&block.header), &terms)
-    }
-
-    pub(crate) fn sync_files(&mut self) -> Result<(), StorageError> {
+    /// Makes the archived blocks durable. It must precede the publication of a snapshot.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if an fsync fails.
+    pub fn sync_archives(&self) -> Result<(), StorageError> {
         self.history.sync()?;
         self.terms.sync()
+    }
+
+    /// Returns whether the blocks from `height` on can be archived. The archives can be older than the log in a copy.
+    pub(crate) fn can_archive_from(&self, height: Height) -> Result<bool, StorageError> {
+        let has_header = |height| self.history.read_header(height).map(|header| header.is_some());
+        Ok((has_header(height)? || has_header(height.previous().unwrap_or_default())?)
+            && self.terms.read_root(self.parameters.get_term(height))?.is_some())
+    }
+
+    /// Removes the headers and terms that `retention` does not keep at `height`.
+    pub(crate) fn prune_archives(&self, retention: HistoryRetention, height: Height) -> Result<(), StorageError> {
+        self.terms.prune(retention.get_first_term(&self.parameters, height))?;
+        self.history.prune(retention.get_first_height(&self.parameters, height))
     }
 }
 
@@ -75,9 +80,8 @@ impl Archives {
 pub struct ChainWriter {
     /// The block log.
     pub log: BlockLog,
-    /// Readers of everything that this writer stores.
+    /// The other stores, and a reader of the log.
     pub stores: ChainStores,
-    pub(crate) archives: Arc<Mutex<Archives>>,
 }
 
 impl ChainWriter {
@@ -90,42 +94,36 @@ impl ChainWriter {
         genesis: &Genesis,
         segment_bytes: u64,
     ) -> Result<(Self, RecoveredLog), NodeError> {
-        let mut history = HistoryStore::open(&data_directory.join("history"))?;
-        let header = genesis.build_header();
-        if history.get_reader().read_header(Height(0))?.is_some_and(|stored| stored != header) {
+        let span_size = segment_bytes.min(MAX_SPAN_SIZE);
+        let history = HistoryStore::open(&data_directory.join("history"), span_size)?;
+        // The genesis header is pruned like any other, so a file of its own names the chain.
+        let (header, hash_path) = (genesis.build_header(), data_directory.join("history").join("genesis-hash"));
+        let (hash, stored_hash) = (header.compute_hash().0, read_atomic_file(&hash_path, GENESIS_HASH_FORMAT)?);
+        if stored_hash.as_ref().is_some_and(|stored| *stored != hash)
+            || history.read_header(Height(0))?.is_some_and(|stored| stored != header)
+        {
             return Err(NodeError::from_file(data_directory, "the directory holds a chain with another genesis"));
         }
-        history.append(&header)?;
-        let mut terms = TermArchive::open(&data_directory.join("terms"))?;
-        let set = genesis.build_validator_set().map_err(|error| NodeError::InconsistentData(error.to_string()))?;
-        terms.append_election(Term(0), &TermElection { seats: set.get_seats().to_vec(), handoff: None })?;
-        terms.append_root(Term(0), &header)?;
+        if stored_hash.is_none() {
+            write_atomic_file(&hash_path, GENESIS_HASH_FORMAT, &hash)?;
+        }
+        let terms = TermArchive::open(&data_directory.join("terms"), span_size)?;
+        if history.read_end_height()? == Height(0) {
+            history.append(&header)?;
+        }
+        if terms.read_end_term()? == Term(0) {
+            let set = genesis.build_validator_set().map_err(|error| NodeError::InconsistentData(error.to_string()))?;
+            let election = TermElection { seats: set.get_seats().to_vec(), handoff: None };
+            terms.append_record(Term(0), &TermRecord { election, root: Some(header), signatures: Vec::new() })?;
+        }
+        // Sync may store a later range at any time, and these stores would no longer be empty after a crash.
+        history.sync()?;
+        terms.sync()?;
         let (log, recovered) =
             BlockLog::open(&data_directory.join("blocks"), genesis.compute_chain_id(), segment_bytes)?;
-        let stores = ChainStores {
-            blocks: log.get_reader().clone(),
-            history: history.get_reader().clone(),
-            terms: terms.get_reader().clone(),
-            snapshots: SnapshotStore::open(&data_directory.join("snapshots"))?,
-        };
-        let archives = Arc::new(Mutex::new(Archives { history, terms, parameters: genesis.parameters }));
-        Ok((Self { log, stores, archives }, recovered))
-    }
-
-    /// Records the header, checkpoint signatures, election and term root of the final `block`. Repeating a block has
-    /// no effect. `proof`, if present, proves exactly `block`; the root of a term must have one.
-    ///
-    /// # Errors
-    /// Returns [`StorageError`] if a write fails or an earlier block is missing.
-    pub fn archive_block(&self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
-        self.archives.lock().archive_block(block, proof)
-    }
-
-    /// Makes the archived blocks durable. It must precede the publication of a snapshot.
-    ///
-    /// # Errors
-    /// Returns [`StorageError`] if an fsync fails.
-    pub fn sync_archives(&self) -> Result<(), StorageError> {
-        self.archives.lock().sync_files()
+        let snapshots = SnapshotStore::open(&data_directory.join("snapshots"))?;
+        let stores =
+            ChainStores { blocks: log.get_reader().clone(), history, terms, snapshots, parameters: genesis.parameters };
+        Ok((Self { log, stores }, recovered))
     }
 }

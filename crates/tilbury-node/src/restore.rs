@@ -35,12 +35,10 @@ impl Restorer<'_> {
     pub(crate) fn load_base_state(&self, allocations_file: Option<&Path>) -> Result<Option<RestoredLedger>, NodeError> {
         let (stores, genesis) = (&self.writer.stores, self.node.get_genesis());
         let retained_range = stores.blocks.get_retained_range();
-        // The replay from a snapshot continues the headers and the terms, so they must reach it. They can be older in a copy.
-        let is_reached = |height: &Height| {
-            height.0 <= stores.history.get_header_count()
-                && genesis.parameters.get_term(*height).0 < stores.terms.get_root_count()
-        };
-        for height in stores.snapshots.list_heights()?.into_iter().rev().filter(is_reached) {
+        for height in stores.snapshots.list_heights()?.into_iter().rev() {
+            if !stores.can_archive_from(height)? {
+                continue;
+            }
             let load_snapshot = || -> Result<Ledger, Box<dyn std::error::Error>> {
                 let block = stores.blocks.read_block(height)?.ok_or("its block is not in the log")?;
                 let reader = stores.snapshots.open_reader(height)?.ok_or("the file is missing")?;
@@ -54,7 +52,8 @@ impl Restorer<'_> {
                 }
             }
         }
-        let has_all_blocks = retained_range.is_none_or(|range| *range.start() == Height(1));
+        let has_all_blocks =
+            retained_range.is_none_or(|range| *range.start() == Height(1)) && stores.can_archive_from(Height(1))?;
         let Some(path) = allocations_file.filter(|_| has_all_blocks) else { return Ok(None) };
         let file = File::open(path).map_err(|error| NodeError::from_file(path, error))?;
         let ledger = Ledger::from_genesis_file(genesis, file).map_err(|error| NodeError::from_file(path, error))?;
@@ -100,7 +99,7 @@ impl Restorer<'_> {
             let executed = base.ledger.execute_block(&stored.block, &stored.batches).map_err(add_height)?;
             base.ledger.finalize(&executed.id.hash).map_err(add_height)?;
             let proof = stores.read_exact_proof(height)?;
-            self.writer.archive_block(&executed, proof.as_ref())?;
+            stores.archive_block(&executed, proof.as_ref())?;
             block_on(
                 self.events.send_event(ChainEvent::Finalized { blocks: vec![executed], proof: proof.map(Arc::new) }),
             )?;

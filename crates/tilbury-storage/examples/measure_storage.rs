@@ -50,8 +50,10 @@ fn measure_block_log(directory: &Path, batch_size: usize, block_count: u64) {
     measure_duration(&name, 3, drop, |()| drop(BlockLog::open(directory, CHAIN_ID, SEGMENT_SIZE).unwrap()));
 }
 
+const SPAN_SIZE: u64 = 32 << 20;
+
 fn measure_history(directory: &Path, header_count: u64) {
-    let (mut store, mut parent_hash) = (HistoryStore::open(directory).unwrap(), Hash::ZERO);
+    let (store, mut parent_hash) = (HistoryStore::open(directory, SPAN_SIZE).unwrap(), Hash::ZERO);
     for height in 0..header_count {
         let header = build_header(height, parent_hash);
         store.append(&header).unwrap();
@@ -63,11 +65,11 @@ fn measure_history(directory: &Path, header_count: u64) {
         1000,
         |index| index * 7919 % header_count,
         |height| {
-            black_box(store.get_reader().build_ancestry_proof(Height(height), Height(header_count)).unwrap());
+            black_box(store.build_ancestry_proof(Height(height), Height(header_count)).unwrap());
         },
     );
     drop(store);
-    measure_duration("open history", 3, drop, |()| drop(HistoryStore::open(directory).unwrap()));
+    measure_duration("open history", 3, drop, |()| drop(HistoryStore::open(directory, SPAN_SIZE).unwrap()));
 }
 
 fn measure_term_archive(directory: &Path, term_count: u64) {
@@ -78,7 +80,7 @@ fn measure_term_archive(directory: &Path, term_count: u64) {
         root: Some(build_header(0, Hash::ZERO)),
         signatures,
     };
-    let mut archive = TermArchive::open(directory).unwrap();
+    let archive = TermArchive::open(directory, SPAN_SIZE).unwrap();
     (0..term_count).for_each(|term| archive.append_record(Term(term), &record).unwrap());
     archive.sync().unwrap();
     measure_duration(
@@ -86,11 +88,11 @@ fn measure_term_archive(directory: &Path, term_count: u64) {
         1000,
         |index| index * 7919 % term_count,
         |term| {
-            black_box(archive.get_reader().read_record(Term(term)).unwrap());
+            black_box(archive.read_record(Term(term)).unwrap());
         },
     );
     drop(archive);
-    measure_duration("open term archive", 3, drop, |()| drop(TermArchive::open(directory).unwrap()));
+    measure_duration("open term archive", 3, drop, |()| drop(TermArchive::open(directory, SPAN_SIZE).unwrap()));
 }
 
 fn main() {

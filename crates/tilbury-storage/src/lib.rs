@@ -1,7 +1,7 @@
 //! The durable files of a node. All I/O is blocking. `docs/storage.md` specifies the formats.
 //!
 //! Every store is built on one of two primitives: [`write_atomic_file`] for a value that is replaced, and
-//! [`RecordFile`] for values that are appended. A store has one writer, which holds a lock, and any number of readers.
+//! [`RecordFile`] for values that are appended. A store locks its directory against other processes.
 //! After a failed write or fsync, a writer refuses all further writes.
 
 #![forbid(unsafe_code)]
@@ -16,6 +16,7 @@ mod record_file;
 mod row_file;
 mod signer_file;
 mod snapshot;
+mod spans;
 mod term_archive;
 
 pub use atomic_file::{Migration, read_atomic_file, read_migrated_file, write_atomic_file};
@@ -23,9 +24,9 @@ pub use block_log::{BlockLog, BlockLogReader, FinalizedTip, RecoveredLog, Retent
 pub use directory::{get_numbered_path, list_file_numbers, lock_directory, remove_file};
 pub use error::{IoContext, StorageError, ignore_not_found};
 pub use format::FileFormat;
-pub use history::{HistoryReader, HistoryStore};
+pub use history::{HistoryStore, collect_frontier};
 pub use record_file::{FIRST_RECORD_OFFSET, MAX_RECORD_SIZE, RECORD_HEADER_SIZE, Record, RecordFile, RecordReader};
 pub use signer_file::{SignerContent, SignerFile, SignerIdentity};
 pub use snapshot::{SNAPSHOT_CHUNK_SIZE, SnapshotReader, SnapshotStore, SnapshotWriter};
-pub use term_archive::{TermArchive, TermArchiveReader, TermElection, TermRecord};
+pub use term_archive::{TermArchive, TermElection, TermRecord};
 pub use tilbury_files::FileLock;

@@ -305,6 +305,23 @@ impl RecordFile {
         self.write_synced_length(length)
     }
 
+    /// Returns whether all records are durable.
+    pub(crate) fn is_synced(&self) -> bool {
+        self.reader.get_length() == self.synced_length && self.check_writable().is_ok()
+    }
+
+    /// Starts a sync whose fsync needs no access to this writer. No other sync may run until [`Self::finish_sync`].
+    pub(crate) fn start_sync(&self) -> Result<PendingSync> {
+        self.check_writable()?;
+        Ok(PendingSync { reader: self.reader.clone(), length: self.reader.get_length() })
+    }
+
+    /// Records the `result` of [`PendingSync::run_fsync`].
+    pub(crate) fn finish_sync(&mut self, result: Result<u64>) -> Result<()> {
+        let length = self.failure.record_result(result)?;
+        self.write_synced_length(length)
+    }
+
     /// As [`RecordFile::sync`], and then drops the synced records from the page cache if they are many.
     ///
     /// The next write reuses those pages. Otherwise a file that is rarely read takes ever new ones, which displace useful
@@ -337,6 +354,19 @@ impl RecordFile {
         self.modify_file("truncate", |file| file.set_len(offset))?;
         self.modify_file("fsync", File::sync_data)?;
         self.write_synced_length(offset)
+    }
+}
+
+/// The records that a [`RecordFile`] had at [`RecordFile::start_sync`].
+pub(crate) struct PendingSync {
+    reader: RecordReader,
+    length: u64,
+}
+
+impl PendingSync {
+    /// Returns the length that is durable.
+    pub(crate) fn run_fsync(self) -> Result<u64> {
+        self.reader.0.file.sync_data().add_context("fsync", self.reader.get_path()).map(|()| self.length)
     }
 }
 

@@ -4,13 +4,12 @@ use tilbury_ledger::ExecutedBlock;
 use tilbury_storage::{TermElection, TermRecord};
 use tilbury_types::{ChainParameters, FinalityProof, HandoffProof, Operation, SetDifference, Term};
 
-/// Returns the parts of terms that the final `block` adds to an archive that holds `election_count` elections: checkpoint
-/// signatures, an election and a root. `proof`, if present, proves exactly `block`; the root of a term must have one.
+/// Returns the parts of terms that the final `block` adds to an archive: checkpoint signatures, an election and a root.
+/// `proof` proves exactly `block`. The caller passes it if the archive lacks the election of the block's elected term.
 pub fn derive_term_records(
     parameters: &ChainParameters,
     block: &ExecutedBlock,
     proof: Option<&FinalityProof>,
-    election_count: u64,
 ) -> Vec<(Term, TermRecord)> {
     let height = block.id.height;
     let mut records = Vec::new();
@@ -24,7 +23,6 @@ pub fn derive_term_records(
         records.push((parameters.get_term(height), TermRecord { election, root: None, signatures }));
     }
     let elected_term = parameters.get_elected_term(height);
-    let proof = proof.filter(|_| elected_term.0 == election_count);
     let root = (height == parameters.get_root_height(elected_term)).then(|| block.header.clone());
     if proof.is_some() || root.is_some() {
         let seats = block.elected_set.get_seats().to_vec();

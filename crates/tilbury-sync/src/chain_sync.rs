@@ -11,11 +11,13 @@ use crate::trust::Trust;
 
 /// Time between the syncs that a node starts by itself.
 const RETRY_INTERVAL_US: u64 = 250_000;
+/// Time after which a node asks again for history that none of its peers had, unless another peer connects.
+const BACKFILL_RETRY_INTERVAL_US: u64 = 30_000_000;
 
 /// Downloads the finalized chain from peers, and serves it to them.
 ///
 /// Consensus asks for a sync with [`SyncInput::Start`]. A node that cannot run consensus yet, because it lacks a ledger
-/// or has not reached its trusted block, syncs by itself.
+/// or has not reached its trusted block, syncs by itself. Between syncs, it downloads the history that it lacks.
 #[derive(Debug)]
 pub struct ChainSync {
     session: Session,
@@ -28,6 +30,7 @@ pub struct ChainSync {
     /// Whether `run` answers a [`SyncInput::Start`].
     is_run_requested: bool,
     next_retry_us: u64,
+    next_backfill_us: u64,
 }
 
 impl ChainSync {
@@ -42,6 +45,7 @@ impl ChainSync {
             waiting_start: None,
             is_run_requested: false,
             next_retry_us: 0,
+            next_backfill_us: 0,
         }
     }
 
@@ -68,6 +72,11 @@ impl ChainSync {
         self.is_expired || self.session.is_beyond_trust
     }
 
+    /// Returns whether the store is known to hold all headers and terms of [`SyncConfig::get_history_retention`].
+    pub fn is_history_complete(&self) -> bool {
+        self.session.is_history_complete
+    }
+
     /// Returns the [`Time::monotonic_us`] at which to submit [`SyncInput::Timer`].
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         self.session.deadline_us
@@ -90,7 +99,10 @@ impl ChainSync {
         match input {
             SyncInput::Timer => {}
             SyncInput::PeerConnected(peer) if session.connected_peers.contains(&peer) => {}
-            SyncInput::PeerConnected(peer) => session.connected_peers.push(peer),
+            SyncInput::PeerConnected(peer) => {
+                session.connected_peers.push(peer);
+                self.next_backfill_us = 0;
+            }
             SyncInput::PeerDisconnected(peer) => {
                 session.connected_peers.retain(|other| *other != peer);
                 session.requests.abandon_peer(peer, "the peer has disconnected");
@@ -132,7 +144,10 @@ impl ChainSync {
     fn advance_run(&mut self) -> bool {
         self.session.deadline_us = None;
         let Some(run) = &mut self.run else { return self.start_run() };
-        if run.advance(&mut self.session) {
+        if (run.is_backfill() && self.waiting_start.is_some()) || run.advance(&mut self.session) {
+            if !run.is_backfill() || self.waiting_start.is_some() {
+                self.next_backfill_us = 0;
+            }
             let failed_peers = self.run.take().map(|run| run.finish(&mut self.session)).unwrap_or_default();
             self.session.effects.extend(self.is_run_requested.then_some(SyncEffect::Finished { failed_peers }));
             self.next_retry_us = self.session.time.monotonic_us + RETRY_INTERVAL_US;
@@ -162,11 +177,22 @@ impl ChainSync {
                 let is_possible = !self.is_expired && !session.connected_peers.is_empty();
                 match target_height {
                     Some(height) if is_possible && session.wait_until(self.next_retry_us) => (Vec::new(), height),
+                    None if is_possible => return self.start_backfill(),
                     _ => return false,
                 }
             }
         };
         self.run = Some(Run::start(session, claimants, target_height));
         true
+    }
+
+    fn start_backfill(&mut self) -> bool {
+        let session = &mut self.session;
+        let is_due = !session.is_history_complete && session.wait_until(self.next_backfill_us.max(self.next_retry_us));
+        if is_due {
+            self.next_backfill_us = session.time.monotonic_us + BACKFILL_RETRY_INTERVAL_US;
+            self.run = Some(Run::start_backfill(session));
+        }
+        is_due
     }
 }

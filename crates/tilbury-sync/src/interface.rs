@@ -8,6 +8,7 @@ use tilbury_storage::StoredBlock;
 use tilbury_types::{BlockId, ChainParameters, FinalityProof, Header, Height, NetworkKey, Outbound};
 
 use crate::jobs::{SyncJob, SyncJobId, SyncJobResult};
+use crate::retention::HistoryRetention;
 
 /// What a node needs from a sync.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +21,13 @@ pub struct SyncConfig {
     pub replay_window_ms: u64,
     /// Whether the node keeps every block. A snapshot never replaces an archive's blocks.
     pub is_archive: bool,
+}
+
+impl SyncConfig {
+    /// Returns which headers and terms the node keeps.
+    pub fn get_history_retention(&self) -> HistoryRetention {
+        HistoryRetention::for_role(self.is_archive, self.replay_window_ms > 0)
+    }
 }
 
 /// An event. An answer to an effect that has become obsolete is ignored.
@@ -74,7 +82,7 @@ pub enum Import {
         /// The proof of the last block.
         proof: Arc<FinalityProof>,
     },
-    /// A state that replaces the ledger and the block log. The store holds all headers and terms up to `block`.
+    /// A state that replaces the ledger and the block log. The store holds the term and the header of `block`.
     Snapshot {
         /// A ledger at the parent of `block`.
         ledger: Box<Ledger>,

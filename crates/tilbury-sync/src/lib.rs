@@ -7,6 +7,7 @@
 //! and then chooses between blocks and a snapshot. Invariants:
 //!
 //! - Nothing is stored or imported before it is verified against the node's own chain and its trusted block.
+//! - The time until a node has caught up does not depend on the chain's age. Older history follows in the background.
 //! - No response makes a job fail. An invalid one costs its sender the rest of that sync.
 //! - Timeouts measure silence, so a transfer that makes progress completes. A slow peer is overtaken, not timed out.
 //! - [`Trust`] limits what a node follows from a state that is older than the trusting period.
@@ -22,6 +23,7 @@ mod memory_store;
 mod protocol;
 mod query;
 mod requests;
+mod retention;
 mod server;
 mod store;
 mod trust;
@@ -33,6 +35,7 @@ pub use interface::{Import, SyncConfig, SyncEffect, SyncInput};
 pub use jobs::{SyncJob, SyncJobId, SyncJobResult};
 pub use memory_store::MemoryStore;
 pub use protocol::{Inventory, Request, SnapshotOffer, SyncMessage};
+pub use retention::HistoryRetention;
 pub use store::{StoreResult, SyncStore};
 pub use trust::Trust;
-pub use verifier::{BlsVerifier, ProofVerifier, TermRoot};
+pub use verifier::{BlsVerifier, ProofVerifier, TrustedTerm, TrustedTerm as TermRoot};

@@ -1,14 +1,14 @@
 //! A [`SyncStore`] in memory, for tests and simulations.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{RangeBounds, RangeInclusive};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tilbury_ledger::{ExecutedBlock, Ledger, Snapshot, SnapshotError};
-use tilbury_storage::{SNAPSHOT_CHUNK_SIZE, StorageError, StoredBlock, TermElection, TermRecord};
-use tilbury_types::merkle::{MerkleTree, hash_history_leaf};
-use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Header, Height, Term};
+use tilbury_storage::{SNAPSHOT_CHUNK_SIZE, StorageError, StoredBlock, TermElection, TermRecord, collect_frontier};
+use tilbury_types::merkle::{MerkleFrontier, build_path, hash_history_leaf};
+use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Hash, Header, Height, Term};
 
 use crate::archiving::derive_term_records;
 use crate::store::{StoreResult, SyncStore};
@@ -17,8 +17,10 @@ use crate::store::{StoreResult, SyncStore};
 struct Content {
     blocks: BTreeMap<Height, Arc<StoredBlock>>,
     proofs: BTreeMap<Height, Arc<FinalityProof>>,
-    headers: Vec<Header>,
-    terms: Vec<TermRecord>,
+    headers: BTreeMap<Height, Header>,
+    /// The nodes of the history tree, by level and index.
+    nodes: BTreeMap<(u32, u64), Hash>,
+    terms: BTreeMap<Term, TermRecord>,
     snapshots: BTreeMap<Height, Arc<Vec<u8>>>,
     first_listed_snapshot_height: Height,
     download: Option<(Header, Vec<u8>)>,
@@ -45,8 +47,10 @@ impl MemoryStore {
     pub fn new(genesis: Arc<Genesis>) -> Self {
         let seats = genesis.build_validator_set().expect("the genesis is valid").get_seats().to_vec();
         let (header, election) = (genesis.build_header(), TermElection { seats, handoff: None });
-        let terms = vec![TermRecord { election, root: Some(header.clone()), signatures: Vec::new() }];
-        Self { genesis, content: RwLock::new(Content { headers: vec![header], terms, ..Content::default() }) }
+        let mut content = Content::default();
+        content.insert_headers(MerkleFrontier::default(), std::slice::from_ref(&header)).expect("the store is empty");
+        content.insert_term(Term(0), &TermRecord { election, root: Some(header), signatures: Vec::new() });
+        Self { genesis, content: RwLock::new(content) }
     }
 
     /// Stores consecutive final `blocks`, except those that are stored already, and the `proof` of the last.
@@ -74,9 +78,20 @@ impl MemoryStore {
     /// # Errors
     /// Returns [`StorageError`] if it does not continue the headers and terms.
     pub fn archive_block(&self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> StoreResult<()> {
-        let election_count = self.content.read().terms.len() as u64;
-        let terms = derive_term_records(&self.genesis.parameters, block, proof, election_count);
-        self.append_history(std::slice::from_ref(&block.header), &terms)
+        let (parameters, height, mut content) = (&self.genesis.parameters, block.id.height, self.content.write());
+        let gap_error = |item_name, found| StorageError::InvalidAppend(format!("{item_name} {found} follows a gap"));
+        let is_continued = content.headers.contains_key(&height) || content.headers.contains_key(&Height(height.0 - 1));
+        let frontier =
+            content.read_frontier(height).filter(|_| is_continued).ok_or_else(|| gap_error("header", height.0))?;
+        content.insert_headers(frontier, std::slice::from_ref(&block.header))?;
+        let proof = proof.filter(|_| !content.terms.contains_key(&parameters.get_elected_term(height)));
+        for (term, record) in derive_term_records(parameters, block, proof) {
+            if !content.terms.contains_key(&term) && !content.terms.contains_key(&Term(term.0 - 1)) {
+                return Err(gap_error("term", term.0));
+            }
+            content.insert_term(term, &record);
+        }
+        Ok(())
     }
 
     /// Stores `snapshot`. Only [`Self::prune_blocks`] removes it.
@@ -99,24 +114,56 @@ impl MemoryStore {
         content.snapshots = content.snapshots.split_off(&first_height);
     }
 
-    /// Keeps the first `header_count` headers and the first `term_count` terms, as a power failure may.
-    pub fn truncate_history(&self, header_count: usize, term_count: usize) {
+    /// Keeps only the headers at `heights` and the terms in `terms`, as pruning or a power failure may.
+    pub fn retain_history(&self, heights: impl RangeBounds<Height>, terms: impl RangeBounds<Term>) {
         let mut content = self.content.write();
-        content.headers.truncate(header_count);
-        content.terms.truncate(term_count);
+        content.headers.retain(|height, _| heights.contains(height));
+        content.terms.retain(|term, _| terms.contains(term));
     }
 }
 
-/// Returns item `index` of `items`, which is `item` if that is the next one.
-fn append_item<'a, T: Clone>(
-    item_name: &'static str,
-    items: &'a mut Vec<T>,
-    index: u64,
-    item: &T,
-) -> StoreResult<&'a mut T> {
-    let expected = items.len() as u64;
-    items.extend((index == expected).then(|| item.clone()));
-    items.get_mut(index as usize).ok_or(StorageError::Gap { item_name, found: index, expected })
+impl Content {
+    fn read_frontier(&self, height: Height) -> Option<MerkleFrontier> {
+        collect_frontier(height, |level, index| self.nodes.get(&(level, index)).copied().ok_or(())).ok()
+    }
+
+    fn insert_headers(&mut self, mut frontier: MerkleFrontier, headers: &[Header]) -> StoreResult<()> {
+        let leaf_count = frontier.get_leaf_count();
+        let levels = (0..u64::BITS).rev().filter(|level| leaf_count >> level & 1 == 1);
+        self.nodes
+            .extend(levels.map(|level| (level, (leaf_count >> level) - 1)).zip(frontier.get_peaks().iter().copied()));
+        for header in headers {
+            if self.headers.entry(header.height).or_insert_with(|| header.clone()) != header {
+                return Err(StorageError::InvalidAppend(format!(
+                    "header {} conflicts with the history",
+                    header.height
+                )));
+            }
+            let mut level = 0;
+            frontier.append_and_visit(hash_history_leaf(&header.compute_hash()), |node| {
+                self.nodes.insert((level, header.height.0 >> level), *node);
+                level += 1;
+            });
+        }
+        Ok(())
+    }
+
+    fn insert_term(&mut self, term: Term, record: &TermRecord) {
+        let stored = self.terms.entry(term).or_insert_with(|| record.clone());
+        stored.election.handoff = stored.election.handoff.take().or_else(|| record.election.handoff.clone());
+        stored.root = stored.root.take().or_else(|| record.root.clone());
+        for entry in &record.signatures {
+            if stored.signatures.iter().all(|(vote_key, _)| *vote_key != entry.0) {
+                stored.signatures.push(*entry);
+            }
+        }
+    }
+}
+
+/// Returns the highest range of indexes up to `last_index` that are not stored.
+fn find_gap(last_index: u64, is_stored: impl Fn(u64) -> bool) -> Option<(u64, u64)> {
+    let end = (0..=last_index).rfind(|index| !is_stored(*index))?;
+    Some(((0..end).rfind(|index| is_stored(*index)).map_or(0, |index| index + 1), end))
 }
 
 impl SyncStore for MemoryStore {
@@ -151,29 +198,45 @@ impl SyncStore for MemoryStore {
         Ok(entry.map(|(_, proof)| FinalityProof::clone(proof)))
     }
 
-    fn get_header_count(&self) -> u64 {
-        self.content.read().headers.len() as u64
+    fn find_header_gap(&self, height: Height) -> StoreResult<Option<RangeInclusive<Height>>> {
+        let headers = &self.content.read().headers;
+        Ok(find_gap(height.0, |index| headers.contains_key(&Height(index))).map(|gap| Height(gap.0)..=Height(gap.1)))
+    }
+
+    fn read_headers(&self, heights: RangeInclusive<Height>) -> StoreResult<Option<(MerkleFrontier, Vec<Header>)>> {
+        let content = self.content.read();
+        let headers = (heights.start().0..=heights.end().0).map(|height| content.headers.get(&Height(height)).cloned());
+        Ok(content.read_frontier(*heights.start()).zip(headers.collect()))
     }
 
     fn read_header(&self, height: Height) -> StoreResult<Option<Header>> {
-        Ok(self.content.read().headers.get(height.0 as usize).cloned())
+        Ok(self.content.read().headers.get(&height).cloned())
     }
 
     fn build_ancestry_proof(&self, height: Height, descendant_height: Height) -> StoreResult<Option<AncestryProof>> {
         let content = self.content.read();
-        let ancestors = content.headers.get(..descendant_height.0 as usize).unwrap_or_default();
-        Ok(ancestors.get(height.0 as usize).map(|header| {
-            let leaves = ancestors.iter().map(|ancestor| hash_history_leaf(&ancestor.compute_hash())).collect();
-            AncestryProof { header: header.clone(), path: MerkleTree::new(leaves).build_path(height.0) }
-        }))
+        let Some(header) = content.headers.get(&height).filter(|_| height < descendant_height) else { return Ok(None) };
+        let path = build_path(height.0, descendant_height.0, |level, index| {
+            content.nodes.get(&(level, index)).copied().ok_or(())
+        });
+        Ok(path.ok().map(|path| AncestryProof { header: header.clone(), path }))
     }
 
-    fn get_root_count(&self) -> u64 {
-        self.content.read().terms.partition_point(|record| record.root.is_some()) as u64
+    fn find_term_gap(&self, term: Term) -> StoreResult<Option<RangeInclusive<Term>>> {
+        let terms = &self.content.read().terms;
+        let is_complete = |index| {
+            terms.get(&Term(index)).is_some_and(|record| record.root.is_some())
+                && terms.get(&Term(index).next()).is_some_and(|record| record.election.handoff.is_some())
+        };
+        Ok(find_gap(term.0, is_complete).map(|gap| Term(gap.0)..=Term(gap.1)))
+    }
+
+    fn read_election(&self, term: Term) -> StoreResult<Option<TermElection>> {
+        Ok(self.content.read().terms.get(&term).map(|record| record.election.clone()))
     }
 
     fn read_term(&self, term: Term) -> StoreResult<Option<TermRecord>> {
-        Ok(self.content.read().terms.get(term.0 as usize).cloned())
+        Ok(self.content.read().terms.get(&term).cloned())
     }
 
     fn list_snapshots(&self) -> StoreResult<Vec<Height>> {
@@ -190,25 +253,13 @@ impl SyncStore for MemoryStore {
         Ok(bytes.and_then(|bytes| bytes.chunks(SNAPSHOT_CHUNK_SIZE).nth(index as usize).map(<[u8]>::to_vec)))
     }
 
-    fn append_history(&self, headers: &[Header], terms: &[(Term, TermRecord)]) -> StoreResult<()> {
+    fn insert_headers(&self, frontier: &MerkleFrontier, headers: &[Header]) -> StoreResult<()> {
+        self.content.write().insert_headers(frontier.clone(), headers)
+    }
+
+    fn insert_terms(&self, first_term: Term, records: &[TermRecord]) -> StoreResult<()> {
         let mut content = self.content.write();
-        for header in headers {
-            if append_item("header", &mut content.headers, header.height.0, header)? != header {
-                return Err(StorageError::InvalidAppend(format!(
-                    "header {} conflicts with the history",
-                    header.height
-                )));
-            }
-        }
-        for (term, record) in terms {
-            let stored = append_item("term", &mut content.terms, term.0, record)?;
-            stored.root = stored.root.take().or_else(|| record.root.clone());
-            for entry in &record.signatures {
-                if stored.signatures.iter().all(|(vote_key, _)| *vote_key != entry.0) {
-                    stored.signatures.push(*entry);
-                }
-            }
-        }
+        (first_term.0..).zip(records).for_each(|(term, record)| content.insert_term(Term(term), record));
         Ok(())
     }
 

@@ -1,9 +1,10 @@
 //! The messages between syncing and serving nodes. Enum variants are kind tags: append new ones and never reorder them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{
     Block, BlsPublicKey, BlsSignature, FinalityProof, HandoffProof, Hash, Header, Height, MAX_SEAT_COUNT, NetworkKey,
-    Outbound, Priority, Slot, Term, encode,
+    Outbound, Priority, Seat, Slot, Term, encode,
 };
 
 /// Size of every fragment of a response except the last. Each fragment shows that its sender is not silent.
@@ -12,10 +13,12 @@ pub(crate) const FRAGMENT_SIZE: usize = 64 << 10;
 pub(crate) const MIN_BATCH_PAGE_SIZE: usize = 1 << 20;
 /// Maximum number of headers in a [`BlockRange`], which extends to the next stored proof.
 pub(crate) const MAX_RANGE_LENGTH: u64 = 512;
-/// Number of headers in a [`HistoryPage`] that does not reach its last proof.
-pub(crate) const HISTORY_PAGE_LENGTH: u64 = 8192;
-/// Maximum number of handoffs in a [`HistoryPage`].
-pub(crate) const MAX_HANDOFF_COUNT: u64 = 16;
+/// Maximum number of headers in a [`HeaderPage`].
+pub(crate) const MAX_HEADER_COUNT: u64 = 8192;
+/// Maximum number of handoffs in a [`TermPage`].
+pub(crate) const MAX_TERM_COUNT: u64 = 16;
+/// Maximum number of handoffs in a response to [`Request::Handoffs`].
+pub(crate) const MAX_HANDOFF_COUNT: u64 = 256;
 /// Maximum number of checkpoint signatures of one term.
 pub(crate) const MAX_SIGNATURE_COUNT: usize = 4 * MAX_SEAT_COUNT as usize;
 /// Maximum number of snapshots in an [`Inventory`].
@@ -78,17 +81,13 @@ pub enum Request {
     Batches { height: Height, first_index: u32, batch_count: u32 },
     /// The [`SnapshotOffer`] of the snapshot at `height`.
     Offer { height: Height },
-    /// The handoffs of the terms after `first_term` up to `last_term`, the checkpoint signatures of those terms and of
-    /// `first_term` whose root is not below `min_signed_slot`, and the headers from `first_height` towards
-    /// `last_height`, which defaults to the block that the last handoff proves.
-    History {
-        first_term: Term,
-        last_term: Term,
-        min_signed_slot: Slot,
-        first_height: Height,
-        last_height: Option<Height>,
-        anchor_height: Option<Height>,
-    },
+    /// The handoffs of the terms after `first_term` up to `last_term`.
+    Handoffs { first_term: Term, last_term: Term },
+    /// The headers from `first_height` to `last_height`, and the history tree's peaks below them.
+    Headers { first_height: Height, last_height: Height, anchor_height: Height },
+    /// The set of `first_term`, the handoffs from it to `last_term`, and the checkpoint signatures of the terms that sign
+    /// one, or else of `first_term`. Signatures of roots below `min_signed_slot` are left out.
+    Terms { first_term: Term, last_term: Term, min_signed_slot: Slot },
     /// The bytes of chunk `index` of the snapshot at `height`, without a length prefix.
     Chunk { height: Height, index: u64 },
 }
@@ -100,8 +99,8 @@ impl Request {
             Self::Inventory | Self::Offer { .. } => FRAGMENT_SIZE,
             Self::Range { .. } => 3 * FRAGMENT_SIZE,
             Self::Chunk { .. } => tilbury_storage::SNAPSHOT_CHUNK_SIZE,
-            Self::Batches { .. } => 4 << 20,
-            Self::History { .. } => 9 << 20,
+            Self::Batches { .. } | Self::Headers { .. } => 4 << 20,
+            Self::Handoffs { .. } | Self::Terms { .. } => 9 << 20,
         };
         (max_size / FRAGMENT_SIZE) as u16
     }
@@ -149,12 +148,15 @@ pub(crate) struct BatchPage {
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct HistoryPage {
-    pub(crate) handoffs: Vec<HandoffProof>,
-    /// One list for each term.
-    pub(crate) signatures: Vec<Vec<(BlsPublicKey, BlsSignature)>>,
+pub(crate) struct HeaderPage {
+    pub(crate) frontier: MerkleFrontier,
     pub(crate) headers: Vec<Header>,
-    /// From the last of `headers` to the requested last height, if they end below it.
-    pub(crate) end_link: Option<Link>,
     pub(crate) anchor_link: Option<Link>,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TermPage {
+    pub(crate) seats: Vec<Seat>,
+    pub(crate) handoffs: Vec<HandoffProof>,
+    pub(crate) signatures: Vec<Vec<(BlsPublicKey, BlsSignature)>>,
 }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use tilbury_storage::TermRecord;
+use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{Batch, Block, BlockId, FinalityProof, Hash, Header, Height, Slot, Term};
 
 use crate::protocol::{Inventory, Request, SnapshotOffer};
+use crate::verifier::TrustedTerm;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Query {
@@ -25,7 +27,18 @@ pub(crate) enum Query {
         digests: Vec<Hash>,
     },
     Offer(Height),
-    History(HistoryQuery),
+    Handoffs(Box<HandoffQuery>),
+    /// `anchor` is a final block at or above `last_height`.
+    Headers {
+        first_height: Height,
+        last_height: Height,
+        anchor: BlockId,
+    },
+    Terms {
+        first_term: Term,
+        last_term: Term,
+        min_signed_slot: Slot,
+    },
     Chunk {
         height: Height,
         index: u64,
@@ -33,18 +46,15 @@ pub(crate) enum Query {
     },
 }
 
-/// One page of the headers and terms that precede a snapshot.
+/// One page of the handoffs that lead to the set of a snapshot.
 #[derive(Clone, Debug)]
-pub(crate) struct HistoryQuery {
-    /// A term whose root is stored.
+pub(crate) struct HandoffQuery {
     pub(crate) first_term: Term,
     pub(crate) last_term: Term,
-    pub(crate) min_signed_slot: Slot,
-    /// A height whose parent is stored.
-    pub(crate) first_height: Height,
+    /// The set of `first_term`, unless the store holds it.
+    pub(crate) trusted: Option<TrustedTerm>,
     /// The unverified proof of the snapshot's block, if that is in `last_term`.
     pub(crate) last_proof: Option<Arc<FinalityProof>>,
-    pub(crate) anchor: Option<BlockId>,
 }
 
 impl Query {
@@ -63,14 +73,13 @@ impl Query {
                 batch_count: digests.len() as u32,
             },
             Self::Offer(height) => Request::Offer { height: *height },
-            Self::History(query) => Request::History {
-                first_term: query.first_term,
-                last_term: query.last_term,
-                min_signed_slot: query.min_signed_slot,
-                first_height: query.first_height,
-                last_height: query.last_proof.as_ref().map(|proof| proof.get_proven_header().height),
-                anchor_height: query.anchor.map(|block| block.height),
-            },
+            Self::Handoffs(query) => Request::Handoffs { first_term: query.first_term, last_term: query.last_term },
+            &Self::Headers { first_height, last_height, anchor } => {
+                Request::Headers { first_height, last_height, anchor_height: anchor.height }
+            }
+            &Self::Terms { first_term, last_term, min_signed_slot } => {
+                Request::Terms { first_term, last_term, min_signed_slot }
+            }
             Self::Chunk { height, index, .. } => Request::Chunk { height: *height, index: *index },
         }
     }
@@ -90,15 +99,19 @@ pub(crate) enum Response {
         batches: Vec<Arc<Batch>>,
     },
     Offer(Box<SnapshotOffer>),
-    /// `is_last` says that the query's `last_proof` is verified, and that the page reaches it.
-    History {
-        headers: Vec<Header>,
-        terms: Vec<(Term, TermRecord)>,
-        is_last: bool,
+    /// The end of valid handoffs without a `last_proof`.
+    TrustedTerm(Box<TrustedTerm>),
+    /// What valid handoffs show about their `last_proof`.
+    OfferVerdict {
+        is_valid: bool,
     },
-    /// The page is valid, and the query's `last_proof` is not.
-    InvalidOffer,
-    /// The page and the query's `last_proof` show different chains, and either may be false.
-    DisputedOffer,
+    Headers {
+        frontier: MerkleFrontier,
+        headers: Vec<Header>,
+    },
+    Terms {
+        first_term: Term,
+        records: Vec<TermRecord>,
+    },
     Chunk(Vec<u8>),
 }

@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 
 use tilbury_ledger::{Ledger, SnapshotError};
-use tilbury_storage::{StorageError, TermRecord};
+use tilbury_storage::{StorageError, TermElection, TermRecord};
+use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{AncestryProof, Block, FinalityProof, Header, Height, Term};
 
 /// The result of a [`SyncStore`] method. An error is a failure of the local disk, never a peer's fault.
@@ -12,7 +13,7 @@ pub type StoreResult<T> = Result<T, StorageError>;
 /// A node's finalized chain. Reads return `None` for data that the node lacks, and may run concurrently with anything.
 /// At most one of the writing methods runs at a time.
 ///
-/// The headers, the terms and the blocks may each end at a different height.
+/// The headers, the terms and the blocks may each end at a different height, and the first two may have gaps.
 pub trait SyncStore {
     /// Returns the heights of the readable blocks.
     fn get_retained_range(&self) -> Option<RangeInclusive<Height>>;
@@ -32,8 +33,11 @@ pub trait SyncStore {
     /// Returns the proof of the lowest block at or above the retained `height` that has a proof.
     fn read_proof(&self, height: Height) -> StoreResult<Option<FinalityProof>>;
 
-    /// Returns the height after the last stored header.
-    fn get_header_count(&self) -> u64;
+    /// Returns the highest range of missing headers that ends at or below `height`.
+    fn find_header_gap(&self, height: Height) -> StoreResult<Option<RangeInclusive<Height>>>;
+
+    /// Returns the headers at all of `heights`, and the history tree's peaks below the first.
+    fn read_headers(&self, heights: RangeInclusive<Height>) -> StoreResult<Option<(MerkleFrontier, Vec<Header>)>>;
 
     /// Returns the header at `height`.
     fn read_header(&self, height: Height) -> StoreResult<Option<Header>>;
@@ -41,8 +45,11 @@ pub trait SyncStore {
     /// Proves the header at `height` against the `history_root` of the header at `descendant_height`.
     fn build_ancestry_proof(&self, height: Height, descendant_height: Height) -> StoreResult<Option<AncestryProof>>;
 
-    /// Returns the term after the last one whose root is stored.
-    fn get_root_count(&self) -> u64;
+    /// Returns the highest range of terms at or below `term` that lack their root or the handoff to their successor.
+    fn find_term_gap(&self, term: Term) -> StoreResult<Option<RangeInclusive<Term>>>;
+
+    /// Returns the set and the handoff of `term`.
+    fn read_election(&self, term: Term) -> StoreResult<Option<TermElection>>;
 
     /// Returns what is stored about `term`.
     fn read_term(&self, term: Term) -> StoreResult<Option<TermRecord>>;
@@ -57,8 +64,11 @@ pub trait SyncStore {
     /// [`tilbury_storage::SNAPSHOT_CHUNK_SIZE`] bytes. A snapshot should stay readable for as long as it is being read.
     fn read_snapshot_chunk(&self, height: Height, index: u64) -> StoreResult<Option<Vec<u8>>>;
 
-    /// Durably appends verified `headers`, then `terms`. Items that are stored already have no effect.
-    fn append_history(&self, headers: &[Header], terms: &[(Term, TermRecord)]) -> StoreResult<()>;
+    /// Durably stores the verified chain `headers`. It may have no effect if one of them is stored.
+    fn insert_headers(&self, frontier: &MerkleFrontier, headers: &[Header]) -> StoreResult<()>;
+
+    /// Durably stores the verified `records` from `first_term` on. It may have no effect if a later root is stored.
+    fn insert_terms(&self, first_term: Term, records: &[TermRecord]) -> StoreResult<()>;
 
     /// Starts the download of the snapshot for the final header `trusted`, and discards any earlier download.
     fn begin_snapshot(&self, trusted: &Header) -> StoreResult<()>;

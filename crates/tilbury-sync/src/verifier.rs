@@ -9,12 +9,12 @@ use tilbury_types::{
     ValidatorSet,
 };
 
-/// The verified root and set of a term.
+/// A verified header, with the set that signs its child.
 #[derive(Clone, Debug)]
-pub struct TermRoot {
-    /// The last header of the previous term, or the genesis header.
-    pub root: Header,
-    /// The set that `root` names.
+pub struct TrustedTerm {
+    /// The term's root or one of its blocks, but not its last.
+    pub header: Header,
+    /// The term's set.
     pub set: Arc<ValidatorSet>,
 }
 
@@ -27,7 +27,7 @@ pub trait ProofVerifier {
     /// last set. Returns the set that each handoff proves.
     fn verify_proofs(
         &self,
-        term: &TermRoot,
+        term: &TrustedTerm,
         handoffs: &[HandoffProof],
         proof: Option<&FinalityProof>,
     ) -> Result<Vec<Arc<ValidatorSet>>, VerifyError>;
@@ -53,13 +53,11 @@ impl BlsVerifier {
         Self { chain_id, parameters: ChainParameters { trusting_period_ms: u64::MAX, ..parameters } }
     }
 
-    /// Returns a light client at the root of `term` that never expires.
-    ///
-    /// # Panics
-    /// Panics if the root of `term` does not name its set.
-    pub fn create_client(&self, term: &TermRoot) -> LightClient {
-        LightClient::from_trusted_root(self.chain_id, self.parameters, term.root.clone(), term.set.clone())
-            .expect("a verified root names its verified set")
+    fn create_client(&self, TrustedTerm { header, set }: &TrustedTerm) -> LightClient {
+        let is_root = header.height == self.parameters.get_root_height(self.parameters.get_open_term(header.height));
+        let create_client = if is_root { LightClient::from_trusted_root } else { LightClient::from_trusted_header };
+        create_client(self.chain_id, self.parameters, header.clone(), set.clone())
+            .expect("a trusted header names its set")
     }
 }
 
@@ -70,7 +68,7 @@ impl ProofVerifier for BlsVerifier {
 
     fn verify_proofs(
         &self,
-        term: &TermRoot,
+        term: &TrustedTerm,
         handoffs: &[HandoffProof],
         proof: Option<&FinalityProof>,
     ) -> Result<Vec<Arc<ValidatorSet>>, VerifyError> {

@@ -1,7 +1,7 @@
 //! The messages of one page of a subscriber's backlog.
 
 use tilbury_api::{MAX_MESSAGE_RECEIPT_COUNT, ServerMessage};
-use tilbury_storage::HistoryReader;
+use tilbury_storage::HistoryStore;
 use tilbury_types::{Height, PaymentProof, encode};
 
 use crate::failure::Result;
@@ -22,7 +22,7 @@ pub(super) struct BacklogPage {
 
 /// Encodes the blocks of `page` that have an ancestry proof to the header at `anchor_height`.
 pub(super) fn encode_backlog_page(
-    history: &HistoryReader,
+    history: &HistoryStore,
     anchor_height: Height,
     page: StreamPage,
 ) -> Result<BacklogPage> {

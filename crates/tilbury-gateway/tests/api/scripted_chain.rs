@@ -277,7 +277,7 @@ impl ScriptedChain {
         self.writer.log.append_finalized(&Vec::from_iter(blocks.iter().map(|block| block.id)), &proof).unwrap();
         self.writer.log.sync().unwrap();
         for block in &blocks {
-            self.writer.archive_block(block, (block.id == last.id).then_some(&*proof)).unwrap();
+            self.writer.stores.archive_block(block, (block.id == last.id).then_some(&*proof)).unwrap();
         }
         self.ledger.finalize(&last.id.hash).unwrap();
         self.finalizations.push((blocks.clone(), proof.clone()));

@@ -5,24 +5,23 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tilbury_ledger::{Ledger, SnapshotError};
-use tilbury_storage::TermRecord;
+use tilbury_storage::{TermElection, TermRecord};
 use tilbury_sync::{StoreResult, SyncStore};
+use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Header, Height, Term};
 
 use super::snapshot_loader::SnapshotLoader;
-use crate::chain_store::Archives;
 use crate::{ChainStores, ChainWriter};
 
 pub(super) struct DiskStore {
     genesis: Arc<Genesis>,
     stores: ChainStores,
-    archives: Arc<Mutex<Archives>>,
     download: Mutex<Option<SnapshotLoader>>,
 }
 
 impl DiskStore {
     pub(super) fn new(genesis: Arc<Genesis>, writer: &ChainWriter) -> Self {
-        Self { genesis, stores: writer.stores.clone(), archives: writer.archives.clone(), download: Mutex::default() }
+        Self { genesis, stores: writer.stores.clone(), download: Mutex::default() }
     }
 }
 
@@ -48,8 +47,12 @@ impl SyncStore for DiskStore {
         self.stores.blocks.read_proof(height)
     }
 
-    fn get_header_count(&self) -> u64 {
-        self.stores.history.get_header_count()
+    fn find_header_gap(&self, height: Height) -> StoreResult<Option<RangeInclusive<Height>>> {
+        self.stores.history.find_gap(height)
+    }
+
+    fn read_headers(&self, heights: RangeInclusive<Height>) -> StoreResult<Option<(MerkleFrontier, Vec<Header>)>> {
+        self.stores.history.read_headers(heights)
     }
 
     fn read_header(&self, height: Height) -> StoreResult<Option<Header>> {
@@ -60,8 +63,12 @@ impl SyncStore for DiskStore {
         self.stores.history.build_ancestry_proof(height, descendant_height)
     }
 
-    fn get_root_count(&self) -> u64 {
-        self.stores.terms.get_root_count()
+    fn find_term_gap(&self, term: Term) -> StoreResult<Option<RangeInclusive<Term>>> {
+        self.stores.terms.find_gap(term)
+    }
+
+    fn read_election(&self, term: Term) -> StoreResult<Option<TermElection>> {
+        self.stores.terms.read_election(term)
     }
 
     fn read_term(&self, term: Term) -> StoreResult<Option<TermRecord>> {
@@ -80,10 +87,12 @@ impl SyncStore for DiskStore {
         self.stores.snapshots.open_shared_reader(height)?.map_or(Ok(None), |reader| reader.read_chunk(index))
     }
 
-    fn append_history(&self, headers: &[Header], terms: &[(Term, TermRecord)]) -> StoreResult<()> {
-        let mut archives = self.archives.lock();
-        archives.append_history(headers, terms)?;
-        archives.sync_files()
+    fn insert_headers(&self, frontier: &MerkleFrontier, headers: &[Header]) -> StoreResult<()> {
+        self.stores.history.insert_headers(frontier, headers)
+    }
+
+    fn insert_terms(&self, first_term: Term, records: &[TermRecord]) -> StoreResult<()> {
+        self.stores.terms.insert_records(first_term, records)
     }
 
     fn begin_snapshot(&self, trusted: &Header) -> StoreResult<()> {

@@ -66,9 +66,9 @@ impl Workers {
         let ((snapshots, jobs), sender) = (unbounded(), results.clone());
         supervisor.spawn_thread("snapshot", move || snapshot_worker.run_jobs(&jobs, &sender))?;
         let ((archive, jobs), sender) = (bounded(STORAGE_QUEUE_LENGTH), results.clone());
-        let archives = storage_worker.writer.archives.clone();
+        let stores = storage_worker.writer.stores.clone();
         let archive_thread =
-            supervisor.spawn_thread("archive", move || archive::run_archive_jobs(&archives, &jobs, &sender))?;
+            supervisor.spawn_thread("archive", move || archive::run_archive_jobs(&stores, &jobs, &sender))?;
         let ((storage, jobs), sender) = (bounded(STORAGE_QUEUE_LENGTH), results.clone());
         let storage_thread = supervisor.spawn_thread("storage", move || storage_worker.run_jobs(&jobs, &sender))?;
         let verifiers = VerifierPool::start(supervisor, chain_id, &results)?;

@@ -2,6 +2,8 @@
 
 mod blocks;
 mod bodies;
+mod history;
+mod offer_check;
 mod plan;
 mod run;
 mod session;

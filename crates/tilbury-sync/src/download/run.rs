@@ -5,11 +5,13 @@ use std::collections::VecDeque;
 use tilbury_types::{Height, NetworkKey};
 
 use super::blocks::BlockDownload;
+use super::history::HistoryDownload;
 use super::plan::{Plan, SNAPSHOT_COST};
 use super::session::{Ending, Event, Session};
 use super::snapshot::SnapshotDownload;
 use super::survey::Survey;
 use crate::jobs::Write;
+use crate::retention::HistoryRetention;
 
 /// Maximum number of peers that one stage asks for blocks or headers.
 const MAX_SOURCE_COUNT: usize = 12;
@@ -19,6 +21,8 @@ enum Stage {
     Survey(Survey),
     Snapshot(SnapshotDownload),
     Blocks(Box<BlockDownload>),
+    /// Downloads what the retention keeps.
+    Backfill(HistoryDownload, HistoryRetention),
 }
 
 #[derive(Debug)]
@@ -46,11 +50,24 @@ impl Run {
         Self { claimants, target_height, start_height, plans: None, stage }
     }
 
+    /// Starts to download the headers and terms that the store lacks below the finalized block, the recent ones first.
+    pub(crate) fn start_backfill(session: &mut Session) -> Self {
+        let height = session.finalized.height;
+        let stage = start_backfill(session, HistoryRetention::Recent);
+        Self { claimants: Vec::new(), target_height: height, start_height: height, plans: None, stage }
+    }
+
+    /// Returns whether this is a backfill, which any other sync may interrupt.
+    pub(crate) fn is_backfill(&self) -> bool {
+        matches!(self.stage, Stage::Backfill(..))
+    }
+
     pub(crate) fn handle_event(&mut self, session: &mut Session, event: Event) {
         match &mut self.stage {
             Stage::Survey(survey) => survey.handle_event(event),
             Stage::Snapshot(download) => download.handle_event(session, event),
             Stage::Blocks(download) => download.handle_event(session, event),
+            Stage::Backfill(download, _) => download.handle_event(session, event),
         }
     }
 
@@ -75,6 +92,16 @@ impl Run {
                         Some(_) => self.start_next_plan(session),
                     },
                     Some(_) => None,
+                },
+                Stage::Backfill(download, retention) => match download.get_ending() {
+                    None => return false,
+                    Some(Ending::Complete) if *retention != session.config.get_history_retention() => {
+                        Some(start_backfill(session, session.config.get_history_retention()))
+                    }
+                    Some(ending) => {
+                        session.is_history_complete = ending == Ending::Complete;
+                        None
+                    }
                 },
             };
             match next_stage {
@@ -130,6 +157,12 @@ impl Run {
         session.connected_peers.sort_by_key(|peer| failed_peers.contains(peer));
         failed_peers.into_iter().collect()
     }
+}
+
+/// Every peer is a source, because only a few may hold old headers.
+fn start_backfill(session: &mut Session, retention: HistoryRetention) -> Stage {
+    session.change_stage(session.connected_peers.clone());
+    Stage::Backfill(HistoryDownload::start_backfill(session, retention), retention)
 }
 
 /// Returns `preferred_peers` followed by other connected peers, so that no claimant is ever the only source.

@@ -41,6 +41,8 @@ pub(crate) struct Session {
     pub(crate) is_importing: bool,
     /// Whether peers show a chain that [`Trust::get_height_limit`] forbids.
     pub(crate) is_beyond_trust: bool,
+    /// Whether the store is known to hold all headers and terms that the node keeps.
+    pub(crate) is_history_complete: bool,
     pub(crate) effects: Vec<SyncEffect>,
     /// The earliest time at which a stage or the requests have work.
     pub(crate) deadline_us: Option<u64>,
@@ -64,6 +66,7 @@ impl Session {
             requests: Requests::new(time.slot_clock_ms << 16),
             is_importing: false,
             is_beyond_trust: false,
+            is_history_complete: false,
             effects: Vec::new(),
             deadline_us: None,
             last_job_id: SyncJobId::default(),

@@ -1,22 +1,21 @@
-//! Joins from a snapshot: its offer, the headers and terms up to its block, that block, and its chunks.
+//! Joins from a snapshot: its offer, the check of its block, that block, and its chunks.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tilbury_storage::StoredBlock;
-use tilbury_types::{FinalityProof, Height, NetworkKey, Term};
+use tilbury_types::{FinalityProof, NetworkKey};
 
 use super::bodies::Bodies;
+use super::offer_check::OfferCheck;
 use super::session::{Ending, Event, Session};
 use super::survey::get_min_snapshot_height;
 use super::transfer::{Source, Transfer};
 use crate::interface::Import;
 use crate::jobs::{Write, Written};
-use crate::protocol::{HISTORY_PAGE_LENGTH, MAX_HANDOFF_COUNT};
-use crate::query::{HistoryQuery, Query, Response};
+use crate::query::{Query, Response};
 use crate::requests::Target;
 
-/// The unverified offer, whose proof the last page of the history verifies.
 #[derive(Clone, Debug)]
 struct Offer {
     proof: Arc<FinalityProof>,
@@ -26,7 +25,7 @@ struct Offer {
 #[derive(Debug)]
 enum Step {
     Offer,
-    History { offer: Offer, is_complete: bool },
+    Check(Offer, Box<OfferCheck>),
     Block(Offer, Bodies),
     Chunks(Offer, Box<StoredBlock>, Box<Transfer>),
     Load(Offer, Box<StoredBlock>),
@@ -50,6 +49,7 @@ impl SnapshotDownload {
         peers: Vec<NetworkKey>,
     ) -> Self {
         session.change_stage(peers);
+        session.is_history_complete = false;
         session.requests.add_query(Query::Offer(source.1), Target::Peer(source.0));
         Self { source, alternatives, step: Step::Offer }
     }
@@ -72,29 +72,19 @@ impl SnapshotDownload {
                 Step::Import
             }
             (step @ (Step::Load(..) | Step::Import | Step::Ended(_)), _) => step,
-            (_, Event::Response(_, peer, Response::DisputedOffer)) => {
-                session.requests.fail_peer(peer, &"its headers contradict an offered snapshot");
-                Step::Ended(Ending::Abandoned)
-            }
-            (_, Event::Loss(..) | Event::Response(_, _, Response::InvalidOffer)) => Step::Ended(Ending::Abandoned),
-            (Step::Offer, Event::Response(_, _, Response::Offer(offer))) => {
-                // An empty append reports the extent of the store.
-                session.queue_write(Write::AppendHistory { headers: Vec::new(), terms: Vec::new() });
-                Step::History { offer: Offer { proof: Arc::new(offer.proof), size: offer.size }, is_complete: false }
-            }
-            (Step::History { offer, .. }, Event::Response(_, _, Response::History { headers, terms, is_last })) => {
-                session.queue_write(Write::AppendHistory { headers, terms });
-                Step::History { offer, is_complete: is_last }
-            }
-            (Step::History { offer, is_complete }, Event::Written(Written::History { header_count, root_count })) => {
-                if is_complete {
+            (Step::Check(offer, mut check), event) => match check.handle_event(session, event) {
+                Some(Ending::Complete) => {
                     let bodies = Bodies::start(&mut session.requests, vec![offer.proof.get_proven_header().clone()]);
                     Step::Block(offer, bodies)
-                } else {
-                    let query = build_history_query(session, &offer.proof, header_count, root_count);
-                    session.requests.add_query(Query::History(query), Target::AnySource);
-                    Step::History { offer, is_complete }
                 }
+                Some(ending) => Step::Ended(ending),
+                None => Step::Check(offer, check),
+            },
+            (_, Event::Loss(..)) => Step::Ended(Ending::Abandoned),
+            (Step::Offer, Event::Response(_, _, Response::Offer(offer))) => {
+                let offer = Offer { proof: Arc::new(offer.proof), size: offer.size };
+                let check = OfferCheck::start(session, offer.proof.clone());
+                Step::Check(offer, Box::new(check))
             }
             (Step::Block(offer, mut bodies), Event::Response(query, _, Response::Batches { block, batches })) => {
                 match bodies.add_page(&mut session.requests, query, block, batches).and_then(|mut it| it.pop()) {
@@ -129,29 +119,5 @@ impl SnapshotDownload {
             _ => {}
         }
         None
-    }
-}
-
-/// Returns the query for the page after the stored headers and terms, which may end at unrelated heights.
-fn build_history_query(
-    session: &Session,
-    proof: &Arc<FinalityProof>,
-    header_count: u64,
-    root_count: u64,
-) -> HistoryQuery {
-    let parameters = &session.config.parameters;
-    let snapshot_term = parameters.get_term(proof.get_proven_header().height);
-    let first_term = Term(root_count - 1).min(snapshot_term);
-    // A page yields the roots before its last handoff, so it needs two handoffs to advance.
-    let handoff_count = (HISTORY_PAGE_LENGTH / 2 / parameters.epoch_length).clamp(2, MAX_HANDOFF_COUNT);
-    let last_term = Term(first_term.0 + handoff_count).min(snapshot_term);
-    HistoryQuery {
-        first_term,
-        last_term,
-        min_signed_slot: parameters.get_slot(session.time.slot_clock_ms.saturating_sub(parameters.trusting_period_ms)),
-        first_height: Height(header_count),
-        last_proof: (last_term == snapshot_term).then(|| proof.clone()),
-        // Where the block log is ahead of the headers, its finalized block selects the chain.
-        anchor: session.assess_trust().get_anchor().or(Some(session.finalized.compute_id())),
     }
 }

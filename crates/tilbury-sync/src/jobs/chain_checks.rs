@@ -12,7 +12,7 @@ use tilbury_types::{
 
 use crate::protocol::Link;
 use crate::store::SyncStore;
-use crate::verifier::{ProofVerifier, TermRoot};
+use crate::verifier::{ProofVerifier, TrustedTerm};
 
 /// Why a response is refused.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,30 +62,35 @@ impl Checker<'_> {
         self.store.read_header(height).map_err(CheckError::Storage)
     }
 
-    pub(super) fn read_term_root(&self, term: Term) -> CheckResult<TermRoot> {
+    pub(super) fn read_trusted_term(&self, term: Term) -> CheckResult<TrustedTerm> {
         let record = self.store.read_term(term).map_err(CheckError::Storage)?;
         let parts = record.and_then(|record| record.root.zip(ValidatorSet::new(record.election.seats).ok()));
         let (root, set) = parts.ok_or(InvalidResponse::UnknownTerm(term))?;
-        Ok(TermRoot { root, set: Arc::new(set) })
+        Ok(TrustedTerm { header: root, set: Arc::new(set) })
     }
 
     /// Checks that `headers` are the descendants of `parent` in order, and agree with those that are stored already.
     pub(super) fn check_continuation(&self, parent: &Header, headers: &[Header]) -> CheckResult<()> {
-        let mut previous = parent.compute_id();
+        check_parents(parent, headers)?;
         for header in headers {
-            if (header.parent_hash, header.height) != (previous.hash, previous.height.next()) {
-                return Err(InvalidResponse::ForeignHeader(previous.height.next()).into());
+            if self.read_header(header.height)?.is_some_and(|stored| stored != *header) {
+                return Err(InvalidResponse::ForeignHeader(header.height).into());
             }
-            previous = header.compute_id();
         }
-        let stored_count = self.store.get_header_count();
-        match headers.iter().rfind(|header| header.height.0 < stored_count) {
-            Some(header) if self.read_header(header.height)?.as_ref() != Some(header) => {
-                Err(InvalidResponse::ForeignHeader(header.height).into())
-            }
-            _ => Ok(()),
-        }
+        Ok(())
     }
+}
+
+/// Checks that `headers` are the descendants of `parent` in order.
+pub(super) fn check_parents(parent: &Header, headers: &[Header]) -> CheckResult<()> {
+    let mut previous = parent.compute_id();
+    for header in headers {
+        if (header.parent_hash, header.height) != (previous.hash, previous.height.next()) {
+            return Err(InvalidResponse::ForeignHeader(previous.height.next()).into());
+        }
+        previous = header.compute_id();
+    }
+    Ok(())
 }
 
 pub(super) fn decode_response<T: BorshDeserialize>(bytes: &[u8]) -> CheckResult<T> {

@@ -1,64 +1,80 @@
-//! Checks a page of the headers and terms that precede a snapshot.
+//! Checks pages of headers, of terms and of handoffs.
+
+use std::sync::Arc;
 
 use tilbury_storage::{TermElection, TermRecord};
-use tilbury_types::{BlsPublicKey, BlsSignature, Checkpoint, Header, Height, Term};
+use tilbury_types::{
+    BlockId, BlsPublicKey, BlsSignature, Checkpoint, FinalityProof, HandoffProof, Header, Height, Slot, Term,
+    ValidatorSet,
+};
 
-use super::chain_checks::{CheckResult, Checker, InvalidResponse, check_connection, check_count};
-use crate::protocol::{HISTORY_PAGE_LENGTH, HistoryPage, MAX_SIGNATURE_COUNT};
-use crate::query::{HistoryQuery, Response};
+use super::chain_checks::{CheckResult, Checker, InvalidResponse, check_connection, check_count, check_parents};
+use crate::protocol::{HeaderPage, MAX_SIGNATURE_COUNT, TermPage};
+use crate::query::{HandoffQuery, Response};
+use crate::verifier::TrustedTerm;
 
-pub(super) fn check_history(checker: &Checker, query: &HistoryQuery, page: HistoryPage) -> CheckResult<Response> {
-    let HistoryPage { handoffs, signatures, headers, end_link, anchor_link } = page;
-    let handoff_count = (query.last_term.0 - query.first_term.0) as usize;
-    check_count("handoffs", handoffs.len(), handoffs.len() == handoff_count)?;
-    check_count("signature lists", signatures.len(), signatures.len() == handoff_count + 1)?;
-    let mut signer_terms = handoffs.iter().map(|handoff| handoff.finality.get_signer_term(checker.parameters).0);
-    if !signer_terms.by_ref().eq(query.first_term.0..query.last_term.0) {
-        return Err(InvalidResponse::WrongItem("handoff").into());
+pub(super) fn check_headers(heights: (Height, Height), anchor: BlockId, page: HeaderPage) -> CheckResult<Response> {
+    let HeaderPage { frontier, headers, anchor_link } = page;
+    check_count("headers", headers.len(), headers.len() as u64 == heights.1.next().0 - heights.0.0)?;
+    let first = &headers[0];
+    let is_frontier_valid = frontier.is_well_formed()
+        && frontier.get_leaf_count() == first.height.0
+        && (first.height == Height(0) || frontier.compute_root() == first.history_root);
+    if first.height != heights.0 || !is_frontier_valid {
+        return Err(InvalidResponse::WrongItem("first header").into());
     }
+    check_parents(first, &headers[1..])?;
+    check_connection(&headers, anchor, anchor_link.as_ref())?;
+    Ok(Response::Headers { frontier, headers })
+}
 
-    let first_root = checker.read_term_root(query.first_term)?;
-    let last_proof = query.last_proof.as_deref();
-    let Ok(sets) = checker.verifier.verify_proofs(&first_root, &handoffs, last_proof) else {
-        checker.verifier.verify_proofs(&first_root, &handoffs, None)?;
-        return Ok(Response::InvalidOffer);
+/// Checks that the sets of the terms from `first_term` to before `last_term` are the signers of `handoffs`.
+fn check_signer_terms(
+    checker: &Checker,
+    handoffs: &[HandoffProof],
+    (first_term, last_term): (Term, Term),
+) -> CheckResult<()> {
+    let signer_terms = handoffs.iter().map(|handoff| handoff.finality.get_signer_term(checker.parameters).0);
+    if signer_terms.eq(first_term.0..last_term.0) { Ok(()) } else { Err(InvalidResponse::WrongItem("handoff").into()) }
+}
+
+/// The store holds the headers from the root of the first term to that of the last.
+pub(super) fn check_terms(
+    checker: &Checker,
+    terms: (Term, Term),
+    min_signed_slot: Slot,
+    TermPage { seats, handoffs, signatures }: TermPage,
+) -> CheckResult<Response> {
+    check_signer_terms(checker, &handoffs, terms)?;
+    check_count("signature lists", signatures.len(), signatures.len() == handoffs.len().max(1))?;
+    let read_header = |height| -> CheckResult<Header> {
+        Ok(checker.read_header(height)?.ok_or(InvalidResponse::ForeignHeader(height))?)
     };
-    let end_proof = last_proof.or(handoffs.last().map(|handoff| &handoff.finality));
-    let end = end_proof.expect("a query has a proof or asks for a handoff").get_proven_header().compute_id();
-    let missing_count = end.height.next().0.saturating_sub(query.first_height.0);
-    check_count("headers", headers.len(), headers.len() as u64 == missing_count.min(HISTORY_PAGE_LENGTH))?;
-    let chain = PageChain { checker, first_height: query.first_height, headers: &headers };
-    checker.check_continuation(&chain.read_header(Height(query.first_height.0 - 1))?, &headers)?;
-    query.anchor.into_iter().try_for_each(|anchor| check_connection(&headers, anchor, anchor_link.as_ref()))?;
-    match check_connection(&headers, end, end_link.as_ref()) {
-        Err(_) if last_proof.is_some() => return Ok(Response::DisputedOffer),
-        result => result?,
-    }
-    if missing_count > HISTORY_PAGE_LENGTH {
-        return Ok(Response::History { headers, terms: Vec::new(), is_last: false });
-    }
-
-    if last_proof.is_some() && chain.read_header(end.height)?.compute_id() != end {
-        return Ok(Response::InvalidOffer);
-    }
-    // Retired keys can sign a handoff to a set that never served, and let that set sign a true header.
+    let header = read_header(checker.parameters.get_root_height(terms.0))?;
+    let set = ValidatorSet::new(seats).ok().filter(|set| set.get_hash() == header.elected_set_hash);
+    let first = TrustedTerm { header, set: Arc::new(set.ok_or(InvalidResponse::WrongItem("validator set"))?) };
+    let sets = checker.verifier.verify_proofs(&first, &handoffs, None)?;
+    // Retired keys can sign a handoff to a set that never served.
     for proven in handoffs.iter().map(|handoff| handoff.finality.get_proven_header()) {
-        if chain.read_header(proven.height)? != *proven {
+        if read_header(proven.height)? != *proven {
             return Err(InvalidResponse::ForeignHeader(proven.height).into());
         }
     }
-    // The store holds the election of the first term, and ignores this copy.
-    let elections = [(&first_root.set, None)].into_iter().chain(sets.iter().zip(handoffs.into_iter().map(Some)));
-    let mut terms = Vec::with_capacity(handoff_count + 1);
-    for ((term, (set, handoff)), signatures) in (query.first_term.0..).map(Term).zip(elections).zip(signatures) {
-        let root_height = checker.parameters.get_root_height(term);
-        let root = (root_height <= end.height).then(|| chain.read_header(root_height)).transpose()?;
-        let signed_root = root.as_ref().filter(|root| root.slot >= query.min_signed_slot);
-        let signatures = signed_root.map_or_else(Vec::new, |root| filter_signatures(checker, term, root, signatures));
+    let elections = [(&first.set, None)].into_iter().chain(sets.iter().zip(handoffs.into_iter().map(Some)));
+    let (mut records, mut signatures) = (Vec::new(), signatures.into_iter());
+    for (term, (set, handoff)) in (terms.0.0..).map(Term).zip(elections) {
         let election = TermElection { seats: set.get_seats().to_vec(), handoff };
-        terms.push((term, TermRecord { election, root, signatures }));
+        let mut record = TermRecord { election, root: None, signatures: Vec::new() };
+        if let Some(signatures) = signatures.next() {
+            let root = read_header(checker.parameters.get_root_height(term))?;
+            if root.slot >= min_signed_slot {
+                record.signatures = filter_signatures(checker, term, &root, signatures);
+            }
+            record.root = Some(root);
+        }
+        records.push(record);
     }
-    Ok(Response::History { headers, terms, is_last: last_proof.is_some() })
+    Ok(Response::Terms { first_term: terms.0, records })
 }
 
 /// Returns `signatures` if all are valid, and none otherwise. A peer could omit them anyway, and an honest one may hold
@@ -78,19 +94,30 @@ fn filter_signatures(
     if is_valid { signatures } else { Vec::new() }
 }
 
-/// The stored headers, continued by those of a page.
-struct PageChain<'a> {
-    checker: &'a Checker<'a>,
-    first_height: Height,
-    headers: &'a [Header],
+pub(super) fn check_handoffs(
+    checker: &Checker,
+    query: &HandoffQuery,
+    handoffs: Vec<HandoffProof>,
+) -> CheckResult<Response> {
+    check_signer_terms(checker, &handoffs, (query.first_term, query.last_term))?;
+    let first = query.trusted.clone().map_or_else(|| checker.read_trusted_term(query.first_term), Ok)?;
+    let Some(proof) = &query.last_proof else {
+        let sets = checker.verifier.verify_proofs(&first, &handoffs, None)?;
+        let header = handoffs.last().expect("a query without a proof has handoffs").finality.get_proven_header();
+        let set_index = checker.parameters.get_open_term(header.height).0 - query.first_term.0 - 1;
+        return Ok(Response::TrustedTerm(Box::new(TrustedTerm {
+            header: header.clone(),
+            set: sets[set_index as usize].clone(),
+        })));
+    };
+    if checker.verifier.verify_proofs(&first, &handoffs, Some(proof)).is_err() {
+        checker.verifier.verify_proofs(&first, &handoffs, None)?;
+        return Ok(Response::OfferVerdict { is_valid: false });
+    }
+    Ok(Response::OfferVerdict { is_valid: agrees_with_store(checker, proof)? })
 }
 
-impl PageChain<'_> {
-    fn read_header(&self, height: Height) -> CheckResult<Header> {
-        let header = match height.0.checked_sub(self.first_height.0) {
-            Some(index) => self.headers.get(index as usize).cloned(),
-            None => self.checker.read_header(height)?,
-        };
-        Ok(header.ok_or(InvalidResponse::ForeignHeader(height))?)
-    }
+fn agrees_with_store(checker: &Checker, proof: &FinalityProof) -> CheckResult<bool> {
+    let proven = proof.get_proven_header();
+    Ok(checker.read_header(proven.height)?.is_none_or(|stored| stored == *proven))
 }

@@ -2,15 +2,18 @@
 
 mod chain_checks;
 mod history_check;
+mod history_gaps;
 mod response_check;
 mod serve;
 
 use tilbury_ledger::{Ledger, SnapshotError};
 use tilbury_storage::TermRecord;
+use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{ChainParameters, Header, NetworkKey, Outbound, Term};
 
 pub(crate) use self::chain_checks::InvalidResponse;
 use self::chain_checks::{CheckError, Checker};
+pub(crate) use self::history_gaps::HistoryRange;
 use crate::protocol::{Request, SyncMessage};
 use crate::query::{Query, Response};
 use crate::store::{StoreResult, SyncStore};
@@ -38,7 +41,16 @@ pub(crate) enum Task {
 /// See the methods of [`SyncStore`] with the same names.
 #[derive(Debug)]
 pub(crate) enum Write {
-    AppendHistory { headers: Vec<Header>, terms: Vec<(Term, TermRecord)> },
+    /// It only reads, but must see the earlier writes.
+    FindMissingPage(HistoryRange),
+    InsertHeaders {
+        frontier: MerkleFrontier,
+        headers: Vec<Header>,
+    },
+    InsertTerms {
+        first_term: Term,
+        records: Vec<TermRecord>,
+    },
     BeginSnapshot(Box<Header>),
     AppendSnapshot(Vec<u8>),
     FinishSnapshot,
@@ -54,11 +66,9 @@ pub(crate) enum Outcome {
 
 #[derive(Debug)]
 pub(crate) enum Written {
-    /// The extent of the store after [`Write::AppendHistory`].
-    History {
-        header_count: u64,
-        root_count: u64,
-    },
+    /// What remains of the range, and the query for its next page.
+    MissingPage(HistoryRange, Option<Box<Query>>),
+    UnreadableHistory,
     Chunk,
     Snapshot(Box<Ledger>),
     InvalidSnapshot(SnapshotError),
@@ -93,16 +103,25 @@ impl SyncJob {
                     Err(CheckError::Storage(error)) => return Err(error),
                 })
             }
-            Task::Write(write) => Outcome::Written(run_write(store, write)?),
+            Task::Write(write) => Outcome::Written(run_write(parameters, store, write)?),
         }))
     }
 }
 
-fn run_write(store: &dyn SyncStore, write: Write) -> StoreResult<Written> {
+fn run_write(parameters: &ChainParameters, store: &dyn SyncStore, write: Write) -> StoreResult<Written> {
     Ok(match write {
-        Write::AppendHistory { headers, terms } => {
-            store.append_history(&headers, &terms)?;
-            Written::History { header_count: store.get_header_count(), root_count: store.get_root_count() }
+        Write::FindMissingPage(mut range) => match history_gaps::find_missing_page(parameters, store, &mut range) {
+            Ok(query) => Written::MissingPage(range, query.map(Box::new)),
+            Err(error) => {
+                tracing::error!(%error, "cannot read the history; delete the file, and peers will supply it again");
+                Written::UnreadableHistory
+            }
+        },
+        Write::InsertHeaders { frontier, headers } => {
+            store.insert_headers(&frontier, &headers).map(|()| Written::Nothing)?
+        }
+        Write::InsertTerms { first_term, records } => {
+            store.insert_terms(first_term, &records).map(|()| Written::Nothing)?
         }
         Write::BeginSnapshot(trusted) => store.begin_snapshot(&trusted).map(|()| Written::Nothing)?,
         Write::AppendSnapshot(bytes) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tilbury_types::{Batch, BlockId, Hash, Header};
 
 use super::chain_checks::{CheckResult, Checker, InvalidResponse, check_connection, check_count, decode_response};
-use super::history_check::check_history;
+use super::history_check::{check_handoffs, check_headers, check_terms};
 use crate::protocol::{
     BatchPage, BlockRange, Inventory, MAX_RANGE_LENGTH, MAX_SNAPSHOT_COUNT, MIN_BATCH_PAGE_SIZE, SnapshotOffer,
 };
@@ -38,7 +38,13 @@ pub(super) fn check_response(checker: &Checker, query: &Query, bytes: Vec<u8>) -
             }
             Ok(Response::Offer(Box::new(offer)))
         }
-        Query::History(query) => check_history(checker, query, decode_response(&bytes)?),
+        Query::Handoffs(query) => check_handoffs(checker, query, decode_response(&bytes)?),
+        &Query::Headers { first_height, last_height, anchor } => {
+            check_headers((first_height, last_height), anchor, decode_response(&bytes)?)
+        }
+        &Query::Terms { first_term, last_term, min_signed_slot } => {
+            check_terms(checker, (first_term, last_term), min_signed_slot, decode_response(&bytes)?)
+        }
         Query::Chunk { size, .. } => {
             check_count("bytes", bytes.len(), bytes.len() == *size)?;
             Ok(Response::Chunk(bytes))
@@ -58,7 +64,7 @@ fn check_range(
         return Err(InvalidResponse::Unconnected(proof.get_proven_header().compute_id()).into());
     }
     anchor.into_iter().try_for_each(|anchor| check_connection(&headers, anchor, anchor_link.as_ref()))?;
-    let term = checker.read_term_root(checker.parameters.get_open_term(parent.height))?;
+    let term = checker.read_trusted_term(checker.parameters.get_open_term(parent.height))?;
     checker.verifier.verify_proofs(&term, &[], Some(&proof))?;
     Ok(Response::Range { headers, proof: Arc::new(proof) })
 }

@@ -1,10 +1,10 @@
 //! Reads the response to a peer's request. Every function returns `None` if the store lacks a part of it.
 
-use tilbury_types::{Header, Height, MAX_BATCH_SIZE, Slot, Term, encode};
+use tilbury_types::{HandoffProof, Header, Height, MAX_BATCH_SIZE, Slot, Term, encode};
 
 use crate::protocol::{
-    BatchPage, BlockRange, HISTORY_PAGE_LENGTH, HistoryPage, Inventory, Link, MAX_HANDOFF_COUNT, MAX_RANGE_LENGTH,
-    MAX_SIGNATURE_COUNT, MAX_SNAPSHOT_COUNT, MIN_BATCH_PAGE_SIZE, Request, SnapshotOffer,
+    BatchPage, BlockRange, HeaderPage, Inventory, Link, MAX_HANDOFF_COUNT, MAX_HEADER_COUNT, MAX_RANGE_LENGTH,
+    MAX_SIGNATURE_COUNT, MAX_SNAPSHOT_COUNT, MAX_TERM_COUNT, MIN_BATCH_PAGE_SIZE, Request, SnapshotOffer, TermPage,
 };
 use crate::store::{StoreResult, SyncStore};
 
@@ -44,15 +44,17 @@ pub(super) fn read_response(store: &dyn SyncStore, request: Request) -> StoreRes
             let proof = require!(store.read_proof(height)?.filter(|proof| proof.get_proven_header().height == height));
             encode(&SnapshotOffer { proof, size: require!(store.get_snapshot_size(height)?) })
         }
-        Request::History { first_term, last_term, min_signed_slot, first_height, last_height, anchor_height } => {
-            let mut page = require!(read_terms(store, first_term, last_term, min_signed_slot)?);
-            let handoff_height = page.handoffs.last().map(|handoff| handoff.finality.get_proven_header().height);
-            let end_height = require!(last_height.or(handoff_height));
-            let page_end = Height(first_height.0.saturating_add(HISTORY_PAGE_LENGTH - 1)).min(end_height);
-            page.headers = require!(read_headers(store, first_height, page_end)?);
-            page.end_link = require!(read_link(store, page_end, Some(end_height))?);
-            page.anchor_link = require!(read_link(store, page_end, anchor_height)?);
-            encode(&page)
+        Request::Handoffs { first_term, last_term } => {
+            encode(&require!(read_handoffs(store, first_term, last_term, MAX_HANDOFF_COUNT)?))
+        }
+        Request::Headers { first_height, last_height, anchor_height } => {
+            require!(last_height.0.checked_sub(first_height.0).filter(|distance| *distance < MAX_HEADER_COUNT));
+            let anchor_link = require!(read_link(store, last_height, Some(anchor_height))?);
+            let (frontier, headers) = require!(store.read_headers(first_height..=last_height)?);
+            encode(&HeaderPage { frontier, headers, anchor_link })
+        }
+        Request::Terms { first_term, last_term, min_signed_slot } => {
+            encode(&require!(read_terms(store, first_term, last_term, min_signed_slot)?))
         }
         Request::Chunk { height, index } => require!(store.read_snapshot_chunk(height, index)?),
     }))
@@ -72,25 +74,31 @@ fn read_range(
     Ok(Some(BlockRange { headers, proof, anchor_link: require!(read_link(store, proven_height, anchor_height)?) }))
 }
 
-/// Returns a page without headers.
+fn read_handoffs(
+    store: &dyn SyncStore,
+    first_term: Term,
+    last_term: Term,
+    max_count: u64,
+) -> StoreResult<Option<Vec<HandoffProof>>> {
+    require!(last_term.0.checked_sub(first_term.0).filter(|count| *count <= max_count));
+    let read_handoff = |term| Ok(store.read_election(Term(term).next())?.and_then(|election| election.handoff));
+    (first_term.0..last_term.0).map(read_handoff).collect()
+}
+
 fn read_terms(
     store: &dyn SyncStore,
     first_term: Term,
     last_term: Term,
     min_signed_slot: Slot,
-) -> StoreResult<Option<HistoryPage>> {
-    require!(last_term.0.checked_sub(first_term.0).filter(|handoff_count| *handoff_count <= MAX_HANDOFF_COUNT));
-    let (mut handoffs, mut signatures) = (Vec::new(), Vec::new());
-    for term in (first_term.0..=last_term.0).map(Term) {
-        let mut record = require!(store.read_term(term)?);
-        if term > first_term {
-            handoffs.push(require!(record.election.handoff));
-        }
-        let is_requested = record.root.is_some_and(|root| root.slot >= min_signed_slot);
-        record.signatures.truncate(if is_requested { MAX_SIGNATURE_COUNT } else { 0 });
+) -> StoreResult<Option<TermPage>> {
+    let handoffs = require!(read_handoffs(store, first_term, last_term, MAX_TERM_COUNT)?);
+    let (seats, mut signatures) = (require!(store.read_election(first_term)?).seats, Vec::new());
+    for term in (first_term.0..).take(handoffs.len().max(1)) {
+        let mut record = require!(store.read_term(Term(term))?);
+        record.signatures.truncate(if require!(record.root).slot >= min_signed_slot { MAX_SIGNATURE_COUNT } else { 0 });
         signatures.push(record.signatures);
     }
-    Ok(Some(HistoryPage { handoffs, signatures, headers: Vec::new(), end_link: None, anchor_link: None }))
+    Ok(Some(TermPage { seats, handoffs, signatures }))
 }
 
 /// The block log shows a block a moment before the history does.

@@ -50,6 +50,7 @@ fn history_of_a_term_spans_several_pages() {
     let node = Chain::with_genesis(|builder| {
         builder.parameters.epoch_length = 9000;
         builder.parameters.trusting_period_ms = 20_000 * SLOT_MS;
+        builder.parameters.unbonding_period_ms = 30_000 * SLOT_MS;
     });
     let mut chain = Chain::clone(&node);
     chain.proof_interval = 500;
@@ -63,12 +64,9 @@ fn history_of_a_term_spans_several_pages() {
 fn join_continues_from_headers_and_terms_of_different_ages() {
     let (node, chain) = build_chains(&[300]);
     for (header_count, term_count) in [(1, 30), (20, 38), (250, 2), (301, 1), (301, 38)] {
-        let interrupted = node.clone();
-        let headers: Vec<_> =
-            (0..=300).map(|height| chain.store.read_header(Height(height)).unwrap().unwrap()).collect();
-        let terms: Vec<_> =
-            (0..38).map(|term| (Term(term), chain.store.read_term(Term(term)).unwrap().unwrap())).collect();
-        interrupted.store.append_history(&headers[..header_count], &terms[..term_count]).unwrap();
+        let interrupted = Chain { store: chain.store.clone(), ..node.clone() };
+        interrupted.store.prune_blocks(Height(301));
+        interrupted.store.retain_history(..Height(header_count), ..Term(term_count));
         let mut cluster = Cluster::new(&interrupted, &[&chain.prune_blocks(300)]);
         assert_eq!(cluster.run_sync(), []);
         cluster.assert_equals_chain(&chain);
@@ -81,7 +79,7 @@ fn node_without_a_ledger_obtains_a_snapshot_by_itself() {
     let create_sync = |time| ChainSync::without_ledger(build_config(&node, None), node.get_tip(), Height(1), time);
     let mut cluster = Cluster::with_sync(&node, &[&node, &chain], create_sync);
     cluster.run_until(|cluster| cluster.snapshot_heights == [20]);
-    cluster.assert_equals_chain(&chain);
+    Cluster::new(&cluster.node, &[&chain]).assert_equals_chain(&chain);
 }
 
 fn build_cluster(node: &Chain, peers: &[&Chain], replay_block_count: u64, is_archive: bool) -> Cluster {
@@ -127,6 +125,7 @@ fn node_serves_what_it_has_downloaded() {
     let (node, chain) = build_chains(&[50]);
     let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(50)]);
     cluster.run_sync();
+    cluster.assert_equals_chain(&chain);
     let mut cluster = Cluster::new(&node, &[&cluster.node]);
     cluster.run_sync();
     cluster.assert_equals_chain(&chain);

@@ -25,7 +25,7 @@ pub(crate) struct Chain {
     pub(crate) store: MemoryStore,
     /// Number of blocks between proofs, in addition to those of roots.
     pub(crate) proof_interval: u64,
-    next_slot: Slot,
+    pub(crate) next_slot: Slot,
 }
 
 impl Chain {
@@ -37,6 +37,7 @@ impl Chain {
         let mut builder = GenesisBuilder::new(1, 0, 1);
         (builder.parameters.epoch_length, builder.parameters.switch_delay) = (EPOCH_LENGTH, 2);
         builder.parameters.trusting_period_ms = TRUSTED_SLOT_COUNT * SLOT_MS;
+        builder.parameters.unbonding_period_ms = 3 * TRUSTED_SLOT_COUNT / 2 * SLOT_MS;
         edit_builder(&mut builder);
         let (genesis, allocations) = builder.build();
         let (ledger, genesis) = (Ledger::from_genesis(&genesis, &allocations).unwrap(), Arc::new(genesis));

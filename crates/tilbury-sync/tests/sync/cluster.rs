@@ -238,12 +238,13 @@ impl Cluster {
         self.inputs.extend([SyncInput::Finalized(Box::new(self.node.get_tip().clone())), SyncInput::Imported]);
     }
 
-    /// Asserts that the node has the tip, every header, and every set and root of `chain`.
-    pub(crate) fn assert_equals_chain(&self, chain: &Chain) {
+    /// Asserts that the node has the tip of `chain`, and after its backfill every header, set, root and handoff.
+    pub(crate) fn assert_equals_chain(&mut self, chain: &Chain) {
         assert_eq!(self.node.get_tip(), chain.get_tip());
+        self.run_until(|cluster| cluster.sync.is_history_complete());
         let describe_store = |store: &dyn SyncStore| {
-            let headers = (0..store.get_header_count()).map(|height| store.read_header(Height(height)).unwrap());
-            let records = (0..store.get_root_count()).map(|term| store.read_term(Term(term)).unwrap().unwrap());
+            let headers = (0..).map_while(|height| store.read_header(Height(height)).unwrap());
+            let records = (0..).map_while(|term| store.read_term(Term(term)).unwrap());
             let terms = records.map(|it| (it.root, it.election.seats, it.election.handoff.is_some()));
             (headers.collect::<Vec<_>>(), terms.collect::<Vec<_>>())
         };

@@ -22,8 +22,8 @@ fn each_silent_peer_costs_one_hedge_delay_in_the_given_order() {
     cluster.run_for(1100);
     assert_eq!(Vec::from_iter(cluster.peers.iter().map(|peer| peer.requests.len())), [1, 1, 1, 0]);
     cluster.wait_for_end();
-    cluster.assert_equals_chain(&chain);
     assert!(cluster.get_elapsed_ms() < 1300, "{} ms", cluster.get_elapsed_ms());
+    cluster.assert_equals_chain(&chain);
 }
 
 #[test]
@@ -71,9 +71,10 @@ fn invalid_checkpoint_signatures_are_not_stored() {
     let peer = chain.prune_blocks(30);
     let mut record = chain.store.read_term(Term(1)).unwrap().unwrap();
     record.signatures = vec![(derive_vote_key(1).get_public_key(), BlsSignature::ZERO)];
-    peer.store.append_history(&[], &[(Term(1), record)]).unwrap();
+    peer.store.insert_terms(Term(1), &[record]).unwrap();
     let mut cluster = Cluster::new(&node, &[&peer]);
     cluster.run_sync();
+    cluster.assert_equals_chain(&chain);
     let count_signatures = |term| cluster.node.store.read_term(Term(term)).unwrap().unwrap().signatures.len();
     assert_eq!([1, 2, 3].map(count_signatures), [0, 1, 1]);
 }
@@ -93,7 +94,7 @@ fn check_changed_responses(node: &Chain, chain: &Chain, kind: Request) {
         cluster.run_sync();
         cluster.assert_equals_chain(chain);
         let mut client = LightClient::from_genesis(&chain.genesis).unwrap();
-        for term in (1..chain.store.get_root_count()).map(Term) {
+        for term in (1..=chain.genesis.parameters.get_open_term(chain.get_tip().height).0).map(Term) {
             let [stored, expected] = [&cluster.node, chain].map(|it| it.store.read_term(term).unwrap().unwrap());
             assert!(expected.signatures.starts_with(&stored.signatures));
             client.verify_handoff(&stored.election.handoff.unwrap(), chain.get_time_ms()).unwrap();
@@ -114,15 +115,14 @@ fn no_changed_byte_of_any_response_reaches_the_store() {
         Request::Range { first_height: height, last_height: height, anchor_height: None },
     );
     check_changed_responses(&node, &chain, Request::Batches { height, first_index: 0, batch_count: 0 });
-    let history = Request::History {
-        first_term: term,
-        last_term: term,
-        min_signed_slot: Default::default(),
-        first_height: height,
-        last_height: None,
-        anchor_height: None,
-    };
-    for kind in [Request::Inventory, Request::Offer { height }, history, Request::Chunk { height, index: 0 }] {
+    for kind in [
+        Request::Inventory,
+        Request::Offer { height },
+        Request::Handoffs { first_term: term, last_term: term },
+        Request::Headers { first_height: height, last_height: height, anchor_height: height },
+        Request::Terms { first_term: term, last_term: term, min_signed_slot: Default::default() },
+        Request::Chunk { height, index: 0 },
+    ] {
         check_changed_responses(&node, &chain.prune_blocks(12), kind);
     }
 }

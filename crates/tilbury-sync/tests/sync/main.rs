@@ -4,5 +4,6 @@ mod catch_up;
 mod chain;
 mod cluster;
 mod faulty_peers;
+mod old_chains;
 mod slow_links;
 mod trust;

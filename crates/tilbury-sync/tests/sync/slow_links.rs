@@ -74,7 +74,9 @@ fn only_source_of_a_snapshot_is_given_up_after_a_long_silence() {
     let mut cluster = start_join(1, 625_000);
     cluster.run_for(2000);
     cluster.is_link_down = true;
-    assert_eq!((cluster.wait_for_end(), cluster.get_elapsed_ms() / 1000), (vec![0], 2 + 30));
+    assert_eq!(cluster.wait_for_end(), [0]);
+    // The silence starts at the last complete fragment, which takes 105 ms.
+    assert!((31_890..=32_020).contains(&cluster.get_elapsed_ms()), "{} ms", cluster.get_elapsed_ms());
 }
 
 #[test]

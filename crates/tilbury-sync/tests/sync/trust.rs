@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use tilbury_sync::{ChainSync, Request, SyncInput, SyncMessage, SyncStore, Trust};
-use tilbury_types::{Height, encode};
+use tilbury_types::{Height, Term, encode};
 
 use crate::catch_up::build_chains;
 use crate::chain::{Chain, TRUSTED_SLOT_COUNT};
@@ -38,6 +38,12 @@ fn build_anchored_cluster(node: &Chain, peers: &[&Chain], trusted_height: u64) -
     Cluster::with_sync(node, peers, |time| ChainSync::new(config, node.get_tip(), time))
 }
 
+fn assert_stores_nothing(cluster: &Cluster) {
+    let (store, height, term) = (&cluster.node.store, Height(u64::from(u16::MAX)), Term(1000));
+    assert_eq!(store.find_header_gap(height).unwrap(), Some(Height(OLD_HEIGHT + 1)..=height));
+    assert_eq!(store.find_term_gap(term).unwrap(), Some(Term(0)..=term));
+}
+
 fn assert_serves_nothing(cluster: &mut Cluster) {
     let payload = encode(&SyncMessage::Request { id: 7, request: Request::Inventory }).into();
     cluster.push_input(SyncInput::Received(get_key(0), payload));
@@ -65,7 +71,7 @@ fn old_node_follows_no_chain_that_has_run_for_a_trusting_period() {
         let mut cluster = Cluster::new(&CHAINS.old_node, &[&CHAINS.false_chain, &CHAINS.true_chain]);
         cluster.push_input(SyncInput::Start { peers: vec![get_key(0)], target_height });
         assert_eq!((cluster.wait_for_end(), cluster.sync.needs_trusted_block()), (vec![0], true));
-        assert_eq!(cluster.node.store.get_header_count(), OLD_HEIGHT + 1);
+        assert_stores_nothing(&cluster);
     }
 }
 
@@ -94,9 +100,9 @@ fn anchored_node_stores_nothing_of_a_false_chain() {
         let mut cluster = build_anchored_cluster(&CHAINS.old_node, &[peer], trusted_height);
         cluster.run_for(1500);
         assert!(
-            cluster.peers[0].requests.iter().any(|it| matches!(it, Request::Range { .. } | Request::History { .. }))
+            cluster.peers[0].requests.iter().any(|it| matches!(it, Request::Range { .. } | Request::Headers { .. }))
         );
-        assert_eq!((cluster.node.store.get_header_count(), cluster.node.store.get_root_count()), (OLD_HEIGHT + 1, 1));
+        assert_stores_nothing(&cluster);
         assert_serves_nothing(&mut cluster);
     }
 }
@@ -108,8 +114,7 @@ fn anchored_node_reaches_the_true_chain_although_it_hears_the_false_one_first() 
         let mut cluster = build_anchored_cluster(node, &[&CHAINS.false_chain, &true_peer], trusted_height);
         cluster.run_until(|cluster| cluster.sync.is_consensus_allowed());
         cluster.assert_equals_chain(&CHAINS.true_chain);
-        let count_signatures =
-            |term| cluster.node.store.read_term(tilbury_types::Term(term)).unwrap().unwrap().signatures.len();
+        let count_signatures = |term| cluster.node.store.read_term(Term(term)).unwrap().unwrap().signatures.len();
         assert_eq!([5, 50].map(count_signatures), [0, 1], "only signatures within the trusting period are kept");
     }
 }

@@ -41,6 +41,8 @@ fn assert_loads_peer_snapshot(node: &mut Node) {
 fn assert_serves_all_handoffs(network: &Network) {
     let genesis = serde_json::from_slice(&network.workspace.read_file("genesis.json")).unwrap();
     let mut client = LightClient::from_genesis(&genesis).unwrap();
+    let first_url = format!("{}/v1/proofs/handoff/1", network.gateway.get_gateway_url());
+    wait_until("the gateway has downloaded the terms", || send_request(&first_url, None).unwrap().0 == 200);
     for term in 1..=network.gateway.fetch_status().term.0 {
         let url = format!("{}/v1/proofs/handoff/{term}", network.gateway.get_gateway_url());
         let (status_code, body) = send_request(&url, None).unwrap();
@@ -154,7 +156,9 @@ fn archive_does_not_replace_its_blocks_with_a_snapshot() {
     archive.start_process();
     wait_until("the archive has refused", || !archive.find_log_entries("would delete this archive").is_empty());
     archive.stop_process();
-    assert_eq!(archive.list_data_files("blocks", "log"), segments);
+    // It has appended consensus state meanwhile, which can start another segment.
+    assert!(archive.list_data_files("blocks", "log").starts_with(&segments));
+    assert_eq!(archive.find_log_entries("downloading a snapshot").len(), 0);
     archive.set_config("storage.archive = false");
     assert_loads_peer_snapshot(archive);
 }

@@ -70,7 +70,8 @@ fn read_whole_chain(workspace: &Workspace, node: &Node) -> Value {
         batch_count += stored.batches.len();
     }
     let count_signatures = |term| stores.terms.read_record(Term(term)).unwrap().unwrap().signatures.len();
-    let signature_counts: Vec<_> = (0..stores.terms.get_root_count()).map(count_signatures).collect();
+    let signature_counts: Vec<_> =
+        (0..=genesis.parameters.get_open_term(parent.height).0).map(count_signatures).collect();
     let snapshot_heights = stores.snapshots.list_heights().unwrap();
     for height in &snapshot_heights {
         let header = stores.history.read_header(*height).unwrap().unwrap();
