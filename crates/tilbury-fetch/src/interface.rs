@@ -2,17 +2,24 @@
 
 use std::sync::Arc;
 
-use tilbury_types::{Hash, NetworkKey};
+use tilbury_types::{Hash, NetworkKey, Stake};
 
 /// A connected peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerInfo {
     /// The key of its connection.
     pub key: NetworkKey,
-    /// Whether it has proven the vote key of a seat.
-    pub is_seated: bool,
+    /// The stake of the seat whose vote key it has proven, or zero.
+    pub stake: Stake,
     /// The round trip to it, or `None` until that is measured.
     pub round_trip_us: Option<u64>,
+}
+
+impl PeerInfo {
+    /// Returns whether the peer has proven the vote key of a seat.
+    pub fn is_seated(&self) -> bool {
+        self.stake.0 > 0
+    }
 }
 
 /// Something that a peer can be asked for.

@@ -39,7 +39,7 @@ impl PeerOrder {
             let holder_index = self.holders.iter().position(|holder| *holder == peer.key);
             let distance = peer.round_trip_us.unwrap_or(u64::MAX) / ROUND_TRIP_RESOLUTION_US;
             let request_count = self.request_counts.get(&peer.key).copied().unwrap_or(0);
-            (request_count, holder_index, !peer.is_seated, distance, peer.key.0[0] ^ tie_breaker)
+            (request_count, holder_index, !peer.is_seated(), distance, peer.key.0[0] ^ tie_breaker)
         };
         let mut ranked = candidates.to_vec();
         ranked.sort_by_cached_key(get_rank);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tilbury_fetch::{FetchEffect, FetchInput, Fetcher, Item, PeerInfo};
-use tilbury_types::{Hash, NetworkKey, Time};
+use tilbury_types::{Hash, NetworkKey, Stake, Time};
 
 const BLOCK_HASH: Hash = Hash([0xb0; 32]);
 
@@ -16,7 +16,7 @@ impl Harness {
     fn new(peer_count: u8) -> Self {
         let build_peer = |index: u8| PeerInfo {
             key: NetworkKey([index; 32]),
-            is_seated: true,
+            stake: Stake(1),
             round_trip_us: Some(u64::from(index) * 10_000),
         };
         let mut harness = Self { fetcher: Fetcher::new(7), now_us: 0 };
@@ -147,6 +147,6 @@ fn fetch_without_peers_starts_when_one_connects() {
     let mut harness = Harness::new(0);
     assert_eq!(harness.submit_input(build_block_input(0)), []);
     assert_eq!(harness.fetcher.get_next_deadline_us(), None);
-    let peer = PeerInfo { key: NetworkKey([9; 32]), is_seated: false, round_trip_us: None };
+    let peer = PeerInfo { key: NetworkKey([9; 32]), stake: Stake(0), round_trip_us: None };
     assert_eq!(harness.submit_input(FetchInput::Peers([peer].into())), [9]);
 }

@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use tilbury_fetch::PeerInfo;
 use tilbury_ledger::FinalizedState;
-use tilbury_types::{ChainParameters, NetworkKey, Outbound, Priority, Slot, Time};
+use tilbury_types::{Batch, ChainParameters, NetworkKey, Outbound, Priority, Slot, Time};
 
 use crate::fees::{FeeCheck, FinalView};
 use crate::gossip::Gossip;
@@ -22,6 +22,12 @@ const EARLIER_VIEW_DISTANCE: usize = 2;
 const PENALTY_DURATION_US: u64 = 60_000_000;
 /// Time after which a queued message is useless, because its sender or its requester has tried again.
 const MESSAGE_LIFETIME_US: u64 = 5_000_000;
+/// The same for a new batch. A block names it by then, and the peer fetches it if it still needs it.
+const BATCH_LIFETIME_US: u64 = 1_500_000;
+/// Number of expected proposers to which a small batch goes in the class that the network protects from loss.
+const PROTECTED_PROPOSER_COUNT: usize = 2;
+/// Size from which a batch goes through a relay, which adds a nearby hop and a verification.
+pub(crate) const MIN_RELAYED_COUNT: usize = 192;
 
 #[derive(Debug)]
 pub(crate) struct Environment {
@@ -95,13 +101,47 @@ impl Environment {
         self.penalty_end_times_us.get(peer).is_some_and(|end_us| *end_us > self.time.monotonic_us)
     }
 
+    pub(crate) fn list_seated_peers(&self) -> Vec<NetworkKey> {
+        self.peers.iter().filter(|peer| peer.is_seated()).map(|peer| peer.key).collect()
+    }
+
+    /// Returns whether `keys` hold more than a third of the stake of the connected peers.
+    pub(crate) fn exceeds_third(&self, keys: &[NetworkKey]) -> bool {
+        let get_stake = |peer: &PeerInfo| u128::from(peer.stake.0);
+        let stake: u128 = self.peers.iter().filter(|peer| keys.contains(&peer.key)).map(get_stake).sum();
+        3 * stake > self.peers.iter().map(get_stake).sum()
+    }
+
+    /// Returns the expected proposer of `slot`, which may be this node.
+    pub(crate) fn find_proposer(&self, slot: Slot) -> Option<NetworkKey> {
+        let (listed_slot, key) = self.next_proposers.iter().find(|(listed_slot, _)| *listed_slot >= slot)?;
+        if *listed_slot == slot { Some(*key) } else { self.config.is_validator.then_some(self.config.own_key) }
+    }
+
     pub(crate) fn send_message(&mut self, to: Vec<NetworkKey>, message: &Gossip) {
-        let priority = match message {
-            Gossip::Batch(_) | Gossip::RelayRequest(_) | Gossip::Operation(_) => Priority::Gossip,
-            Gossip::BatchRequest(_) | Gossip::BatchResponse(_) | Gossip::ResponseEnd => Priority::Fetch,
+        let (priority, lifetime_us) = match message {
+            Gossip::Batch(_) | Gossip::RelayRequest(_) | Gossip::Probe(_) | Gossip::ProbeReply(_) => {
+                (Priority::Gossip, BATCH_LIFETIME_US)
+            }
+            Gossip::BatchRequest(_) | Gossip::BatchResponse(_) | Gossip::ResponseEnd(_) | Gossip::OriginReport(_) => {
+                (Priority::Fetch, MESSAGE_LIFETIME_US)
+            }
+            Gossip::Operation(_) | Gossip::Capacity(_) => (Priority::Gossip, MESSAGE_LIFETIME_US),
         };
-        let expiry_us = self.time.monotonic_us + MESSAGE_LIFETIME_US;
+        let expiry_us = self.time.monotonic_us + lifetime_us;
         self.effects.push(MempoolEffect::Send(Outbound { to, priority, expiry_us, payload: message.encode() }));
+    }
+
+    /// Sends `batch` to all peers. A loss costs a voter a nearby fetch, but a proposer's loss costs the batch a slot.
+    pub(crate) fn broadcast_batch(&mut self, batch: &Arc<Batch>) {
+        let protected_count = if batch.get_entries().len() < MIN_RELAYED_COUNT { PROTECTED_PROPOSER_COUNT } else { 0 };
+        let is_protected = |key: &NetworkKey| self.next_proposers.iter().take(protected_count).any(|(_, it)| it == key);
+        let (proposers, others): (Vec<_>, Vec<_>) = self.peers.iter().map(|peer| peer.key).partition(is_protected);
+        let (expiry_us, payload) = (self.time.monotonic_us + BATCH_LIFETIME_US, Gossip::Batch(batch.clone()).encode());
+        for (to, priority) in [(proposers, Priority::Fetch), (others, Priority::Gossip)] {
+            let outbound = Outbound { to, priority, expiry_us, payload: payload.clone() };
+            self.effects.extend((!outbound.to.is_empty()).then_some(MempoolEffect::Send(outbound)));
+        }
     }
 
     pub(crate) fn broadcast_message(&mut self, message: &Gossip) {

@@ -1,8 +1,8 @@
 //! Whether transactions can pay for the work that they cause, as far as final states show that.
 
-use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use hashbrown::{HashMap, HashSet};
 use tilbury_ledger::FinalizedState;
 use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{Address, AssetId, Batch, BatchEntry, Genesis, SkipReason};
@@ -70,7 +70,8 @@ impl FeeCheck {
     pub(crate) fn accepts_batch(&self, batch: &Batch) -> bool {
         let entries = batch.get_entries();
         let next_block_ms = self.now_ms + self.latest.genesis.parameters.slot_duration_ms;
-        let (mut paying_ids, mut fee_totals) = (HashSet::new(), HashMap::<Holding, u64>::new());
+        let (mut paying_ids, mut fee_totals) =
+            (HashSet::with_capacity(entries.len()), HashMap::<Holding, u64>::with_capacity(entries.len()));
         let can_pay = |entry: &&BatchEntry| {
             let body = &entry.get_transaction().body;
             let is_new = body.valid_until_ms >= self.earlier.get_time_ms()

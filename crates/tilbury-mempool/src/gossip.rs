@@ -6,7 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tilbury_types::{
-    Batch, BatchError, ChainId, DecodeError, Hash, MAX_BLOCK_BATCH_COUNT, MAX_SEAT_COUNT, Operation, decode, encode,
+    Batch, BatchError, ChainId, DecodeError, Hash, MAX_BLOCK_BATCH_COUNT, MAX_SEAT_COUNT, NetworkKey, Operation,
+    decode, encode,
 };
 
 /// Maximum number of vote keys in an operation: evidence with two statements of a whole set.
@@ -25,8 +26,16 @@ pub enum Gossip {
     RelayRequest(Arc<Batch>),
     /// One requested batch. The sender may not have verified it.
     BatchResponse(Arc<Batch>),
-    /// Follows the last [`Gossip::BatchResponse`] to a request, or stands alone.
-    ResponseEnd,
+    /// Ends the response to a request, which has this many [`Gossip::BatchResponse`] messages.
+    ResponseEnd(u32),
+    /// Asks for a [`Gossip::ProbeReply`] with the same value.
+    Probe(u64),
+    /// Answers a [`Gossip::Probe`].
+    ProbeReply(u64),
+    /// The number of transactions per block that the sender can verify and execute in time.
+    Capacity(u32),
+    /// Voters lacked batches that the sender had from the peer with this key.
+    OriginReport(NetworkKey),
 }
 
 /// The encoding of [`Gossip`]. Variants are kind tags: append new ones and never reorder them.
@@ -37,7 +46,11 @@ enum WireMessage<'a> {
     Operation(Box<Operation>),
     RelayRequest(Cow<'a, [u8]>),
     BatchResponse(Cow<'a, [u8]>),
-    ResponseEnd,
+    ResponseEnd(u32),
+    Probe(u64),
+    ProbeReply(u64),
+    Capacity(u32),
+    OriginReport(NetworkKey),
 }
 
 /// Bytes are not a [`Gossip`] message.
@@ -76,7 +89,11 @@ impl Gossip {
                 0..=MAX_KEY_COUNT => Self::Operation(operation),
                 key_count => return Err(GossipError::TooManyKeys(key_count)),
             },
-            WireMessage::ResponseEnd => Self::ResponseEnd,
+            WireMessage::ResponseEnd(count) => Self::ResponseEnd(count),
+            WireMessage::Probe(id) => Self::Probe(id),
+            WireMessage::ProbeReply(id) => Self::ProbeReply(id),
+            WireMessage::Capacity(count) => Self::Capacity(count),
+            WireMessage::OriginReport(origin) => Self::OriginReport(origin),
         })
     }
 
@@ -88,7 +105,11 @@ impl Gossip {
             Self::Operation(operation) => WireMessage::Operation(operation.clone()),
             Self::RelayRequest(batch) => WireMessage::RelayRequest(batch.as_bytes().into()),
             Self::BatchResponse(batch) => WireMessage::BatchResponse(batch.as_bytes().into()),
-            Self::ResponseEnd => WireMessage::ResponseEnd,
+            Self::ResponseEnd(count) => WireMessage::ResponseEnd(*count),
+            Self::Probe(id) => WireMessage::Probe(*id),
+            Self::ProbeReply(id) => WireMessage::ProbeReply(*id),
+            Self::Capacity(count) => WireMessage::Capacity(*count),
+            Self::OriginReport(origin) => WireMessage::OriginReport(*origin),
         };
         encode(&message).into()
     }

@@ -42,7 +42,7 @@ pub enum MempoolInput {
     Timer,
     /// Replaces the list of connected peers.
     Peers(Arc<[PeerInfo]>),
-    /// Replaces the expected proposers of the next slots, in ascending order of slot. This node may be among them.
+    /// Replaces the expected proposers of the next slots, in ascending order of slot. Its own slots have no entry.
     NextProposers(Vec<(Slot, NetworkKey)>),
     /// Whether the node follows the chain's head. It is false at start.
     CaughtUp(bool),
@@ -52,12 +52,17 @@ pub enum MempoolInput {
     SubmitEvidence(SubmissionId, Evidence),
     /// An operation from this node's consensus. It may be repeated.
     SubmitOperation(Operation),
-    /// A peer's message. One peer's messages must keep their order.
+    /// A peer's message. Messages may be lost, repeated and reordered.
     Received(NetworkKey, Gossip),
     /// Executes [`tilbury_fetch::FetchEffect::RequestBatches`].
     RequestBatches(NetworkKey, Vec<Hash>),
     /// Answers [`MempoolEffect::Verify`].
-    Verified(VerificationResult),
+    Verified {
+        /// The job's result.
+        result: VerificationResult,
+        /// The wall time for which the job ran.
+        duration_us: u64,
+    },
     /// Obtains, keeps and serves the batches of a block until it is unpinned or final. Every submission is answered
     /// with [`MempoolEffect::Available`] or [`MempoolEffect::Invalid`]; repetitions before the answer share it.
     Pin {
@@ -77,7 +82,8 @@ pub enum MempoolInput {
     Executed {
         /// The ledger's result.
         executed: Arc<ExecutedBlock>,
-        /// Time that the ledger spent on all jobs since the previous executed block, including this one.
+        /// Time that the ledger spent on all jobs since the previous executed block, including this one. An execution
+        /// counts twice, because the next proposer can start its own only when this block's proposer has finished.
         busy_us: u64,
     },
     /// Asks for the content of a proposal. [`MempoolEffect::Selected`] answers it.
@@ -120,6 +126,9 @@ pub struct MempoolMetrics {
     pub backlog_count: u64,
     /// The current maximum transaction count of a proposal.
     pub block_limit: u64,
+    /// The time in which a message behind this gateway's batches is confirmed by a third of the stake. It rises while
+    /// a confirmation is outstanding.
+    pub delivery_delay_us: u64,
     /// Total number of transactions that a full pool dropped.
     pub evicted_count: u64,
     /// Total number of accepted transactions that this node sent again.
@@ -153,7 +162,7 @@ pub enum InvalidBlock {
     TooManyTransactions {
         /// Number of transactions in the batches that have arrived.
         count: usize,
-        /// The chain's `max_block_transaction_count`.
+        /// The limit that the block's parent sets.
         limit: usize,
     },
     /// A transaction's signature is invalid.

@@ -16,6 +16,7 @@
 mod capacity;
 mod environment;
 mod fees;
+mod forwarding;
 mod gossip;
 mod interface;
 mod mempool;
@@ -23,7 +24,9 @@ mod operations;
 mod origin;
 mod pins;
 mod pool;
+mod probes;
 mod rate_limit;
+mod responses;
 mod scheduler;
 mod server;
 mod signatures;

@@ -8,12 +8,15 @@ use tilbury_types::{Batch, Hash, NetworkKey, Time};
 
 use crate::capacity::Capacity;
 use crate::environment::Environment;
+use crate::forwarding::Forwarder;
 use crate::gossip::Gossip;
 use crate::interface::{BlockWithResult, MempoolConfig, MempoolEffect, MempoolInput, MempoolMetrics};
 use crate::operations::{self, OperationPool};
 use crate::origin::Origin;
 use crate::pins::PinnedBlocks;
 use crate::pool::BatchPool;
+use crate::probes::DeliveryProbes;
+use crate::responses::OpenResponses;
 use crate::scheduler::Scheduler;
 use crate::server::BatchServer;
 use crate::verification::{OperationSource, Outcome};
@@ -29,19 +32,30 @@ pub struct Mempool {
     server: BatchServer,
     operations: OperationPool,
     origin: Origin,
+    probes: DeliveryProbes,
+    responses: OpenResponses,
+    forwarder: Forwarder,
 }
 
 impl Mempool {
     /// Creates an empty mempool for a ledger whose finalized state is `state`.
     pub fn new(config: MempoolConfig, state: FinalizedState) -> Self {
+        let (chain_limit, verifier_count) =
+            (state.get_block_limit() as usize, config.is_validator.then_some(config.verifier_count));
+        let (capacity, mut pool) =
+            (Capacity::new(&config.genesis.parameters, chain_limit, verifier_count), BatchPool::new(&config));
+        pool.set_capacity(capacity.get_estimate(), chain_limit);
         Self {
-            capacity: Capacity::new(&config.genesis.parameters),
-            pool: BatchPool::new(&config),
+            capacity,
+            pool,
             pins: PinnedBlocks::default(),
             scheduler: Scheduler::default(),
             server: BatchServer::default(),
             operations: OperationPool::default(),
             origin: Origin::default(),
+            probes: DeliveryProbes::default(),
+            responses: OpenResponses::default(),
+            forwarder: Forwarder::default(),
             environment: Environment::new(config, state),
         }
     }
@@ -59,6 +73,7 @@ impl Mempool {
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         let deadlines_us = [
             self.origin.get_next_deadline_us(),
+            self.environment.config.is_gateway.then(|| self.probes.get_next_deadline_us()),
             self.scheduler.get_next_deadline_us(),
             self.operations.get_next_deadline_us(),
         ];
@@ -81,6 +96,7 @@ impl Mempool {
         MempoolMetrics {
             backlog_count: self.pool.count_backlog() as u64,
             block_limit: self.capacity.get_block_limit() as u64,
+            delivery_delay_us: self.probes.get_delay_us(self.environment.time.monotonic_us),
             evicted_count: self.pool.get_evicted_count(),
             ..self.environment.metrics
         }
@@ -91,6 +107,7 @@ impl Mempool {
         match input {
             MempoolInput::Timer => {}
             MempoolInput::Peers(peers) => {
+                capacity.set_peers(&peers);
                 environment.peers = peers;
                 operations.remove_disconnected(environment);
             }
@@ -101,10 +118,11 @@ impl Mempool {
             MempoolInput::SubmitOperation(operation) => operations.submit_own_operation(environment, operation),
             MempoolInput::Received(peer, message) => self.receive_message(peer, message),
             MempoolInput::RequestBatches(peer, digests) => {
+                self.responses.record_request(environment, peer);
                 environment.metrics.requested_batch_count += digests.len() as u64;
                 environment.send_message(vec![peer], &Gossip::BatchRequest(digests));
             }
-            MempoolInput::Verified(result) => self.record_outcome(result.0),
+            MempoolInput::Verified { result, duration_us } => self.record_outcome(result.0, duration_us),
             MempoolInput::Pin { hash, block, batches, holders } => {
                 pins.pin_block(environment, pool, (hash, block), batches, holders);
                 origin.invalidate_backlog();
@@ -116,10 +134,13 @@ impl Mempool {
             MempoolInput::Executed { executed, busy_us } => {
                 let count = pins.record_execution(environment, executed, |operation| operations.is_verified(operation));
                 count.into_iter().for_each(|transaction_count| capacity.record_execution(transaction_count, busy_us));
+                capacity.take_report().into_iter().for_each(|it| environment.broadcast_message(&Gossip::Capacity(it)));
             }
             MempoolInput::Select(template) => scheduler.prepare_proposal(environment, pool, template),
             MempoolInput::Finalized(state) => {
                 operations.remove_obsolete(&state);
+                capacity.set_chain_limit(state.get_block_limit() as usize);
+                pool.set_capacity(capacity.get_estimate(), state.get_block_limit() as usize);
                 environment.set_finalized_state(state);
                 pins.finalize_blocks(environment, pool);
                 pool.settle_batches(environment.get_view(), environment.time.monotonic_us);
@@ -131,33 +152,52 @@ impl Mempool {
     }
 
     fn receive_message(&mut self, peer: NetworkKey, message: Gossip) {
-        let Self { environment, pool, pins, server, operations, origin, .. } = self;
+        let Self {
+            environment, capacity, pool, pins, server, operations, origin, probes, responses, forwarder, ..
+        } = self;
         let is_penalized = environment.is_penalized(&peer);
-        let batch = match message {
-            Gossip::BatchRequest(digests) => return server.serve_batches(environment, pool, peer, &digests),
-            Gossip::ResponseEnd => {
-                return environment.effects.push(MempoolEffect::Fetch(FetchInput::ResponseEnded(peer)));
+        let is_response_complete = match message {
+            Gossip::BatchResponse(_) => responses.record_part(&peer, None),
+            Gossip::ResponseEnd(batch_count) => responses.record_part(&peer, Some(batch_count)),
+            _ => false,
+        };
+        match message {
+            Gossip::BatchRequest(digests) => {
+                server.serve_batches(environment, pool, peer, &digests);
+                forwarder.record_request(environment, peer, &digests);
             }
-            Gossip::Operation(operation) => return operations.receive_operation(environment, peer, *operation),
+            Gossip::ResponseEnd(_) => {}
+            Gossip::Operation(operation) => operations.receive_operation(environment, peer, *operation),
+            Gossip::Probe(id) => environment.send_message(vec![peer], &Gossip::ProbeReply(id)),
+            Gossip::ProbeReply(id) => probes.record_reply(environment, peer, id),
+            Gossip::Capacity(transaction_count) => capacity.record_report(&environment.peers, peer, transaction_count),
+            Gossip::OriginReport(reported) => forwarder.record_report(environment, &peer, reported),
             Gossip::RelayRequest(batch) if !is_penalized && environment.config.is_validator => {
                 server.relay_batch(environment, pool, peer, &batch);
-                batch
+                pins.receive_batch(environment, pool, &batch);
             }
             Gossip::Batch(batch) | Gossip::RelayRequest(batch) if !is_penalized => {
                 origin.record_echo(&peer, &batch.get_digest());
                 pool.add_pending(&batch, peer, environment.time.monotonic_us, |_| {});
-                batch
+                pins.receive_batch(environment, pool, &batch);
             }
             // Its sender does not vouch for it, or is not trusted to, so it matters only to a block that lacks it.
-            Gossip::BatchResponse(batch) | Gossip::Batch(batch) | Gossip::RelayRequest(batch) => batch,
-        };
-        pins.receive_batch(environment, pool, &batch);
+            Gossip::BatchResponse(batch) | Gossip::Batch(batch) | Gossip::RelayRequest(batch) => {
+                pins.receive_batch(environment, pool, &batch);
+            }
+        }
+        environment
+            .effects
+            .extend(is_response_complete.then_some(MempoolEffect::Fetch(FetchInput::ResponseEnded(peer))));
     }
 
-    fn record_outcome(&mut self, outcome: Outcome) {
+    fn record_outcome(&mut self, outcome: Outcome, duration_us: u64) {
         let Self { environment, capacity, pool, pins, scheduler, operations, origin, .. } = self;
         match outcome {
-            Outcome::Batches { job_id, verdicts } => scheduler.finish_job(environment, pool, job_id, verdicts),
+            Outcome::Batches { job_id, signature_count, verdicts } => {
+                capacity.record_verification(signature_count, duration_us);
+                scheduler.finish_job(environment, pool, job_id, verdicts);
+            }
             Outcome::Submission(id, verified) => origin.finish_submission(environment, capacity, id, verified),
             Outcome::Operations(OperationSource::Peer(peer), result) => {
                 operations.record_peer_result(environment, peer, result);
@@ -174,11 +214,15 @@ impl Mempool {
     fn perform_due_work(&mut self) {
         let Self { environment, capacity, pool, pins, scheduler, operations, origin, .. } = self;
         origin.send_due(environment, pool, capacity);
+        if environment.config.is_gateway {
+            self.probes.send_due(environment);
+        }
         operations.broadcast_due(environment);
         pins.report_verdicts(environment, pool);
         for template in scheduler.take_ready_proposals() {
             let excluded_digests = pins.collect_branch_digests(&template.parent.hash);
             let batches = pool.select_batches(&excluded_digests, capacity.get_block_limit());
+            self.forwarder.forward_batches(environment, pool, &batches);
             environment.effects.push(MempoolEffect::Selected(template, batches, operations.list_operations()));
         }
         if environment.config.is_validator {

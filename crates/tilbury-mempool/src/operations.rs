@@ -103,7 +103,7 @@ impl OperationPool {
 
     fn start_verification(&mut self, environment: &mut Environment) {
         while !self.is_verifying {
-            let is_seated = |peer: &NetworkKey| environment.find_peer(peer).is_some_and(|peer| peer.is_seated);
+            let is_seated = |peer: &NetworkKey| environment.find_peer(peer).is_some_and(|peer| peer.is_seated());
             let get_rank = |peer: &NetworkKey| (!is_seated(peer), Some(*peer) <= self.last_peer, *peer);
             let Some((_, _, peer)) = self.unverified.keys().map(get_rank).min() else { return };
             let mut queue = self.unverified.remove(&peer).unwrap_or_default();

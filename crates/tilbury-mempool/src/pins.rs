@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use tilbury_fetch::{FetchInput, Item};
 use tilbury_ledger::ExecutedBlock;
-use tilbury_types::{Batch, Block, Hash, NetworkKey, Operation, OperationError};
+use tilbury_types::{Batch, Block, Hash, MAX_BLOCK_LIMIT, NetworkKey, Operation, OperationError};
 
 use crate::environment::Environment;
 use crate::interface::{InvalidBlock, MempoolEffect};
@@ -95,8 +95,14 @@ impl PinnedBlocks {
     }
 
     fn report_availability(&mut self, environment: &mut Environment, pool: &mut BatchPool, hash: Hash) {
-        let (count, limit) =
-            (self.0[&hash].transaction_count, environment.get_parameters().max_block_transaction_count);
+        let (count, parent_hash) = (self.0[&hash].transaction_count, self.0[&hash].block.header.parent_hash);
+        let state = &environment.get_view().state;
+        // The ledger applies the exact limit of a block whose parent is not executed yet.
+        let limit = match self.0.get(&parent_hash).and_then(|parent| parent.executed.as_ref()) {
+            Some(parent) => parent.child_block_limit,
+            None if self.0[&hash].block.header.height == state.get_header().height.next() => state.get_block_limit(),
+            None => MAX_BLOCK_LIMIT,
+        };
         // A block can name batches of many times the limit, so it must be dropped before all of them are held.
         if count > limit as usize {
             let reason = InvalidBlock::TooManyTransactions { count, limit: limit as usize };

@@ -9,7 +9,6 @@ use tilbury_types::{BlockTemplate, Hash, MAX_BATCH_TRANSACTION_COUNT};
 
 use crate::capacity::Capacity;
 use crate::environment::Environment;
-use crate::gossip::Gossip;
 use crate::pins::PinnedBlocks;
 use crate::pool::{BatchPool, FeeStatus, RelayStatus};
 use crate::rate_limit::{RateLimit, TokenBucket};
@@ -17,8 +16,12 @@ use crate::verification::{BatchTask, BatchVerdict, Task};
 
 /// Number of signatures from which a larger group is little cheaper per signature.
 const GROUP_SIZE: usize = 512;
-/// Number of signatures from which a group takes no further batch, so that the other threads share a backlog.
-const MAX_GROUP_SIZE: usize = 2048;
+/// Number of signatures from which a group that somebody waits for takes no further batch, so that threads share them.
+const MAX_URGENT_GROUP_SIZE: usize = 2048;
+/// Number of signatures from which a larger group is no cheaper per signature.
+const MAX_GROUP_SIZE: usize = 8192;
+/// Number of groups per block under a high load. What the last group leaves over is verified while the block executes.
+const GROUPS_PER_BLOCK: usize = 32;
 /// Number of blocks whose signatures a validator verifies ahead in one slot of a recovery. Verifying the whole backlog
 /// at once would take the CPU time that consensus needs to resume.
 const RECOVERY_BLOCKS_PER_SLOT: usize = 2;
@@ -70,11 +73,13 @@ impl Scheduler {
     fn start_job_ahead(&mut self, environment: &mut Environment, pool: &mut BatchPool, capacity: &Capacity) -> bool {
         let Some((_, has_relay_request)) = pool.find_unchecked() else { return false };
         let is_urgent = has_relay_request || is_next_proposer(environment);
-        if !is_urgent && pool.count_unchecked() < GROUP_SIZE {
+        let group_size = (capacity.get_last_block_count() / GROUPS_PER_BLOCK).clamp(GROUP_SIZE, MAX_GROUP_SIZE);
+        if !is_urgent && pool.count_unchecked() < group_size {
             return false;
         }
         if !capacity.is_recovering() {
-            return self.start_job(environment, pool, Purpose::Ahead, MAX_GROUP_SIZE, find_unchecked) > 0;
+            let max_size = if is_urgent { MAX_URGENT_GROUP_SIZE } else { group_size.max(MAX_URGENT_GROUP_SIZE) };
+            return self.start_job(environment, pool, Purpose::Ahead, max_size, find_unchecked) > 0;
         }
         let (now_us, slot_duration_ms) = (environment.time.monotonic_us, environment.get_parameters().slot_duration_ms);
         let tokens_per_second =
@@ -144,7 +149,7 @@ impl Scheduler {
                 pending.failed_check_count += u8::from(!pays_fees);
                 if pays_fees && pending.relay_status == RelayStatus::Requested {
                     pending.relay_status = RelayStatus::Relayed;
-                    environment.broadcast_message(&Gossip::Batch(pooled.batch.clone()));
+                    environment.broadcast_batch(&pooled.batch);
                 }
             });
         }
@@ -174,5 +179,5 @@ fn find_unchecked(pool: &BatchPool) -> Option<Hash> {
 }
 
 fn is_next_proposer(environment: &Environment) -> bool {
-    environment.next_proposers.contains(&(environment.get_slot().next(), environment.config.own_key))
+    environment.find_proposer(environment.get_slot().next()) == Some(environment.config.own_key)
 }

@@ -43,6 +43,7 @@ impl BatchServer {
     ) {
         let now_us = environment.time.monotonic_us;
         let (max_size, mut charged_size) = (self.get_available_size(&peer, now_us).min(MAX_RESPONSE_SIZE), 0);
+        let mut batch_count = 0;
         for digest in digests {
             if charged_size >= max_size {
                 break;
@@ -51,9 +52,10 @@ impl BatchServer {
             if let Some(batch) = pool.find_servable_batch(digest) {
                 environment.send_message(vec![peer], &Gossip::BatchResponse(batch.clone()));
                 charged_size += batch.as_bytes().len();
+                batch_count += 1;
             }
         }
-        environment.send_message(vec![peer], &Gossip::ResponseEnd);
+        environment.send_message(vec![peer], &Gossip::ResponseEnd(batch_count));
         self.charge_size(peer, charged_size, now_us);
     }
 
@@ -69,7 +71,7 @@ impl BatchServer {
         let is_new = pool.get_batch(&batch.get_digest()).is_none();
         pool.add_pending(batch, peer, now_us, |pooled| {
             let may_relay = is_new || self.get_available_size(&peer, now_us) > 0;
-            let (is_proposable, message) = (pooled.is_proposable(), Gossip::Batch(batch.clone()));
+            let is_proposable = pooled.is_proposable();
             match &mut pooled.pending {
                 Some(pending) if pending.relay_status == RelayStatus::Requested => {}
                 Some(pending)
@@ -82,10 +84,12 @@ impl BatchServer {
                     self.charge_size(peer, size, now_us);
                     pending.relay_status = if is_proposable { RelayStatus::Relayed } else { RelayStatus::Requested };
                     if is_proposable {
-                        environment.broadcast_message(&message);
+                        environment.broadcast_batch(batch);
                     }
                 }
-                _ if pooled.has_valid_signatures == Some(true) => environment.send_message(vec![peer], &message),
+                _ if pooled.has_valid_signatures == Some(true) => {
+                    environment.send_message(vec![peer], &Gossip::Batch(batch.clone()))
+                }
                 _ => {}
             }
         });

@@ -74,6 +74,8 @@ pub(crate) enum Task {
 pub(crate) enum Outcome {
     Batches {
         job_id: u64,
+        /// Number of signatures that were checked.
+        signature_count: usize,
         verdicts: Vec<BatchVerdict>,
     },
     /// The transactions, each with the validity of its signature.
@@ -117,7 +119,8 @@ impl VerificationJob {
     pub fn run(self, verifier: &dyn Verifier) -> VerificationResult {
         VerificationResult(match self.0 {
             Task::Batches { job_id, tasks, fee_check } => {
-                Outcome::Batches { job_id, verdicts: verify_batches(verifier, &tasks, &fee_check) }
+                let (signature_count, verdicts) = verify_batches(verifier, &tasks, &fee_check);
+                Outcome::Batches { job_id, signature_count, verdicts }
             }
             Task::Submission(id, entries) => {
                 let validities = verify_groups(verifier, &Vec::from_iter(entries.chunks(1)));
@@ -131,7 +134,8 @@ impl VerificationJob {
     }
 }
 
-fn verify_batches(verifier: &dyn Verifier, tasks: &[BatchTask], fee_check: &FeeCheck) -> Vec<BatchVerdict> {
+/// Returns the number of signatures that were checked, and the verdicts.
+fn verify_batches(verifier: &dyn Verifier, tasks: &[BatchTask], fee_check: &FeeCheck) -> (usize, Vec<BatchVerdict>) {
     let check_fees = |task: &BatchTask| BatchVerdict {
         digest: task.batch.get_digest(),
         pays_fees: task.needs_fee_check.then(|| fee_check.accepts_batch(&task.batch)),
@@ -147,7 +151,7 @@ fn verify_batches(verifier: &dyn Verifier, tasks: &[BatchTask], fee_check: &FeeC
     for (verdict, is_valid) in unverified.into_iter().zip(verify_groups(verifier, &groups)) {
         verdict.has_valid_signatures = Some(is_valid);
     }
-    verdicts
+    (groups.iter().map(|entries| entries.len()).sum(), verdicts)
 }
 
 /// Returns the validity of each group. It verifies all together, which is cheaper, and one by one if that fails.

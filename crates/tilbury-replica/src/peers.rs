@@ -68,7 +68,7 @@ impl PeerTable {
     pub(crate) fn list_peers(&self) -> Arc<[PeerInfo]> {
         let to_info = |(key, peer): (&NetworkKey, &Peer)| PeerInfo {
             key: *key,
-            is_seated: self.is_seated(peer),
+            stake: self.validator_set.sum_stake(peer.vote_key.and_then(|it| self.validator_set.find_seat(&it))),
             round_trip_us: peer.round_trip_us,
         };
         self.peers.iter().map(to_info).collect()

@@ -51,8 +51,13 @@ impl SentMessage {
     pub(crate) fn get_kind(&self) -> MessageKind {
         let message = match &self.content {
             Content::Consensus(message) => message,
-            Content::Gossip(_) if self.priority == Priority::Fetch => return MessageKind::Fetch,
-            Content::Gossip(_) => return MessageKind::Gossip,
+            Content::Gossip(Gossip::Batch(_) | Gossip::RelayRequest(_) | Gossip::Operation(_)) => {
+                return MessageKind::Gossip;
+            }
+            Content::Gossip(Gossip::BatchRequest(_) | Gossip::BatchResponse(_) | Gossip::ResponseEnd(_)) => {
+                return MessageKind::Fetch;
+            }
+            Content::Gossip(_) => return MessageKind::Status,
             Content::Sync => return MessageKind::Sync,
         };
         match message {

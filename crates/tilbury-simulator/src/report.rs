@@ -104,6 +104,14 @@ define_report! {
     input_count,
     /// Transfers that became final.
     transfer_count,
+    /// Transfers that a gateway refused as overload, and that their payers gave up.
+    refused_count,
+    /// Transactions in final blocks that got no receipt, mostly because they were copies.
+    skipped_count,
+    /// Batches that nodes requested, added over the nodes and their requests.
+    requested_batch_count,
+    /// Bytes of the mempools' messages, added over their recipients.
+    gossip_bytes,
     /// Slots up to the last final block.
     slot_count,
     /// Final blocks.

@@ -6,6 +6,7 @@ use rand::SeedableRng;
 use tilbury_consensus::SigningStatus;
 use tilbury_consensus::Status;
 use tilbury_ledger::Ledger;
+use tilbury_mempool::Gossip;
 use tilbury_replica::ChainUpdate;
 use tilbury_types::{Genesis, Statement, fixtures, to_version_2_allocations_hash};
 
@@ -16,7 +17,7 @@ use crate::event_log::Logger;
 use crate::fault_schedule::FaultSchedule;
 use crate::keys::{FaultyValidators, get_registration};
 use crate::latency::LatencyMeter;
-use crate::message::SentMessage;
+use crate::message::{Content, SentMessage};
 use crate::old_chain::OldChain;
 use crate::operator::Operator;
 use crate::workload::{ACCOUNT_COUNT, STANDBY_STAKE, Workload};
@@ -36,7 +37,7 @@ pub(crate) struct Simulation<'scenario, 'log> {
     operator: Operator,
     safety: Safety,
     liveness: Liveness<'scenario>,
-    latency: LatencyMeter,
+    latency: LatencyMeter<'scenario>,
     logger: Logger<'log>,
     report: Report,
 }
@@ -85,7 +86,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             safety,
             colluders: Colluders::new(scenario, fork_random()),
             liveness: Liveness::new(scenario, cluster.get_machines().len()),
-            latency: LatencyMeter::default(),
+            latency: LatencyMeter::new(scenario),
             logger: Logger(log),
             report: Report::default(),
             cluster,
@@ -116,11 +117,12 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             }
             if check_us == limit_us {
                 check_us += CHECK_INTERVAL_US;
+                self.workload.hedge_submissions(&mut self.cluster);
                 let is_settled = self.faults.get_next_time_us().is_none();
                 self.liveness.check_time_limits(&self.cluster, &self.safety.chain, &self.faulty, is_settled)?;
                 if is_settled
                     && self.liveness.is_recovered(&self.cluster, &self.faulty)
-                    && self.workload.is_settled_until(self.liveness.get_last_fault_ms())
+                    && self.workload.is_settled_until(self.get_now_ms(), self.liveness.get_last_fault_ms())
                 {
                     return self.finish_run();
                 }
@@ -163,10 +165,10 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             Observation::Published(update, time_us) if is_honest => {
                 self.safety.check_update(&self.cluster, node, &update)?;
                 if let ChainUpdate::Finalized(finalization) = &update {
-                    finalization.blocks.iter().for_each(|block| self.workload.record_final_block(&block.executed));
+                    finalization.blocks.iter().for_each(|block| self.workload.record_final_block(block));
                 }
                 if validator.is_none() {
-                    self.latency.record_update(&self.workload, node, &update, time_us);
+                    self.latency.record_update(&self.cluster, node, &update, time_us);
                 }
             }
             Observation::SnapshotImported => self.report.snapshot_import_count += 1,
@@ -188,6 +190,12 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             return Ok(());
         }
         self.logger.log_message(now_us, message);
+        if let Content::Gossip(gossip) = &message.content {
+            self.report.gossip_bytes += (message.payload.len() * message.recipients.len()) as u64;
+            if let Gossip::BatchRequest(digests) = gossip {
+                self.report.requested_batch_count += digests.len() as u64;
+            }
+        }
         if let Some(validator) = self.cluster.get_machines()[node].validator {
             for statement in message.list_own_statements(&self.safety.chain.chain_id, validator) {
                 let news = self.safety.observe_statement(&self.cluster, &self.faulty, node, statement)?;
@@ -227,7 +235,8 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
     }
 
     fn finish_run(&mut self) -> CheckResult<Report> {
-        let [latency_ms, commit_latency_ms] = std::mem::take(&mut self.latency.latencies_ms);
+        let random = &mut Random::seed_from_u64(self.scenario.seed);
+        let [latency_ms, commit_latency_ms] = self.latency.compute_latencies_ms(&self.workload, random);
         let mut report = Report {
             run_count: 1,
             virtual_ms: self.get_now_ms() - GENESIS_TIME_MS,
@@ -235,6 +244,8 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             max_stall_ms: self.liveness.max_stall_ms,
             input_count: self.cluster.get_input_count(),
             transfer_count: self.workload.final_transfer_count,
+            refused_count: self.workload.refused_ids.len() as u64,
+            skipped_count: self.workload.skipped_count,
             fault_count: self.faults.started_count,
             latency_ms,
             commit_latency_ms,

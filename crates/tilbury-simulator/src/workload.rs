@@ -1,15 +1,16 @@
 //! The payers, and the validator owners whose staking transactions swap seats.
 //!
 //! A payer submits again only if its gateway has refused the submission or has stopped, so a lost batch stays lost.
+//! A hedging payer also uses a second gateway while its own reports a long delivery delay.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use tilbury_ledger::ExecutedBlock;
-use tilbury_mempool::{SubmissionId, SubmitResult};
-use tilbury_replica::ReplicaInput;
+use tilbury_mempool::{SubmissionId, SubmitError, SubmitResult};
+use tilbury_replica::{FinalBlock, ReplicaInput};
 use tilbury_types::{
     Action, Address, Amount, BatchEntry, ChainId, Genesis, Height, Lane, MAX_VALIDITY_MS, Reference, STAKING_ASSET,
     Stake, StakingAction, Term, Transaction, TransactionBody, TransactionId, Transfer, fixtures,
@@ -28,6 +29,10 @@ const IRREGULARITY_INTERVAL: u32 = 16;
 const VALIDITY_MS: u64 = MAX_VALIDITY_MS * 9 / 10;
 /// Time from the last fault and from a submission within which the submission must be final.
 const SETTLEMENT_TIMEOUT_MS: u64 = 30_000;
+/// The delivery delay of its gateway from which a payer also uses another one.
+const MAX_DELIVERY_DELAY_US: u64 = 350_000;
+/// Distinguishes the ID of the copy for that other gateway.
+const HEDGE_ID_FLAG: u64 = 1 << 62;
 
 static ACCOUNTS: LazyLock<[Address; ACCOUNT_COUNT]> =
     LazyLock::new(|| std::array::from_fn(|index| fixtures::derive_account_key(index).get_address()));
@@ -54,6 +59,7 @@ struct Submission {
     first_sent_ms: u64,
     /// The process that has accepted it or has not answered yet.
     gateway: Option<ProcessId>,
+    is_hedged: bool,
 }
 
 pub(crate) struct Workload<'a> {
@@ -69,6 +75,9 @@ pub(crate) struct Workload<'a> {
     /// The highest height whose receipts were removed from `pending_submissions`.
     settled_height: Height,
     pub(crate) final_transfer_count: u64,
+    /// The transfers that their payers gave up. A repetition may still execute one, but its latency does not count.
+    pub(crate) refused_ids: HashSet<TransactionId>,
+    pub(crate) skipped_count: u64,
     /// The validators that have bonded their full stake, and those at [`STANDBY_STAKE`].
     bonded_validators: Vec<usize>,
     standby_validators: Vec<usize>,
@@ -90,6 +99,8 @@ impl<'a> Workload<'a> {
             transactions: HashMap::new(),
             settled_height: Height(0),
             final_transfer_count: 0,
+            refused_ids: HashSet::new(),
+            skipped_count: 0,
             bonded_validators: (0..seat_count).filter(|index| !scenario.permanent_validators.contains(index)).collect(),
             standby_validators: (seat_count..scenario.stakes.len()).collect(),
             staked_term: Term(0),
@@ -100,13 +111,22 @@ impl<'a> Workload<'a> {
         self.next_submission_us
     }
 
+    fn get_burst_range_ms(&self) -> Range<u64> {
+        self.scenario.clients.burst.map_or(0..0, |burst| {
+            let start_ms = self.scenario.get_first_slot_ms() + burst.start_ms;
+            start_ms..start_ms + burst.duration_ms
+        })
+    }
+
     /// Submits the transfers that are due.
     pub(crate) fn submit_due_transfers(&mut self, cluster: &mut Cluster<'_>) {
         while self.next_submission_us <= cluster.get_now_us() {
             let interval_factor = -(1.0 - self.random.random::<f64>()).ln();
             self.next_submission_us += 1 + (self.scenario.submission_interval_us as f64 * interval_factor) as u64;
+            let is_in_burst = self.get_burst_range_ms().contains(&cluster.get_now_ms());
+            let factor = self.scenario.clients.burst.filter(|_| is_in_burst).map_or(1, |burst| burst.factor);
             let draw_entry = |_| draw_transfer(&self.chain_id, cluster.get_now_ms(), &mut self.random);
-            let entries = (0..self.scenario.submission_size).map(draw_entry).collect();
+            let entries = (0..factor * self.scenario.submission_size).map(draw_entry).collect();
             self.submit_entries(cluster, entries, Some(cluster.get_now_us()));
         }
     }
@@ -116,10 +136,12 @@ impl<'a> Workload<'a> {
         self.submission_count += 1;
         self.transactions.extend(entries.iter().map(|entry| (*entry.get_id(), (id, time_us))));
         if self.random.random_ratio(1, IRREGULARITY_INTERVAL) {
-            send_entries(self.scenario, &mut self.random, cluster, SubmissionId(!id.0), &entries);
+            let delay_us = self.random.random_range(0..=1000 * self.scenario.clients.max_repetition_delay_ms);
+            send_entries(self.scenario, &mut self.random, cluster, SubmissionId(!id.0), &entries, delay_us);
         }
-        let gateway = send_entries(self.scenario, &mut self.random, cluster, id, &entries);
-        self.pending_submissions.insert(id, Submission { entries, first_sent_ms: cluster.get_now_ms(), gateway });
+        let gateway = send_entries(self.scenario, &mut self.random, cluster, id, &entries, 0);
+        let submission = Submission { entries, first_sent_ms: cluster.get_now_ms(), gateway, is_hedged: false };
+        self.pending_submissions.insert(id, submission);
     }
 
     /// Once an election is final, submits the transactions that swap seats in the next one.
@@ -147,8 +169,38 @@ impl<'a> Workload<'a> {
     }
 
     pub(crate) fn record_reply(&mut self, id: SubmissionId, results: &[SubmitResult]) {
-        if let Some(submission) = self.pending_submissions.get_mut(&id).filter(|_| results.iter().any(Result::is_err)) {
+        let Some(submission) = self.pending_submissions.get_mut(&id) else { return };
+        let is_transfer = matches!(submission.entries[0].get_transaction().body.action, Action::Transfer(_));
+        if is_transfer && self.scenario.clients.drops_refusals && results.contains(&Err(SubmitError::Overloaded)) {
+            let refused = submission.entries.extract_if(.., |entry| !results.contains(&Ok(*entry.get_id())));
+            self.refused_ids.extend(refused.map(|entry| *entry.get_id()));
+            if submission.entries.is_empty() {
+                self.pending_submissions.remove(&id);
+            }
+        } else if results.iter().any(Result::is_err) {
             submission.gateway = None;
+        }
+    }
+
+    /// Sends the submissions of each slow gateway also to the nearest gateway that is not slow.
+    pub(crate) fn hedge_submissions(&mut self, cluster: &mut Cluster<'_>) {
+        let is_timely = |cluster: &Cluster<'_>, gateway: usize| {
+            let metrics = cluster.find_process(gateway).map(|process| process.replica.get_mempool().get_metrics());
+            metrics.is_some_and(|metrics| metrics.delivery_delay_us <= MAX_DELIVERY_DELAY_US)
+        };
+        for home in self.scenario.list_client_gateways().filter(|_| self.scenario.clients.is_hedging) {
+            let mut others = self.scenario.list_other_gateways(home).into_iter();
+            let Some(other) = others.find(|other| !is_timely(cluster, home) && is_timely(cluster, *other)) else {
+                continue;
+            };
+            for (id, submission) in &mut self.pending_submissions {
+                if submission.gateway.is_some_and(|it| it.node == home)
+                    && !std::mem::replace(&mut submission.is_hedged, true)
+                {
+                    let input = ReplicaInput::Submit(SubmissionId(id.0 | HEDGE_ID_FLAG), submission.entries.clone());
+                    cluster.submit_delayed_input(other, self.scenario.get_detour_us(home, other), input);
+                }
+            }
         }
     }
 
@@ -158,17 +210,20 @@ impl<'a> Workload<'a> {
         for (id, submission) in &mut self.pending_submissions {
             let is_running = |gateway: ProcessId| cluster.find_process(gateway.node).is_some_and(|it| it.id == gateway);
             if !submission.gateway.is_some_and(is_running) {
-                submission.gateway = send_entries(self.scenario, &mut self.random, cluster, *id, &submission.entries);
+                submission.gateway =
+                    send_entries(self.scenario, &mut self.random, cluster, *id, &submission.entries, 0);
             }
         }
     }
 
     /// Records that some node has reported `block` final.
-    pub(crate) fn record_final_block(&mut self, block: &ExecutedBlock) {
+    pub(crate) fn record_final_block(&mut self, FinalBlock { stored, executed: block }: &FinalBlock) {
         if block.id.height <= self.settled_height {
             return;
         }
         self.settled_height = block.id.height;
+        let entry_count: usize = stored.batches.iter().map(|batch| batch.get_entries().len()).sum();
+        self.skipped_count += (entry_count - block.receipts.len()) as u64;
         for receipt in &block.receipts {
             let Some((id, time_us)) = self.transactions.get(&receipt.id) else { continue };
             self.final_transfer_count += u64::from(time_us.is_some());
@@ -182,12 +237,14 @@ impl<'a> Workload<'a> {
 
     /// Returns the time at which the transfer with `id` was first submitted.
     pub(crate) fn find_submission_time_us(&self, id: &TransactionId) -> Option<u64> {
-        self.transactions.get(id)?.1
+        self.transactions.get(id)?.1.filter(|_| !self.refused_ids.contains(id))
     }
 
-    /// Returns whether everything that was submitted until `time_ms` is final.
-    pub(crate) fn is_settled_until(&self, time_ms: u64) -> bool {
-        self.pending_submissions.values().next().is_none_or(|oldest| oldest.first_sent_ms > time_ms)
+    /// Returns whether everything that was submitted until `time_ms`, or until the end of the burst, is final.
+    pub(crate) fn is_settled_until(&self, now_ms: u64, time_ms: u64) -> bool {
+        let time_ms = time_ms.max(self.get_burst_range_ms().end);
+        time_ms <= now_ms
+            && self.pending_submissions.values().next().is_none_or(|oldest| oldest.first_sent_ms > time_ms)
     }
 
     /// Checks that no submission is older than the last fault by more than the timeout, at the time of a final block.
@@ -203,14 +260,16 @@ impl<'a> Workload<'a> {
     }
 }
 
-/// Sends `entries` to a random gateway. Returns its process, or `None` if it is not running.
+/// Sends `entries` to a random gateway after `delay_us`. Returns its process, or `None` if it is not running.
 fn send_entries(
     scenario: &Scenario,
     random: &mut Random,
     cluster: &mut Cluster<'_>,
     id: SubmissionId,
     entries: &[BatchEntry],
+    delay_us: u64,
 ) -> Option<ProcessId> {
-    let gateway = scenario.stakes.len() + random.random_range(0..scenario.gateway_count);
-    cluster.submit_input(gateway, ReplicaInput::Submit(id, entries.to_vec()))
+    let gateway = random.random_range(scenario.list_client_gateways());
+    let delay_us = delay_us + scenario.clients.link.draw_delay_us(random);
+    cluster.submit_delayed_input(gateway, delay_us, ReplicaInput::Submit(id, entries.to_vec()))
 }

@@ -3,9 +3,8 @@
 //! A block skips a transaction whose sender cannot pay the fee, so that transaction would take block space for free.
 //! It therefore waits here until the sender's final balance covers it, after the sender's earlier transactions.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
-
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 use tilbury_types::{Action, BatchEntry, StakingAction, TransactionId};
 
 use crate::fees::{FinalView, Holding, get_fee_holding};
@@ -13,11 +12,18 @@ use crate::fees::{FinalView, Holding, get_fee_holding};
 /// Number of transactions that wait for funds, from which further ones are refused.
 const MAX_UNFUNDED_COUNT: usize = 4096;
 
+/// The accepted transactions that pay from one holding.
+#[derive(Clone, Copy, Debug, Default)]
+struct Commitment {
+    reserved_total: u64,
+    transaction_count: usize,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct AcceptedTransactions {
     /// The amount that each transaction has reserved.
     reservations: HashMap<TransactionId, u64>,
-    reserved_totals: HashMap<Holding, u64>,
+    commitments: HashMap<Holding, Commitment>,
     unfunded: Vec<BatchEntry>,
 }
 
@@ -26,11 +32,19 @@ impl AcceptedTransactions {
         self.reservations.contains_key(id)
     }
 
+    fn get_commitment(&self, entry: &BatchEntry) -> Commitment {
+        self.commitments.get(&get_fee_holding(entry)).copied().unwrap_or_default()
+    }
+
+    /// Returns the number of accepted transactions that pay from the same holding as `entry`.
+    pub(super) fn count_siblings(&self, entry: &BatchEntry) -> usize {
+        self.get_commitment(entry).transaction_count
+    }
+
     /// Returns the amount that `entry` would spend, or `None` if the unreserved balance does not cover its fee.
     fn compute_cost(&self, view: &FinalView, entry: &BatchEntry) -> Option<u64> {
-        let holding = get_fee_holding(entry);
         let (fee, balance) = view.quote_fee(entry)?;
-        let reserved_total = self.reserved_totals.get(&holding).copied().unwrap_or(0);
+        let reserved_total = self.get_commitment(entry).reserved_total;
         let remaining_balance = balance.saturating_sub(reserved_total).checked_sub(fee)?;
         let amount = match &entry.get_transaction().body.action {
             Action::Transfer(transfer) => transfer.amount.0,
@@ -55,21 +69,25 @@ impl AcceptedTransactions {
             return None;
         }
         self.reservations.insert(*entry.get_id(), cost.unwrap_or(0));
-        let Some(cost) = cost else {
+        let commitment = self.commitments.entry(get_fee_holding(&entry)).or_default();
+        commitment.reserved_total += cost.unwrap_or(0);
+        commitment.transaction_count += 1;
+        if cost.is_none() {
             self.unfunded.push(entry);
             return None;
-        };
-        *self.reserved_totals.entry(get_fee_holding(&entry)).or_default() += cost;
+        }
         Some(entry)
     }
 
     /// Forgets `entry` and its reservation.
     pub(super) fn remove_entry(&mut self, entry: &BatchEntry) {
-        let cost = self.reservations.remove(entry.get_id()).unwrap_or(0);
-        if let Entry::Occupied(mut total) = self.reserved_totals.entry(get_fee_holding(entry)) {
-            *total.get_mut() -= cost;
-            if *total.get() == 0 {
-                total.remove();
+        if let Some(cost) = self.reservations.remove(entry.get_id())
+            && let Entry::Occupied(mut commitment) = self.commitments.entry(get_fee_holding(entry))
+        {
+            commitment.get_mut().reserved_total -= cost;
+            commitment.get_mut().transaction_count -= 1;
+            if commitment.get().transaction_count == 0 {
+                commitment.remove();
             }
         }
     }

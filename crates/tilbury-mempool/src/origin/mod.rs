@@ -10,7 +10,7 @@ mod unsettled;
 
 use std::collections::BTreeMap;
 
-use tilbury_types::{BatchEntry, Hash, NetworkKey, TransactionError};
+use tilbury_types::{BatchEntry, Hash, NetworkKey, Slot, TransactionError};
 
 use self::accepted::AcceptedTransactions;
 use self::flush_schedule::FlushSchedule;
@@ -26,6 +26,9 @@ use crate::verification::{SubmissionId, Task};
 /// The backlog, in percent of the capacity of a block, from which transactions are refused: the block that forms during
 /// the current slot, and 0.85 blocks that wait for the next.
 const MAX_BACKLOG_PERCENT: usize = 185;
+/// A sender is refused once it has this many times as many unsettled transactions as the backlog has room for. The
+/// largest senders are thus refused first, and a single one can still fill the blocks.
+const SENDER_SHARE_FACTOR: usize = 8;
 /// Rate at which transactions enter batches while finality is stalled.
 const STALLED_TRANSACTIONS_PER_SECOND: usize = 1000;
 /// Time for which unused rate accumulates during a recovery. It is above the longest time between batches.
@@ -64,10 +67,12 @@ fn compute_total_limit(environment: &Environment, capacity: &Capacity) -> RateLi
 
 /// Returns the next time at which a batch must leave to reach a slot's proposer.
 fn find_departure_ms(environment: &Environment) -> Option<u64> {
-    let departures_ms = environment.next_proposers.iter().filter_map(|(slot, proposer)| {
-        let is_local = *proposer == environment.config.own_key;
-        let round_trip_us = if is_local { 0 } else { environment.find_peer(proposer)?.round_trip_us? };
-        Some(environment.get_parameters().get_slot_start_ms(*slot).saturating_sub(round_trip_us / 2000))
+    let departures_ms = (1..=2).filter_map(|offset| {
+        let slot = Slot(environment.get_slot().0 + offset);
+        let proposer = environment.find_proposer(slot)?;
+        let is_local = proposer == environment.config.own_key;
+        let round_trip_us = if is_local { 0 } else { environment.find_peer(&proposer)?.round_trip_us? };
+        Some(environment.get_parameters().get_slot_start_ms(slot).saturating_sub(round_trip_us / 2000))
     });
     departures_ms.filter(|departure_ms| *departure_ms > environment.time.slot_clock_ms).min()
 }
@@ -123,7 +128,10 @@ impl Origin {
             let error = body.check_window(environment.time.slot_clock_ms).and_then(|()| body.check_keys()).err();
             let result = (error.map(|error| Err(error.into())))
                 .or_else(|| self.find_early_result(environment, &entry))
-                .or_else(|| (unverified.len() >= free_count).then_some(Err(SubmitError::Overloaded)));
+                .or_else(|| {
+                    let max_sibling_count = SENDER_SHARE_FACTOR * (free_count - unverified.len());
+                    (self.accepted.count_siblings(&entry) >= max_sibling_count).then_some(Err(SubmitError::Overloaded))
+                });
             unverified.extend(result.is_none().then_some(entry));
             result
         };

@@ -52,14 +52,15 @@ impl Relays {
 
     /// Sends `batch` to a random one of the nearest seats that are not excluded, or to all peers if there is none.
     fn send_through_relay(&mut self, environment: &mut Environment, batch: &Arc<Batch>, is_only_path: bool) {
-        let admitted = environment.peers.iter().filter(|peer| peer.is_seated && !self.excluded.contains_key(&peer.key));
+        let admitted =
+            environment.peers.iter().filter(|peer| peer.is_seated() && !self.excluded.contains_key(&peer.key));
         let mut relays: Vec<_> = admitted.filter_map(|peer| Some((peer.round_trip_us?, peer.key))).collect();
         relays.sort_unstable();
         let max_round_trip_us = relays.get(relays.len() / 8).map_or(0, |relay| relay.0 + ROUND_TRIP_TOLERANCE_US);
         relays.retain(|relay| relay.0 <= max_round_trip_us);
         match relays.choose(&mut environment.random) {
             Some((_, relay)) => self.request_relay(environment, batch, *relay, is_only_path),
-            None => environment.broadcast_message(&Gossip::Batch(batch.clone())),
+            None => environment.broadcast_batch(batch),
         }
     }
 

@@ -1,24 +1,28 @@
 //! The queue of accepted transactions that this gateway has not yet put in a batch.
 //!
 //! Each sender has a rate limit. Its excess waits in a queue of its own, so a burst delays no other sender. All senders
-//! together have a limit too, of which one sender gets at most half.
+//! together have a limit too, of which one sender gets between a quarter and a half.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
+use hashbrown::HashMap;
 use tilbury_types::{Address, BatchEntry};
 
 use crate::rate_limit::{RateLimit, TokenBucket};
 
-/// The rate at which one sender's transactions enter batches.
-const SENDER_LIMIT: RateLimit = RateLimit { tokens_per_second: 20_000, burst_count: 2000 };
+/// Rate at which one sender's transactions enter batches if that is between a quarter and a half of the total rate.
+const SENDER_TRANSACTIONS_PER_SECOND: usize = 20_000;
+/// Number of a sender's transactions that can always enter batches at once.
+const MIN_SENDER_BURST_COUNT: usize = 2000;
 /// Maximum number of delayed transactions of one sender.
 const MAX_SENDER_DELAYED_COUNT: usize = 100_000;
 /// Maximum number of delayed transactions of all senders.
 const MAX_DELAYED_COUNT: usize = 400_000;
 
 fn compute_sender_limit(total_limit: RateLimit) -> RateLimit {
-    let tokens_per_second = SENDER_LIMIT.tokens_per_second.min(total_limit.tokens_per_second.div_ceil(2));
-    RateLimit { tokens_per_second, ..SENDER_LIMIT }
+    let total_rate = total_limit.tokens_per_second;
+    let tokens_per_second = SENDER_TRANSACTIONS_PER_SECOND.clamp(total_rate / 4, total_rate.div_ceil(2));
+    RateLimit { tokens_per_second, burst_count: MIN_SENDER_BURST_COUNT.max(tokens_per_second / 10) }
 }
 
 /// Accepted transactions, in the order in which they enter batches.
@@ -86,7 +90,7 @@ mod tests {
 
     use super::*;
 
-    const HIGH_LIMIT: RateLimit = RateLimit { tokens_per_second: 200_000, burst_count: 150_000 };
+    const HIGH_LIMIT: RateLimit = RateLimit { tokens_per_second: 80_000, burst_count: 60_000 };
     const LOW_LIMIT: RateLimit = RateLimit { tokens_per_second: 6000, burst_count: 600 };
 
     /// Queues `count` copies of a transaction of the account `sender_index`, and returns it.
@@ -112,6 +116,12 @@ mod tests {
         assert_eq!(queue.take_ready(HIGH_LIMIT, 0)[2000..], [other]);
         assert_eq!([10_000, 20_000, 30_000].map(|now_us| queue.take_ready(HIGH_LIMIT, now_us).len()), [200, 100, 0]);
         assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn sender_gets_a_quarter_of_a_high_total_rate() {
+        let limit = compute_sender_limit(RateLimit { tokens_per_second: 600_000, burst_count: 450_000 });
+        assert_eq!(limit, RateLimit { tokens_per_second: 150_000, burst_count: 15_000 });
     }
 
     #[test]

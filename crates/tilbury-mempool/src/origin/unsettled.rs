@@ -10,13 +10,10 @@ use tilbury_types::{Batch, BatchEntry, MAX_BATCH_TRANSACTION_COUNT};
 
 use super::accepted::AcceptedTransactions;
 use super::relays::Relays;
-use crate::environment::Environment;
-use crate::gossip::Gossip;
+use crate::environment::{Environment, MIN_RELAYED_COUNT};
 use crate::pool::{BatchPool, FeeStatus};
 use crate::rate_limit::{RateLimit, TokenBucket};
 
-/// Size from which a batch goes through a relay, which adds a nearby hop and a verification.
-const MIN_RELAYED_COUNT: usize = 192;
 /// Number of slots from a batch's transmission to the final block whose lack of it causes another transmission.
 const REPEAT_SLOT_COUNT: u64 = 2;
 /// The rate of repeated broadcasts. Under overload a batch waits without being lost, and repeating all would add load.
@@ -71,7 +68,7 @@ impl UnsettledBatches {
         if uses_relay {
             self.relays.send_batch(environment, &batch);
         } else {
-            environment.broadcast_message(&Gossip::Batch(batch.clone()));
+            environment.broadcast_batch(&batch);
         }
         pool.add_pending(&batch, environment.config.own_key, environment.time.monotonic_us, |pooled| {
             pooled.has_valid_signatures = Some(true);

@@ -21,11 +21,15 @@ use crate::interface::MempoolConfig;
 
 /// Number of full blocks that the pool can hold in addition to the pinned blocks.
 const POOL_BLOCK_COUNT: usize = 5;
+/// Size of such a block if the chain's limit allows it and the measured capacity is lower.
+const MIN_POOL_BLOCK_SIZE: usize = 150_000;
 /// Maximum number of pending batches.
 const MAX_PENDING_BATCH_COUNT: usize = 16 * MAX_BLOCK_BATCH_COUNT;
 /// Maximum number of final blocks whose batches stay available to peers that are slightly behind.
 const MAX_RECENT_BLOCK_COUNT: usize = 32;
-/// Maximum number of transactions in those blocks.
+/// Number of those blocks that are kept whatever their size.
+const MIN_RECENT_BLOCK_COUNT: usize = 2;
+/// Maximum number of transactions in more blocks than that.
 const MAX_RECENT_TRANSACTION_COUNT: usize = 300_000;
 /// Number of failed fee checks after which a batch is dropped.
 const MAX_FAILED_CHECK_COUNT: u8 = 3;
@@ -36,11 +40,16 @@ pub(crate) struct BatchPool {
     queues: OriginQueues,
     /// The transaction count and the digests of each recent final block.
     recent_blocks: VecDeque<(usize, Vec<Hash>)>,
-    /// For each transaction, the number of held batches that contain it. Only a gateway keeps it.
-    copy_counts: Option<HashMap<TransactionId, u32>>,
+    /// By the start of a transaction's ID: the number of held batches that contain it. Only a gateway keeps it, and a
+    /// collision only delays a transaction.
+    copy_counts: Option<hashbrown::HashMap<u64, u32>>,
     max_backlog_count: usize,
     next_sequence: u64,
     evicted_count: u64,
+}
+
+fn to_short_id(id: &TransactionId) -> u64 {
+    u64::from_le_bytes(*id.0.first_chunk().expect("an ID has 32 bytes"))
 }
 
 impl BatchPool {
@@ -49,11 +58,16 @@ impl BatchPool {
             batches: HashMap::new(),
             queues: OriginQueues::default(),
             recent_blocks: VecDeque::new(),
-            copy_counts: config.is_gateway.then(HashMap::new),
-            max_backlog_count: POOL_BLOCK_COUNT * config.genesis.parameters.max_block_transaction_count as usize,
+            copy_counts: config.is_gateway.then(Default::default),
+            max_backlog_count: 0,
             next_sequence: 0,
             evicted_count: 0,
         }
+    }
+
+    /// Sizes the pool for blocks of `estimate` transactions. It must be called before the first batch is added.
+    pub(crate) fn set_capacity(&mut self, estimate: usize, chain_limit: usize) {
+        self.max_backlog_count = POOL_BLOCK_COUNT * estimate.max(MIN_POOL_BLOCK_SIZE).min(chain_limit);
     }
 
     pub(crate) fn get_batch(&self, digest: &Hash) -> Option<&PooledBatch> {
@@ -70,7 +84,7 @@ impl BatchPool {
 
     /// Returns whether a held batch contains the transaction `id`. It is always false unless the node is a gateway.
     pub(crate) fn contains_transaction(&self, id: &TransactionId) -> bool {
-        self.copy_counts.as_ref().is_some_and(|counts| counts.contains_key(id))
+        self.copy_counts.as_ref().is_some_and(|counts| counts.contains_key(&to_short_id(id)))
     }
 
     /// Applies `change` to the batch `digest`, if it is held, and drops the batch if nothing refers to it afterwards.
@@ -82,10 +96,10 @@ impl BatchPool {
         if !entry.get().is_referenced()
             && let (removed, Some(counts)) = (entry.remove(), &mut self.copy_counts)
         {
-            for id in removed.batch.get_entries().iter().map(|entry| entry.get_id()) {
-                match counts.get_mut(id) {
+            for id in removed.batch.get_entries().iter().map(|entry| to_short_id(entry.get_id())) {
+                match counts.get_mut(&id) {
                     Some(count @ 2..) => *count -= 1,
-                    _ => drop(counts.remove(id)),
+                    _ => drop(counts.remove(&id)),
                 }
             }
         }
@@ -95,7 +109,10 @@ impl BatchPool {
     pub(crate) fn insert_batch(&mut self, batch: &Arc<Batch>, change: impl FnOnce(&mut PooledBatch)) {
         self.batches.entry(batch.get_digest()).or_insert_with(|| {
             if let Some(counts) = &mut self.copy_counts {
-                batch.get_entries().iter().for_each(|entry| *counts.entry(*entry.get_id()).or_default() += 1);
+                batch
+                    .get_entries()
+                    .iter()
+                    .for_each(|entry| *counts.entry(to_short_id(entry.get_id())).or_default() += 1);
             }
             PooledBatch::new(batch.clone())
         });
@@ -148,6 +165,7 @@ impl BatchPool {
         self.recent_blocks.push_back((transaction_count, digests));
         while (self.recent_blocks.len() > MAX_RECENT_BLOCK_COUNT
             || self.recent_blocks.iter().map(|(count, _)| count).sum::<usize>() > MAX_RECENT_TRANSACTION_COUNT)
+            && self.recent_blocks.len() > MIN_RECENT_BLOCK_COUNT
             && let Some((_, digests)) = self.recent_blocks.pop_front()
         {
             digests.iter().for_each(|digest| self.update_batch(digest, |pooled| pooled.final_count -= 1));

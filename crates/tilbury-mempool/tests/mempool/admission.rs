@@ -19,7 +19,7 @@ fn each_transaction_of_a_submission_gets_its_own_result() {
         Ok(*valid[0].get_id()),
     ];
     assert_eq!(node.submit_entries(&entries), expected);
-    assert_eq!((node.take_sent_entries(), node.mempool.get_next_deadline_us()), (valid, None));
+    assert_eq!(node.take_sent_entries(), valid);
 }
 
 #[test]
@@ -100,6 +100,16 @@ fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes
     assert_eq!(first_block.len(), BLOCK_LIMIT);
     node.extend_head(&[to_batch(&first_block)]);
     assert_eq!(node.submit_entries(&entries[3999..]), [Ok(*entries[3999].get_id())]);
+}
+
+#[test]
+fn largest_sender_is_refused_first() {
+    let mut node = Node::start_gateway();
+    let flood = build_entries(1, 0..4000);
+    flood[..2000].chunks(100).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
+    node.submit_entries(&build_entries(2, 0..1600));
+    assert_eq!(node.submit_entries(&flood[2000..2001]), [Err(SubmitError::Overloaded)]);
+    assert!(node.submit_entries(&build_entries(3, 0..100)).iter().all(Result::is_ok));
 }
 
 #[test]

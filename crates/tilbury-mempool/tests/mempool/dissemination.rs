@@ -1,5 +1,6 @@
 //! Relays, retransmission, and transactions that several gateways have.
 
+use tilbury_fetch::FetchInput;
 use tilbury_mempool::{Gossip, GossipError, MempoolEffect, MempoolInput};
 use tilbury_types::{Hash, NetworkKey, Slot};
 
@@ -98,7 +99,7 @@ fn batches_leave_more_often_near_the_departure_for_the_next_proposer() {
         (time_ms..time_ms + 2).for_each(|salt| _ = node.submit_entries(&build_entries(1, salt..salt + 1)));
         node.mempool.get_next_deadline_us().unwrap() / 1000 - time_ms
     };
-    assert_eq!([200, 500, 690].map(&mut measure_interval_ms), [64, 50, 3]);
+    assert_eq!([100, 500, 690].map(&mut measure_interval_ms), [64, 50, 3]);
 }
 
 #[test]
@@ -171,4 +172,51 @@ fn quota_of_served_bytes_is_separate_for_each_peer() {
 fn request_above_the_size_of_a_block_is_malformed() {
     let payload = Gossip::BatchRequest(vec![Hash::ZERO; 2049]).encode();
     assert_eq!(Gossip::decode(&CHAIN_ID, &payload), Err(GossipError::TooManyDigests(2049)));
+}
+
+#[test]
+fn delivery_delay_rises_until_a_third_of_the_stake_confirms_a_probe() {
+    let mut node = Node::start_gateway();
+    let get_delay_ms = |node: &Node| node.mempool.get_metrics().delivery_delay_us / 1000;
+    node.advance_time(400);
+    assert_eq!(node.periodic_messages, [Gossip::Probe(0), Gossip::Probe(250_000)]);
+    [0, 0, 4, 5].into_iter().for_each(|index| node.receive_message(index, Gossip::ProbeReply(250_000)));
+    assert_eq!(get_delay_ms(&node), 400);
+    node.receive_message(1, Gossip::ProbeReply(250_000));
+    assert_eq!(get_delay_ms(&node), 150);
+}
+
+#[test]
+fn response_ends_only_when_the_batches_that_its_marker_overtook_have_arrived() {
+    let (mut node, batch) = (Node::start_validator(), build_batch(0..1));
+    node.submit_input(MempoolInput::RequestBatches(get_peer(1), vec![batch.get_digest()]));
+    node.receive_message(1, Gossip::ResponseEnd(1));
+    assert!(node.fetch_inputs.is_empty());
+    node.receive_message(1, Gossip::BatchResponse(batch));
+    assert!(matches!(node.fetch_inputs[..], [FetchInput::ResponseEnded(peer)] if peer == get_peer(1)));
+}
+
+#[test]
+fn proposer_reports_an_origin_whose_batch_a_third_of_the_stake_requests() {
+    let (mut node, batch) = (Node::start_validator(), build_batch(0..1));
+    node.receive_batch(4, &batch);
+    node.select_batches();
+    let mut count_reports = |index: u8| {
+        node.receive_message(index, Gossip::BatchRequest(vec![batch.get_digest()]));
+        node.sent.iter().filter(|(_, message)| *message == Gossip::OriginReport(get_peer(4))).count()
+    };
+    assert_eq!([5, 0, 0, 1, 2].map(&mut count_reports), [0, 0, 0, 1, 1]);
+}
+
+#[test]
+fn proposer_forwards_the_batches_of_an_origin_that_a_seat_has_reported_up_to_a_limit() {
+    let (mut node, batch) = (Node::start_validator(), build_batch(0..1));
+    node.receive_batch(4, &batch);
+    node.receive_batch(5, &build_batch(1..2));
+    node.receive_message(0, Gossip::OriginReport(get_peer(4)));
+    node.receive_message(3, Gossip::OriginReport(get_peer(5)));
+    assert_eq!(node.select_batches().len(), 2);
+    assert_eq!(std::mem::take(&mut node.sent), [((0..3).map(get_peer).collect(), Gossip::Batch(batch))]);
+    node.receive_batch(4, &build_batch(2..2000));
+    assert_eq!((node.select_batches().len(), node.sent.len()), (3, 0));
 }

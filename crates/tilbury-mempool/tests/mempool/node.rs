@@ -12,7 +12,7 @@ use tilbury_mempool::{
 };
 use tilbury_types::{
     Action, Address, Allocation, Amount, Batch, BatchEntry, Block, BlockId, BlockTemplate, ChainId, Genesis, Hash,
-    Lane, NetworkKey, Operation, PROTOCOL_VERSION_1, Reference, SeatIndex, Time, Transaction, Transfer,
+    Lane, NetworkKey, Operation, PROTOCOL_VERSION_1, Reference, SeatIndex, Stake, Time, Transaction, Transfer,
 };
 
 pub(crate) const SLOT_MS: u64 = 750;
@@ -79,6 +79,8 @@ pub(crate) struct Node {
     /// Number of batch jobs, submission jobs and operation jobs that were run.
     pub(crate) job_count: usize,
     pub(crate) sent: Vec<(Vec<NetworkKey>, Gossip)>,
+    /// The probes and capacity reports, which `sent` omits.
+    pub(crate) periodic_messages: Vec<Gossip>,
     pub(crate) fetch_inputs: Vec<FetchInput>,
     /// The effects of all other kinds.
     pub(crate) effects: Vec<MempoolEffect>,
@@ -100,11 +102,22 @@ impl Node {
             MempoolConfig { genesis, own_key: OWN_KEY, is_validator, is_gateway, verifier_count: 2, random_seed: 1 };
         let (mempool, head) =
             (Mempool::new(config, ledger.get_finalized_state()), ledger.get_finalized_header().compute_id());
-        let (held_jobs, job_count, sent, fetch_inputs, effects) = Default::default();
-        let mut node = Self { mempool, ledger, now_ms: 0, head, held_jobs, job_count, sent, fetch_inputs, effects };
+        let (held_jobs, job_count, sent, periodic_messages, fetch_inputs, effects) = Default::default();
+        let mut node = Self {
+            mempool,
+            ledger,
+            now_ms: 0,
+            head,
+            held_jobs,
+            job_count,
+            sent,
+            periodic_messages,
+            fetch_inputs,
+            effects,
+        };
         let build_peer = |index: u8| PeerInfo {
             key: get_peer(index),
-            is_seated: index < SEATED_PEER_COUNT,
+            stake: Stake(u64::from(index < SEATED_PEER_COUNT)),
             round_trip_us: Some(u64::from(index) * 100_000),
         };
         node.submit_input(MempoolInput::Peers((0..6).map(build_peer).collect()));
@@ -118,9 +131,10 @@ impl Node {
             match (effect, &mut self.held_jobs) {
                 (MempoolEffect::Verify(job), Some(held_jobs)) => held_jobs.push(job),
                 (MempoolEffect::Verify(job), None) => self.run_job(job),
-                (MempoolEffect::Send(outbound), _) => {
-                    self.sent.push((outbound.to, Gossip::decode(&CHAIN_ID, &outbound.payload).unwrap()));
-                }
+                (MempoolEffect::Send(outbound), _) => match Gossip::decode(&CHAIN_ID, &outbound.payload).unwrap() {
+                    message @ (Gossip::Probe(_) | Gossip::Capacity(_)) => self.periodic_messages.push(message),
+                    message => self.sent.push((outbound.to, message)),
+                },
                 (MempoolEffect::Fetch(input), _) => self.fetch_inputs.push(input),
                 (other, _) => self.effects.push(other),
             }
@@ -129,7 +143,7 @@ impl Node {
 
     pub(crate) fn run_job(&mut self, job: VerificationJob) {
         self.job_count += 1;
-        self.submit_input(MempoolInput::Verified(job.run(&CryptoVerifier(*CHAIN_ID))));
+        self.submit_input(MempoolInput::Verified { result: job.run(&CryptoVerifier(*CHAIN_ID)), duration_us: 0 });
     }
 
     pub(crate) fn release_jobs(&mut self) {
@@ -171,8 +185,10 @@ impl Node {
 
     pub(crate) fn is_serving(&mut self, batch: &Arc<Batch>) -> bool {
         self.receive_message(5, Gossip::BatchRequest(vec![batch.get_digest()]));
-        assert_eq!(self.sent.pop(), Some((vec![get_peer(5)], Gossip::ResponseEnd)));
-        self.sent.pop_if(|(_, message)| *message == Gossip::BatchResponse(batch.clone())).is_some()
+        let end_marker = self.sent.pop();
+        let is_served = self.sent.pop_if(|(_, message)| *message == Gossip::BatchResponse(batch.clone())).is_some();
+        assert_eq!(end_marker, Some((vec![get_peer(5)], Gossip::ResponseEnd(is_served.into()))));
+        is_served
     }
 
     pub(crate) fn build_template(&self) -> BlockTemplate {

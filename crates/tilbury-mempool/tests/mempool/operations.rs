@@ -42,7 +42,11 @@ fn receive_operation(node: &mut Node, peer_index: u8, operation: &Operation) {
 #[test]
 fn unseated_peers_cannot_fill_the_pool_or_delay_a_seat() {
     let mut node = Node::start_validator();
-    let build_peer = |index| PeerInfo { key: get_peer(index), is_seated: index == 200, round_trip_us: None };
+    let build_peer = |index| PeerInfo {
+        key: get_peer(index),
+        stake: tilbury_types::Stake(u64::from(index == 200)),
+        round_trip_us: None,
+    };
     node.submit_input(MempoolInput::Peers((0..=200).map(build_peer).collect()));
     node.held_jobs = Some(Vec::new());
     let (forged, from_standby, from_seat) = (build_nonce(0, 1, 2), build_nonce(1, 1, 1), build_nonce(2, 1, 1));

@@ -1,5 +1,7 @@
 //! The threads that verify the signatures of transactions and operations.
 
+use std::time::Instant;
+
 use crossbeam_channel::{Sender, select_biased, unbounded};
 use tilbury_mempool::{CryptoVerifier, VerificationJob};
 use tilbury_replica::JobResult;
@@ -29,7 +31,8 @@ impl VerifierPool {
             let (urgent, other, results) = (urgent.clone(), other.clone(), results.clone());
             supervisor.spawn_thread("verifier", move || {
                 while let Ok(job) = select_biased! { recv(urgent) -> job => job, recv(other) -> job => job } {
-                    results.send_result(JobResult::Verify(job.run(&CryptoVerifier(chain_id))));
+                    let (start, result) = (Instant::now(), job.run(&CryptoVerifier(chain_id)));
+                    results.send_result(JobResult::Verify { result, duration_us: start.elapsed().as_micros() as u64 });
                 }
                 Ok(())
             })?;

@@ -47,7 +47,12 @@ pub enum JobResult {
     /// The blocks are readable in the archives.
     Archive(Finalization),
     /// The result of a verification.
-    Verify(VerificationResult),
+    Verify {
+        /// The result.
+        result: VerificationResult,
+        /// The wall time for which the job ran.
+        duration_us: u64,
+    },
     /// The result of a job of sync.
     Sync(SyncJobId, SyncJobResult),
     /// The snapshot is durable.

@@ -38,7 +38,7 @@ pub struct Replica {
     router: Router,
     /// The value that the mempool was last given.
     is_caught_up: bool,
-    /// Time spent on ledger jobs since the last executed block.
+    /// The `busy_us` of the next [`MempoolInput::Executed`].
     ledger_busy_us: u64,
 }
 
@@ -283,7 +283,8 @@ impl Replica {
     fn route_job_result(&mut self, result: JobResult) {
         match result {
             JobResult::Ledger { result, duration_us } => {
-                self.ledger_busy_us += duration_us;
+                let is_execution = matches!(result, LedgerResult::Executed(_) | LedgerResult::Built(..));
+                self.ledger_busy_us += if is_execution { 2 * duration_us } else { duration_us };
                 self.route_ledger_result(result);
             }
             JobResult::Storage(StorageResult { persist_id, finalizations }) => {
@@ -291,7 +292,9 @@ impl Replica {
                 finalizations.into_iter().for_each(|it| self.finalizer.record_stored(it, &mut self.router));
             }
             JobResult::Archive(finalization) => self.finalizer.record_archived(finalization, &mut self.router),
-            JobResult::Verify(result) => self.router.push_step(Step::Mempool(MempoolInput::Verified(result))),
+            JobResult::Verify { result, duration_us } => {
+                self.router.push_step(Step::Mempool(MempoolInput::Verified { result, duration_us }))
+            }
             JobResult::Sync(id, result) => self.router.push_step(Step::Sync(SyncInput::Done(id, result))),
             JobResult::Snapshot { oldest_height } => self.finalizer.end_snapshot(oldest_height, &mut self.router),
         }

@@ -19,10 +19,6 @@ use crate::keys::{IndexedSet, add_signatures, compute_aggregate, is_signed, sign
 
 /// Handling one input, apart from signatures.
 pub(super) const INPUT_US: u64 = 5;
-/// Executing one transaction.
-pub(super) const EXECUTION_US: u64 = 2;
-/// Verifying the signature of one transaction in a group.
-pub(super) const TRANSACTION_SIGNATURE_US: u64 = 5;
 /// Verifying a BLS signature.
 pub(super) const PAIRING_US: u64 = 1000;
 const BLS_SIGNING_US: u64 = 350;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tilbury_consensus::Status;
 use tilbury_ledger::ExecutedBlock;
-use tilbury_mempool::{SubmissionId, SubmitResult};
+use tilbury_mempool::{Gossip, SubmissionId, SubmitResult};
 use tilbury_replica::{ChainUpdate, ReplicaInput, Warning};
 use tilbury_types::{Batch, Block, Outbound, Priority};
 
@@ -22,6 +22,10 @@ pub(super) struct Packet {
     pub(super) sender: ProcessId,
     pub(super) priority: Priority,
     pub(super) payload: Bytes,
+    /// The decoded payload, if it is a well-formed message of the mempool.
+    pub(super) gossip: Option<Gossip>,
+    /// The time after which its sender drops it, if the link has not taken it.
+    pub(super) expiry_us: u64,
 }
 
 /// An event of one process. It is dropped if the process has ended, and deferred while it is paused.

@@ -57,6 +57,13 @@ impl ActiveFaults {
         self.iterate_kinds(node).map(|kind| if let FaultKind::SlowCpu(factor) = kind { factor } else { 1 }).product()
     }
 
+    /// Returns the delay that faults add to everything that `node` sends.
+    pub(crate) fn get_message_delay_us(&self, node: usize) -> u64 {
+        self.iterate_kinds(node)
+            .map(|kind| if let FaultKind::DelayMessages(delay_ms) = kind { 1000 * delay_ms } else { 0 })
+            .sum()
+    }
+
     pub(crate) fn get_clock_offset_ms(&self, node: usize) -> i64 {
         self.iterate_kinds(node).map(|kind| if let FaultKind::ClockOffset(offset) = kind { offset } else { 0 }).sum()
     }

@@ -8,6 +8,7 @@ mod faults;
 mod network;
 mod process;
 mod queue;
+mod transport;
 mod workers;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use tilbury_consensus::SignerState;
 use tilbury_ledger::Ledger;
+use tilbury_mempool::Gossip;
 use tilbury_replica::{NetworkEvent, ReplicaInput};
 use tilbury_types::{Genesis, Priority};
 
@@ -48,6 +50,8 @@ pub(crate) struct Cluster<'a> {
     machines: Vec<Machine>,
     network: Network<'a>,
     environment: Environment<'a>,
+    /// The last payload of the mempool and its content. Decoding hashes every transaction, so its recipients share that.
+    last_gossip: (Bytes, Option<Gossip>),
 }
 
 impl<'a> Cluster<'a> {
@@ -90,7 +94,7 @@ impl<'a> Cluster<'a> {
             traced_node,
             input_count: 0,
         };
-        let mut cluster = Self { machines, network, environment };
+        let mut cluster = Self { machines, network, environment, last_gossip: Default::default() };
         (0..cluster.machines.len()).for_each(|node| cluster.start_process(node));
         cluster
     }
@@ -127,7 +131,7 @@ impl<'a> Cluster<'a> {
     /// Handles the next event. If there is none until `limit_us`, it advances the time to that and returns `false`.
     pub(crate) fn handle_next_event(&mut self, limit_us: u64) -> bool {
         let Some((id, event)) = self.environment.queue.pop_event(limit_us) else { return false };
-        let Self { machines, network, environment } = self;
+        let Self { machines, network, environment, .. } = self;
         let now_us = environment.queue.get_now_us();
         let peer_validator = match event {
             // A handshake fails if the peer has stopped in the meantime.
@@ -160,6 +164,8 @@ impl<'a> Cluster<'a> {
                 }
             }
             ProcessEvent::Timer(timer_us) => process.handle_timer(timer_us, hardware, environment),
+            ProcessEvent::Arrived(packet)
+                if network.get_download_start_us(id.node, packet.priority) > packet.expiry_us => {}
             ProcessEvent::Arrived(packet) => {
                 let size = packet.payload.len();
                 match network.receive_message(id.node, now_us, packet.priority, size, &environment.faults) {
@@ -180,8 +186,18 @@ impl<'a> Cluster<'a> {
 
     /// Gives `input` to `node`. Returns its process, or `None` if it is not running.
     pub(crate) fn submit_input(&mut self, node: usize, input: ReplicaInput) -> Option<ProcessId> {
+        self.submit_delayed_input(node, 0, input)
+    }
+
+    /// As [`Self::submit_input`], but `input` arrives after `delay_us`.
+    pub(crate) fn submit_delayed_input(
+        &mut self,
+        node: usize,
+        delay_us: u64,
+        input: ReplicaInput,
+    ) -> Option<ProcessId> {
         let id = self.find_process(node)?.id;
-        self.environment.schedule_event(0, id, ProcessEvent::Input(Box::new(input)));
+        self.environment.schedule_event(self.get_now_us() + delay_us, id, ProcessEvent::Input(Box::new(input)));
         Some(id)
     }
 
@@ -189,8 +205,14 @@ impl<'a> Cluster<'a> {
     pub(crate) fn transmit_message(&mut self, message: &Transmission, payload: &Bytes) {
         let Some(process) = self.find_process(message.sender) else { return };
         let (sender, Some(recipient)) = (process.id, process.peers[message.recipient]) else { return };
+        let is_gossip = matches!(message.priority, Priority::Fetch | Priority::Gossip);
+        if is_gossip && self.last_gossip.0 != payload {
+            self.last_gossip = (payload.clone(), Gossip::decode(&self.environment.chain_id, payload).ok());
+        }
         for arrival_us in self.network.send_message(message, &self.environment.faults) {
-            let packet = Packet { sender, priority: message.priority, payload: payload.clone() };
+            let gossip = is_gossip.then(|| self.last_gossip.1.clone()).flatten();
+            let expiry_us = arrival_us.saturating_add(message.expiry_us.saturating_sub(message.send_us));
+            let packet = Packet { sender, priority: message.priority, payload: payload.clone(), gossip, expiry_us };
             self.environment.schedule_event(arrival_us, recipient, ProcessEvent::Arrived(packet));
         }
     }
@@ -199,7 +221,13 @@ impl<'a> Cluster<'a> {
     pub(crate) fn inject_message(&mut self, sender: usize, recipient: usize, payload: &Bytes, delay_us: u64) {
         let Some(process) = self.find_process(sender) else { return };
         let (sender, Some(recipient)) = (process.id, process.peers[recipient]) else { return };
-        let packet = Packet { sender, priority: Priority::Consensus, payload: payload.clone() };
+        let packet = Packet {
+            sender,
+            priority: Priority::Consensus,
+            payload: payload.clone(),
+            gossip: None,
+            expiry_us: u64::MAX,
+        };
         self.environment.schedule_event(self.get_now_us() + delay_us, recipient, ProcessEvent::Downloaded(packet));
     }
 

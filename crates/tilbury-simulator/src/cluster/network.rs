@@ -1,22 +1,19 @@
 //! The links between nodes: delay, bandwidth, retransmission and faults. It computes when a message arrives.
 //!
-//! Each node has one upload and one download link, which serve the classes of [`Priority`] in strict order. Each class
-//! has its own connection to each peer, which delivers in order.
+//! Each node has one upload and one download link, which serve the classes of [`Priority`] in strict order. Small
+//! messages are unordered datagrams. For the others, each class has a connection to each peer, which delivers in order.
 
 use arrayvec::ArrayVec;
 use rand::{RngExt, SeedableRng};
 use tilbury_types::Priority;
 
 use super::faults::{ActiveFault, ActiveFaults};
+use super::transport::{PACKET_SIZE, Transport};
 use crate::{Direction, FaultKind, MessageKind, Random, Scenario};
 
 const PRIORITY_COUNT: usize = Priority::Sync as usize + 1;
-/// Payload bytes of a full packet.
-const PACKET_SIZE: usize = 1400;
 /// Bytes of IP, TCP and TLS headers in each packet.
 const PACKET_OVERHEAD: usize = 80;
-/// Linux's minimum retransmission timeout, which it adds to the round trip.
-const MIN_RETRANSMISSION_TIMEOUT_US: u64 = 200_000;
 
 /// One message for one recipient.
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +83,9 @@ struct Impairment {
     ordered_delay_us: u64,
     unordered_delay_us: u64,
     duplicate_delay_us: Option<u64>,
+    loss_percentage: u32,
+    /// Whether datagrams are blocked, or exceed the link's capacity so that the sender stops using them.
+    is_stream_only: bool,
 }
 
 pub(crate) struct Network<'a> {
@@ -116,15 +116,36 @@ impl<'a> Network<'a> {
         {
             return ArrayVec::new();
         }
+        let transport = match impairment.is_stream_only {
+            true => Transport::Stream,
+            false => Transport::select(priority, message.size, impairment.loss_percentage > 0),
+        };
+        let (sent_size, link_delay_us) =
+            (transport.compute_sent_size(message.size), timing.get_link_delay_us(sender, recipient));
         let departure_us =
-            self.uploads[sender].push_bytes(send_us, priority, message.size, timing.link_mbit_per_second, limit);
-        let delay_us = timing.get_link_delay_us(sender, recipient) + self.draw_delay_us(timing.jitter_ms);
-        let last_arrival_us = &mut self.last_arrivals_us[sender * self.uploads.len() + recipient][priority as usize];
-        *last_arrival_us = (departure_us + delay_us + impairment.ordered_delay_us).max(*last_arrival_us);
+            self.uploads[sender].push_bytes(send_us, priority, sent_size, timing.link_mbit_per_second, limit);
+        let loss_delay_us = match impairment.loss_percentage {
+            0 => Some(0),
+            percentage => transport.draw_loss_delay_us(&mut self.random, message.size, 2 * link_delay_us, percentage),
+        };
+        let Some(loss_delay_us) = loss_delay_us else { return ArrayVec::new() };
+        let delay_us = link_delay_us + loss_delay_us + self.draw_delay_us(timing.jitter_ms);
+        let mut arrival_us = departure_us + delay_us + impairment.ordered_delay_us;
+        if transport == Transport::Stream {
+            let last_arrival_us =
+                &mut self.last_arrivals_us[sender * self.uploads.len() + recipient][priority as usize];
+            arrival_us = arrival_us.max(*last_arrival_us);
+            *last_arrival_us = arrival_us;
+        }
         let is_vote = matches!(message.kind, MessageKind::Ack | MessageKind::Lock | MessageKind::Vote);
         let vote_delay_us = if is_vote { 1000 * timing.vote_delay_ms } else { 0 };
-        let arrival_us = *last_arrival_us + impairment.unordered_delay_us + message.extra_delay_us + vote_delay_us;
+        arrival_us += impairment.unordered_delay_us + message.extra_delay_us + vote_delay_us;
         [0].into_iter().chain(impairment.duplicate_delay_us).map(|delay_us| arrival_us + delay_us).collect()
+    }
+
+    /// Returns the time at which the download link of `node` can take a message of `priority`. It may have passed.
+    pub(crate) fn get_download_start_us(&self, node: usize, priority: Priority) -> u64 {
+        self.downloads[node].get_start_us(0, priority)
     }
 
     /// Returns the time at which `node` has downloaded a message that reaches its link at `now_us`, or `None` if that is
@@ -171,8 +192,13 @@ impl<'a> Network<'a> {
                 None => return false,
             },
             FaultKind::Loss(percentage) => return !self.random.random_ratio(percentage, 100),
-            FaultKind::PacketLoss(percentage) => {
-                impairment.ordered_delay_us += self.draw_loss_delay_us(message, percentage)
+            FaultKind::PacketLoss(percentage) => impairment.loss_percentage += percentage,
+            FaultKind::BlockUdp | FaultKind::LimitUpload(_) | FaultKind::LimitDownload(_) => {
+                impairment.is_stream_only = true;
+            }
+            FaultKind::SendBatchesToProposerOnly if is_from_inside => {
+                let is_broadcast = message.kind == MessageKind::Gossip && message.priority == Priority::Gossip;
+                return !is_broadcast && message.kind != MessageKind::Fetch;
             }
             FaultKind::SelectiveLoss(percentage) => return self.compute_loss_rank(message) >= percentage,
             FaultKind::Delay(max_delay_ms) => {
@@ -186,24 +212,6 @@ impl<'a> Network<'a> {
             _ => {}
         }
         true
-    }
-
-    /// Returns the time that retransmissions add. A later packet of the message reveals a loss after one round trip,
-    /// and otherwise only the retransmission timeout does. Congestion control is not modelled.
-    fn draw_loss_delay_us(&mut self, message: &Transmission, percentage: u32) -> u64 {
-        let round_trip_us = 2 * self.scenario.timing.get_link_delay_us(message.sender, message.recipient);
-        let packet_count = message.size.div_ceil(PACKET_SIZE);
-        let draw_packet_delay_us = |index: usize| {
-            let mut timeout_us =
-                round_trip_us + if index + 1 < packet_count { 0 } else { MIN_RETRANSMISSION_TIMEOUT_US };
-            let mut delay_us = 0;
-            while self.random.random_ratio(percentage.min(50), 100) {
-                delay_us += timeout_us;
-                timeout_us = (2 * timeout_us).max(round_trip_us + MIN_RETRANSMISSION_TIMEOUT_US);
-            }
-            delay_us
-        };
-        (0..packet_count).map(draw_packet_delay_us).max().unwrap_or(0)
     }
 
     /// Returns a value below 100 from the seed, the slot, the recipient and the kind, or 100 for an exempt kind.
@@ -257,8 +265,9 @@ mod tests {
     }
 
     #[test]
-    fn packet_loss_delays_messages_and_keeps_their_order() {
-        let messages: Vec<_> = (0..200).map(|index| Transmission { send_us: index * 50_000, ..MESSAGE }).collect();
+    fn packet_loss_delays_the_messages_of_a_stream_and_keeps_their_order() {
+        let build_message = |index: u64| Transmission { send_us: index * 50_000, priority: Priority::Sync, ..MESSAGE };
+        let messages: Vec<_> = (0..200).map(build_message).collect();
         let arrivals_us = send_messages(FaultKind::PacketLoss(1), &messages);
         assert!(arrivals_us.len() == 200 && arrivals_us.is_sorted());
         let delayed = messages.iter().zip(arrivals_us).filter(|(message, time_us)| *time_us > message.send_us + 40_000);

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tilbury_consensus::{Config, Consensus, RestoredState, SlotClock, Status};
-use tilbury_mempool::Gossip;
 use tilbury_replica::{NetworkEvent, Replica, ReplicaConfig, ReplicaEffect, ReplicaInput, RestoredChain, Role};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{Priority, Time};
@@ -16,14 +15,13 @@ use super::cost::{INPUT_US, MeteredScheme};
 use super::disk::Disk;
 use super::environment::Environment;
 use super::event::{Observation, Packet, ProcessEvent, ProcessId};
-use super::workers::Workers;
+use super::workers::{VERIFIER_COUNT, Workers};
 use crate::GENESIS_TIME_MS;
 use crate::format::format_input;
 use crate::keys::{get_vote_key, to_network_key};
 
 /// The Unix time at which every monotonic clock read zero.
 const BOOT_TIME_US: u64 = 1000 * GENESIS_TIME_MS - 1_000_000_000;
-const VERIFIER_COUNT: usize = 4;
 /// Number of consecutive timers without a later deadline at which a replica counts as spinning.
 const MAX_IMMEDIATE_TIMER_COUNT: u32 = 100;
 
@@ -155,9 +153,9 @@ impl Process {
         let event = match packet.priority {
             Priority::Consensus => NetworkEvent::Consensus(peer, packet.payload),
             Priority::Sync => NetworkEvent::Sync(peer, packet.payload),
-            Priority::Fetch | Priority::Gossip => match Gossip::decode(&environment.chain_id, &packet.payload) {
-                Ok(gossip) => NetworkEvent::Gossip(peer, gossip),
-                Err(_) => return,
+            Priority::Fetch | Priority::Gossip => match packet.gossip {
+                Some(gossip) => NetworkEvent::Gossip(peer, gossip),
+                None => return,
             },
         };
         self.submit_input(ReplicaInput::Network(event), hardware, environment);

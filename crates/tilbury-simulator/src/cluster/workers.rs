@@ -8,16 +8,20 @@ use tilbury_replica::{
 };
 use tilbury_types::Batch;
 
-use super::cost::{EXECUTION_US, INPUT_US, PAIRING_US, TRANSACTION_SIGNATURE_US};
+use super::cost::{INPUT_US, PAIRING_US};
 use super::disk::Disk;
 use super::environment::Environment;
 use super::event::{Observation, ProcessEvent, ProcessId};
+
+pub(super) const VERIFIER_COUNT: usize = 4;
 
 pub(super) struct Workers {
     id: ProcessId,
     pub(super) ledger: Ledger,
     /// The time at which the ledger thread has finished its queued jobs.
     ledger_idle_us: u64,
+    /// The same for each verifier thread.
+    verifier_idle_times_us: [u64; VERIFIER_COUNT],
     queued_storage_jobs: Vec<StorageJob>,
     /// The group whose fsync is in progress.
     running_storage_jobs: Vec<StorageJob>,
@@ -29,7 +33,8 @@ fn count_transactions(batches: &[Arc<Batch>]) -> u64 {
 
 impl Workers {
     pub(super) fn new(id: ProcessId, ledger: Ledger) -> Self {
-        Self { id, ledger, ledger_idle_us: 0, queued_storage_jobs: Vec::new(), running_storage_jobs: Vec::new() }
+        let (ledger_idle_us, verifier_idle_times_us, queued_storage_jobs, running_storage_jobs) = Default::default();
+        Self { id, ledger, ledger_idle_us, verifier_idle_times_us, queued_storage_jobs, running_storage_jobs }
     }
 
     /// Starts `job`, which the replica emitted at `start_us`, and schedules its result.
@@ -49,9 +54,12 @@ impl Workers {
                 (result.map(|result| JobResult::Ledger { result, duration_us }), self.ledger_idle_us)
             }
             Job::Verify(job) => {
-                let duration_us = TRANSACTION_SIGNATURE_US * job.count_signatures() as u64
-                    + PAIRING_US * job.count_operations() as u64;
-                (Ok(JobResult::Verify(job.run(&environment.verifier))), start_us + cpu_factor * duration_us)
+                let signatures_us =
+                    environment.scenario.timing.transaction_signature_us * job.count_signatures() as u64;
+                let duration_us = cpu_factor * (signatures_us + PAIRING_US * job.count_operations() as u64);
+                let idle_us = self.verifier_idle_times_us.iter_mut().min().expect("there is a verifier");
+                *idle_us = start_us.max(*idle_us) + duration_us;
+                (Ok(JobResult::Verify { result: job.run(&environment.verifier), duration_us }), *idle_us)
             }
             Job::Sync(id, job) => {
                 let result = job.run(&environment.genesis.parameters, disk.get_store(), &environment.verifier);
@@ -78,7 +86,9 @@ impl Workers {
     }
 
     fn draw_ledger_us(&self, job: &LedgerJob, environment: &mut Environment<'_>) -> u64 {
-        let mut draw_block_us = |batches| environment.draw_execution_us() + EXECUTION_US * count_transactions(batches);
+        let transaction_us = environment.scenario.timing.transaction_execution_us;
+        let mut draw_block_us =
+            |batches| environment.draw_execution_us() + transaction_us * count_transactions(batches);
         match job {
             LedgerJob::Execute(hash, ..) if self.ledger.get_executed_block(hash).is_some() => INPUT_US,
             LedgerJob::Execute(_, _, batches) | LedgerJob::Build(_, batches, _) => draw_block_us(batches),

@@ -42,8 +42,12 @@ pub enum FaultKind {
     FlappingPartition(u64),
     /// Drops this percentage of the messages from and to the nodes.
     Loss(u32),
-    /// Drops this percentage of the packets from and to the nodes. TCP retransmits them, and later messages wait.
+    /// Drops this percentage of the packets from and to the nodes. Only TCP retransmits them.
     PacketLoss(u32),
+    /// Makes the links from and to the nodes use only TCP.
+    BlockUdp,
+    /// Drops the nodes' batches except those for the next proposer, and their responses to requests for batches.
+    SendBatchesToProposerOnly,
     /// Drops this percentage of the combinations of slot, recipient and [`MessageKind`], on the links from and to the
     /// nodes. Statuses pass, so all peers seem reachable.
     SelectiveLoss(u64),
@@ -86,7 +90,7 @@ pub enum MessageKind {
     Lock,
     /// A vote, a commit, or a quorum of either.
     Vote,
-    /// A status, or any other consensus message.
+    /// A status, a probe, or any other small message.
     Status,
     /// A new batch or operation.
     Gossip,

@@ -108,14 +108,14 @@ fn draw_timing(random: &mut Random) -> Timing {
         round_trips_ms: match random.random_range(0..4) {
             0 => vec![vec![2]],
             1 => vec![vec![random.random_range(20..=300)]],
-            _ => reference.round_trips_ms,
+            _ => reference.round_trips_ms.clone(),
         },
         jitter_ms: draw_item(random, &[0, 5, 30]),
         vote_delay_ms: draw_item(random, &[0, 0, 0, 200]),
         execution_ms: 1..=draw_item(random, &[5, 60]),
         sync_ms: 1..=draw_item(random, &[2, 20]),
         clock_skew_ms: draw_item(random, &[0, 50]),
-        link_mbit_per_second: reference.link_mbit_per_second,
+        ..reference
     }
 }
 
@@ -186,7 +186,7 @@ fn draw_gray_failure(random: &mut Random, scenario: &Scenario) -> Fault {
     nodes.shuffle(random);
     nodes.truncate(random.random_range(1..=nodes.len() / 2));
     nodes.sort_unstable();
-    let kind = match random.random_range(0..9) {
+    let kind = match random.random_range(0..11) {
         0 => FaultKind::WithholdProposals,
         1 => FaultKind::DelayProposals(random.random_range(100..=1500)),
         2 => FaultKind::DelayMessages(random.random_range(100..=1500)),
@@ -195,6 +195,8 @@ fn draw_gray_failure(random: &mut Random, scenario: &Scenario) -> Fault {
         5 => FaultKind::LimitDownload(1),
         6 => FaultKind::SlowCpu(random.random_range(2..=30)),
         7 => FaultKind::PacketLoss(random.random_range(1..=10)),
+        8 => FaultKind::BlockUdp,
+        9 => FaultKind::SendBatchesToProposerOnly,
         _ => FaultKind::DropMessages(MessageKind::Gossip, Direction::Inbound),
     };
     let (trigger, delay_ms) = draw_trigger(random, scenario);

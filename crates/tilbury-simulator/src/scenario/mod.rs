@@ -1,12 +1,17 @@
 //! The description of a run: the chain, the machines, the network, the faults and the Byzantine validators.
 
+mod clients;
+mod conditions;
 mod fault;
 mod generator;
 mod named;
 mod timing;
 
+use std::ops::Range;
+
+pub use clients::*;
 pub use fault::*;
-pub use named::{NAMED_SCENARIOS, NamedScenario};
+pub use named::NamedScenario;
 use tilbury_types::{ChainParameters, Slot, Stake};
 pub use timing::Timing;
 
@@ -44,6 +49,8 @@ pub struct Scenario {
     pub submission_interval_us: u64,
     /// Number of transfers in each submission.
     pub submission_size: usize,
+    /// The behavior of the payers and terminals.
+    pub clients: Clients,
     /// Number of blocks between two snapshots of a node. Nodes prune the blocks below their older snapshot.
     pub snapshot_interval_blocks: u64,
     /// Light clients receive one in this many ordinary certificates, and all others.
@@ -100,6 +107,7 @@ impl Scenario {
             faults: Vec::new(),
             submission_interval_us: 750_000,
             submission_size: 1,
+            clients: Clients::default(),
             snapshot_interval_blocks: 1000,
             certificate_sample_interval: 1,
             version_1_slot_count: None,
@@ -125,6 +133,23 @@ impl Scenario {
     /// Returns the indices of all validators and gateways.
     pub fn list_nodes(&self) -> Vec<usize> {
         (0..self.stakes.len() + self.gateway_count).collect()
+    }
+
+    /// Returns the indices of the gateways whose regions have clients.
+    pub(crate) fn list_client_gateways(&self) -> Range<usize> {
+        self.stakes.len()..self.stakes.len() + self.gateway_count - self.clients.empty_region_count
+    }
+
+    /// Returns the indices of the gateways other than `gateway`, the nearest to it first.
+    pub(crate) fn list_other_gateways(&self, gateway: usize) -> Vec<usize> {
+        let mut others: Vec<_> = (self.stakes.len()..).take(self.gateway_count).filter(|it| *it != gateway).collect();
+        others.sort_by_key(|other| self.get_detour_us(gateway, *other));
+        others
+    }
+
+    /// Returns the delay that a client of the gateway `home` adds by using `gateway`.
+    pub(crate) fn get_detour_us(&self, home: usize, gateway: usize) -> u64 {
+        if home == gateway { 0 } else { self.timing.get_link_delay_us(home, gateway) }
     }
 
     /// Returns the validator whose vote key each node holds, or `None` for a gateway.

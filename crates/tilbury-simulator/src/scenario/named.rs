@@ -2,11 +2,11 @@
 
 use tilbury_types::{ChainParameters, Height, Term};
 
+use super::conditions::CONDITIONS;
 use super::{Direction, DiskDamage, Fault, FaultKind, Scenario, Strategy, Timing, Trigger};
 
 const SEAT_COUNT: usize = 45;
 const MAX_FAULTY_COUNT: usize = 14;
-const SLOW_COUNT: usize = 5;
 const POWER_LOSS: FaultKind = FaultKind::Crash(DiskDamage::None);
 
 /// A scenario that can be selected by name.
@@ -17,8 +17,8 @@ pub struct NamedScenario {
     configure_scenario: fn(&mut Scenario),
 }
 
-/// All named scenarios.
-pub const NAMED_SCENARIOS: &[NamedScenario] = &[
+/// The scenarios that test consensus, under a light load.
+const CONSENSUS_SCENARIOS: &[NamedScenario] = &[
     NamedScenario::new("healthy", |_| {}),
     NamedScenario::new("votes-200", |scenario| scenario.timing.vote_delay_ms = 200),
     NamedScenario::new("votes-400", |scenario| scenario.timing.vote_delay_ms = 400),
@@ -51,17 +51,6 @@ pub const NAMED_SCENARIOS: &[NamedScenario] = &[
     NamedScenario::new("splitting-neighbours", |scenario| {
         corrupt_neighbours(scenario, MAX_FAULTY_COUNT, Strategy::SplitVotes)
     }),
-    NamedScenario::new("slow-disks", |scenario| impair_seats(scenario, SLOW_COUNT, 1, FaultKind::DelayFsync(1000))),
-    NamedScenario::new("slow-links", |scenario| impair_seats(scenario, SLOW_COUNT, 1, FaultKind::DelayMessages(400))),
-    NamedScenario::new("slow-cpus", |scenario| impair_seats(scenario, SLOW_COUNT, 1, FaultKind::SlowCpu(20))),
-    NamedScenario::new("wrong-clocks", |scenario| impair_seats(scenario, SLOW_COUNT, 1, FaultKind::ClockOffset(-1000))),
-    NamedScenario::new("capped-downloads", |scenario| {
-        impair_seats(scenario, SLOW_COUNT, 1, FaultKind::LimitDownload(5));
-    }),
-    NamedScenario::new("packet-loss", |scenario| {
-        let (trigger, nodes) = (Trigger::Proposal(Height(1)), scenario.list_nodes());
-        scenario.faults.push(Fault { trigger, delay_ms: 0, duration_ms: None, nodes, kind: FaultKind::PacketLoss(1) });
-    }),
     NamedScenario::new("partition-at-handoff", |scenario| {
         let trigger = Trigger::Proposal(scenario.parameters.get_root_height(Term(1)));
         let nodes = scenario.list_nodes().into_iter().step_by(2).collect();
@@ -76,18 +65,28 @@ pub const NAMED_SCENARIOS: &[NamedScenario] = &[
 ];
 
 impl NamedScenario {
-    const fn new(name: &'static str, configure_scenario: fn(&mut Scenario)) -> Self {
+    pub(super) const fn new(name: &'static str, configure_scenario: fn(&mut Scenario)) -> Self {
         Self { name, configure_scenario }
+    }
+
+    /// Iterates over all named scenarios.
+    pub fn iterate_all() -> impl Iterator<Item = Self> {
+        CONSENSUS_SCENARIOS.iter().chain(CONDITIONS).copied()
     }
 
     /// Returns the scenario with `name`.
     pub fn find(name: &str) -> Option<Self> {
-        NAMED_SCENARIOS.iter().copied().find(|scenario| scenario.name == name)
+        Self::iterate_all().find(|scenario| scenario.name == name)
     }
 
     /// Builds the scenario. `seed` selects the clock offsets, the jitter, the traffic and the adversary's choices.
     pub fn build(self, seed: u64) -> Scenario {
-        let base = Scenario::new(seed, SEAT_COUNT);
+        self.build_with_seats(seed, SEAT_COUNT)
+    }
+
+    /// Builds the scenario with `seat_count` seats, a multiple of 15. Only the scenarios under load adapt to it.
+    pub fn build_with_seats(self, seed: u64, seat_count: usize) -> Scenario {
+        let base = Scenario::new(seed, seat_count);
         let mut scenario = Scenario {
             parameters: ChainParameters { epoch_length: 45, switch_delay: 5, ..base.parameters },
             gateway_count: 5,

@@ -4,11 +4,13 @@ mod byzantine;
 mod data_path;
 mod failure_cases;
 mod named_scenarios;
+mod overload;
 mod regressions;
 mod seeds;
 mod split_votes;
+mod tail_latency;
 
-use tilbury_simulator::{Fault, FaultKind, Report, Scenario, Trigger, run_scenario, run_seeds};
+use tilbury_simulator::{Fault, FaultKind, NamedScenario, Report, Scenario, Trigger, run_scenario, run_seeds};
 use tilbury_types::Height;
 
 const SEAT_COUNT: usize = 7;
@@ -41,6 +43,16 @@ fn run_variants(seed_count: u64, configure_scenario: impl Fn(&mut Scenario) + Sy
     let (report, failures) = run_seeds(0..seed_count, 0, build_scenario, |_| {}).unwrap();
     assert_eq!(failures, []);
     report
+}
+
+/// Returns the named scenario with 15 seats and one handoff. It costs a tenth of the run with 45.
+fn build_small_scenario(name: &str) -> Scenario {
+    Scenario { handoff_count: 1, ..NamedScenario::find(name).unwrap().build_with_seats(0, 15) }
+}
+
+#[track_caller]
+fn assert_p99_within(report: &Report, limit_ms: u64) {
+    assert!(report.latency_ms.compute_percentile(99) <= limit_ms, "{report}");
 }
 
 fn build_height_trigger(height: u64) -> Trigger {

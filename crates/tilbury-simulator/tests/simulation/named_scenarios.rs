@@ -2,16 +2,11 @@
 
 use tilbury_simulator::{NamedScenario, Report, Scenario};
 
-use crate::run_passing_scenario;
+use crate::{assert_p99_within, run_passing_scenario};
 
 /// Runs the scenario `name` across one handoff.
 fn run_named(name: &str) -> Report {
     run_passing_scenario(&Scenario { handoff_count: 1, ..NamedScenario::find(name).unwrap().build(0) })
-}
-
-#[track_caller]
-fn assert_p99_within(report: &Report, limit_ms: u64) {
-    assert!(report.latency_ms.compute_percentile(99) <= limit_ms, "{report}");
 }
 
 #[test]
@@ -65,13 +60,6 @@ fn keeps_the_lag_bound_with_14_colluders() {
 #[test]
 fn backups_replace_14_withheld_proposals() {
     assert!(run_named("withheld-proposals").max_stall_ms < 3000);
-}
-
-#[test]
-fn seats_with_slow_disks_yield_their_turns() {
-    let report = run_named("slow-disks");
-    assert_eq!(report.yield_count, 5, "each seat yields without a break, also during the handoff: {report}");
-    assert_p99_within(&report, 2000);
 }
 
 #[test]

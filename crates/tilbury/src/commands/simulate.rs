@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::Serialize;
-use tilbury_simulator::{EventLog, NAMED_SCENARIOS, NamedScenario, Report, Scenario, run_scenario, run_seeds};
+use tilbury_simulator::{EventLog, NamedScenario, Report, Scenario, run_scenario, run_seeds};
 
 use crate::output::Output;
 
@@ -62,7 +62,7 @@ fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
 }
 
 fn build_scenario_parser() -> impl TypedValueParser<Value = NamedScenario> {
-    PossibleValuesParser::new(NAMED_SCENARIOS.iter().map(|scenario| scenario.name))
+    PossibleValuesParser::new(NamedScenario::iterate_all().map(|scenario| scenario.name))
         .map(|name| NamedScenario::find(&name).expect("the parser accepts known names only"))
 }
 

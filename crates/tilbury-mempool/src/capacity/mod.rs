@@ -1,16 +1,32 @@
 //! Congestion control: how many transactions a block should hold.
 //!
 //! A block that holds more than the validators can process in a slot is justified late, and the next one is larger
-//! still. Each node therefore measures how long blocks keep its own ledger busy. After a stall, blocks also start small
-//! and grow, because the whole backlog arrives at once.
+//! still. Each validator therefore measures how long blocks keep its ledger busy and how long a signature takes, and
+//! reports the lower of the two capacities. Proposers and gateways follow what a quorum reports. After a stall, blocks
+//! also start small and grow, because the whole backlog arrives at once.
 
-use tilbury_types::ChainParameters;
+mod reports;
+mod signature_cost;
+
+use tilbury_fetch::PeerInfo;
+use tilbury_types::{ChainParameters, NetworkKey};
+
+use self::reports::CapacityReports;
+use self::signature_cost::SignatureCost;
 
 /// Number of transactions that a block can always hold, if the chain's limit allows. It is above the largest batch.
 const MIN_BLOCK_LIMIT: usize = 4096;
-/// Fraction of a slot for which a block should keep the ledger busy.
-const TARGET_UTILIZATION: f64 = 0.6;
-/// Maximum factor by which one block raises a limit.
+/// The capacity of the ledger until it has executed a block of [`MIN_SAMPLE_COUNT`] transactions.
+const INITIAL_LEDGER_COUNT: usize = 32_768;
+const MIN_SAMPLE_COUNT: usize = 1024;
+/// Maximum factor by which one block raises that capacity.
+const MAX_LEDGER_GROWTH_FACTOR: f64 = 4.0;
+/// Fraction of a slot for which a block should keep all verifier threads busy.
+const TARGET_VERIFIER_UTILIZATION: f64 = 0.8;
+/// Fraction of a slot for which a block should keep the ledgers of its proposer and the next one busy. The rest is for
+/// the way between the two.
+const TARGET_UTILIZATION: f64 = 0.8;
+/// Maximum factor by which one block raises the window of a recovery.
 const MAX_GROWTH_FACTOR: f64 = 2.0;
 /// The same during a stall, when resuming finality matters more than the backlog.
 const MAX_STALLED_GROWTH_FACTOR: f64 = 1.25;
@@ -29,8 +45,14 @@ struct Recovery {
 pub(crate) struct Capacity {
     target_us: u64,
     chain_limit: usize,
-    /// Number of transactions that this node can process in `target_us`.
-    estimate: usize,
+    /// The time of all verifier threads that a block may take, or `None` if the node verifies no block.
+    verifier_budget_us: Option<u64>,
+    /// Number of transactions that this node's ledger can process in `target_us`.
+    ledger_count: usize,
+    is_ledger_measured: bool,
+    signature_cost: SignatureCost,
+    reports: CapacityReports,
+    last_block_count: usize,
     /// The window that follows from the last executed block alone.
     initial_window: usize,
     recovery: Option<Recovery>,
@@ -38,16 +60,27 @@ pub(crate) struct Capacity {
 }
 
 impl Capacity {
-    pub(crate) fn new(parameters: &ChainParameters) -> Self {
-        let chain_limit = parameters.max_block_transaction_count as usize;
+    /// `verifier_count` is `None` for a node without a vote key.
+    pub(crate) fn new(parameters: &ChainParameters, chain_limit: usize, verifier_count: Option<usize>) -> Self {
+        let slot_us = parameters.slot_duration_ms as f64 * 1000.0;
         Self {
-            target_us: (parameters.slot_duration_ms as f64 * 1000.0 * TARGET_UTILIZATION) as u64,
+            target_us: (slot_us * TARGET_UTILIZATION) as u64,
             chain_limit,
-            estimate: chain_limit,
+            verifier_budget_us: verifier_count
+                .map(|count| (count as f64 * slot_us * TARGET_VERIFIER_UTILIZATION) as u64),
+            ledger_count: INITIAL_LEDGER_COUNT,
+            is_ledger_measured: false,
+            signature_cost: SignatureCost::default(),
+            reports: CapacityReports::default(),
+            last_block_count: 0,
             initial_window: MIN_BLOCK_LIMIT,
             recovery: None,
             is_stalled: false,
         }
+    }
+
+    pub(crate) fn set_chain_limit(&mut self, chain_limit: usize) {
+        self.chain_limit = chain_limit;
     }
 
     /// Starts a recovery at the start of a stall. The window of an earlier recovery no longer counts.
@@ -62,15 +95,19 @@ impl Capacity {
     pub(crate) fn record_execution(&mut self, transaction_count: usize, busy_us: u64) {
         let headroom = self.target_us as f64 / busy_us.max(1) as f64;
         let scale_count = |count: usize, factor: f64| ((count as f64 * factor) as usize).max(MIN_BLOCK_LIMIT);
+        if transaction_count >= MIN_SAMPLE_COUNT && !std::mem::replace(&mut self.is_ledger_measured, true) {
+            self.ledger_count = self.ledger_count.min(scale_count(transaction_count, headroom));
+        }
         if headroom >= 1.0 {
             // A block's fixed cost makes this a lower bound. So an empty block, which anyone can build, changes nothing.
             let lower_bound = scale_count(transaction_count, headroom);
-            self.estimate = self.estimate.max(lower_bound.min(scale_count(self.estimate, MAX_GROWTH_FACTOR)));
+            self.ledger_count =
+                self.ledger_count.max(lower_bound.min(scale_count(self.ledger_count, MAX_LEDGER_GROWTH_FACTOR)));
         } else if transaction_count >= MIN_BLOCK_LIMIT {
             // The cost of a transaction rises with the load, so the estimate moves halfway on a logarithmic scale.
-            self.estimate = self.estimate.min(scale_count(transaction_count, headroom.sqrt()));
+            self.ledger_count = self.ledger_count.min(scale_count(transaction_count, headroom.sqrt()));
         }
-        self.estimate = self.estimate.min(self.chain_limit);
+        (self.ledger_count, self.last_block_count) = (self.ledger_count.min(self.chain_limit), transaction_count);
         let max_factor = if self.is_stalled { MAX_STALLED_GROWTH_FACTOR } else { MAX_GROWTH_FACTOR };
         self.initial_window = scale_count(transaction_count, headroom.sqrt().min(max_factor));
         if let Some(recovery) = &mut self.recovery {
@@ -80,7 +117,7 @@ impl Capacity {
 
     /// Records a finalization, after which `backlog_count` transactions are in no block.
     pub(crate) fn record_finalization(&mut self, backlog_count: usize) {
-        let (estimate, is_stalled) = (self.estimate, self.is_stalled);
+        let (estimate, is_stalled) = (self.get_estimate(), self.is_stalled);
         self.recovery.take_if(|recovery| {
             recovery.finalization_count += u64::from(!is_stalled);
             recovery.finalization_count >= MIN_RECOVERY_FINALIZATION_COUNT
@@ -88,8 +125,41 @@ impl Capacity {
         });
     }
 
+    /// Records that a job with `signature_count` signatures ran for `duration_us`.
+    pub(crate) fn record_verification(&mut self, signature_count: usize, duration_us: u64) {
+        self.signature_cost.record_job(signature_count as u64, duration_us);
+    }
+
+    pub(crate) fn record_report(&mut self, peers: &[PeerInfo], peer: NetworkKey, transaction_count: u32) {
+        self.reports.record_report(peers, peer, transaction_count as usize);
+    }
+
+    pub(crate) fn set_peers(&mut self, peers: &[PeerInfo]) {
+        self.reports.set_peers(peers);
+    }
+
+    /// Must be called once per executed block. Returns the capacity that this validator must now report, if any.
+    pub(crate) fn take_report(&mut self) -> Option<u32> {
+        let own_count = self.compute_own_count();
+        (self.verifier_budget_us.is_some() && self.reports.take_report(own_count)).then_some(own_count as u32)
+    }
+
+    fn compute_own_count(&self) -> usize {
+        let signature_count = self.verifier_budget_us.and_then(|it| self.signature_cost.count_signatures(it));
+        signature_count.map_or(self.ledger_count, |count| count.min(self.ledger_count))
+    }
+
+    /// Returns the number of transactions per block that a quorum can process, and this node if it is a validator.
     pub(crate) fn get_estimate(&self) -> usize {
-        self.estimate
+        let count = match (self.reports.quorum_count, self.verifier_budget_us) {
+            (Some(quorum_count), None) => quorum_count,
+            (quorum_count, _) => self.compute_own_count().min(quorum_count.unwrap_or(usize::MAX)),
+        };
+        count.max(MIN_BLOCK_LIMIT).min(self.chain_limit)
+    }
+
+    pub(crate) fn get_last_block_count(&self) -> usize {
+        self.last_block_count
     }
 
     pub(crate) fn is_recovering(&self) -> bool {
@@ -98,7 +168,7 @@ impl Capacity {
 
     /// Returns the maximum transaction count of a proposal.
     pub(crate) fn get_block_limit(&self) -> usize {
-        self.recovery.map_or(self.estimate, |recovery| recovery.window.min(self.estimate))
+        self.get_estimate().min(self.recovery.map_or(usize::MAX, |recovery| recovery.window))
     }
 }
 
@@ -108,7 +178,7 @@ mod tests {
 
     /// Returns a controller with a target of 600 ms and a chain limit of 150,000.
     fn create_capacity() -> Capacity {
-        Capacity::new(&ChainParameters { slot_duration_ms: 1000, ..ChainParameters::new(0, 4) })
+        Capacity::new(&ChainParameters::new(0, 4), 150_000, Some(2))
     }
 
     fn start_recovery(mut capacity: Capacity) -> Capacity {
@@ -135,10 +205,19 @@ mod tests {
     #[test]
     fn only_a_large_slow_block_lowers_the_limit_and_small_quick_ones_restore_it() {
         let mut capacity = create_capacity();
-        assert_eq!(execute_block(&mut capacity, 0, 1), 150_000);
-        assert_eq!(execute_block(&mut capacity, 2000, 5000), 150_000);
+        assert_eq!(execute_block(&mut capacity, 0, 1), 32_768);
+        assert_eq!(execute_block(&mut capacity, 2000, 60), 20_000, "the first sample replaces the initial value");
+        assert_eq!(execute_block(&mut capacity, 2000, 5000), 20_000);
         assert_eq!(execute_block(&mut capacity, 20_000, 2400), 10_000);
-        assert_eq!([(); 3].map(|()| execute_block(&mut capacity, 2000, 40)), [20_000, 30_000, 30_000]);
+        assert_eq!([(); 3].map(|()| execute_block(&mut capacity, 2000, 40)), [30_000; 3]);
+    }
+
+    #[test]
+    fn limit_grows_fourfold_per_block_up_to_the_capacity_of_the_verifiers() {
+        let mut capacity = create_capacity();
+        assert_eq!([(); 2].map(|()| execute_block(&mut capacity, 2000, 1)), [131_072, 150_000]);
+        capacity.record_verification(1000, 20_000);
+        assert_eq!((capacity.get_block_limit(), capacity.take_report()), (60_000, Some(60_000)));
     }
 
     #[test]

@@ -1,0 +1,40 @@
+//! The payers and terminals of a run.
+
+/// How clients behave. Those of a region use that region's gateway.
+#[derive(Clone, Debug, Default)]
+pub struct Clients {
+    /// Number of gateways, from the last, whose regions have no clients.
+    pub empty_region_count: usize,
+    /// Whether payers also use a second gateway while theirs is slow, and terminals subscribe to two.
+    pub is_hedging: bool,
+    /// Whether a payer gives up a transfer that is refused as overload, so that the offered load stays as planned.
+    pub drops_refusals: bool,
+    /// Longest time from a submission to its repetition, which one submission in 16 has.
+    pub max_repetition_delay_ms: u64,
+    /// The link between a client and its gateway.
+    pub link: ClientLink,
+    /// A period with more load.
+    pub burst: Option<Burst>,
+}
+
+/// A TCP connection. The default has no delay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClientLink {
+    /// The round trip without jitter.
+    pub round_trip_ms: u64,
+    /// Maximum random extra delay of a message.
+    pub jitter_ms: u64,
+    /// Percentage of the packets that are lost.
+    pub loss_percentage: u32,
+}
+
+/// A period in which submissions are larger.
+#[derive(Clone, Copy, Debug)]
+pub struct Burst {
+    /// Time from the first slot to its start.
+    pub start_ms: u64,
+    /// Its duration.
+    pub duration_ms: u64,
+    /// The factor by which it multiplies the load.
+    pub factor: usize,
+}

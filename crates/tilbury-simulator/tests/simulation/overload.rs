@@ -1,0 +1,45 @@
+//! Pacing and admission, in virtual time. A run ends only when every accepted transfer is final.
+
+use tilbury_simulator::{Burst, Report, Scenario};
+
+use crate::{assert_p99_within, build_small_scenario, run_passing_scenario};
+
+const OVERLOAD_MS: u64 = 15_000;
+const USUAL_RATE: u64 = 1875;
+
+/// Offers 15,000 transfers/s to 4 seats, and asserts that they fill every slot and carry 90% of `capacity` per second.
+#[track_caller]
+fn run_overload(capacity: u64, configure_scenario: fn(&mut Scenario)) -> Report {
+    let named = build_small_scenario("overload");
+    let mut scenario = Scenario { timing: named.timing, clients: named.clients, ..Scenario::new(0, 4) };
+    (scenario.gateway_count, scenario.certificate_sample_interval) = (2, 16);
+    scenario.clients.burst = Some(Burst { start_ms: 3000, duration_ms: OVERLOAD_MS, factor: 8 });
+    scenario.set_rate(USUAL_RATE);
+    configure_scenario(&mut scenario);
+    let report = run_passing_scenario(&scenario);
+    let usual_count = USUAL_RATE * (report.virtual_ms - OVERLOAD_MS) / 1000;
+    assert!(report.transfer_count - usual_count >= capacity * OVERLOAD_MS / 1000 * 9 / 10, "{report}");
+    assert!(report.refused_count > 0 && report.block_count == report.slot_count, "{report}");
+    report
+}
+
+#[test]
+fn burst_of_ten_times_the_usual_load_is_absorbed_with_few_copies() {
+    let report = run_passing_scenario(&build_small_scenario("burst"));
+    assert_eq!((report.block_count, report.refused_count), (report.slot_count, 0), "{report}");
+    assert!(report.skipped_count < report.transfer_count / 100, "{report}");
+    assert_p99_within(&report, 2200);
+}
+
+#[test]
+fn excess_over_the_ledgers_capacity_is_refused() {
+    assert_p99_within(&run_overload(7500, |_| {}), 3500);
+}
+
+#[test]
+fn excess_over_the_verifiers_capacity_is_refused() {
+    let report = run_overload(8000, |scenario| {
+        (scenario.timing.transaction_execution_us, scenario.timing.transaction_signature_us) = (2, 400);
+    });
+    assert_p99_within(&report, 3500);
+}
