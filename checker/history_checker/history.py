@@ -25,6 +25,7 @@ class RecordKind(IntEnum):
     VERIFIED = 3
     BLOCK = 4
     PROOF = 5
+    ANCHORED = 6
 
 
 def read_records(path: Path) -> Iterator[tuple[int, bytes]]:

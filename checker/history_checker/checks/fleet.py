@@ -1,5 +1,6 @@
 """P1, P3 and P5 for the fleet: verifies every message again, with one verifier per terminal."""
 
+import copy
 import struct
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -8,7 +9,7 @@ from pathlib import Path
 from ..history import History, RecordKind, read_records
 from ..protocol import proofs
 from ..protocol.encoding import InvalidDataError, Reader, decode, require
-from ..protocol.light_client import LightClient
+from ..protocol.light_client import LightClient, Verification
 from ..protocol.statements import Statement
 from ..protocol.transactions import Receipt, ResultCode
 from ..report import Report, Rule
@@ -16,6 +17,7 @@ from .chain import Lane
 from .finality import FinalBlocks
 
 _VERIFIED_PREFIX = struct.Struct("<QIIQI")
+_ANCHORED_FIELDS = struct.Struct("<IQQ")
 _MESSAGE_READERS: dict[int, Callable[[Reader], proofs.Proof]] = {
     1: proofs.read_payment,
     2: proofs.read_handoff,
@@ -27,7 +29,11 @@ _MESSAGE_READERS: dict[int, Callable[[Reader], proofs.Proof]] = {
 
 @dataclass
 class _Terminal:
+    """`client` is the newest trusted state, and `states` has each state that a proof led to."""
+
     client: LightClient
+    states: dict[tuple[int, int], LightClient] = field(default_factory=dict)
+    anchor: tuple[int, int] | None = None
     reported_height: int = 0
     lane: Lane | None = None
     last_sequence: int = 0
@@ -40,6 +46,22 @@ class FleetResult:
     report: Report = field(default_factory=Report)
     last_sequences: list[tuple[Lane, int]] = field(default_factory=list)
     certificates: set[tuple[Statement, tuple[bytes, ...]]] = field(default_factory=set)
+
+
+def _get_position(client: LightClient) -> tuple[int, int]:
+    return client.finalized.height, max(client.sets)
+
+
+def _verify_proof(terminal: _Terminal, proof: proofs.Proof, now_ms: int) -> Verification:
+    """Apply `proof` to a copy of the state that the terminal used, and keep the result."""
+    terminal.states[_get_position(terminal.client)] = terminal.client
+    anchor, terminal.anchor = terminal.anchor or _get_position(terminal.client), None
+    require(anchor in terminal.states, f"no proof has led to the height and term {anchor}")
+    client = copy.copy(terminal.states[anchor])
+    verification = client.verify_proof(proof, now_ms)
+    terminal.states[_get_position(client)] = client
+    terminal.client = max(terminal.client, client, key=_get_position)
+    return verification
 
 
 def _read_message(reader: Reader) -> proofs.Proof:
@@ -75,7 +97,7 @@ def _check_message(
     report = result.report
     try:
         proof = decode(message, _read_message)
-        verification = terminal.client.verify_proof(proof, now_ms)
+        verification = _verify_proof(terminal, proof, now_ms)
     except InvalidDataError as error:
         report.add_violation(Rule.INVALID_PROOF, f"{origin} accepted message {message[0]}: {error}")
         return
@@ -102,6 +124,10 @@ def check_fleet(
     terminals: dict[int, _Terminal] = {}
     for path in history.fleet_paths:
         for kind, fields in read_records(path):
+            if kind == RecordKind.ANCHORED:
+                index, height, term = _ANCHORED_FIELDS.unpack(fields)
+                if index in terminals:
+                    terminals[index].anchor = (height, term)
             if kind != RecordKind.VERIFIED:
                 continue
             time_us, index, _, height, _ = _VERIFIED_PREFIX.unpack_from(fields)

@@ -4,7 +4,9 @@
 
 use std::path::Path;
 
-use tilbury_client::{Consumer, ConsumerDatabase, ConsumerSetup, GatewayPool, Invoice, Outcome, Terminal, find_asset};
+use tilbury_client::{
+    Consumer, ConsumerDatabase, ConsumerSetup, GatewayPool, Invoice, Outcome, SubscriptionConfig, Terminal, find_asset,
+};
 use tilbury_light::{LightClient, Settings};
 use tilbury_types::{Amount, Genesis, Lane, ShortBytes};
 
@@ -27,8 +29,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let invoice = Invoice { reference: ShortBytes::new(b"INV-1")?, asset, amount: Amount(1250) };
     Terminal::add_invoices(Path::new(database_path), &[invoice])?;
 
-    let mut consumer =
-        Consumer::new(database, Terminal::default(), GatewayPool::new(gateway_urls)?, Default::default())?;
+    let config = SubscriptionConfig::for_consumer(Default::default());
+    let mut consumer = Consumer::new(database, Terminal::default(), GatewayPool::new(gateway_urls)?, config)?;
     loop {
         // Each record is verified and durable. A failed or lying gateway is replaced by the next one.
         let (_event, records) = consumer.process_event().await?;

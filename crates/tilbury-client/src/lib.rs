@@ -24,7 +24,6 @@ pub mod payment_file;
 mod payment_request;
 mod query;
 mod reference;
-mod send_window;
 mod state_path;
 mod storage;
 mod submitter;

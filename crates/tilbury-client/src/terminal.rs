@@ -110,4 +110,9 @@ impl PaymentHandler for Terminal {
             }
         }
     }
+
+    fn is_expecting_payment(&self, database: &Connection) -> rusqlite::Result<bool> {
+        let query = "SELECT 1 FROM invoices WHERE paid_by_sequence IS NULL";
+        Ok(self.accepts_any_invoice || database.prepare_cached(query)?.exists([])?)
+    }
 }

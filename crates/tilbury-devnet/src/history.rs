@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
-use tilbury_types::{Height, ResultCode, TransactionId, encode};
+use tilbury_types::{Height, ResultCode, Term, TransactionId, encode};
 
 use crate::files::FORMAT_VERSION;
 use crate::files::{create_directory, open_for_append};
@@ -33,6 +33,8 @@ pub(crate) enum HistoryRecord<'a> {
     Block { contents: &'a [u8] },
     /// A gateway served this encoding of a proof.
     Proof { proof: &'a [u8] },
+    /// The terminal verified its next message with an earlier state of its own, which another connection had kept.
+    Anchored { terminal_index: u32, finalized_height: Height, known_term: Term },
 }
 
 struct RecordFile {

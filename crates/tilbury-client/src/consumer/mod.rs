@@ -21,6 +21,7 @@ pub(crate) use schema::{open_shared_database, read_stored_client};
 pub use schema::{read_consumer_role, read_gaps, read_payment_records};
 use tilbury_api::ReceiptStream;
 use tilbury_light::VerifiedReceipts;
+use tokio::time::{Instant, sleep_until};
 
 use crate::gateway::GatewayPool;
 use crate::query::{QueryClient, ReceiptsResult};
@@ -30,6 +31,8 @@ use crate::{ClientError, StorageError};
 
 /// Maximum number of events in one commit. An event has at most 64 payments.
 const MAX_GROUP_EVENT_COUNT: usize = 64;
+/// Time after which a consumer notices an invoice that another process has opened.
+const DEMAND_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The result of a search for missing payments, and the client that verified it.
 type Fill = (QueryClient, Result<Vec<VerifiedReceipts>, ClientError>);
@@ -45,6 +48,8 @@ pub struct Consumer<H> {
     fill: Option<BoxFuture<'static, Fill>>,
     /// An error that followed the payments of the last returned event.
     deferred_error: Option<ClientError>,
+    is_always_expecting: bool,
+    next_demand_time: Instant,
 }
 
 impl<H: PaymentHandler> Consumer<H> {
@@ -63,7 +68,16 @@ impl<H: PaymentHandler> Consumer<H> {
         let (recorder, next_sequence) = Recorder::new(database, handler)?;
         let config = SubscriptionConfig { skips_gaps: true, ..config };
         let subscription = Subscription::new(pool, light_client, stream, next_sequence, config);
-        Ok(Self { recorder, subscription, stream, fill: None, deferred_error: None })
+        let (fill, deferred_error, next_demand_time) = (None, None, Instant::now());
+        let mut consumer =
+            Self { recorder, subscription, stream, fill, deferred_error, is_always_expecting: false, next_demand_time };
+        consumer.update_demand()?;
+        Ok(consumer)
+    }
+
+    /// Makes the consumer expect a payment whatever its handler says, for a caller that waits for one itself.
+    pub fn set_always_expecting(&mut self, is_always_expecting: bool) {
+        (self.is_always_expecting, self.next_demand_time) = (is_always_expecting, Instant::now());
     }
 
     /// Returns the subscription, whose state equals the stored one.
@@ -92,10 +106,21 @@ impl<H: PaymentHandler> Consumer<H> {
         if let Some(error) = self.deferred_error.take() {
             return Err(error);
         }
-        tokio::select! {
-            Some(fill) = OptionFuture::from(self.fill.as_mut()) => self.commit_fill(fill),
-            result = self.subscription.receive_event() => self.commit_group(result),
+        loop {
+            tokio::select! {
+                biased;
+                () = sleep_until(self.next_demand_time) => self.update_demand()?,
+                Some(fill) = OptionFuture::from(self.fill.as_mut()) => return self.commit_fill(fill),
+                result = self.subscription.receive_event() => return self.commit_group(result),
+            }
         }
+    }
+
+    /// Follows the application's tables, which other processes can change.
+    fn update_demand(&mut self) -> Result<(), StorageError> {
+        self.next_demand_time = Instant::now() + DEMAND_INTERVAL;
+        self.subscription.set_expecting(self.is_always_expecting || self.recorder.is_expecting_payment()?);
+        Ok(())
     }
 
     fn commit_group(

@@ -56,4 +56,13 @@ pub trait PaymentHandler {
     /// # Errors
     /// A database error rolls the transaction back and stops the consumer.
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome>;
+
+    /// Returns whether someone waits for a payment. It is called several times a second, and the consumer saves traffic
+    /// while it returns `false`; see [`crate::Subscription::set_expecting`].
+    ///
+    /// # Errors
+    /// A database error stops the consumer.
+    fn is_expecting_payment(&self, _database: &Connection) -> rusqlite::Result<bool> {
+        Ok(true)
+    }
 }

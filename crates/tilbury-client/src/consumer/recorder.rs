@@ -71,6 +71,10 @@ impl<H: PaymentHandler> Recorder<H> {
         Ok(self.is_position_proven() && (self.read_gaps()?.is_empty() || !Guard::OpenGap.is_enabled()))
     }
 
+    pub(super) fn is_expecting_payment(&self) -> Result<bool, StorageError> {
+        Ok(self.handler.is_expecting_payment(&self.database.connection)?)
+    }
+
     pub(super) fn read_gaps(&self) -> Result<Vec<Range>, StorageError> {
         Ok(ranges::read_ranges(&self.database.connection, MISSING)?)
     }

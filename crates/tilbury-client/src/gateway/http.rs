@@ -1,7 +1,8 @@
 //! HTTP and WebSocket requests to one gateway.
 
 use std::fmt;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -9,7 +10,9 @@ use parking_lot::Mutex;
 use reqwest::header::{self, HeaderName};
 use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
-use tilbury_api::{BINARY_MEDIA_TYPE, ErrorCode, MAX_RESPONSE_BODY_SIZE, MAX_SERVER_MESSAGE_SIZE, Status, paths};
+use tilbury_api::{
+    BINARY_MEDIA_TYPE, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE, MAX_SERVER_MESSAGE_SIZE, Status, paths,
+};
 use tilbury_light::MAX_PAGE_SIZE;
 use tilbury_types::{Height, Term, decode, encode};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -43,6 +46,8 @@ pub(super) struct LinkConfig {
 impl LinkConfig {
     fn build_client(&self) -> Client {
         let builder = (Client::builder().tls_backend_preconfigured(self.tls.clone()).http1_only().referer(false))
+            // Heartbeats and timeouts detect a dead peer, and keepalive probes would triple an idle terminal's traffic.
+            .tcp_keepalive(None)
             .user_agent(concat!("tilbury/", env!("CARGO_PKG_VERSION")));
         let builder = if self.uses_proxy { builder } else { builder.no_proxy() };
         builder.build().expect("a client with a preconfigured rustls backend loads no resources")
@@ -72,6 +77,19 @@ pub struct Gateway {
     base_url: Url,
     link: LinkConfig,
     http_client: Mutex<Client>,
+    /// The shortest time of a request, and of a WebSocket's handshakes, in microseconds.
+    min_response_time_us: AtomicU64,
+    min_handshake_time_us: AtomicU64,
+    /// The latest [`Status::delivery_delay_ms`], or zero.
+    delivery_delay_ms: AtomicU32,
+}
+
+fn read_min_time(time_us: &AtomicU64) -> Option<Duration> {
+    Some(time_us.load(Ordering::Relaxed)).filter(|time_us| *time_us != u64::MAX).map(Duration::from_micros)
+}
+
+fn record_min_time(time_us: &AtomicU64, start_time: Instant) {
+    time_us.fetch_min(start_time.elapsed().as_micros() as u64, Ordering::Relaxed);
 }
 
 impl fmt::Display for Gateway {
@@ -83,7 +101,30 @@ impl fmt::Display for Gateway {
 
 impl Gateway {
     pub(super) fn new(base_url: Url, link: LinkConfig) -> Self {
-        Self { base_url, http_client: Mutex::new(link.build_client()), link }
+        let [min_response_time_us, min_handshake_time_us] = [u64::MAX; 2].map(AtomicU64::new);
+        Self {
+            base_url,
+            http_client: Mutex::new(link.build_client()),
+            link,
+            min_response_time_us,
+            min_handshake_time_us,
+            delivery_delay_ms: AtomicU32::new(0),
+        }
+    }
+
+    /// Returns the shortest time in which the gateway has answered a request.
+    pub(crate) fn get_round_trip(&self) -> Option<Duration> {
+        read_min_time(&self.min_response_time_us)
+    }
+
+    /// Returns the time that the gateway's transactions take to reach the validators, as it last reported it.
+    pub(crate) fn get_delivery_delay(&self) -> Duration {
+        Duration::from_millis(self.delivery_delay_ms.load(Ordering::Relaxed).into())
+    }
+
+    /// Returns the shortest time in which the gateway has accepted a WebSocket.
+    pub(super) fn get_handshake_time(&self) -> Option<Duration> {
+        read_min_time(&self.min_handshake_time_us)
     }
 
     /// Makes later requests use new connections, which a load balancer can route to another server.
@@ -108,7 +149,9 @@ impl Gateway {
     /// # Errors
     /// As [`Gateway::fetch_bytes`].
     pub async fn fetch_status(&self) -> Result<Status, GatewayError> {
-        self.fetch_json(paths::STATUS).await
+        let status: Status = self.fetch_json(paths::STATUS).await?;
+        self.delivery_delay_ms.store(status.delivery_delay_ms.unwrap_or(0), Ordering::Relaxed);
+        Ok(status)
     }
 
     /// Submits the transactions with the canonical `encodings` once, and returns those that the gateway refused.
@@ -119,9 +162,14 @@ impl Gateway {
         &self,
         encodings: impl ExactSizeIterator<Item = &[u8]>,
     ) -> Result<Vec<tilbury_api::Refusal>, GatewayError> {
-        let mut body = encode(&(encodings.len() as u32));
-        encodings.for_each(|encoding| body.extend_from_slice(encoding));
-        self.post_binary(paths::TRANSACTIONS, body).await
+        self.post_submission(encode_submission(encodings)).await
+    }
+
+    /// Submits `body`, a result of [`encode_submission`].
+    pub(crate) async fn post_submission(&self, body: Bytes) -> Result<Vec<tilbury_api::Refusal>, GatewayError> {
+        let request =
+            self.build_request(Method::POST, paths::TRANSACTIONS).header(header::CONTENT_TYPE, BINARY_MEDIA_TYPE);
+        Ok(decode(&self.send_request(request.body(body), MAX_RESPONSE_BODY_SIZE).await?)?)
     }
 
     /// Sends a `GET` request for `path_and_query`, and decodes the JSON response.
@@ -172,6 +220,7 @@ impl Gateway {
 
     /// Opens a WebSocket. Returns `None` if the answer shows that a proxy does not pass the upgrade on.
     pub(crate) async fn open_websocket(&self, path_and_query: &str) -> Result<Option<WebSocket>, GatewayError> {
+        let start_time = Instant::now();
         // The TCP handshake takes a round trip, and the upgrade request one more delay.
         self.link.simulate_trips(3).await;
         let key = generate_key();
@@ -189,6 +238,7 @@ impl Gateway {
             };
         }
         check_handshake(&response, &key)?;
+        record_min_time(&self.min_handshake_time_us, start_time);
         let config = (WebSocketConfig::default().read_buffer_size(READ_BUFFER_SIZE).write_buffer_size(0))
             .max_write_buffer_size(READ_BUFFER_SIZE)
             .max_message_size(Some(MAX_SERVER_MESSAGE_SIZE))
@@ -203,14 +253,20 @@ impl Gateway {
     }
 
     async fn send_request(&self, request: RequestBuilder, max_response_size: usize) -> Result<Bytes, GatewayError> {
+        let start_time = Instant::now();
         self.link.simulate_trips(1).await;
         let result = self.read_body(request.send().await?, max_response_size).await;
         self.link.simulate_trips(1).await;
-        result
+        result.inspect(|_| record_min_time(&self.min_response_time_us, start_time))
     }
 
     async fn read_body(&self, mut response: Response, max_size: usize) -> Result<Bytes, GatewayError> {
         let status = response.status();
+        if let Some(delay_ms) =
+            response.headers().get(DELIVERY_DELAY_HEADER).and_then(|it| it.to_str().ok()?.parse().ok())
+        {
+            self.delivery_delay_ms.store(delay_ms, Ordering::Relaxed);
+        }
         // Copying each chunk at once lets the connection reuse its read buffer, which bounds a terminal's memory.
         let mut body = Vec::with_capacity(response.content_length().map_or(0, |size| max_size.min(size as usize)));
         while let Some(chunk) = response.chunk().await? {
@@ -229,6 +285,13 @@ impl Gateway {
         }
         Err(error)
     }
+}
+
+/// Returns the body of a request that submits the transactions with the canonical `encodings`.
+pub(crate) fn encode_submission<'a>(encodings: impl ExactSizeIterator<Item = &'a [u8]>) -> Bytes {
+    let mut body = encode(&(encodings.len() as u32));
+    encodings.for_each(|encoding| body.extend_from_slice(encoding));
+    body.into()
 }
 
 fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, GatewayError> {

@@ -8,8 +8,8 @@ mod selector;
 mod staleness;
 mod tls;
 
-pub(crate) use http::WebSocket;
 pub use http::{Gateway, limit_response_time};
+pub(crate) use http::{WebSocket, encode_submission};
 pub use pool::GatewayPool;
 pub(crate) use selector::{GatewaySelector, create_backoff};
 pub(crate) use staleness::{DEFAULT_MAX_STALENESS, check_age, is_ahead};

@@ -96,6 +96,18 @@ impl GatewayPool {
         indices.find(|index| self.availability[*index].load(Ordering::Relaxed))
     }
 
+    /// Returns the gateway for a connection beside one at `used_index`: the preferred one, or else the nearest available
+    /// one. A gateway of unknown distance comes first, so successive connections measure each.
+    pub(crate) fn find_other_index(&self, preferred_index: usize, used_index: usize) -> usize {
+        let indices = (0..self.gateways.len()).map(|offset| (preferred_index + offset) % self.gateways.len());
+        let get_rank = |index: &usize| {
+            let (is_preferred, is_available) =
+                (*index == preferred_index % self.gateways.len(), self.availability[*index].load(Ordering::Relaxed));
+            (*index == used_index, !is_preferred, !is_available, self.gateways[*index].get_handshake_time())
+        };
+        indices.min_by_key(get_rank).expect("a pool has a gateway")
+    }
+
     /// Records whether the gateway at `index` is available, and returns the previous value. A gateway that becomes
     /// unavailable gets its next request on a new connection.
     pub(crate) fn set_available(&self, index: usize, is_available: bool) -> bool {

@@ -15,6 +15,8 @@ const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_millis(20);
 /// Range of the delay after every gateway has failed, before jitter.
 const MIN_ROUND_DELAY: Duration = Duration::from_millis(100);
 const MAX_ROUND_DELAY: Duration = Duration::from_millis(1500);
+/// The longest delay that [`GatewaySelector::with_max_delay`] can set.
+const MAX_IDLE_ROUND_DELAY: Duration = Duration::from_secs(15);
 /// Maximum number of doublings of a timeout.
 const MAX_DOUBLING_COUNT: usize = 3;
 
@@ -32,6 +34,7 @@ pub(crate) struct GatewaySelector {
     gateway_index: usize,
     failure_count: usize,
     timeout_count: usize,
+    max_delay: Duration,
     backoff: ExponentialBackoff,
     next_attempt_time: Instant,
 }
@@ -46,9 +49,16 @@ impl GatewaySelector {
             preferred_index,
             failure_count: 0,
             timeout_count: 0,
+            max_delay: MAX_ROUND_DELAY,
             backoff: create_backoff(MIN_ROUND_DELAY, MAX_ROUND_DELAY),
             next_attempt_time: Instant::now(),
         }
+    }
+
+    /// Lets the delay between rounds grow towards `max_delay`, for a client that tolerates that much silence.
+    pub(crate) fn with_max_delay(self, max_delay: Duration) -> Self {
+        let max_delay = max_delay.clamp(MAX_ROUND_DELAY, MAX_IDLE_ROUND_DELAY);
+        Self { max_delay, backoff: create_backoff(MIN_ROUND_DELAY, max_delay), ..self }
     }
 
     pub(crate) fn get_pool(&self) -> &GatewayPool {
@@ -89,7 +99,7 @@ impl GatewaySelector {
     pub(crate) fn record_success(&mut self) {
         if self.failure_count > 0 {
             (self.failure_count, self.timeout_count) = (0, 0);
-            self.backoff = create_backoff(MIN_ROUND_DELAY, MAX_ROUND_DELAY);
+            self.backoff = create_backoff(MIN_ROUND_DELAY, self.max_delay);
         }
         self.pool.set_available(self.gateway_index, true);
     }
@@ -102,7 +112,7 @@ impl GatewaySelector {
         self.failure_count += 1;
         self.timeout_count += usize::from(matches!(error, GatewayError::Timeout(_)));
         if self.failure_count.is_multiple_of(self.pool.get_gateways().len()) {
-            self.next_attempt_time = Instant::now() + self.backoff.next().unwrap_or(MAX_ROUND_DELAY);
+            self.next_attempt_time = Instant::now() + self.backoff.next().unwrap_or(self.max_delay);
             self.gateway_index = self.pool.find_available_index(self.preferred_index).unwrap_or(self.preferred_index);
         }
     }

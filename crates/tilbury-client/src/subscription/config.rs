@@ -4,9 +4,15 @@ use std::time::Duration;
 
 use tilbury_api::FinalityMode;
 use tilbury_light::FinalityRule;
+use tilbury_types::ChainParameters;
 
 use crate::gateway::DEFAULT_MAX_STALENESS;
 use crate::query::QueryConfig;
+
+/// It makes the gateway send a heartbeat every 58 s, which keeps a mapping of a NAT alive.
+const STANDING_SILENCE_TIMEOUT: Duration = Duration::from_secs(87);
+/// With its jitter, the time between two audits is below an hour.
+const STANDING_AUDIT_INTERVAL: Duration = Duration::from_secs(45 * 60);
 
 /// Settings of a [`crate::Subscription`].
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +36,11 @@ pub struct SubscriptionConfig {
     /// Whether the stream continues after receipts that no reachable gateway retains, with an [`crate::EventKind::Gap`].
     /// Set it if you record that event, as [`crate::Consumer`] does. Otherwise the stream waits for such a gateway.
     pub skips_gaps: bool,
+    /// Whether a second connection, which costs about 8 MB a month, stays open at the preferred gateway. One slow gateway
+    /// then delays no receipt, and [`crate::Subscription::set_expecting`] can close the connection that the other settings
+    /// describe. It is off by default because a short subscription gains little; turn it on for one that stays open
+    /// (`journal/second-subscription.md`).
+    pub has_standing_connection: bool,
 }
 
 impl Default for SubscriptionConfig {
@@ -43,6 +54,7 @@ impl Default for SubscriptionConfig {
             audit_interval: Some(Duration::from_secs(10)),
             is_cross_checked: false,
             skips_gaps: false,
+            has_standing_connection: false,
         }
     }
 }
@@ -50,7 +62,14 @@ impl Default for SubscriptionConfig {
 impl SubscriptionConfig {
     /// Returns the settings of a terminal or a bridge that accepts the certificates of `finality`.
     pub fn for_consumer(finality: FinalityMode) -> Self {
-        Self { finality, skips_gaps: true, ..Self::default() }
+        Self { finality, skips_gaps: true, has_standing_connection: true, ..Self::default() }
+    }
+
+    /// Returns the settings of the standing connection on a chain with `parameters`.
+    pub(super) fn to_standing_config(self, parameters: &ChainParameters) -> Self {
+        // Audits also renew the trusting period.
+        let audit_interval = STANDING_AUDIT_INTERVAL.min(Duration::from_millis(parameters.trusting_period_ms / 8));
+        Self { silence_timeout: STANDING_SILENCE_TIMEOUT, audit_interval: Some(audit_interval), ..self }
     }
 
     /// Returns the settings of the requests beside the subscription, in which each gateway gets one attempt.

@@ -1,21 +1,25 @@
 //! The verification of a stream's messages. It performs no I/O.
 
 use tilbury_api::{ReceiptStream, ServerMessage};
-use tilbury_light::{CatchUpPage, LightClient, VerifiedAccount, VerifiedReceipts};
-use tilbury_types::Height;
+use tilbury_light::{CatchUpPage, LightClient, VerifiedAccount, VerifiedReceipts, VerifyError};
+use tilbury_types::{FinalityProof, HeaderProof, Height, PaymentProof, Term};
 
+use super::config::SubscriptionConfig;
 use crate::error::Failure;
-use crate::query::check_sequences;
-use crate::{GatewayError, get_unix_time_ms};
+use crate::query::{QueryClient, check_sequences};
+use crate::{GatewayError, GatewayPool, get_unix_time_ms};
 
 /// What a client has verified of one stream.
 ///
 /// A gateway builds ancestry proofs for the exact header that its own messages led to. While a connection is open, only
 /// that connection therefore advances `light_client`. Every other source of proofs gets a copy as its own anchor.
+#[derive(Clone)]
 pub(crate) struct Cursor {
     pub(crate) light_client: LightClient,
     pub(crate) stream: ReceiptStream,
     pub(crate) next_sequence: u64,
+    /// The unverified certificate of a skipped duplicate. The gateway's next ancestry proof refers to its header.
+    deferred_proof: Option<Box<FinalityProof>>,
 }
 
 /// A message that [`Cursor::verify_message`] has accepted.
@@ -30,10 +34,61 @@ pub(crate) enum AcceptedMessage {
     },
 }
 
+pub(super) fn get_position(light_client: &LightClient) -> (Height, Term) {
+    (light_client.get_finalized_height(), light_client.get_known_term())
+}
+
 impl Cursor {
+    pub(crate) fn new(light_client: LightClient, stream: ReceiptStream, next_sequence: u64) -> Self {
+        Self { light_client, stream, next_sequence, deferred_proof: None }
+    }
+
+    /// Returns a client with a copy of the trusted state, which asks each gateway once, from `gateway_index` on.
+    pub(super) fn create_query_client(
+        &self,
+        pool: &GatewayPool,
+        gateway_index: usize,
+        config: SubscriptionConfig,
+    ) -> QueryClient {
+        let mut client = QueryClient::new(pool.clone(), self.light_client.clone(), config.to_query_config());
+        client.select_gateway(gateway_index);
+        client
+    }
+
+    /// Adopts `other`, a copy of the trusted state, if it is ahead. A conflict freezes it.
+    pub(super) fn merge_light_client(&mut self, other: &LightClient) -> Result<(), VerifyError> {
+        self.light_client.cross_check(other)?;
+        if get_position(other) > get_position(&self.light_client) {
+            self.light_client.clone_from(other);
+        }
+        Ok(())
+    }
+
+    /// Removes the receipts below `first_sequence`, which another source has yielded, from `proof`, and returns whether
+    /// there were any. If none remains, the proof needs no verification, which saves a pairing.
+    pub(super) fn skip_duplicates(&mut self, proof: &mut PaymentProof, first_sequence: u64) -> bool {
+        let duplicate_count = first_sequence.saturating_sub(self.next_sequence).min(proof.receipts.len() as u64);
+        proof.receipts.drain(..duplicate_count as usize);
+        self.next_sequence += duplicate_count;
+        if let (HeaderProof::Finality(finality), true) = (&proof.header, proof.receipts.is_empty()) {
+            self.deferred_proof = Some(Box::new(finality.clone()));
+        }
+        duplicate_count > 0
+    }
+
+    /// Returns the deferred certificate if `message` refers to its header. The caller must verify it first.
+    pub(super) fn take_anchor(&mut self, message: &ServerMessage) -> Option<ServerMessage> {
+        let header = match message {
+            ServerMessage::Payment(proof) => &proof.header,
+            ServerMessage::Account(proof) => &proof.header,
+            _ => return None,
+        };
+        let proof = self.deferred_proof.take_if(|_| matches!(header, HeaderProof::Ancestry(_)))?;
+        (proof.header.height > self.light_client.get_finalized_height()).then(|| ServerMessage::Finality(*proof))
+    }
+
     pub(crate) fn verify_message(&mut self, message: ServerMessage) -> Result<AcceptedMessage, Failure> {
         let (light_client, now_ms) = (&mut self.light_client, get_unix_time_ms());
-        let get_position = |client: &LightClient| (client.get_known_term(), client.get_finalized_height());
         let previous_position = get_position(light_client);
         match message {
             ServerMessage::Heartbeat { finalized_height } => return Ok(AcceptedMessage::Heartbeat(finalized_height)),
@@ -56,5 +111,30 @@ impl Cursor {
             ServerMessage::CatchUp(bytes) => _ = light_client.verify_page(&CatchUpPage::from_bytes(&bytes)?, now_ms)?,
         }
         Ok(AcceptedMessage::Header { has_advanced: get_position(light_client) != previous_position })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_light::test_chain::{Churn, TestChain};
+    use tilbury_types::{Address, ChainParameters};
+
+    use super::*;
+
+    #[test]
+    fn certificate_of_a_duplicate_is_verified_only_when_an_ancestry_proof_needs_it() {
+        let mut chain = TestChain::new(ChainParameters::new(get_unix_time_ms() - 60_000, 4), Churn::Pool);
+        chain.extend_to(Height(5));
+        let address = Address([7; 32]);
+        let mut cursor = Cursor::new(chain.create_client(), ReceiptStream::Outgoing { address }, 1);
+        let header = HeaderProof::Finality(chain.prove_finality(Height(3)));
+        cursor.skip_duplicates(&mut PaymentProof { header, receipt_count: 0, receipts: Vec::new() }, 2);
+        let prove_account = |header| ServerMessage::Account(chain.prove_account(header, address));
+        assert_eq!(cursor.take_anchor(&prove_account(HeaderProof::Finality(chain.prove_finality(Height(4))))), None);
+
+        let message = prove_account(HeaderProof::Ancestry(chain.prove_ancestry(Height(2), Height(3))));
+        assert!(cursor.clone().verify_message(message.clone()).is_err());
+        let anchor = cursor.take_anchor(&message).unwrap();
+        assert!([anchor, message].into_iter().all(|message| cursor.verify_message(message).is_ok()));
     }
 }

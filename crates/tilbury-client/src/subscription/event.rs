@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use tilbury_light::{VerifiedAccount, VerifiedReceipts};
+use tilbury_types::{Height, Term};
 
 use crate::GatewayError;
 
@@ -17,6 +18,9 @@ pub struct Event {
     pub gateway_index: usize,
     /// The encoding of the [`tilbury_api::ServerMessage`] that caused the event. It is empty if no message did.
     pub message: Bytes,
+    /// The finalized height and the known term of the trusted state that verified `message`. Each connection has its own
+    /// copy, so this can be an earlier state than the subscription's.
+    pub anchor: (Height, Term),
     /// When the message arrived.
     pub received_time: SystemTime,
     /// When its verification ended.
@@ -27,7 +31,14 @@ impl Event {
     /// Returns an event that no message caused.
     pub(crate) fn new(kind: EventKind, gateway_index: usize) -> Self {
         let now = SystemTime::now();
-        Self { kind, gateway_index, message: Bytes::new(), received_time: now, verified_time: now }
+        Self {
+            kind,
+            gateway_index,
+            message: Bytes::new(),
+            anchor: (Height(0), Term(0)),
+            received_time: now,
+            verified_time: now,
+        }
     }
 }
 
@@ -39,7 +50,7 @@ pub enum EventKind {
     Subscribed,
     /// The next receipts of the stream are final. They are of one block, and have consecutive sequence numbers.
     Receipts(VerifiedReceipts),
-    /// The trusted state advanced through a handoff, a finality proof, a catch-up page or a checkpoint file.
+    /// A connection's trusted state advanced through a handoff, a finality proof, a catch-up page or a checkpoint file.
     Advanced,
     /// The account's counter proves that every receipt of the stream before the account's block has been yielded, or
     /// is in a [`EventKind::Gap`]. A [`crate::Consumer`] yields it only if no payment is missing.

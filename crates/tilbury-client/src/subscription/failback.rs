@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{Gateway, GatewayError};
 
-/// Mean time between checks of a preferred gateway that has failed once.
+/// Shortest mean time between checks of a preferred gateway that has failed once.
 const INITIAL_DELAY: Duration = Duration::from_secs(4);
 /// Maximum number of doublings of the delay.
 const MAX_DOUBLING_COUNT: u32 = 10;
@@ -16,13 +16,18 @@ const RESET_TIME: Duration = Duration::from_secs(2 * 60 * 60);
 
 /// How long a client stays away from its preferred gateway. A gateway's status is only its claim, so the delay doubles
 /// with each return that fails, and is at its maximum after a wrong answer.
-#[derive(Default)]
 pub(super) struct Failback {
+    initial_delay: Duration,
     doubling_count: u32,
     return_time: Option<Instant>,
 }
 
 impl Failback {
+    /// A client checks no more often than it would notice silence, which takes `silence_timeout`.
+    pub(super) fn new(silence_timeout: Duration) -> Self {
+        Self { initial_delay: silence_timeout.max(INITIAL_DELAY), doubling_count: 0, return_time: None }
+    }
+
     /// Records a failure of the preferred gateway.
     pub(super) fn record_failure(&mut self, error: &GatewayError) {
         use GatewayError::{HttpStatus, Refused, Stale, Timeout, Transport};
@@ -41,7 +46,7 @@ impl Failback {
 
     /// Resolves once the delay has passed and `preferred` claims to be caught up.
     pub(super) fn wait_for_gateway(&self, preferred: Arc<Gateway>) -> impl Future<Output = ()> + use<> {
-        let delay = INITIAL_DELAY * (1 << self.doubling_count);
+        let delay = self.initial_delay.max(INITIAL_DELAY * (1 << self.doubling_count));
         async move {
             loop {
                 // The random factor spreads the reconnections of many clients.
@@ -60,7 +65,7 @@ mod tests {
 
     #[test]
     fn delay_doubles_per_failed_return_and_is_maximal_after_a_wrong_answer() {
-        let (mut failback, timeout) = (Failback::default(), GatewayError::Timeout(Duration::ZERO));
+        let (mut failback, timeout) = (Failback::new(Duration::ZERO), GatewayError::Timeout(Duration::ZERO));
         failback.record_failure(&timeout);
         failback.record_failure(&GatewayError::HttpStatus(502));
         assert_eq!(failback.doubling_count, 0);

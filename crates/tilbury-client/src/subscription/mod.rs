@@ -6,6 +6,10 @@
 //! [`Subscription::get_light_client`] and [`Subscription::get_next_sequence`] atomically with the action, as
 //! [`crate::Terminal`] and [`crate::Bridge`] do.
 //!
+//! It has one or two sources, each with its own connection and failover. The *active* source notices a failure within
+//! seconds. The *standing* source costs almost no traffic. While a receipt is expected both are open, at different
+//! gateways, and the first proof to arrive counts; otherwise only the standing one is (`journal/second-subscription.md`).
+//!
 //! All work in progress is a field of the subscription, not of a caller's future, so cancelling a call cancels nothing.
 
 mod audit;
@@ -15,11 +19,11 @@ mod event;
 mod failback;
 mod polling;
 mod session;
+mod source;
 mod stall;
 mod websocket;
 
-use std::collections::VecDeque;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 pub use config::{SubscriptionConfig, to_finality_rule};
@@ -27,50 +31,34 @@ pub use config::{SubscriptionConfig, to_finality_rule};
 pub(crate) use cursor::AcceptedMessage;
 pub(crate) use cursor::Cursor;
 pub use event::{Event, EventKind};
-use failback::Failback;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use session::Session;
+use source::Source;
 use tilbury_api::ReceiptStream;
 use tilbury_light::{LightClient, Settings};
 
-use crate::error::Failure;
-use crate::gateway::{GatewayPool, GatewaySelector};
-use crate::query::{QueryClient, ReceiptsResult, can_start_from_checkpoint};
-use crate::{ClientError, GatewayError, get_unix_time_ms};
-
-/// The events that plain requests have yielded, and the client that verified them.
-type Recovered = (Box<QueryClient>, Result<Vec<EventKind>, ClientError>);
-
-enum State {
-    Disconnected,
-    /// Requests a checkpoint file, or the receipts that a gateway has pruned, from every gateway.
-    Recovering(BoxFuture<'static, Recovered>),
-    Connecting(BoxFuture<'static, Result<Session, GatewayError>>),
-    Connected {
-        session: Box<Session>,
-        /// Resolves when the subscription should return to its preferred gateway.
-        preferred_gateway_ready: Option<BoxFuture<'static, ()>>,
-    },
-}
+use crate::gateway::GatewayPool;
+use crate::query::QueryClient;
+use crate::{ClientError, get_unix_time_ms};
 
 /// A verified stream of receipts with gateway failover. It runs inside its caller's task.
 pub struct Subscription {
+    /// The newest trusted state of any source, and the first receipt that has not been yielded.
     cursor: Cursor,
+    pool: GatewayPool,
     config: SubscriptionConfig,
-    selector: GatewaySelector,
-    failback: Failback,
-    state: State,
-    /// Verified events that `cursor.next_sequence` does not count yet.
-    recovered_events: VecDeque<EventKind>,
+    active: Option<Box<Source>>,
+    standing: Option<Box<Source>>,
+    /// The gateway of the latest event that was not a failure.
+    gateway_index: usize,
     /// Yields a copy of the light client if another gateway's proof froze it.
     cross_check: Option<BoxFuture<'static, Option<LightClient>>>,
 }
 
 impl Subscription {
-    /// Creates a subscription to `stream` from `next_sequence`, which is 1 for the first receipt. It connects in the
-    /// first call of [`Subscription::receive_event`]. A `light_client` that has an operator key and trusts only an
-    /// expired genesis block starts from the checkpoint file that the gateways serve.
+    /// Creates a subscription to `stream` from `next_sequence`, which is 1 for the first receipt. It expects a receipt,
+    /// and connects in the first call of [`Subscription::receive_event`]. A `light_client` that has an operator key and
+    /// trusts only an expired genesis block starts from the checkpoint file that the gateways serve.
     pub fn new(
         pool: GatewayPool,
         light_client: LightClient,
@@ -79,15 +67,14 @@ impl Subscription {
         config: SubscriptionConfig,
     ) -> Self {
         let settings = Settings { finality_rule: to_finality_rule(config.finality), ..*light_client.get_settings() };
-        Self {
-            cursor: Cursor { light_client: light_client.with_settings(settings), stream, next_sequence },
-            config,
-            selector: GatewaySelector::new(pool, config.gateway_index),
-            failback: Failback::default(),
-            state: State::Disconnected,
-            recovered_events: VecDeque::new(),
-            cross_check: None,
-        }
+        let cursor = Cursor::new(light_client.with_settings(settings), stream, next_sequence);
+        let standing_config = config.to_standing_config(cursor.light_client.get_parameters());
+        let standing =
+            config.has_standing_connection.then(|| Source::new(pool.clone(), &cursor, standing_config).into());
+        let gateway_index = config.gateway_index % pool.get_gateways().len();
+        let mut subscription = Self { cursor, pool, config, active: None, standing, gateway_index, cross_check: None };
+        subscription.set_expecting(true);
+        subscription
     }
 
     /// Returns the trusted state after all yielded events.
@@ -100,19 +87,29 @@ impl Subscription {
         self.cursor.next_sequence
     }
 
-    /// Makes the current connection send an audit within `delay`. Every new connection starts with one anyway.
-    pub fn request_audit(&mut self, delay: Duration) {
-        if let State::Connected { session, .. } = &mut self.state {
-            session.request_audit(delay);
+    /// States whether someone waits for a receipt, as while an invoice is open. Receipts arrive in either case. Without
+    /// [`SubscriptionConfig::has_standing_connection`], it has no effect.
+    pub fn set_expecting(&mut self, is_expecting: bool) {
+        if !is_expecting && self.standing.is_some() {
+            self.active = None;
+        } else if self.active.is_none() {
+            let gateway_index = match &self.standing {
+                Some(standing) => self.pool.find_other_index(self.config.gateway_index, standing.get_gateway_index()),
+                None => self.config.gateway_index,
+            };
+            let config = SubscriptionConfig { gateway_index, ..self.config };
+            self.active = Some(Source::new(self.pool.clone(), &self.cursor, config).into());
         }
+    }
+
+    /// Makes each open connection send an audit within `delay`. Every new connection starts with one anyway.
+    pub fn request_audit(&mut self, delay: Duration) {
+        self.active.iter_mut().chain(&mut self.standing).for_each(|source| source.request_audit(delay));
     }
 
     /// Returns a client with a copy of the trusted state, which asks each gateway once, starting with the current one.
     pub(crate) fn create_query_client(&self) -> QueryClient {
-        let (pool, light_client) = (self.selector.get_pool().clone(), self.cursor.light_client.clone());
-        let mut client = QueryClient::new(pool, light_client, self.config.to_query_config());
-        client.select_gateway(self.selector.get_gateway_index());
-        client
+        self.cursor.create_query_client(&self.pool, self.gateway_index, self.config)
     }
 
     /// Freezes the trusted state if `copy`, which followed another gateway, contradicts it.
@@ -126,116 +123,61 @@ impl Subscription {
     /// Returns [`ClientError`] if the trusted state has expired or is frozen. Store a frozen state: it holds the
     /// evidence. Gateway failures are events, not errors.
     pub async fn receive_event(&mut self) -> Result<Event, ClientError> {
-        match std::future::poll_fn(|context| self.poll_event(context)).await {
-            Ok(event) => {
-                if event.kind != EventKind::Subscribed {
-                    self.selector.record_success();
-                }
-                if matches!(event.kind, EventKind::Audited(_)) {
-                    self.start_cross_check();
-                }
-                Ok(event)
-            }
-            Err(Failure::Client(error)) => {
-                self.state = State::Disconnected;
-                Err(error)
-            }
-            Err(Failure::Gateway(error)) => Ok(self.record_failure(error)),
+        let event = std::future::poll_fn(|context| self.poll_event(context)).await?;
+        if !matches!(event.kind, EventKind::Disconnected(_)) {
+            self.gateway_index = event.gateway_index;
         }
-    }
-
-    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Result<Event, Failure>> {
-        if let Some(Poll::Ready(frozen_copy)) = self.cross_check.as_mut().map(|check| check.poll_unpin(context)) {
-            self.cross_check = None;
-            frozen_copy.map_or(Ok(()), |frozen_copy| self.compare_copy(&frozen_copy)).map_err(Failure::Client)?;
-        }
-        loop {
-            if let Some(kind) = self.recovered_events.pop_front() {
-                match &kind {
-                    EventKind::Receipts(verified) => self.cursor.next_sequence += verified.get_receipts().len() as u64,
-                    EventKind::Gap(range) => self.cursor.next_sequence = range.end() + 1,
-                    _ => {}
-                }
-                return Poll::Ready(Ok(Event::new(kind, self.selector.get_gateway_index())));
-            }
-            self.state = match &mut self.state {
-                State::Disconnected if can_start_from_checkpoint(&self.cursor.light_client) => {
-                    State::Recovering(start_from_checkpoint(self.create_query_client().into()).boxed())
-                }
-                State::Disconnected => {
-                    self.cursor.light_client.check_usable(get_unix_time_ms())?;
-                    State::Connecting(Session::open(&mut self.selector, &self.cursor, self.config).boxed())
-                }
-                State::Recovering(recovery) => {
-                    let (client, result) = ready!(recovery.poll_unpin(context));
-                    self.cursor.light_client = client.get_light_client().clone();
-                    self.recovered_events = result.map_err(Failure::Client)?.into();
-                    if !self.recovered_events.is_empty() {
-                        self.selector.select_gateway(client.get_gateway_index());
-                    }
-                    State::Disconnected
-                }
-                State::Connecting(attempt) => {
-                    let session = Box::new(ready!(attempt.poll_unpin(context))?);
-                    let preferred_index = self.selector.get_preferred_index();
-                    let preferred = self.selector.get_pool().get_gateway(preferred_index);
-                    let is_fallback = self.selector.get_gateway_index() != preferred_index;
-                    let wait_for_preferred = || self.failback.wait_for_gateway(preferred.clone()).boxed();
-                    State::Connected { session, preferred_gateway_ready: is_fallback.then(wait_for_preferred) }
-                }
-                State::Connected { session, preferred_gateway_ready } => {
-                    if preferred_gateway_ready.as_mut().is_none_or(|ready| ready.poll_unpin(context).is_pending()) {
-                        return session.poll_event(context, &mut self.cursor);
-                    }
-                    self.failback.record_return();
-                    self.selector.select_gateway(self.selector.get_preferred_index());
-                    State::Disconnected
-                }
-            };
-        }
-    }
-
-    /// Closes the connection after `error`, and selects what to try next.
-    fn record_failure(&mut self, error: GatewayError) -> Event {
-        let gateway_index = self.selector.get_gateway_index();
-        if gateway_index == self.selector.get_preferred_index() {
-            self.failback.record_failure(&error);
-        }
-        self.selector.record_failure(&error);
-        if let State::Connected { session, .. } = std::mem::replace(&mut self.state, State::Disconnected)
-            && let Some(index) = session.successor_index
-        {
-            self.selector.select_gateway(index);
-        }
-        if error.is_pruned() && self.config.skips_gaps {
-            let Cursor { stream, next_sequence, .. } = self.cursor;
-            self.state = State::Recovering(pass_gap(self.create_query_client().into(), stream, next_sequence).boxed());
-        }
-        Event::new(EventKind::Disconnected(error), gateway_index)
-    }
-
-    /// Starts a cross-check with the gateways after the current one, unless one is running. It delays no receipt.
-    fn start_cross_check(&mut self) {
-        if self.config.is_cross_checked && self.cross_check.is_none() {
+        if matches!(event.kind, EventKind::Audited(_)) && self.config.is_cross_checked && self.cross_check.is_none() {
+            // The check runs beside the stream, and delays no receipt.
             self.cross_check = Some(self.create_query_client().cross_check_next_gateway().boxed());
         }
+        if let (Some(_), Some(standing)) = (&self.active, &mut self.standing) {
+            standing.request_sets(self.cursor.light_client.get_known_term());
+        }
+        Ok(event)
+    }
+
+    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Result<Event, ClientError>> {
+        if let Some(Poll::Ready(frozen_copy)) = self.cross_check.as_mut().map(|check| check.poll_unpin(context)) {
+            self.cross_check = None;
+            frozen_copy.map_or(Ok(()), |frozen_copy| self.compare_copy(&frozen_copy))?;
+        }
+        if self.cursor.light_client.get_conflict().is_some() {
+            self.cursor.light_client.check_usable(get_unix_time_ms()).map_err(ClientError::Unusable)?;
+        }
+        if let Some(active) = &mut self.active
+            && let Poll::Ready(result) = poll_source(active, context, &mut self.cursor)
+        {
+            return Poll::Ready(result);
+        }
+        let Some(standing) = &mut self.standing else { return Poll::Pending };
+        poll_source(standing, context, &mut self.cursor).map_ok(|event| match event.kind {
+            // The active source reports a stall of the chain, and its end, sooner.
+            EventKind::Stalled(_) if self.active.is_some() => Event { kind: EventKind::Advanced, ..event },
+            _ => event,
+        })
     }
 }
 
-async fn start_from_checkpoint(mut client: Box<QueryClient>) -> Recovered {
-    let result = client.import_checkpoint().await.map(|()| vec![EventKind::Advanced]);
-    (client, result)
-}
-
-/// Returns the receipts from `next_sequence` on if any gateway has them, and otherwise their gap.
-async fn pass_gap(mut client: Box<QueryClient>, stream: ReceiptStream, next_sequence: u64) -> Recovered {
-    let result = match client.fetch_receipts(stream, next_sequence, None).await {
-        Ok(ReceiptsResult::Page(page)) => Ok(page.into_iter().map(EventKind::Receipts).collect()),
-        Ok(ReceiptsResult::Pruned { first_retained_sequence }) => {
-            Ok(vec![EventKind::Gap(next_sequence..=first_retained_sequence - 1)])
+/// Polls `source` for an event, and advances `cursor` by it.
+fn poll_source(
+    source: &mut Source,
+    context: &mut Context<'_>,
+    cursor: &mut Cursor,
+) -> Poll<Result<Event, ClientError>> {
+    loop {
+        let result = std::task::ready!(source.poll_event(context, cursor));
+        let merge_result = cursor.merge_light_client(source.get_light_client());
+        match (result, merge_result) {
+            // The source's own copy of the state can expire while the other source keeps the shared one current.
+            (Err(ClientError::Unusable(_)), Ok(())) if cursor.light_client.check_usable(get_unix_time_ms()).is_ok() => {
+            }
+            (Err(error), _) => return Poll::Ready(Err(error)),
+            (Ok(_), Err(error)) => return Poll::Ready(Err(ClientError::Unusable(error))),
+            (Ok(event), Ok(())) => {
+                cursor.next_sequence = cursor.next_sequence.max(source.get_next_sequence());
+                return Poll::Ready(Ok(event));
+            }
         }
-        Err(ClientError::Unavailable(_)) => Ok(Vec::new()),
-        Err(error) => Err(error),
-    };
-    (client, result)
+    }
 }

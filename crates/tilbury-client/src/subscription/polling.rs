@@ -4,6 +4,7 @@
 //! both transports.
 
 use std::collections::VecDeque;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -14,14 +15,16 @@ use futures_util::future::BoxFuture;
 use tilbury_api::{ReceiptPage, ReceiptStream, ServerMessage, paths};
 use tilbury_light::LightClient;
 use tilbury_types::{ChainParameters, HeaderProof, Height, Proof, Term, encode};
-use tokio::time::sleep;
+use tokio::time::{Sleep, sleep};
 
 use crate::GatewayError;
 use crate::gateway::{Gateway, limit_response_time};
 use crate::query::format_receipts_path;
 
-/// Time between a request that yields no receipt and the next one.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Shortest time between a request that yields no receipt and the next one.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The part of the heartbeat interval that is left for a request.
+const REQUEST_ALLOWANCE: Duration = Duration::from_millis(750);
 
 type Messages = Result<Vec<ServerMessage>, GatewayError>;
 
@@ -32,14 +35,21 @@ pub(super) struct PollingConnection {
     messages: VecDeque<ServerMessage>,
     request: Option<BoxFuture<'static, Messages>>,
     is_audit_requested: bool,
-    /// Whether the last message was a heartbeat, so that the gateway had no more receipts.
-    is_idle: bool,
+    poll_interval: Duration,
+    /// The pause after a heartbeat, which shows that the gateway had no more receipts.
+    pause: Option<Pin<Box<Sleep>>>,
 }
 
 impl PollingConnection {
-    pub(super) fn new(gateway: Arc<Gateway>, stream: ReceiptStream, response_timeout: Duration) -> Self {
-        let (messages, request) = Default::default();
-        Self { gateway, stream, response_timeout, messages, request, is_audit_requested: false, is_idle: false }
+    pub(super) fn new(
+        gateway: Arc<Gateway>,
+        stream: ReceiptStream,
+        response_timeout: Duration,
+        heartbeat_interval: Duration,
+    ) -> Self {
+        let (messages, request, pause) = Default::default();
+        let poll_interval = heartbeat_interval.saturating_sub(REQUEST_ALLOWANCE).max(MIN_POLL_INTERVAL);
+        Self { gateway, stream, response_timeout, messages, request, is_audit_requested: false, poll_interval, pause }
     }
 
     pub(super) fn request_audit(&mut self) {
@@ -56,9 +66,15 @@ impl PollingConnection {
         loop {
             if let Some(message) = self.messages.pop_front() {
                 self.is_audit_requested &= !matches!(message, ServerMessage::Account(_));
-                self.is_idle = matches!(message, ServerMessage::Heartbeat { .. });
+                if matches!(message, ServerMessage::Heartbeat { .. }) {
+                    self.pause = Some(Box::pin(sleep(self.poll_interval)));
+                }
                 return Poll::Ready(Ok(encode(&message).into()));
             }
+            if let Some(pause) = self.pause.as_mut().filter(|_| !self.is_audit_requested) {
+                ready!(pause.poll_unpin(context));
+            }
+            self.pause = None;
             let request = self.request.get_or_insert_with(|| {
                 let request = PollRequest {
                     gateway: self.gateway.clone(),
@@ -69,9 +85,7 @@ impl PollingConnection {
                     next_sequence,
                     is_audit_requested: self.is_audit_requested,
                 };
-                let delay = sleep(if self.is_idle { POLL_INTERVAL } else { Duration::ZERO });
-                let response_timeout = self.response_timeout;
-                delay.then(move |()| limit_response_time(response_timeout, request.fetch_messages())).boxed()
+                limit_response_time(self.response_timeout, request.fetch_messages()).boxed()
             });
             let result = ready!(request.poll_unpin(context));
             self.request = None;

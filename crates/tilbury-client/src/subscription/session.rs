@@ -4,24 +4,26 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use tilbury_api::{MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, SubscriptionQuery};
+use tilbury_api::{MAX_HEARTBEAT_MS, MIN_HEARTBEAT_MS, ServerMessage, SubscriptionQuery};
 use tilbury_light::VerifiedAccount;
-use tilbury_types::{ChainParameters, Height, decode};
+use tilbury_types::{ChainParameters, Height, decode, encode};
 use tokio::time::Instant;
 
 use super::audit::AuditSchedule;
 use super::config::SubscriptionConfig;
-use super::cursor::{AcceptedMessage, Cursor};
+use super::cursor::{AcceptedMessage, Cursor, get_position};
 use super::event::{Event, EventKind};
 use super::polling::PollingConnection;
 use super::stall::StallMonitor;
-use super::websocket::WebSocketConnection;
+use super::websocket::{WebSocketConnection, open_websocket};
 use crate::error::Failure;
 use crate::gateway::{GatewayPool, GatewaySelector, check_age, limit_response_time};
 use crate::{GatewayError, get_unix_time_ms};
 
 /// Number of messages without an event after which a session lets other tasks run.
 const MAX_MESSAGE_COUNT_PER_POLL: usize = 32;
+/// Longest time from the end of a stall to the audit that proves it. All clients see that end at the same time.
+const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(10);
 
 enum Connection {
     WebSocket(Box<WebSocketConnection>),
@@ -43,6 +45,8 @@ pub(super) struct Session {
     /// When the message of the last yielded event arrived.
     processing_start_time: Option<Instant>,
     stall_monitor: Option<Box<StallMonitor>>,
+    /// A message that waits for the verification of the certificate to which it refers.
+    postponed_message: Option<Bytes>,
     /// The gateway that was ahead when this one failed as stale.
     pub(super) successor_index: Option<usize>,
 }
@@ -54,7 +58,8 @@ impl Session {
         cursor: &Cursor,
         config: SubscriptionConfig,
     ) -> impl Future<Output = Result<Self, GatewayError>> + use<> {
-        let heartbeat_ms = config.silence_timeout.as_millis() as u64 * 2 / 3;
+        let heartbeat_ms =
+            (config.silence_timeout.as_millis() as u64 * 2 / 3).clamp(MIN_HEARTBEAT_MS, MAX_HEARTBEAT_MS);
         let query = SubscriptionQuery {
             address: cursor.stream.get_address(),
             lane: cursor.stream.get_lane(),
@@ -62,19 +67,26 @@ impl Session {
             term: cursor.light_client.get_known_term(),
             height: cursor.light_client.get_finalized_height(),
             finality: config.finality,
-            heartbeat_ms: Some(heartbeat_ms.clamp(MIN_HEARTBEAT_MS, MAX_HEARTBEAT_MS)),
+            heartbeat_ms: Some(heartbeat_ms),
         };
-        let [response_timeout, silence_timeout] =
-            [config.response_timeout, config.silence_timeout].map(|timeout| selector.scale_timeout(timeout));
+        // A backlog has no pauses, however rare the heartbeats after it are.
+        let timeouts = [config.response_timeout, config.silence_timeout.min(config.response_timeout)];
+        let [response_timeout, silence_timeout] = timeouts.map(|timeout| selector.scale_timeout(timeout));
         let (pool, gateway_index) = (selector.get_pool().clone(), selector.get_gateway_index());
         let attempt = selector.start_attempt();
         async move {
             let (gateway, path) = (attempt.await, query.to_path_and_query());
-            let connection = match limit_response_time(response_timeout, gateway.open_websocket(&path)).await? {
+            let handshake = open_websocket(&gateway, &path, response_timeout > config.response_timeout);
+            let connection = match limit_response_time(response_timeout, handshake).await? {
                 Some(websocket) => {
                     Connection::WebSocket(WebSocketConnection::new(websocket, response_timeout, silence_timeout).into())
                 }
-                None => Connection::Polling(PollingConnection::new(gateway, query.get_stream(), response_timeout)),
+                None => Connection::Polling(PollingConnection::new(
+                    gateway,
+                    query.get_stream(),
+                    response_timeout,
+                    Duration::from_millis(heartbeat_ms),
+                )),
             };
             let mut session = Self {
                 connection,
@@ -87,6 +99,7 @@ impl Session {
                 claimed_progress: None,
                 processing_start_time: None,
                 stall_monitor: None,
+                postponed_message: None,
                 successor_index: None,
             };
             session.start_audits(query.height);
@@ -108,19 +121,34 @@ impl Session {
         }
     }
 
-    /// Polls for the next event, and advances `cursor` by each message.
+    /// Polls for the next event, and advances `cursor` by each message. It skips the receipts below `first_sequence`.
     pub(super) fn poll_event(
         &mut self,
         context: &mut Context<'_>,
         cursor: &mut Cursor,
+        first_sequence: u64,
     ) -> Poll<Result<Event, Failure>> {
         if let Some(start_time) = self.processing_start_time.take() {
             self.audits.exclude_time(start_time.elapsed());
         }
         for _ in 0..MAX_MESSAGE_COUNT_PER_POLL {
-            let message = ready!(self.poll_message(context, cursor))?;
+            let mut message = ready!(self.poll_message(context, cursor))?;
             let (received_time, start_time) = (SystemTime::now(), Instant::now());
-            let accepted = cursor.verify_message(decode(&message).map_err(GatewayError::from)?)?;
+            let mut decoded = decode(&message).map_err(GatewayError::from)?;
+            if let ServerMessage::Payment(proof) = &mut decoded
+                && cursor.skip_duplicates(proof, first_sequence)
+            {
+                if proof.receipts.is_empty() {
+                    continue;
+                }
+                message = encode(&decoded).into();
+            }
+            if let Some(finality) = cursor.take_anchor(&decoded) {
+                self.postponed_message = Some(std::mem::replace(&mut message, encode(&finality).into()));
+                decoded = finality;
+            }
+            let anchor = get_position(&cursor.light_client);
+            let accepted = cursor.verify_message(decoded)?;
             self.start_audits(cursor.light_client.get_finalized_height());
             let parameters = cursor.light_client.get_parameters();
             let kind = match accepted {
@@ -131,7 +159,12 @@ impl Session {
             };
             if let Some(kind) = kind {
                 self.processing_start_time = Some(start_time);
-                return Poll::Ready(Ok(Event { message, received_time, ..Event::new(kind, self.gateway_index) }));
+                return Poll::Ready(Ok(Event {
+                    message,
+                    anchor,
+                    received_time,
+                    ..Event::new(kind, self.gateway_index)
+                }));
             }
         }
         context.waker().wake_by_ref();
@@ -139,6 +172,9 @@ impl Session {
     }
 
     fn poll_message(&mut self, context: &mut Context<'_>, cursor: &Cursor) -> Poll<Result<Bytes, GatewayError>> {
+        if let Some(message) = self.postponed_message.take() {
+            return Poll::Ready(Ok(message));
+        }
         while self.stall_monitor.as_mut().is_some_and(|monitor| monitor.poll_leader(context).is_ready()) {
             // When a stall ends, the gateways learn of the first final block at slightly different times.
             self.audits.request_audit(Duration::from_millis(cursor.light_client.get_parameters().slot_duration_ms));
@@ -170,6 +206,9 @@ impl Session {
         };
         if height > claimed_height {
             self.claimed_progress = Some((height, Instant::now()));
+            if self.stall_monitor.is_some() {
+                self.audits.request_audit(MAX_RESUMPTION_DELAY.mul_f64(rand::random()));
+            }
             return None;
         }
         let error = check_age(parameters, claim_time.elapsed().as_millis() as u64, self.config.max_staleness).err()?;

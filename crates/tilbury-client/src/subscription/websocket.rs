@@ -8,13 +8,37 @@ use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tilbury_api::ClientMessage;
 use tilbury_types::encode;
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::CloseFrame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
 use crate::GatewayError;
-use crate::gateway::WebSocket;
+use crate::gateway::{Gateway, WebSocket};
+
+/// Time after which an attempt that follows an outage is joined by a new one.
+const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Opens a WebSocket. After an outage, the timeout is long because the link may be slow. But if the gateway's machine
+/// was off, the kernel repeats the first attempt's SYN ever more rarely, so `is_redialed` races it with new attempts.
+pub(super) async fn open_websocket(
+    gateway: &Gateway,
+    path: &str,
+    is_redialed: bool,
+) -> Result<Option<WebSocket>, GatewayError> {
+    let redial = async {
+        sleep(REDIAL_INTERVAL).await;
+        loop {
+            if let Ok(result) = timeout(REDIAL_INTERVAL, gateway.open_websocket(path)).await {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        result = gateway.open_websocket(path) => result,
+        result = redial, if is_redialed => result,
+    }
+}
 
 pub(super) struct WebSocketConnection {
     websocket: WebSocket,

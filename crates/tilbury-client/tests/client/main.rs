@@ -3,6 +3,7 @@
 mod catch_up;
 mod consumer;
 mod group_commit;
+mod hedging;
 mod journal_format;
 mod mock_chain;
 mod mock_gateway;

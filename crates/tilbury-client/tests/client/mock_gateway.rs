@@ -29,6 +29,12 @@ pub(crate) enum Fault {
     None,
     /// Accepts a subscription and sends nothing.
     Silent,
+    /// Holds messages and the answers to submissions until the fault changes.
+    Paused,
+    /// Reports a delivery delay of a second.
+    DelayedDelivery,
+    /// Sends the first receipt of a subscription's backlog, and nothing after it.
+    FirstReceiptOnly,
     /// Sends heartbeats without a pause, and nothing else.
     EndlessHeartbeats,
     /// Sends bytes that are not a message.
@@ -69,13 +75,20 @@ struct Server {
     chain: MockChain,
     fault: Mutex<Fault>,
     received_count: AtomicUsize,
-    subscription_count: AtomicUsize,
+    /// The `heartbeat_ms` of each subscription that was ever opened.
+    heartbeat_intervals_ms: Mutex<Vec<u64>>,
     backlog_edit: Mutex<Option<BacklogEdit>>,
 }
 
 impl Server {
     fn get_fault(&self) -> Fault {
         *self.fault.lock()
+    }
+
+    async fn wait_for_resumption(&self) {
+        while self.get_fault() == Fault::Paused {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
     }
 }
 
@@ -92,7 +105,7 @@ impl MockGateway {
             chain: chain.clone(),
             fault: Mutex::new(fault),
             received_count: AtomicUsize::new(0),
-            subscription_count: AtomicUsize::new(0),
+            heartbeat_intervals_ms: Mutex::default(),
             backlog_edit: Mutex::new(None),
         });
         let router = Router::new()
@@ -126,9 +139,8 @@ impl MockGateway {
         *self.server.fault.lock() = fault;
     }
 
-    /// Returns the number of subscriptions that were ever opened.
-    pub(crate) fn get_subscription_count(&self) -> usize {
-        self.server.subscription_count.load(Ordering::SeqCst)
+    pub(crate) fn list_heartbeat_intervals_ms(&self) -> Vec<u64> {
+        self.server.heartbeat_intervals_ms.lock().clone()
     }
 
     /// Returns the number of submitted transactions, with repetitions.
@@ -167,12 +179,13 @@ async fn serve_status(State(server): SharedServer) -> Json<Status> {
         is_ready: true,
         first_receipt_height: Height(0),
         missing_receipt_ranges: Vec::new(),
-        delivery_delay_ms: None,
+        delivery_delay_ms: (server.get_fault() == Fault::DelayedDelivery).then_some(1000),
         subscriber_count: 0,
     })
 }
 
 async fn accept_transactions(State(server): SharedServer, body: Bytes) -> Vec<u8> {
+    server.wait_for_resumption().await;
     let transactions: Vec<Transaction> = decode(&body).unwrap();
     let (transaction_count, mut refusals) = (transactions.len(), Vec::new());
     match server.get_fault() {
@@ -238,7 +251,7 @@ async fn accept_subscription(
     Query(query): Query<SubscriptionQuery>,
     upgrade: WebSocketUpgrade,
 ) -> Response {
-    server.subscription_count.fetch_add(1, Ordering::SeqCst);
+    server.heartbeat_intervals_ms.lock().extend(query.heartbeat_ms);
     upgrade.on_upgrade(move |socket| async move { drop(serve_subscription(&server, query, socket).await) })
 }
 
@@ -271,12 +284,22 @@ async fn serve_subscription(
     }
     let mut is_audit_requested = false;
     loop {
-        if server.get_fault() == Fault::Silent {
-            return std::future::pending().await;
-        }
-        let messages = build_messages(&server.chain.lock(), server.get_fault(), &mut query, is_audit_requested);
+        // The fault is read under the chain's lock, so a paused gateway sends nothing that executed after the pause.
+        let (fault, messages) = {
+            let (state, fault) = (server.chain.lock(), server.get_fault());
+            let is_sending = !matches!(fault, Fault::Silent | Fault::Paused);
+            (fault, if is_sending { build_messages(&state, fault, &mut query, is_audit_requested) } else { Vec::new() })
+        };
         for message in messages {
             socket.send(Message::binary(encode(&message))).await?;
+        }
+        match fault {
+            Fault::Silent | Fault::FirstReceiptOnly => return std::future::pending().await,
+            Fault::Paused => {
+                server.wait_for_resumption().await;
+                continue;
+            }
+            _ => {}
         }
         is_audit_requested = match tokio::time::timeout(Duration::from_millis(20), socket.recv()).await {
             Ok(Some(message)) => matches!(message?, Message::Binary(_)),
@@ -303,6 +326,11 @@ fn build_messages(
     while let Some(mut proof) =
         state.prove_receipts(stream, query.from_sequence).filter(|_| fault != Fault::WithheldReceipts)
     {
+        if fault == Fault::FirstReceiptOnly {
+            proof.receipts.truncate(1);
+            messages.push(ServerMessage::Payment(proof));
+            return messages;
+        }
         query.from_sequence += proof.receipts.len() as u64;
         if let (Fault::ForgedAmount, ReceiptDetail::Transfer { transfer, .. }) =
             (fault, &mut proof.receipts[0].receipt.detail)

@@ -33,7 +33,7 @@ async fn connection_stays_open_while_every_gateway_is_equally_old() {
     chain.execute_transfers([build_transfer(1, "")]);
     let _chain = chain.start_blocks();
     assert_eq!(receive_until_audit(&mut subscription).await, (vec![1], vec![]));
-    assert_eq!(gateways.each_ref().map(MockGateway::get_subscription_count), [1, 0]);
+    assert_eq!(gateways.each_ref().map(|gateway| gateway.list_heartbeat_intervals_ms().len()), [1, 0]);
 }
 
 #[tokio::test]

@@ -10,13 +10,13 @@ use crate::wait_until;
 
 type Refusals = Arc<Mutex<Vec<Refusal>>>;
 
-fn start_submitter(chain: &MockChain, pool: &GatewayPool, config: SubmitterConfig) -> (Submitter, Refusals) {
+pub(crate) fn start_submitter(chain: &MockChain, pool: &GatewayPool, config: SubmitterConfig) -> (Submitter, Refusals) {
     let (refusals, parameters) = (Refusals::default(), *chain.create_client().get_parameters());
     let reported_refusals = refusals.clone();
     (Submitter::start(pool, parameters, config, move |refusal| reported_refusals.lock().push(refusal)), refusals)
 }
 
-fn submit_amount(chain: &MockChain, submitter: &Submitter, amount: u64) -> Result<(), QueueFullError> {
+pub(crate) fn submit_amount(chain: &MockChain, submitter: &Submitter, amount: u64) -> Result<(), QueueFullError> {
     submitter.submit_transaction(&chain.sign_transfer(build_transfer(amount, ""), 120_000), 0, amount)
 }
 

@@ -1,6 +1,7 @@
-//! The terminal fleet. Each terminal is the subscription that the `terminal` command runs, with its own connection,
-//! verifier, audits and failover, and without a database.
+//! The terminal fleet. Each terminal is the subscription that the `terminal` command runs, with its own connections,
+//! verifier, audits and failover, and without a database. It has an open invoice for each of its planned payments.
 
+mod sales;
 mod terminal;
 
 use std::collections::HashMap;
@@ -18,7 +19,9 @@ use tilbury_ledger::fixture::derive_account_key;
 use tilbury_light::LightClient;
 use tilbury_types::Lane;
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
+use self::sales::Sales;
 use self::terminal::FleetTerminal;
 use crate::clock::{get_time_us, sleep_until};
 use crate::histogram::DurationHistogram;
@@ -44,6 +47,8 @@ struct Recorder {
     latency: Mutex<DurationHistogram>,
     /// The start of the measurement, or zero until it is known.
     start_us: AtomicU64,
+    /// Is cancelled once `start_us` is known.
+    start_signal: CancellationToken,
     subscribed_count: AtomicU64,
     history: HistoryWriter,
 }
@@ -73,6 +78,7 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
     let measure = async {
         let start_us = context.wait_for_start_time().await?;
         recorder.start_us.store(start_us, Ordering::Relaxed);
+        recorder.start_signal.cancel();
         let reconnect_us = start_us + workload.reconnect_at_ms * 1000;
         for terminal in reconnecting_terminals {
             let rank = u64::from(terminal.index - workload.terminals);
@@ -94,7 +100,11 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
 fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> Result<Vec<FleetTerminal>> {
     let (regions, gateway_count) = (&plan.cluster.regions, plan.cluster.get_gateways().len());
     let light_client = LightClient::from_genesis(&plan.cluster.genesis)?;
-    let config = SubscriptionConfig::for_consumer(plan.workload.finality);
+    let has_standing_connection = !plan.workload.single_subscription;
+    let config =
+        SubscriptionConfig { has_standing_connection, ..SubscriptionConfig::for_consumer(plan.workload.finality) };
+    let accounts = indices.iter().map(|index| plan.get_terminal_account(*index));
+    let mut sales = if has_standing_connection { Sales::plan_sales(plan, accounts)? } else { HashMap::new() };
     let derive_address = |index: &u32| derive_account_key(plan.get_terminal_account(*index) as usize).get_address();
     let addresses: Vec<_> = indices.par_iter().map(derive_address).collect();
     let mut pools = HashMap::new();
@@ -107,7 +117,15 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
         };
         let stream = ReceiptStream::Incoming { address, lane: Lane(0) };
         let subscription = Subscription::new(pool.create_independent_copy(), light_client.clone(), stream, 1, config);
-        terminals.push(FleetTerminal { index, address, gateway_indices, subscription, recorder: recorder.clone() });
+        let sales = sales.remove(&plan.get_terminal_account(index)).unwrap_or_default();
+        terminals.push(FleetTerminal {
+            index,
+            address,
+            gateway_indices,
+            subscription,
+            sales,
+            recorder: recorder.clone(),
+        });
     }
     Ok(terminals)
 }

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures_util::future::OptionFuture;
 use tilbury_api::ServerMessage;
-use tilbury_client::{Event, EventKind, Subscription};
+use tilbury_client::{ClientError, Event, EventKind, Subscription};
 use tilbury_light::VerifiedReceipts;
-use tilbury_types::{Address, Height, decode};
+use tilbury_types::{Address, Height, Term, decode};
 
 use super::Recorder;
-use crate::clock::{sleep_until, to_unix_time_us};
+use super::sales::Sales;
+use crate::clock::{get_time_us, sleep_until, to_unix_time_us};
 use crate::history::HistoryRecord;
 use crate::label::TransferLabel;
 use crate::plan::ProcessName;
@@ -21,6 +23,7 @@ pub(super) struct FleetTerminal {
     /// The cluster's index of each gateway in the subscription's pool.
     pub(super) gateway_indices: Vec<usize>,
     pub(super) subscription: Subscription,
+    pub(super) sales: Sales,
     pub(super) recorder: Arc<Recorder>,
 }
 
@@ -29,9 +32,9 @@ impl FleetTerminal {
     /// catch-up counts as `reconnect_us`.
     pub(super) async fn run_subscription(mut self, connect_us: u64, reconnect_us: Option<u64>) {
         sleep_until(connect_us).await;
-        let (mut has_subscribed, mut payment_count, mut previous_height) = (false, 0, Height(0));
+        let (mut has_subscribed, mut payment_count, mut position) = (false, 0, (Height(0), Term(0)));
         loop {
-            let event = match self.subscription.receive_event().await {
+            let event = match self.receive_event(payment_count).await {
                 Ok(event) => event,
                 Err(error) => return self.add_violation(Promise::UnexpectedExit, format!("stopped: {error}")),
             };
@@ -46,12 +49,31 @@ impl FleetTerminal {
                 }
                 EventKind::Receipts(receipts) => {
                     self.record_payments(&event, receipts, &mut payment_count);
-                    self.record_trusted_state(&event, &mut previous_height);
+                    self.record_trusted_state(&event, &mut position);
                 }
                 EventKind::Gap(gap) => {
                     self.add_violation(Promise::P5, format!("found no gateway with payments {gap:?}"))
                 }
-                _ => self.record_trusted_state(&event, &mut previous_height),
+                _ => self.record_trusted_state(&event, &mut position),
+            }
+        }
+    }
+
+    /// Waits for the next event, and opens the invoices that become due meanwhile.
+    async fn receive_event(&mut self, payment_count: u64) -> Result<Event, ClientError> {
+        loop {
+            let start_us = self.recorder.start_us.load(Ordering::Relaxed);
+            let (is_open, change_us) = if start_us == 0 {
+                (false, None)
+            } else {
+                self.sales.get_state(start_us, get_time_us(), payment_count)
+            };
+            self.subscription.set_expecting(is_open);
+            tokio::select! {
+                biased;
+                result = self.subscription.receive_event() => return result,
+                () = self.recorder.start_signal.cancelled(), if start_us == 0 => {}
+                Some(()) = OptionFuture::from(change_us.map(sleep_until)) => {}
             }
         }
     }
@@ -74,21 +96,28 @@ impl FleetTerminal {
         }
     }
 
-    fn record_trusted_state(&self, event: &Event, previous_height: &mut Height) {
-        let finalized = self.subscription.get_light_client().get_finalized().get_id();
-        if finalized.height < *previous_height {
-            self.add_violation(
-                Promise::P1,
-                format!("lowered its finalized height from {previous_height} to {}", finalized.height),
-            );
+    /// Records the message of `event`. `position` is the finalized height and the known term before it.
+    fn record_trusted_state(&self, event: &Event, position: &mut (Height, Term)) {
+        let light_client = self.subscription.get_light_client();
+        let finalized = light_client.get_finalized().get_id();
+        let previous_position = std::mem::replace(position, (finalized.height, light_client.get_known_term()));
+        if finalized.height < previous_position.0 {
+            let message = format!("lowered its finalized height from {} to {}", previous_position.0, finalized.height);
+            self.add_violation(Promise::P1, message);
         }
-        *previous_height = finalized.height;
         self.recorder.result.lock().deliveries.record_block(ProcessName::Terminal(self.index), finalized);
         // A stall can be reported after a heartbeat, which proves nothing.
-        if matches!(event.kind, EventKind::Stalled(_))
-            && !matches!(decode(&event.message), Ok(ServerMessage::Account(_)))
+        if !self.recorder.history.is_enabled() || matches!(decode(&event.message), Ok(ServerMessage::Heartbeat { .. }))
         {
             return;
+        }
+        if event.anchor != previous_position {
+            let (terminal_index, (finalized_height, known_term)) = (self.index, event.anchor);
+            self.recorder.history.append_record(&HistoryRecord::Anchored {
+                terminal_index,
+                finalized_height,
+                known_term,
+            });
         }
         self.recorder.history.append_record(&HistoryRecord::Verified {
             time_us: to_unix_time_us(event.verified_time),

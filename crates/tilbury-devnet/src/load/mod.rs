@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::payers::Payers;
 pub(crate) use self::payers::build_gateway_pool;
+pub(crate) use self::schedule::plan_transfers;
 use self::signing::{CHUNK_LENGTH, KeyCache, SignedTransfer};
 use self::tracker::Tracker;
 use crate::clock::get_time_us;
@@ -35,7 +36,7 @@ pub(crate) async fn run_load(context: &PartContext, shard_index: u32) -> Result<
     let plan = context.plan.clone();
     let shard_count = plan.load_shard_count;
     let tags = (u64::from(shard_index)..).step_by(shard_count as usize);
-    let transfers = tags.zip(schedule::plan_transfers(&plan, shard_index)?);
+    let transfers = tags.zip(plan_transfers(&plan, shard_index)?);
     let key_cache = KeyCache::new(&plan);
     let history = context.open_history()?;
     context.write_progress(&PartProgress { is_ready: true, ..PartProgress::default() })?;
@@ -74,7 +75,7 @@ pub(crate) async fn run_load(context: &PartContext, shard_index: u32) -> Result<
     if !is_complete {
         // Transfers that were never sent count as unresolved, so that a slow generator cannot improve the figures.
         result.windows.values_mut().for_each(|window| window.submitted_count = 0);
-        for transfer in schedule::plan_transfers(&context.plan, shard_index)? {
+        for transfer in plan_transfers(&context.plan, shard_index)? {
             result.windows.entry(transfer.label.into()).or_default().submitted_count += 1;
         }
     }

@@ -111,6 +111,11 @@ pub struct WorkloadOptions {
     /// The proofs of finality that terminals and the bridge accept.
     #[arg(long, value_name = "direct-child|commit", default_value_t)]
     pub finality: FinalityMode,
+    /// Give each terminal of the fleet one connection that is always active, as a terminal of version 0.1.0 has. It
+    /// halves the pushed bytes, and lets one slow gateway delay payments (journal/second-subscription.md).
+    #[arg(long)]
+    #[serde(default)]
+    pub single_subscription: bool,
     /// Faults to inject: a list of {"at_ms" or "at_height", "action", "nodes", "duration_ms", the action's value}.
     #[arg(long, value_name = "FILE.json")]
     pub faults: Option<PathBuf>,

@@ -93,7 +93,8 @@ impl ConsumerArguments {
         };
         // A cross-check that gets no proof is reported in the log.
         crate::logging::run_with_logging(output, || {
-            let consumer = Consumer::new(database, handler, pool.clone(), config)?;
+            let mut consumer = Consumer::new(database, handler, pool.clone(), config)?;
+            consumer.set_always_expecting(self.until_current || self.until_sequence.is_some());
             // A commit does not yield, so a signal ends the process between two commits, and after their output.
             create_runtime()?.block_on(async {
                 let signals = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);

@@ -45,7 +45,7 @@ impl Process {
         let (light_client, is_write_failing) = (database.load_light_client()?, Rc::default());
         let handler = FallibleTerminal { is_failing: Rc::clone(&is_write_failing) };
         let (recorder, next_sequence) = Recorder::new(database, handler)?;
-        let cursor = Cursor { light_client, stream: ReceiptStream::Incoming { address, lane: LANE }, next_sequence };
+        let cursor = Cursor::new(light_client, ReceiptStream::Incoming { address, lane: LANE }, next_sequence);
         Ok(Self { recorder, cursor, is_write_failing })
     }
 
@@ -68,8 +68,7 @@ impl Process {
 
     /// Commits the missing payment `sequence`, which another gateway proves to a copy of the trusted state.
     pub(super) fn fill_payment(&mut self, chain: &Chain, sequence: u64) -> Result<Vec<PaymentRecord>, StorageError> {
-        let mut cursor =
-            Cursor { light_client: self.cursor.light_client.clone(), next_sequence: sequence, ..self.cursor };
+        let mut cursor = Cursor::new(self.cursor.light_client.clone(), self.cursor.stream, sequence);
         match chain.prove_payment(sequence).map(|message| cursor.verify_message(message)) {
             Some(Ok(AcceptedMessage::Receipts(verified))) => self.recorder.commit_filled_page(&[verified]),
             _ => Ok(Vec::new()),

@@ -5,29 +5,30 @@
 //! transaction until that gateway has finalized a later block, and resubmits it to another gateway if the first one
 //! fails or falls behind. This is a liveness mechanism. Only a proof tells what happened to a transaction.
 
+mod hedging;
+mod monitor;
+mod send_window;
+
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tilbury_api::{ApiError, ErrorCode, Status};
-use tilbury_types::{ChainParameters, Height, Transaction, encode};
+use tilbury_api::{ApiError, ErrorCode};
+use tilbury_types::{ChainParameters, Transaction, encode};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::hedging::{Role, Timeliness};
+use self::send_window::SendWindow;
 use crate::error::describe_refusal;
-use crate::gateway::{Gateway, GatewayPool, check_age, is_ahead, limit_response_time};
-use crate::send_window::SendWindow;
+use crate::gateway::{Gateway, GatewayPool, encode_submission};
 use crate::{GatewayError, get_unix_time_ms};
 
 /// Minimum time between two partly filled requests to one gateway. A transaction after a longer gap is sent at once.
 const MIN_REQUEST_INTERVAL: Duration = Duration::from_millis(1);
-/// Time between status requests to a gateway that has unsettled transactions or is unavailable.
-const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 /// Time before a retry when a gateway is overloaded or no gateway is available.
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -68,7 +69,7 @@ pub enum RefusalReason {
 pub struct Refusal {
     /// The `tag` that was passed to [`Submitter::submit_transaction`].
     pub tag: u64,
-    /// Whether a gateway had accepted an earlier attempt, so that the transaction has probably executed.
+    /// Whether a gateway had accepted an earlier attempt or a copy, so that the transaction has probably executed.
     pub was_accepted: bool,
     /// The cause.
     pub reason: RefusalReason,
@@ -86,6 +87,7 @@ pub struct Submitter {
     _drop_guard: Arc<DropGuard>,
 }
 
+#[derive(Clone)]
 struct Submission {
     bytes: Vec<u8>,
     tag: u64,
@@ -93,6 +95,7 @@ struct Submission {
     was_accepted: bool,
     overload_count: u32,
     refusal_count: usize,
+    role: Role,
 }
 
 /// The submitter's state for one gateway. `Shared::pending_count` bounds both queues.
@@ -102,6 +105,7 @@ struct Route {
     /// Accepted transactions with their time of acceptance, oldest first.
     unsettled: Mutex<VecDeque<(u64, Vec<Submission>)>>,
     window: SendWindow,
+    timeliness: Timeliness,
 }
 
 struct Shared {
@@ -125,7 +129,16 @@ impl Submitter {
         let create_route = |gateway: &Arc<Gateway>| {
             let (queue, receiver) = mpsc::unbounded_channel();
             let window = SendWindow::new(config.response_timeout);
-            (Route { gateway: gateway.clone(), queue, unsettled: Mutex::default(), window }, receiver)
+            (
+                Route {
+                    gateway: gateway.clone(),
+                    queue,
+                    unsettled: Mutex::default(),
+                    window,
+                    timeliness: Timeliness::default(),
+                },
+                receiver,
+            )
         };
         let (routes, receivers): (_, Vec<_>) = pool.get_gateways().iter().map(create_route).unzip();
         let cancellation = CancellationToken::new();
@@ -164,16 +177,21 @@ impl Submitter {
             shared.pending_count.fetch_sub(1, Ordering::Relaxed);
             return Err(QueueFullError(shared.config.max_pending_count));
         }
-        let submission = Submission {
+        let mut submission = Submission {
             bytes: encode(transaction),
             tag,
             valid_until_ms: transaction.body.valid_until_ms,
             was_accepted: false,
             overload_count: 0,
             refusal_count: 0,
+            role: Role::Single,
         };
         let gateway_index = gateway_index % shared.routes.len();
-        shared.enqueue_submission(shared.pool.find_available_index(gateway_index).unwrap_or(gateway_index), submission);
+        let gateway_index = shared.pool.find_available_index(gateway_index).unwrap_or(gateway_index);
+        if shared.routes[gateway_index].timeliness.is_slow() {
+            shared.send_copies(gateway_index, [&mut submission]);
+        }
+        shared.enqueue_submission(gateway_index, submission);
         Ok(())
     }
 
@@ -197,13 +215,17 @@ impl Shared {
         let _ = self.routes[index].queue.send(submission);
     }
 
-    fn refuse_submission(&self, submission: &Submission, reason: RefusalReason) {
+    fn refuse_submission(&self, mut submission: Submission, reason: RefusalReason) {
+        if !submission.finish_attempt(false) || submission.defer_to_copy() {
+            return;
+        }
         (self.report_refusal)(Refusal { tag: submission.tag, was_accepted: submission.was_accepted, reason });
         self.pending_count.fetch_sub(1, Ordering::Relaxed);
     }
 
     /// Queues `submissions` for the next gateway after `failed_index`, after at least `delay`.
-    fn resubmit_transactions(self: &Arc<Self>, failed_index: usize, submissions: Vec<Submission>, delay: Duration) {
+    fn resubmit_transactions(self: &Arc<Self>, failed_index: usize, mut submissions: Vec<Submission>, delay: Duration) {
+        submissions.retain_mut(|submission| submission.finish_attempt(false));
         if submissions.is_empty() {
             return;
         }
@@ -220,7 +242,7 @@ impl Shared {
     fn refuse_expired_submissions(&self, mut submissions: Vec<Submission>) -> Vec<Submission> {
         let now_ms = get_unix_time_ms();
         for submission in submissions.extract_if(.., |submission| submission.valid_until_ms < now_ms) {
-            self.refuse_submission(&submission, RefusalReason::Expired);
+            self.refuse_submission(submission, RefusalReason::Expired);
         }
         submissions
     }
@@ -265,11 +287,11 @@ impl Shared {
         }
     }
 
-    async fn send_request(self: &Arc<Self>, index: usize, submissions: Vec<Submission>) {
+    async fn send_request(self: &Arc<Self>, index: usize, mut submissions: Vec<Submission>) {
         let route = &self.routes[index];
-        let encodings = submissions.iter().map(|submission| submission.bytes.as_slice());
-        let request = route.gateway.submit_transactions(encodings);
-        let mut refusals: HashMap<_, _> = match route.window.await_response(submissions.len(), request).await {
+        let body = encode_submission(submissions.iter().map(|submission| submission.bytes.as_slice()));
+        let (transaction_count, request) = (submissions.len(), self.post_with_hedge(index, body, &mut submissions));
+        let mut refusals: HashMap<_, _> = match route.window.await_response(transaction_count, request).await {
             Ok(refusals) => refusals.into_iter().map(|refusal| (refusal.index as usize, refusal.error)).collect(),
             Err(GatewayError::Refused(error)) if is_overload(&error) => {
                 (0..submissions.len()).map(|submission_index| (submission_index, error.clone())).collect()
@@ -285,6 +307,9 @@ impl Shared {
         };
         let (mut accepted, mut retried) = (Vec::with_capacity(submissions.len()), Vec::new());
         for (submission_index, mut submission) in submissions.into_iter().enumerate() {
+            if !submission.finish_attempt(!refusals.contains_key(&submission_index)) {
+                continue;
+            }
             let Some(error) = refusals.remove(&submission_index) else {
                 submission.was_accepted = true;
                 accepted.push(submission);
@@ -299,7 +324,7 @@ impl Shared {
                 submission.refusal_count >= self.routes.len()
             };
             if is_exhausted {
-                self.refuse_submission(&submission, RefusalReason::Gateway(error));
+                self.refuse_submission(submission, RefusalReason::Gateway(error));
             } else {
                 retried.push(submission);
             }
@@ -307,67 +332,7 @@ impl Shared {
         if !accepted.is_empty() {
             route.unsettled.lock().push_back((get_unix_time_ms(), accepted));
         }
+        self.check_delivery_delay(index);
         self.resubmit_transactions(index, retried, RETRY_DELAY);
-    }
-
-    async fn monitor_gateway(self: Arc<Self>, index: usize) {
-        let route = &self.routes[index];
-        loop {
-            sleep(STATUS_INTERVAL).await;
-            if self.pool.find_available_index(index) == Some(index) && route.unsettled.lock().is_empty() {
-                continue;
-            }
-            match limit_response_time(self.config.response_timeout, route.gateway.fetch_status()).await {
-                Ok(status) => {
-                    // In a stall of the whole chain every gateway is late, and a failover would only add duplicates.
-                    if let Err(cause) = self.settle_submissions(index, &status)
-                        && self.is_other_gateway_ahead(index, status.finalized_height).await
-                    {
-                        self.fail_over(index, cause);
-                    }
-                }
-                Err(cause) => self.fail_over(index, cause),
-            }
-        }
-    }
-
-    /// Returns whether another gateway claims a finalized block that is several blocks above `finalized_height`.
-    async fn is_other_gateway_ahead(&self, index: usize, finalized_height: Height) -> bool {
-        let other_routes = self.routes.iter().enumerate().filter(|(other_index, _)| *other_index != index);
-        let mut statuses: FuturesUnordered<_> = other_routes
-            .map(|(_, route)| limit_response_time(self.config.response_timeout, route.gateway.fetch_status()))
-            .collect();
-        while let Some(status) = statuses.next().await {
-            if status.is_ok_and(|status| is_ahead(status.finalized_height, finalized_height)) {
-                // When a stall ends, the gateways learn of the first final block at slightly different times.
-                sleep(STATUS_INTERVAL).await;
-                let own = limit_response_time(self.config.response_timeout, self.routes[index].gateway.fetch_status());
-                return !own.await.is_ok_and(|status| status.finalized_height > finalized_height);
-            }
-        }
-        false
-    }
-
-    /// Releases the transactions that the gateway accepted at least one slot before its latest finalized block. Fails if
-    /// one of the others is overdue.
-    fn settle_submissions(&self, index: usize, status: &Status) -> Result<(), GatewayError> {
-        let (route, finalized_time_ms) = (&self.routes[index], status.finalized_timestamp_ms);
-        let slot_duration_ms = self.parameters.slot_duration_ms;
-        let mut unsettled = route.unsettled.lock();
-        while let Some((_, submissions)) =
-            unsettled.pop_front_if(|(accepted_ms, _)| *accepted_ms + slot_duration_ms <= finalized_time_ms)
-        {
-            self.pending_count.fetch_sub(submissions.len(), Ordering::Relaxed);
-        }
-        let oldest_accepted_ms = unsettled.front().map(|(accepted_ms, _)| *accepted_ms);
-        drop(unsettled);
-        let check_time = |time_ms: u64| {
-            check_age(&self.parameters, get_unix_time_ms().saturating_sub(time_ms), self.config.response_timeout)
-        };
-        oldest_accepted_ms.map_or(Ok(()), check_time)?;
-        if status.is_caught_up && check_time(finalized_time_ms).is_ok() {
-            self.pool.set_available(index, true);
-        }
-        Ok(())
     }
 }

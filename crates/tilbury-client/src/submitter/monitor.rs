@@ -1,0 +1,86 @@
+//! Follows each gateway's status, to release the transactions that it has settled and to notice that it is failing.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tilbury_api::Status;
+use tilbury_types::Height;
+use tokio::time::sleep;
+
+use super::Shared;
+use crate::gateway::{check_age, is_ahead, limit_response_time};
+use crate::{GatewayError, get_unix_time_ms};
+
+/// Time between status requests to a gateway that is in use, slow or unavailable.
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+/// Number of status requests that measure every gateway's round trip. The first one includes the handshakes.
+const INITIAL_PROBE_COUNT: u64 = 2;
+
+impl Shared {
+    pub(super) async fn monitor_gateway(self: Arc<Self>, index: usize) {
+        let route = &self.routes[index];
+        for tick_count in 0_u64.. {
+            sleep(STATUS_INTERVAL).await;
+            let is_used = route.timeliness.take_has_copies() || !route.unsettled.lock().is_empty();
+            if tick_count >= INITIAL_PROBE_COUNT && !is_used && self.is_timely(index) {
+                continue;
+            }
+            let request = limit_response_time(self.config.response_timeout, route.gateway.fetch_status());
+            match route.timeliness.watch_response(&route.gateway, request, |_| ()).await {
+                Ok(status) => {
+                    self.check_delivery_delay(index);
+                    // In a stall of the whole chain every gateway is late, and a failover would only add duplicates.
+                    if let Err(cause) = self.settle_submissions(index, &status)
+                        && self.is_other_gateway_ahead(index, status.finalized_height).await
+                    {
+                        self.fail_over(index, cause);
+                    }
+                }
+                Err(cause) => self.fail_over(index, cause),
+            }
+        }
+    }
+
+    /// Returns whether another gateway claims a finalized block that is several blocks above `finalized_height`.
+    async fn is_other_gateway_ahead(&self, index: usize, finalized_height: Height) -> bool {
+        let other_routes = self.routes.iter().enumerate().filter(|(other_index, _)| *other_index != index);
+        let mut statuses: FuturesUnordered<_> = other_routes
+            .map(|(_, route)| limit_response_time(self.config.response_timeout, route.gateway.fetch_status()))
+            .collect();
+        while let Some(status) = statuses.next().await {
+            if status.is_ok_and(|status| is_ahead(status.finalized_height, finalized_height)) {
+                // When a stall ends, the gateways learn of the first final block at slightly different times.
+                sleep(STATUS_INTERVAL).await;
+                let own = limit_response_time(self.config.response_timeout, self.routes[index].gateway.fetch_status());
+                return !own.await.is_ok_and(|status| status.finalized_height > finalized_height);
+            }
+        }
+        false
+    }
+
+    /// Releases the transactions that the gateway accepted at least one slot before its latest finalized block. Fails if
+    /// one of the others is overdue.
+    fn settle_submissions(&self, index: usize, status: &Status) -> Result<(), GatewayError> {
+        let (route, finalized_time_ms) = (&self.routes[index], status.finalized_timestamp_ms);
+        let slot_duration_ms = self.parameters.slot_duration_ms;
+        let mut unsettled = route.unsettled.lock();
+        while let Some((_, submissions)) =
+            unsettled.pop_front_if(|(accepted_ms, _)| *accepted_ms + slot_duration_ms <= finalized_time_ms)
+        {
+            self.pending_count.fetch_sub(submissions.len(), Ordering::Relaxed);
+        }
+        let oldest_accepted_ms = unsettled.front().map(|(accepted_ms, _)| *accepted_ms);
+        drop(unsettled);
+        let check_time = |time_ms: u64| {
+            check_age(&self.parameters, get_unix_time_ms().saturating_sub(time_ms), self.config.response_timeout)
+        };
+        oldest_accepted_ms.map_or(Ok(()), check_time)?;
+        if status.is_caught_up && check_time(finalized_time_ms).is_ok() {
+            self.pool.set_available(index, true);
+        }
+        Ok(())
+    }
+}

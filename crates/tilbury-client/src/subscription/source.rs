@@ -1,0 +1,206 @@
+//! One source of a subscription: a connection that fails over between the gateways.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use tilbury_api::ReceiptStream;
+use tilbury_light::LightClient;
+use tilbury_types::Term;
+
+use super::config::SubscriptionConfig;
+use super::cursor::Cursor;
+use super::event::{Event, EventKind};
+use super::failback::Failback;
+use super::session::Session;
+use crate::error::Failure;
+use crate::gateway::{GatewayPool, GatewaySelector};
+use crate::query::{QueryClient, ReceiptsResult, can_start_from_checkpoint};
+use crate::{ClientError, GatewayError, get_unix_time_ms};
+
+/// The events that plain requests have yielded, and the client that verified them.
+type Recovered = (Box<QueryClient>, Result<Vec<EventKind>, ClientError>);
+
+enum State {
+    Disconnected,
+    /// Requests a checkpoint file, or the receipts that a gateway has pruned, from every gateway.
+    Recovering(BoxFuture<'static, Recovered>),
+    Connecting(BoxFuture<'static, Result<Session, GatewayError>>),
+    Connected {
+        session: Box<Session>,
+        /// Resolves when the source should return to its preferred gateway.
+        preferred_gateway_ready: Option<BoxFuture<'static, ()>>,
+    },
+}
+
+pub(super) struct Source {
+    /// What this source's gateway assumes of the client. It is never ahead of the subscription's cursor between events.
+    cursor: Cursor,
+    config: SubscriptionConfig,
+    selector: GatewaySelector,
+    failback: Failback,
+    state: State,
+    /// Verified events that `cursor.next_sequence` does not count yet.
+    recovered_events: VecDeque<EventKind>,
+    /// The highest term for which [`Self::request_sets`] has caused an audit.
+    requested_term: Term,
+}
+
+impl Source {
+    pub(super) fn new(pool: GatewayPool, shared: &Cursor, config: SubscriptionConfig) -> Self {
+        Self {
+            cursor: shared.clone(),
+            config,
+            selector: GatewaySelector::new(pool, config.gateway_index).with_max_delay(config.silence_timeout),
+            failback: Failback::new(config.silence_timeout),
+            state: State::Disconnected,
+            recovered_events: VecDeque::new(),
+            requested_term: Term(0),
+        }
+    }
+
+    pub(super) fn get_light_client(&self) -> &LightClient {
+        &self.cursor.light_client
+    }
+
+    pub(super) fn get_next_sequence(&self) -> u64 {
+        self.cursor.next_sequence
+    }
+
+    pub(super) fn get_gateway_index(&self) -> usize {
+        self.selector.get_gateway_index()
+    }
+
+    pub(super) fn request_audit(&mut self, delay: Duration) {
+        if let State::Connected { session, .. } = &mut self.state {
+            session.request_audit(delay);
+        }
+    }
+
+    /// Makes a gateway that defers handoffs send those up to `term` now, so that they delay no receipt. It sends them
+    /// before the answer to an audit, once `term` has begun.
+    pub(super) fn request_sets(&mut self, term: Term) {
+        if term > self.requested_term.max(self.cursor.light_client.get_known_term()) {
+            self.requested_term = term;
+            self.request_audit(Duration::ZERO);
+        }
+    }
+
+    /// Polls for the next event. It yields no receipt that `shared`, the subscription's cursor, has passed.
+    pub(super) fn poll_event(
+        &mut self,
+        context: &mut Context<'_>,
+        shared: &Cursor,
+    ) -> Poll<Result<Event, ClientError>> {
+        Poll::Ready(match ready!(self.poll_state(context, shared)) {
+            Ok(event) => {
+                if event.kind != EventKind::Subscribed {
+                    self.selector.record_success();
+                }
+                Ok(event)
+            }
+            Err(Failure::Client(error)) => {
+                self.state = State::Disconnected;
+                Err(error)
+            }
+            Err(Failure::Gateway(error)) => Ok(self.record_failure(error)),
+        })
+    }
+
+    fn poll_state(&mut self, context: &mut Context<'_>, shared: &Cursor) -> Poll<Result<Event, Failure>> {
+        loop {
+            if self.cursor.next_sequence < shared.next_sequence {
+                self.recovered_events.clear();
+            }
+            if let Some(kind) = self.recovered_events.pop_front() {
+                match &kind {
+                    EventKind::Receipts(verified) => self.cursor.next_sequence += verified.get_receipts().len() as u64,
+                    EventKind::Gap(range) => self.cursor.next_sequence = range.end() + 1,
+                    _ => {}
+                }
+                return Poll::Ready(Ok(Event::new(kind, self.selector.get_gateway_index())));
+            }
+            self.state = match &mut self.state {
+                State::Disconnected => self.start_connection(shared)?,
+                State::Recovering(recovery) => {
+                    let (client, result) = ready!(recovery.poll_unpin(context));
+                    self.cursor =
+                        Cursor::new(client.get_light_client().clone(), shared.stream, self.cursor.next_sequence);
+                    self.recovered_events = result.map_err(Failure::Client)?.into();
+                    if !self.recovered_events.is_empty() {
+                        self.selector.select_gateway(client.get_gateway_index());
+                    }
+                    State::Disconnected
+                }
+                State::Connecting(attempt) => {
+                    let session = Box::new(ready!(attempt.poll_unpin(context))?);
+                    let preferred_index = self.selector.get_preferred_index();
+                    let preferred = self.selector.get_pool().get_gateway(preferred_index);
+                    let is_fallback = self.selector.get_gateway_index() != preferred_index;
+                    let wait_for_preferred = || self.failback.wait_for_gateway(preferred.clone()).boxed();
+                    State::Connected { session, preferred_gateway_ready: is_fallback.then(wait_for_preferred) }
+                }
+                State::Connected { session, preferred_gateway_ready } => {
+                    if preferred_gateway_ready.as_mut().is_none_or(|ready| ready.poll_unpin(context).is_pending()) {
+                        return session.poll_event(context, &mut self.cursor, shared.next_sequence);
+                    }
+                    self.failback.record_return();
+                    self.selector.select_gateway(self.selector.get_preferred_index());
+                    State::Disconnected
+                }
+            };
+        }
+    }
+
+    fn start_connection(&mut self, shared: &Cursor) -> Result<State, Failure> {
+        self.cursor = shared.clone();
+        if can_start_from_checkpoint(&self.cursor.light_client) {
+            return Ok(State::Recovering(start_from_checkpoint(self.create_query_client()).boxed()));
+        }
+        self.cursor.light_client.check_usable(get_unix_time_ms())?;
+        Ok(State::Connecting(Session::open(&mut self.selector, &self.cursor, self.config).boxed()))
+    }
+
+    fn create_query_client(&self) -> Box<QueryClient> {
+        self.cursor.create_query_client(self.selector.get_pool(), self.selector.get_gateway_index(), self.config).into()
+    }
+
+    /// Closes the connection after `error`, and selects what to try next.
+    fn record_failure(&mut self, error: GatewayError) -> Event {
+        let gateway_index = self.selector.get_gateway_index();
+        if gateway_index == self.selector.get_preferred_index() {
+            self.failback.record_failure(&error);
+        }
+        self.selector.record_failure(&error);
+        if let State::Connected { session, .. } = std::mem::replace(&mut self.state, State::Disconnected)
+            && let Some(index) = session.successor_index
+        {
+            self.selector.select_gateway(index);
+        }
+        if error.is_pruned() && self.config.skips_gaps {
+            let Cursor { stream, next_sequence, .. } = self.cursor;
+            self.state = State::Recovering(pass_gap(self.create_query_client(), stream, next_sequence).boxed());
+        }
+        Event::new(EventKind::Disconnected(error), gateway_index)
+    }
+}
+
+async fn start_from_checkpoint(mut client: Box<QueryClient>) -> Recovered {
+    let result = client.import_checkpoint().await.map(|()| vec![EventKind::Advanced]);
+    (client, result)
+}
+
+/// Returns the receipts from `next_sequence` on if any gateway has them, and otherwise their gap.
+async fn pass_gap(mut client: Box<QueryClient>, stream: ReceiptStream, next_sequence: u64) -> Recovered {
+    let result = match client.fetch_receipts(stream, next_sequence, None).await {
+        Ok(ReceiptsResult::Page(page)) => Ok(page.into_iter().map(EventKind::Receipts).collect()),
+        Ok(ReceiptsResult::Pruned { first_retained_sequence }) => {
+            Ok(vec![EventKind::Gap(next_sequence..=first_retained_sequence - 1)])
+        }
+        Err(ClientError::Unavailable(_)) => Ok(Vec::new()),
+        Err(error) => Err(error),
+    };
+    (client, result)
+}

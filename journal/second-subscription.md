@@ -1,0 +1,36 @@
+# Two subscriptions for an open invoice, and one quiet one without
+
+## Problem
+
+Two requirements pull in opposite directions. One gateway that is slow but alive raised the p99 to 3.6 s, because a terminal left only dead gateways.
+And an idle terminal must use at most 30 MB a month, where a heartbeat per second and an audit per 10 s take several hundred.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Leave a gateway whose proofs arrive late | The first late payment pays for the detection, and most terminals see one payment a minute. |
+| Two equal subscriptions at all times | It doubles a gateway's connections, heartbeats and audits. 120,000 connections exceed five gateways with 20,000 descriptors each. |
+| One connection whose heartbeat a new message changes, and a second one per invoice | It needs a new message, which gateways of the first release refuse. |
+| Reconnect whenever an invoice opens or ends | Two handshakes per sale for the first connection, and a moment without any. |
+| **A standing connection that is always quiet, and an active one per invoice** | One handshake per sale, and no change of the API. |
+
+A prototype on the first release measured the gain with a gateway whose link takes 1 s: 3.6 s without a remedy, 2.96 s with a second subscription
+alone, 2.84 s with [hedged submissions](submission-hedging.md) alone, and 2.0 s with both. The second subscription cost 78% more pushed bytes.
+
+## Details that mattered
+
+- **Each connection has its own copy of the trusted state**, because a gateway builds ancestry proofs for the header that its own messages led to.
+  The subscription's state is the newest copy. Merging them also compares them, so two gateways on different forks freeze the client.
+- **A duplicate costs no pairing**, which takes a terminal 170 ms. It is recognized by its position in the stream. Its certificate is kept unverified, and is
+  verified only if a later ancestry proof refers to it.
+- **The active connection goes to the nearest other gateway**, by the shortest handshake seen. A gateway of unknown distance is tried first, so a few sales
+  measure all of them without a probe. The configured order stays the order of failover, which spreads a dead gateway's terminals.
+- **Handoffs were most of the idle budget:** about 1.6 KB every 150 s is 27 MB a month. Gateways defer them for a subscriber with a slow heartbeat. That would
+  delay the standing connection's first payment by a catch-up, so it sends an audit when the active connection has learned a newer set.
+- **reqwest sends a TCP keepalive every 15 s by default**, which is 18 MB a month by itself. It is off.
+- **After an outage, timeouts are up to eight times as long**, in case the link is slow. If the gateway's machine was off instead, the kernel repeats the SYN of
+  such an attempt up to 16 s apart. A new attempt now races the old one every 3 s.
+
+`TCP_RTO_MIN_US` on the client's sockets is not set: reqwest has no hook for socket options. It would shorten the client's own retransmissions, which
+only submissions have, and a late submission is repeated on another connection anyway.
