@@ -63,6 +63,8 @@ impl Finalizer {
         router: &mut Router,
     ) {
         self.finalized_height = finalization.get_height();
+        let batches = finalization.blocks.iter().flat_map(|block| &block.stored.batches);
+        self.snapshots.record_log_growth(batches.map(|batch| batch.as_bytes().len() as u64).sum());
         if !self.is_validator {
             router.push_effect(ReplicaEffect::Run(Job::Archive(finalization.clone())));
         }
@@ -122,12 +124,12 @@ impl Finalizer {
             Some(snapshot) => {
                 self.continuations.push_back((snapshot.get_header().height, Continuation::WriteSnapshot(snapshot)));
             }
-            None => self.snapshots.end_write(),
+            None => self.snapshots.end_write(0),
         }
     }
 
-    pub(crate) fn end_snapshot(&mut self, oldest_height: Height, router: &mut Router) {
-        self.snapshots.end_write();
+    pub(crate) fn end_snapshot(&mut self, oldest_height: Height, size: u64, router: &mut Router) {
+        self.snapshots.end_write(size);
         router.run_storage_job(StorageJob::Prune(oldest_height));
     }
 

@@ -59,5 +59,7 @@ pub enum JobResult {
     Snapshot {
         /// The height of the oldest snapshot that the node retains.
         oldest_height: Height,
+        /// The size of the new snapshot in bytes.
+        size: u64,
     },
 }

@@ -29,7 +29,7 @@ fn validator_publishes_nothing_and_writes_no_snapshot_before_the_log_is_synced()
     assert_eq!(harness.outputs, [""; 0]);
     harness.run_storage_jobs();
     assert_eq!(harness.outputs, ["final 2", "state 2", "snapshot 2"]);
-    harness.submit_input(ReplicaInput::Done(JobResult::Snapshot { oldest_height: Height(2) }));
+    harness.submit_input(ReplicaInput::Done(JobResult::Snapshot { oldest_height: Height(2), size: 0 }));
     harness.run_storage_jobs();
     assert_eq!(harness.storage.0.last().unwrap(), "prune 2");
 }
