@@ -17,10 +17,15 @@ pub type Migration<'a> = &'a dyn Fn(&[u8]) -> std::result::Result<Vec<u8>, Strin
 /// # Errors
 /// Returns [`StorageError::DiskFull`] or [`StorageError::Io`].
 pub fn write_atomic_file(path: &Path, format: FileFormat, payload: &[u8]) -> Result<()> {
+    tilbury_files::replace_file(path, &encode_file(format, payload)).add_context("write", path)
+}
+
+/// Returns the content of a file that holds `payload`.
+pub(crate) fn encode_file(format: FileFormat, payload: &[u8]) -> Vec<u8> {
     let mut bytes = format.to_prefix();
     bytes.extend_from_slice(payload);
     bytes.extend_from_slice(&crc32fast::hash(&bytes).to_le_bytes());
-    tilbury_files::replace_file(path, &bytes).add_context("write", path)
+    bytes
 }
 
 /// Returns the payload that [`write_atomic_file`] stored at `path`, or `None` if the file does not exist.

@@ -1,16 +1,25 @@
 //! The file that holds a validator's watermarks, with the chain and the vote key to which they belong.
+//!
+//! Every vote waits for a write of this file. It therefore fills one disk sector, and is overwritten in place with one
+//! fsync. A disk that tears a sector leaves a wrong checksum, which fences the validator: never an older watermark.
 
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{BlsPublicKey, ChainId, encode};
 
+use crate::atomic_file::encode_file;
 use crate::directory::lock_parent_directory;
 use crate::error::{FailureLatch, IoContext, Result};
+use crate::format::FORMAT_PREFIX_SIZE;
 use crate::{FileFormat, FileLock, Migration, StorageError, read_migrated_file, write_atomic_file};
 
-/// Version 1 holds only the state. Version 2 precedes it with a [`SignerIdentity`].
+/// Version 1 holds only the state. Version 2 holds a [`SignerIdentity`], the state with its length, and padding.
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYSIGN", version: 2 };
+/// The size of the payload with which the file, with its prefix and its checksum, has 512 bytes.
+const PAYLOAD_SIZE: usize = 512 - FORMAT_PREFIX_SIZE - size_of::<u32>();
 
 /// The owner of a signer file. Watermarks mean nothing on another chain or for another key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,6 +46,8 @@ pub enum SignerContent {
 pub struct SignerFile {
     path: PathBuf,
     identity: SignerIdentity,
+    /// Whether this process has made the file and its directory entry durable.
+    is_written: bool,
     failure: FailureLatch,
     _lock: FileLock,
 }
@@ -48,7 +59,7 @@ impl SignerFile {
     /// Returns [`StorageError::Locked`] if another process has opened it.
     pub fn open(path: &Path, identity: SignerIdentity) -> Result<Self> {
         let lock = lock_parent_directory(&path.with_added_extension("lock"))?;
-        Ok(Self { path: path.into(), identity, failure: FailureLatch::default(), _lock: lock })
+        Ok(Self { path: path.into(), identity, is_written: false, failure: FailureLatch::default(), _lock: lock })
     }
 
     /// Creates and locks a signer file that holds `state`.
@@ -79,17 +90,16 @@ impl SignerFile {
             Err(error @ StorageError::Corrupt { .. }) => return Ok(SignerContent::Corrupt(error.to_string())),
             Err(error) => return Err(error),
         };
-        let mut state = &payload[..];
-        let SignerIdentity { chain_id, vote_key } = match SignerIdentity::deserialize(&mut state) {
-            Ok(identity) => identity,
+        let (SignerIdentity { chain_id, vote_key }, state) = match <(_, Vec<u8>)>::deserialize(&mut &payload[..]) {
+            Ok(content) => content,
             Err(cause) => {
                 return Ok(SignerContent::Corrupt(StorageError::new_corrupt(&self.path, 0, cause).to_string()));
             }
         };
         self.check_field("chain_id", chain_id, self.identity.chain_id)?;
         self.check_field("vote_key", vote_key, self.identity.vote_key)?;
-        self.write(state)?;
-        Ok(SignerContent::Valid(state.to_vec()))
+        self.write(&state)?;
+        Ok(SignerContent::Valid(state))
     }
 
     fn check_field<T: PartialEq + ToString>(&self, field_name: &'static str, found: T, expected: T) -> Result<()> {
@@ -101,7 +111,10 @@ impl SignerFile {
     }
 
     fn encode_payload(&self, state: &[u8]) -> Vec<u8> {
-        [&encode(&self.identity), state].concat()
+        let mut payload = encode(&(self.identity, state));
+        assert!(payload.len() <= PAYLOAD_SIZE, "a signer state of {} bytes exceeds one sector", state.len());
+        payload.resize(PAYLOAD_SIZE, 0);
+        payload
     }
 
     /// Replaces the content with `state`. The content and the directory entry are durable on return.
@@ -110,7 +123,18 @@ impl SignerFile {
     /// Returns the write failure, and [`StorageError::WriterFailed`] for every later call.
     pub fn write(&mut self, state: &[u8]) -> Result<()> {
         self.failure.check_unset(&self.path)?;
-        let result = write_atomic_file(&self.path, FORMAT, &self.encode_payload(state));
+        let payload = self.encode_payload(state);
+        let result = match std::mem::replace(&mut self.is_written, true) {
+            true => self.overwrite_file(&payload).add_context("write", &self.path),
+            false => write_atomic_file(&self.path, FORMAT, &payload),
+        };
         self.failure.record_result(result)
+    }
+
+    /// It opens the path each time, so that it fails if the file was removed.
+    fn overwrite_file(&self, payload: &[u8]) -> std::io::Result<()> {
+        let mut file = File::options().write(true).open(&self.path)?;
+        file.write_all(&encode_file(FORMAT, payload))?;
+        file.sync_data()
     }
 }

@@ -296,7 +296,9 @@ impl Replica {
                 self.router.push_step(Step::Mempool(MempoolInput::Verified { result, duration_us }))
             }
             JobResult::Sync(id, result) => self.router.push_step(Step::Sync(SyncInput::Done(id, result))),
-            JobResult::Snapshot { oldest_height, size } => self.finalizer.end_snapshot(oldest_height, size, &mut self.router),
+            JobResult::Snapshot { oldest_height, size } => {
+                self.finalizer.end_snapshot(oldest_height, size, &mut self.router)
+            }
         }
         self.finalizer.run_ready_continuations(&mut self.router);
     }

@@ -48,6 +48,19 @@ fn signer_file_reports_any_changed_or_missing_byte() {
 }
 
 #[test]
+fn later_writes_replace_one_sector_in_place() {
+    let directory = tempdir().unwrap();
+    let path = directory.path().join("state");
+    let mut signer_file = SignerFile::create_new(&path, IDENTITY, b"a longer first state").unwrap();
+    let first_file = fs::File::open(&path).unwrap();
+    signer_file.write(b"second").unwrap();
+    let metadata = path.metadata().unwrap();
+    assert_eq!((metadata.ino(), metadata.len()), (first_file.metadata().unwrap().ino(), 512));
+    drop(signer_file);
+    assert_eq!(load_content(&path, IDENTITY).unwrap(), SignerContent::Valid(b"second".into()));
+}
+
+#[test]
 fn signer_file_stays_failed() {
     let directory = tempdir().unwrap();
     let (signer_directory, moved_directory) = (directory.path().join("signer"), directory.path().join("moved"));
