@@ -18,6 +18,9 @@ use crate::events::EventSender;
 use crate::sync::{DownloadedSnapshot, SyncRunner, download_snapshot};
 use crate::{ChainEvent, ChainWriter, NodeError, NodeHandle};
 
+/// Number of blocks that another thread reads and decodes ahead of their replay.
+const READ_AHEAD_BLOCK_COUNT: usize = 2;
+
 pub(crate) struct RestoredLedger {
     pub(crate) ledger: Ledger,
     /// The height of the snapshot that it was loaded from, or zero.
@@ -87,19 +90,27 @@ impl Restorer<'_> {
 
     /// Executes the log's final blocks on `base`. Their signatures are not verified again.
     pub(crate) fn replay_blocks(&self, mut base: RestoredLedger) -> Result<RestoredLedger, NodeError> {
-        let stores = &self.writer.stores;
+        let stores = self.writer.stores.clone();
         let last_height = stores.blocks.get_retained_range().map_or(0, |range| range.end().0);
-        for height in (base.snapshot_height.0.max(1)..=last_height).map(Height) {
+        let heights = (base.snapshot_height.0.max(1)..=last_height).map(Height);
+        let read_block = move |height| {
+            let stored = stores.blocks.read_stored_block(height)?;
+            let stored = stored.ok_or_else(|| NodeError::InconsistentData(format!("block {height} is missing")))?;
+            Ok::<_, NodeError>((stored, stores.read_exact_proof(height)?))
+        };
+        let (sender, blocks) = crossbeam_channel::bounded(READ_AHEAD_BLOCK_COUNT);
+        self.node.supervisor.spawn_thread("replay-read", move || {
+            heights.map(read_block).try_for_each(|result| sender.send(result).map_err(|_| NodeError::Stopped))
+        })?;
+        for result in blocks {
             if self.node.supervisor.stop_token.is_cancelled() {
                 return Err(NodeError::Stopped);
             }
-            let stored = stores.blocks.read_stored_block(height)?;
-            let stored = stored.ok_or_else(|| NodeError::InconsistentData(format!("block {height} is missing")))?;
-            let add_height = |cause| LedgerJobError { height, cause };
-            let executed = base.ledger.execute_block(&stored.block, &stored.batches).map_err(add_height)?;
+            let (StoredBlock { block, batches }, proof) = result?;
+            let add_height = |cause| LedgerJobError { height: block.header.height, cause };
+            let executed = base.ledger.execute_block(&block, &batches).map_err(add_height)?;
             base.ledger.finalize(&executed.id.hash).map_err(add_height)?;
-            let proof = stores.read_exact_proof(height)?;
-            stores.archive_block(&executed, proof.as_ref())?;
+            self.writer.stores.archive_block(&executed, proof.as_ref())?;
             block_on(
                 self.events.send_event(ChainEvent::Finalized { blocks: vec![executed], proof: proof.map(Arc::new) }),
             )?;

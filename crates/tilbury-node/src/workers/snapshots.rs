@@ -33,12 +33,14 @@ impl SnapshotWorker {
     pub(super) fn run_jobs(self, jobs: &Receiver<Snapshot>, results: &ResultSender) -> Result<(), NodeError> {
         crate::lower_thread_priority();
         for snapshot in jobs {
-            if !self.stores.snapshots.list_heights()?.contains(&snapshot.get_header().height) {
+            let height = snapshot.get_header().height;
+            if !self.stores.snapshots.list_heights()?.contains(&height) {
                 self.write_snapshot(snapshot)?;
             }
+            let size = self.stores.snapshots.open_reader(height)?.map_or(0, |reader| reader.get_size());
             let oldest_height = self.prune_snapshots()?;
             self.stores.prune_archives(self.retention, oldest_height)?;
-            results.send_result(JobResult::Snapshot { oldest_height });
+            results.send_result(JobResult::Snapshot { oldest_height, size });
         }
         Ok(())
     }

@@ -74,7 +74,7 @@ impl Workers {
             }
             Job::Snapshot(snapshot) => {
                 let oldest_height = disk.write_snapshot(&snapshot);
-                (Ok(JobResult::Snapshot { oldest_height }), start_us + environment.draw_sync_us(self.id.node))
+                (Ok(JobResult::Snapshot { oldest_height, size: 0 }), start_us + environment.draw_sync_us(self.id.node))
             }
         };
         match result {
