@@ -1,7 +1,7 @@
-//! Measures loading, execution, state hashing and snapshots. It reads CPU time and memory from Linux's `/proc`.
+//! Measures loading, parsing, execution, state hashing, proofs, a fork and snapshots. It reads CPU time and memory from Linux's `/proc`.
 //!
 //! ```text
-//! taskset -c 0-3 cargo run --release -p tilbury-ledger --example ledger_benchmark -- --transfers 105000
+//! taskset -c 0-3 cargo run --release -p tilbury-ledger --example ledger_benchmark -- --transfers 375000
 //! ```
 //!
 //! Senders and recipients follow Zipf's law with exponent 1. Transfers are unsigned, because the ledger does not verify
@@ -22,6 +22,7 @@ use tilbury_ledger::{Ledger, write_allocations};
 use tilbury_types::{
     Action, Amount, Authorization, Batch, BatchEntry, BlockTemplate, ChainId, Ed25519Signature, Genesis, Lane,
     PROTOCOL_VERSION_1, Reference, SeatIndex, ShortBytes, Slot, Transaction, TransactionBody, Transfer,
+    allow_vector_hashing,
 };
 
 #[global_allocator]
@@ -44,6 +45,12 @@ struct Arguments {
     /// Distance from a block's timestamp to the expiry of its transfers.
     #[arg(long, default_value_t = 60_000)]
     validity_ms: u64,
+    /// Draws senders and recipients uniformly, which changes the most accounts.
+    #[arg(long)]
+    uniform: bool,
+    /// Hashes as a CPU without AVX-512 does.
+    #[arg(long)]
+    scalar: bool,
     /// Skips writing and loading a snapshot.
     #[arg(long)]
     skip_snapshot: bool,
@@ -98,8 +105,10 @@ fn generate_batches(
     random_source: &mut StdRng,
 ) -> Result<Vec<Arc<Batch>>> {
     let mut generate_entry = || {
-        let [sender_rank, recipient_rank] =
-            [(); 2].map(|()| (arguments.accounts as f64).powf(random_source.random()) as usize);
+        let [sender_rank, recipient_rank] = [(); 2].map(|()| match arguments.uniform {
+            true => random_source.random_range(1..arguments.accounts),
+            false => (arguments.accounts as f64).powf(random_source.random()) as usize,
+        });
         let transfer = Transfer {
             recipient: derive_keyless_address(arguments.accounts - recipient_rank),
             lane: Lane(0),
@@ -133,7 +142,11 @@ fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, tim
     for slot in (1..=arguments.blocks).map(Slot) {
         let batches =
             generate_batches(arguments, &chain_id, genesis.parameters.get_slot_start_ms(slot), &mut random_source)?;
-        let parent = ids[ids.len() - 1];
+        let encodings: Vec<_> = batches.into_iter().map(|batch| batch.as_bytes().to_vec()).collect();
+        let parse_batches =
+            || encodings.into_iter().map(|bytes| Batch::decode(&chain_id, bytes).map(Arc::new)).collect();
+        let batches: Result<Vec<_>, _> = timings.measure_stage("parse batches", parse_batches)?;
+        let (batches, parent) = (batches?, ids[ids.len() - 1]);
         let template = BlockTemplate {
             protocol_version: PROTOCOL_VERSION_1,
             parent,
@@ -143,11 +156,19 @@ fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, tim
             attestations: Vec::new(),
         };
         let (_, executed) =
-            timings.measure_stage("execute", || ledger.build_block(template, Vec::new(), &batches))??;
-        ensure!(executed.receipts.iter().filter_map(|receipt| receipt.get_payment()).count() == arguments.transfers);
+            timings.measure_stage("execute", || ledger.build_block(template.clone(), Vec::new(), &batches))??;
+        ensure!(executed.receipts.len() == arguments.transfers);
         timings.measure_stage("state root", || ledger.prepare_state_root(&executed.id.hash))?;
         timings.measure_stage("finalize", || ledger.finalize(&ids[ids.len() - FINALITY_LAG].hash))??;
         ids.push(executed.id);
+        if slot.0 == arguments.blocks {
+            ensure!(executed.receipts.iter().all(|receipt| receipt.get_payment().is_some()));
+            let (state, addresses) =
+                (ledger.get_finalized_state(), Vec::from_iter((0..1000).map(derive_keyless_address)));
+            let prove_accounts = || addresses.iter().all(|address| state.prove_account(address).is_some());
+            ensure!(timings.measure_stage("1,000 proofs", prove_accounts)?);
+            timings.measure_stage("empty rival", || ledger.build_block(template, Vec::new(), &[]))??;
+        }
     }
     println!("last block: {}", ids[ids.len() - 1].hash);
     Ok(())
@@ -156,6 +177,8 @@ fn run_blocks(arguments: &Arguments, genesis: &Genesis, ledger: &mut Ledger, tim
 fn main() -> Result<()> {
     let (arguments, mut timings) = (Arguments::parse(), Timings::default());
     let mut builder = GenesisBuilder::new(45, 15, 0);
+    builder.parameters.max_block_transaction_count = 1 << 20;
+    allow_vector_hashing(!arguments.scalar);
     builder.keyless_account_count = arguments.accounts;
     let (genesis, allocations) = builder.build();
     let mut file = tempfile::tempfile()?;

@@ -16,18 +16,19 @@ const ACCOUNT_LEAF_TAG: u8 = 0;
 #[derive(Clone, Debug)]
 pub(crate) struct Account {
     pub(crate) address: Address,
-    record: Record,
+    pub(crate) record: Record,
 }
 
+/// The mutable part of an account.
 #[derive(Clone, Debug)]
-enum Record {
+pub(crate) enum Record {
     Compact(CompactRecord),
     Shared(Arc<AccountRecord>),
 }
 
 /// A record with at most one asset and one lane, which needs no allocation. A zero value means "no entry".
 #[derive(Clone, Copy, Debug, Default)]
-struct CompactRecord {
+pub(crate) struct CompactRecord {
     asset: AssetId,
     balance: u64,
     lane: Lane,
@@ -83,6 +84,7 @@ impl Account {
         StateLeaf::Account { address: self.address, record: self.to_record() }
     }
 
+    #[inline]
     pub(crate) fn get_balance(&self, asset: AssetId) -> Amount {
         match &self.record {
             Record::Compact(compact) => Amount(if compact.asset == asset { compact.balance } else { 0 }),
@@ -91,16 +93,19 @@ impl Account {
     }
 
     /// Adds `amount` to the balance in `asset`.
+    #[inline]
     pub(crate) fn credit(&mut self, asset: AssetId, amount: Amount) {
         let balance = self.get_balance(asset).checked_add(amount).expect("a balance does not exceed the supply");
         self.set_balance(asset, balance);
     }
 
     /// Subtracts `amount` from the balance in `asset`, or returns `None` if the balance is lower.
+    #[inline]
     pub(crate) fn debit(&mut self, asset: AssetId, amount: Amount) -> Option<()> {
         self.get_balance(asset).checked_sub(amount).map(|balance| self.set_balance(asset, balance))
     }
 
+    #[inline]
     fn set_balance(&mut self, asset: AssetId, balance: Amount) {
         match &mut self.record {
             Record::Compact(compact) if compact.asset == asset || compact.balance == 0 => {
@@ -119,6 +124,7 @@ impl Account {
     }
 
     /// Increments the outgoing sequence number and returns it.
+    #[inline]
     pub(crate) fn increment_outgoing_sequence(&mut self) -> u64 {
         match &mut self.record {
             Record::Compact(compact) if compact.outgoing_sequence < u32::MAX => {
@@ -134,6 +140,7 @@ impl Account {
     }
 
     /// Increments the incoming sequence number of `lane` and returns it.
+    #[inline]
     pub(crate) fn increment_incoming_sequence(&mut self, lane: Lane) -> u64 {
         match &mut self.record {
             Record::Compact(compact)

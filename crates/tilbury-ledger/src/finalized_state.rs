@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use parking_lot::RwLock;
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::StatePath;
 use tilbury_types::{
@@ -11,8 +10,9 @@ use tilbury_types::{
 };
 
 use crate::account::Account;
+use crate::accounts::PathPrefix;
 use crate::governance::FeeTerms;
-use crate::replay::{ReplayKey, ReplaySet};
+use crate::replay::ReplayKey;
 use crate::state::State;
 use crate::{AccountControls, OperationRejection, StakingView};
 
@@ -23,15 +23,13 @@ pub(crate) struct ProvableState {
     pub(crate) state: Arc<State>,
 }
 
-/// A view of the state after a finalized block. Cloning is O(1). Only [`FinalizedState::is_executed`] can change.
+/// A view of the state after a finalized block. Cloning is O(1), and no method waits for execution.
 ///
-/// It retains the versions of all records that later blocks replace, so holders should refresh it.
+/// The ledger retains 40 bytes for each account that a later block changes, so holders must refresh it.
 #[derive(Clone, Debug)]
 pub struct FinalizedState {
     pub(crate) state: Arc<State>,
     pub(crate) provable: Option<Arc<ProvableState>>,
-    /// The transactions of the ledger's latest final block and its ancestors, back to the provable state's replay window.
-    pub(crate) executed_ids: Arc<RwLock<ReplaySet>>,
 }
 
 impl FinalizedState {
@@ -86,22 +84,22 @@ impl FinalizedState {
 
     /// Returns the record of `address` after the finalized block. It is one block newer than the provable record.
     pub fn get_account(&self, address: &Address) -> Option<AccountRecord> {
-        self.state.accounts.get(address).map(Account::to_record)
+        self.state.accounts.find_account(address, PathPrefix::from_address(address)).map(|account| account.to_record())
     }
 
-    /// Returns whether a final block has executed the transaction of `entry`. That block can be above this view's.
+    /// Returns whether the finalized block or an ancestor has executed the transaction of `entry`.
     ///
-    /// The result can be false for a transaction that expired before the ledger's latest final block.
+    /// The result can be false for a transaction that expired before the finalized block.
     pub fn is_executed(&self, entry: &BatchEntry) -> bool {
-        self.executed_ids.read().contains(&ReplayKey::from_entry(entry))
+        self.state.replay.contains(&ReplayKey::from_entry(entry))
     }
 
     /// Returns a final header and the path from `address` to its `state_root`, or `None` if only the genesis block is
     /// final. The header is that of the finalized block, or the trusted header of a snapshot that was just loaded.
     pub fn prove_account(&self, address: &Address) -> Option<(Header, StatePath)> {
         let ProvableState { header, state } = self.provable.as_deref()?;
-        let (account, siblings) = state.accounts.prove(address);
-        let leaf = account.map(Account::to_state_leaf);
+        let (account, siblings) = state.accounts.prove_account(address);
+        let leaf = account.as_ref().map(Account::to_state_leaf);
         Some((header.clone(), StatePath { leaf, siblings, system_hash: state.get_system_hash() }))
     }
 
@@ -143,14 +141,21 @@ impl FinalizedState {
     /// # Errors
     /// Returns the reason why that block would skip the transaction.
     pub fn quote_fee(&self, entry: &BatchEntry) -> Result<(Amount, Amount), SkipReason> {
-        let (transaction, governance) = (entry.get_transaction(), &self.state.governance);
-        if self.state.lag_state.is_none() && transaction.needs_version_2() {
-            return Err(SkipReason::NeedsVersion2);
-        }
-        governance.check_controls(transaction)?;
-        let (address, terms) = (transaction.body.sender, FeeTerms::from_body(&transaction.body));
-        let (account, empty_account) = (self.state.accounts.get(&address), Account::new(address));
-        let sender = account.unwrap_or(&empty_account);
+        let (address, governance) = (entry.get_sender(), &self.state.governance);
+        let prefix = PathPrefix::from_address(&address);
+        let terms = match entry.get_plain_transfer().filter(|_| !governance.has_controls(&address, prefix)) {
+            Some(transfer) => FeeTerms::for_transfer(transfer.asset),
+            None => {
+                let transaction = entry.to_transaction();
+                if self.state.lag_state.is_none() && transaction.needs_version_2() {
+                    return Err(SkipReason::NeedsVersion2);
+                }
+                governance.check_controls(&transaction)?;
+                FeeTerms::from_body(&transaction.body)
+            }
+        };
+        let (account, empty_account) = (self.state.accounts.find_account(&address, prefix), Account::new(address));
+        let sender = account.as_ref().unwrap_or(&empty_account);
         Ok((governance.compute_fee(terms, sender, account.is_none())?, sender.get_balance(terms.asset)))
     }
 
@@ -178,7 +183,8 @@ impl FinalizedState {
     pub fn compute_supplies(&self) -> Vec<Amount> {
         let mut supplies = self.state.fee_pools.clone();
         supplies[usize::from(STAKING_ASSET.0)].0 += self.state.staking.sum_slashable_stake().0;
-        for (asset, balance) in self.state.accounts.iter().flat_map(|account| account.to_record().balances) {
+        for (asset, balance) in self.state.accounts.iterate_accounts().flat_map(|account| account.to_record().balances)
+        {
             supplies[usize::from(asset.0)].0 += balance.0;
         }
         supplies

@@ -1,11 +1,8 @@
-//! The finalized state and the tree of executed, unfinalized blocks.
+//! The ledger's interface: building, executing and finalizing blocks.
 
-use std::collections::BTreeMap;
 use std::io::Read;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
-use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::state::StatePath;
 use tilbury_types::{
@@ -14,62 +11,39 @@ use tilbury_types::{
     compute_attestations_root,
 };
 
-use crate::account::Account;
-use crate::execution::{BlockChanges, execute_block};
+use crate::accounts::AccountStore;
+use crate::branches::Branches;
 use crate::finalized_state::ProvableState;
 use crate::genesis::build_genesis_state;
-use crate::replay::{ReplayKey, ReplaySet};
+use crate::replay::ReplayKey;
 use crate::snapshot::read_snapshot;
-use crate::state::{State, StateCache};
-use crate::tree::Located;
-use crate::validation::{
-    check_chosen_fields, check_derived_fields, check_operation_keys, check_version_rules, derive_header,
-    needs_version_2,
-};
+use crate::state::State;
+use crate::validation::{check_block, check_derived_fields, check_operation_keys, derive_header, needs_version_2};
 use crate::{
     AllocationReader, ExecutedBlock, FinalizedState, LedgerError, MAX_OPERATION_KEY_COUNT, MAX_UNFINALIZED_BLOCK_COUNT,
     OperationRejection, Snapshot, SnapshotError, StakingView,
 };
 
-#[derive(Clone, Debug)]
-struct UnfinalizedBlock {
-    executed: Arc<ExecutedBlock>,
-    executed_ids: ReplaySet,
-    /// Until [`UnfinalizedBlock::prepare_state`], its account tree and replay digests are those of the parent.
-    state: Arc<State>,
-    pending_accounts: Option<Vec<Located<Account>>>,
-}
-
-impl UnfinalizedBlock {
-    /// Performs the hashing that execution deferred, and returns the state after the block.
-    fn prepare_state(&mut self) -> &Arc<State> {
-        if let Some(accounts) = self.pending_accounts.take() {
-            let state = Arc::make_mut(&mut self.state);
-            state.accounts.update(accounts);
-            state.replay_digests.append(&self.executed_ids, state.get_time_ms());
-            state.get_system_hash();
-        }
-        &self.state
-    }
-}
-
 /// The finalized state and the executed descendants of the finalized block.
 ///
-/// A clone shares all accounts and staking records, and copies the index of the replay window.
+/// A clone copies all accounts and the replay window.
 #[derive(Debug)]
 pub struct Ledger {
-    finalized: FinalizedState,
+    branches: Branches,
+    /// `None` while only the genesis block is final.
+    provable: Option<Arc<ProvableState>>,
     /// `None` for the genesis block and for the block that a snapshot follows.
     finalized_block: Option<Arc<ExecutedBlock>>,
-    blocks: BTreeMap<Hash, UnfinalizedBlock>,
     max_protocol_version: u16,
 }
 
 impl Clone for Ledger {
     fn clone(&self) -> Self {
-        let executed_ids = Arc::new(RwLock::new(self.finalized.executed_ids.read().clone()));
-        let finalized = FinalizedState { executed_ids, ..self.finalized.clone() };
-        Self { finalized, finalized_block: self.finalized_block.clone(), blocks: self.blocks.clone(), ..*self }
+        let (branches, state) = self.branches.copy_branches(self.provable.as_ref().map(|provable| &*provable.state));
+        let provable = self.provable.as_ref().zip(state);
+        let provable =
+            provable.map(|(it, state)| Arc::new(ProvableState { header: it.header.clone(), state: state.into() }));
+        Self { branches, provable, finalized_block: self.finalized_block.clone(), ..*self }
     }
 }
 
@@ -80,7 +54,7 @@ impl Ledger {
     /// Returns [`LedgerError`] if `allocations` do not match the hash and the supplies of `genesis`.
     pub fn from_genesis(genesis: &Genesis, allocations: &[Allocation]) -> Result<Self, LedgerError> {
         let state = build_genesis_state(genesis, allocations.len() as u32, allocations.iter().copied().map(Ok))?;
-        Ok(Self::new(Arc::new(state), None, ReplaySet::default()))
+        Ok(Self::new(state, None))
     }
 
     /// As [`Ledger::from_genesis`], but streams the allocations file from `reader`, which need not be buffered.
@@ -90,7 +64,7 @@ impl Ledger {
     pub fn from_genesis_file(genesis: &Genesis, reader: impl Read) -> Result<Self, LedgerError> {
         let allocations = AllocationReader::new(reader)?;
         let state = build_genesis_state(genesis, allocations.get_allocation_count(), allocations)?;
-        Ok(Self::new(Arc::new(state), None, ReplaySet::default()))
+        Ok(Self::new(state, None))
     }
 
     /// Loads the snapshot for the final header `trusted` from the untrusted `reader`, which need not be buffered.
@@ -101,14 +75,15 @@ impl Ledger {
     /// # Errors
     /// Returns [`SnapshotError`] if the stream is not exactly the snapshot that `trusted` commits to.
     pub fn from_snapshot(genesis: &Genesis, reader: impl Read, trusted: &Header) -> Result<Self, SnapshotError> {
-        let (state, finalized_ids) = read_snapshot(genesis, reader, trusted)?;
-        let provable = ProvableState { header: trusted.clone(), state: Arc::new(state) };
-        Ok(Self::new(Arc::clone(&provable.state), Some(Arc::new(provable)), finalized_ids))
+        Ok(Self::new(read_snapshot(genesis, reader, trusted)?, Some(trusted)))
     }
 
-    fn new(state: Arc<State>, provable: Option<Arc<ProvableState>>, finalized_ids: ReplaySet) -> Self {
-        let finalized = FinalizedState { state, provable, executed_ids: Arc::new(RwLock::new(finalized_ids)) };
-        Self { finalized, finalized_block: None, blocks: BTreeMap::new(), max_protocol_version: PROTOCOL_VERSION_2 }
+    fn new((state, store): (State, AccountStore), trusted: Option<&Header>) -> Self {
+        let state = Arc::new(state);
+        let provable =
+            trusted.map(|header| Arc::new(ProvableState { header: header.clone(), state: Arc::clone(&state) }));
+        let branches = Branches::new(state, store);
+        Self { branches, provable, finalized_block: None, max_protocol_version: PROTOCOL_VERSION_2 }
     }
 
     /// Returns the highest protocol version that this ledger signals and executes.
@@ -134,7 +109,7 @@ impl Ledger {
         batches: &[Arc<Batch>],
     ) -> Result<(Block, Arc<ExecutedBlock>), LedgerError> {
         let BlockTemplate { protocol_version, parent, slot, source, proposer, attestations } = template;
-        let parent = self.prepare_state(&parent.hash)?;
+        let parent = self.branches.switch_branch(&parent.hash)?;
         let body = Body { batch_digests: batches.iter().map(|batch| batch.get_digest()).collect(), operations };
         let (body_root, attestations_root) = (body.compute_root(), compute_attestations_root(&attestations));
         let chosen = Header {
@@ -153,9 +128,10 @@ impl Ledger {
         let (header, history) = derive_header(&parent, &chosen);
         let mut block = Block { header, attestations, body, proposer_signature: BlsSignature::ZERO };
         block.check_structure()?;
-        let unfinalized = self.execute_child(&parent, history, &block, batches)?;
-        block.header.receipts_root = unfinalized.executed.header.receipts_root;
-        Ok((block, self.store_block(unfinalized)))
+        self.check_capacity(&parent)?;
+        let executed = self.branches.execute_child(check_block(&parent, history, &block, batches)?);
+        block.header.receipts_root = executed.header.receipts_root;
+        Ok((block, executed))
     }
 
     /// Executes `block`, whose body names `batches`. Executing a block again returns the first result.
@@ -167,77 +143,36 @@ impl Ledger {
         if !batches.iter().map(|batch| batch.get_digest()).eq(block.body.batch_digests.iter().copied()) {
             return Err(LedgerError::BatchMismatch);
         }
-        if let Some(executed) = self.get_executed_block(&block.header.compute_hash()) {
+        let hash = block.header.compute_hash();
+        if let Some(executed) = self.get_executed_block(&hash) {
             return Ok(executed);
         }
-        let parent = self.prepare_state(&block.header.parent_hash)?;
+        let parent = self.branches.switch_branch(&block.header.parent_hash)?;
+        self.check_capacity(&parent)?;
         let (expected_header, history) = derive_header(&parent, &block.header);
         check_derived_fields(&block.header, &expected_header)?;
-        let unfinalized = self.execute_child(&parent, history, block, batches)?;
-        check_derived_fields(&block.header, &unfinalized.executed.header)?;
-        Ok(self.store_block(unfinalized))
+        let block_count = self.branches.count_blocks();
+        let executed = self.branches.execute_child(check_block(&parent, history, block, batches)?);
+        // With the right receipts root, the block can be one that was executed before and must stay.
+        if executed.id.hash != hash && self.branches.count_blocks() > block_count {
+            self.branches.discard_blocks(&[executed.id.hash]);
+        }
+        check_derived_fields(&block.header, &executed.header).map(|()| executed)
     }
 
-    fn execute_child(
-        &self,
-        parent: &State,
-        history: MerkleFrontier,
-        block: &Block,
-        batches: &[Arc<Batch>],
-    ) -> Result<UnfinalizedBlock, LedgerError> {
-        if self.blocks.len() >= MAX_UNFINALIZED_BLOCK_COUNT {
+    /// Checks the limits of this program that can keep it from executing a valid child of `parent`.
+    fn check_capacity(&self, parent: &State) -> Result<(), LedgerError> {
+        if self.branches.count_blocks() >= MAX_UNFINALIZED_BLOCK_COUNT {
             return Err(LedgerError::TooManyUnfinalizedBlocks);
         }
         let (version, max_version) = (parent.governance.state.protocol_version, self.max_protocol_version);
-        if version > max_version {
-            return Err(LedgerError::UnsupportedVersion { version, max_version });
-        }
-        check_chosen_fields(parent, &block.header, batches)?;
-        let lag_state = check_version_rules(parent, block)?;
-        let ancestor_ids = self.iterate_ancestors(&parent.id.hash).map(|ancestor| &ancestor.executed_ids);
-        let finalized_ids = self.finalized.executed_ids.read();
-        let replay_sets: Vec<_> = ancestor_ids.chain([&*finalized_ids]).filter(|set| !set.is_empty()).collect();
-        let Block { header, attestations, body, .. } = block;
-        let (executed, BlockChanges { accounts, executed_ids, fee_pools, staking, governance }) =
-            execute_block(parent, &replay_sets, header.clone(), attestations, &body.operations, batches);
-        let state = Arc::new(State {
-            chain: Arc::clone(&parent.chain),
-            id: executed.id,
-            header: executed.header.clone(),
-            history,
-            accounts: parent.accounts.clone(),
-            fee_pools,
-            staking,
-            governance,
-            replay_digests: parent.replay_digests.clone(),
-            lag_state,
-            cache: StateCache::default(),
-        });
-        Ok(UnfinalizedBlock { executed: Arc::new(executed), executed_ids, state, pending_accounts: Some(accounts) })
+        if version > max_version { Err(LedgerError::UnsupportedVersion { version, max_version }) } else { Ok(()) }
     }
 
-    fn store_block(&mut self, block: UnfinalizedBlock) -> Arc<ExecutedBlock> {
-        Arc::clone(&self.blocks.entry(block.executed.id.hash).or_insert(block).executed)
-    }
-
-    /// Iterates over the unfinalized blocks from `block_hash` down to the child of the finalized block.
-    fn iterate_ancestors(&self, block_hash: &Hash) -> impl Iterator<Item = &UnfinalizedBlock> {
-        std::iter::successors(self.blocks.get(block_hash), |block| self.blocks.get(&block.state.header.parent_hash))
-    }
-
-    fn prepare_state(&mut self, block_hash: &Hash) -> Result<Arc<State>, LedgerError> {
-        match self.blocks.get_mut(block_hash) {
-            Some(block) => Ok(Arc::clone(block.prepare_state())),
-            None if *block_hash == self.finalized.state.id.hash => Ok(Arc::clone(&self.finalized.state)),
-            None => Err(LedgerError::UnknownBlock(*block_hash)),
-        }
-    }
-
-    /// Hashes the state after `block_hash` now, so that its child does not have to. An unknown block is ignored.
+    /// Hashes the state after `block_hash` now, so that its child does not have to. It does nothing unless that is the
+    /// block that was executed last.
     pub fn prepare_state_root(&mut self, block_hash: &Hash) {
-        if let Some(block) = self.blocks.get_mut(block_hash) {
-            block.prepare_state();
-        }
+        self.branches.commit_block(block_hash);
     }
 
     /// Finalizes `block_hash` and its ancestors, and drops every block that does not descend from it.
@@ -245,65 +180,33 @@ impl Ledger {
     /// # Errors
     /// Returns [`LedgerError::UnknownBlock`] unless the block is the finalized block or an executed descendant.
     pub fn finalize(&mut self, block_hash: &Hash) -> Result<(), LedgerError> {
-        self.prepare_state(block_hash)?;
-        let hashes: Vec<_> = self.iterate_ancestors(block_hash).map(|block| block.state.id.hash).collect();
-        for hash in hashes.iter().rev() {
-            let block = self.blocks.remove(hash).expect("the hashes are those of stored blocks");
-            self.finalize_child(block);
+        if let Some((executed, state)) = self.branches.finalize_block(block_hash)? {
+            self.provable = Some(Arc::new(ProvableState { header: executed.header.clone(), state }));
+            self.finalized_block = Some(executed);
         }
-        self.drop_orphans();
         Ok(())
-    }
-
-    fn finalize_child(&mut self, block: UnfinalizedBlock) {
-        let parent = Arc::clone(&self.finalized.state);
-        let mut finalized_ids = self.finalized.executed_ids.write();
-        finalized_ids.remove_expired(parent.get_time_ms());
-        finalized_ids.append(&block.executed_ids);
-        let provable = Some(Arc::new(ProvableState { header: block.state.header.clone(), state: parent }));
-        (self.finalized.state, self.finalized.provable) = (block.state, provable);
-        self.finalized_block = Some(block.executed);
     }
 
     /// Drops the unfinalized blocks in `block_hashes` and their descendants. Unknown blocks are ignored.
     pub fn discard_blocks(&mut self, block_hashes: &[Hash]) {
-        block_hashes.iter().for_each(|hash| drop(self.blocks.remove(hash)));
-        self.drop_orphans();
-    }
-
-    /// Drops the blocks that do not descend from the finalized block.
-    fn drop_orphans(&mut self) {
-        let mut links: Vec<_> =
-            self.blocks.values().map(|block| (block.state.id, block.state.header.parent_hash)).collect();
-        links.sort_unstable();
-        for (id, parent_hash) in links {
-            if parent_hash != self.finalized.state.id.hash && !self.blocks.contains_key(&parent_hash) {
-                self.blocks.remove(&id.hash);
-            }
-        }
+        self.branches.discard_blocks(block_hashes);
     }
 
     /// Returns the results of an unfinalized block, or of the finalized block if this ledger executed it.
     pub fn get_executed_block(&self, block_hash: &Hash) -> Option<Arc<ExecutedBlock>> {
         let finalized_block = self.finalized_block.as_ref().filter(|block| block.id.hash == *block_hash);
-        finalized_block.or(self.blocks.get(block_hash).map(|block| &block.executed)).cloned()
-    }
-
-    /// Returns the state after `block_hash`, whose account tree and replay digests may be those of its parent.
-    fn find_state(&self, block_hash: &Hash) -> Option<&Arc<State>> {
-        let finalized_state = Some(&self.finalized.state).filter(|state| state.id.hash == *block_hash);
-        finalized_state.or(self.blocks.get(block_hash).map(|block| &block.state))
+        finalized_block.or(self.branches.get_executed_block(block_hash)).cloned()
     }
 
     /// Returns the validator set and the elected set that a child of `block_hash` names.
     pub fn get_child_sets(&self, block_hash: &Hash) -> Option<(Arc<ValidatorSet>, Arc<ValidatorSet>)> {
-        let staking = &self.find_state(block_hash)?.staking;
+        let staking = &self.branches.find_state(block_hash)?.staking;
         Some((Arc::clone(&staking.validator_set), Arc::clone(&staking.elected_set)))
     }
 
     /// Returns what the lag rule reads of the branch that ends in `block_hash`.
     pub fn get_lag_state(&self, block_hash: &Hash) -> Option<LagState> {
-        Some(self.find_state(block_hash)?.lag_state.unwrap_or_default())
+        Some(self.branches.find_state(block_hash)?.lag_state.unwrap_or_default())
     }
 
     /// Checks the keys that the operations of `block` name, as executing a version 2 block does. Call it before
@@ -313,22 +216,21 @@ impl Ledger {
     /// Returns [`LedgerError`] if the parent is unknown, or the keys are too many or not registered.
     pub fn check_operation_keys(&self, block: &Block) -> Result<(), LedgerError> {
         let parent_hash = block.header.parent_hash;
-        let parent = self.find_state(&parent_hash).ok_or(LedgerError::UnknownBlock(parent_hash))?;
+        let parent = self.branches.find_state(&parent_hash).ok_or(LedgerError::UnknownBlock(parent_hash))?;
         check_operation_keys(parent, &block.body.operations)
     }
 
-    /// Returns the `candidates` that have a transaction which the branch of `parent_hash` has not executed, as far as
+    /// Returns the `candidates` that have an unexpired transaction which the branch of `parent_hash` has not executed, as far as
     /// they fit in its block limit and its protocol version. An unknown parent yields none.
-    pub fn filter_batches(&self, parent_hash: &Hash, mut candidates: Vec<Arc<Batch>>) -> Vec<Arc<Batch>> {
-        let is_executed = |entry: &BatchEntry| {
-            let key = ReplayKey::from_entry(entry);
-            self.iterate_ancestors(parent_hash).any(|ancestor| ancestor.executed_ids.contains(&key))
-                || self.finalized.is_executed(entry)
+    pub fn filter_batches(&mut self, parent_hash: &Hash, mut candidates: Vec<Arc<Batch>>) -> Vec<Arc<Batch>> {
+        let Ok(parent) = self.branches.switch_branch(parent_hash) else { return Vec::new() };
+        let time_ms = parent.get_time_ms();
+        let is_settled = |entry: &BatchEntry| {
+            entry.get_valid_until_ms() < time_ms || parent.replay.contains(&ReplayKey::from_entry(entry))
         };
         if !mutation::is_enabled(Mutation::SettleByDigestOnly) {
-            candidates.retain(|batch| !batch.get_entries().iter().all(is_executed));
+            candidates.retain(|batch| !batch.get_entries().iter().all(is_settled));
         }
-        let Some(parent) = self.find_state(parent_hash) else { return Vec::new() };
         let mut free_count = parent.governance.state.block_limit as usize;
         candidates.retain(|batch| {
             let is_selected =
@@ -346,7 +248,7 @@ impl Ledger {
         parent_hash: &Hash,
         candidates: impl IntoIterator<Item = Operation>,
     ) -> Vec<Operation> {
-        let Some(parent) = self.find_state(parent_hash) else { return Vec::new() };
+        let Some(parent) = self.branches.find_state(parent_hash) else { return Vec::new() };
         let (mut staking, time_ms) = (parent.staking.clone(), parent.get_time_ms());
         let mut candidates: Vec<_> = candidates.into_iter().collect();
         candidates.sort_by_cached_key(|operation| staking.get_operation_priority(operation));
@@ -365,32 +267,32 @@ impl Ledger {
     ///
     /// It copies no account and no ID. Another thread can write the snapshot while the ledger continues.
     pub fn take_snapshot(&self) -> Option<Snapshot> {
-        Some(Snapshot::new(Arc::clone(self.finalized.provable.as_ref()?), &self.finalized.executed_ids.read()))
+        self.provable.clone().map(Snapshot::new)
     }
 
     /// Returns a view of the finalized state that other threads can read.
     pub fn get_finalized_state(&self) -> FinalizedState {
-        self.finalized.clone()
+        FinalizedState { state: Arc::clone(self.branches.get_base()), provable: self.provable.clone() }
     }
 
     /// See [`FinalizedState::get_header`].
     pub fn get_finalized_header(&self) -> &Header {
-        self.finalized.get_header()
+        &self.branches.get_base().header
     }
 
     /// See [`FinalizedState::get_account`].
     pub fn get_account(&self, address: &Address) -> Option<AccountRecord> {
-        self.finalized.get_account(address)
+        self.get_finalized_state().get_account(address)
     }
 
     /// See [`FinalizedState::prove_account`].
     pub fn prove_account(&self, address: &Address) -> Option<(Header, StatePath)> {
-        self.finalized.prove_account(address)
+        self.get_finalized_state().prove_account(address)
     }
 
     /// See [`FinalizedState::get_staking_view`].
     pub fn get_staking_view(&self) -> Arc<StakingView> {
-        self.finalized.get_staking_view()
+        self.get_finalized_state().get_staking_view()
     }
 
     /// See [`FinalizedState::check_operation`].
@@ -398,6 +300,6 @@ impl Ledger {
     /// # Errors
     /// Returns the reason why `operation` would have no effect.
     pub fn check_operation(&self, operation: &Operation) -> Result<(), OperationRejection> {
-        self.finalized.check_operation(operation)
+        self.get_finalized_state().check_operation(operation)
     }
 }

@@ -4,22 +4,25 @@
 //! streams that the caller passes. The caller verifies transaction signatures, operation signatures, the proposer and
 //! the attestations; the ledger derives and checks every header field that depends on the chain.
 //!
-//! A large state needs a global allocator that reuses memory across threads, such as mimalloc. With glibc's per-thread
-//! arenas, resident memory approaches twice the state's size.
+//! The accounts and the replay window exist once, and are updated in place. A [`FinalizedState`] or a [`Snapshot`] keeps
+//! showing its own block, from any thread, through undo logs that are retained for as long as it exists.
 
 #![forbid(unsafe_code)]
 
 mod account;
-mod account_cache;
+mod accounts;
 mod allocations;
+mod branches;
 mod error;
 mod execution;
 mod finalized_state;
 pub mod fixture;
 mod genesis;
 mod governance;
+mod index_table;
 mod ledger;
 mod parallel;
+mod receipts;
 mod replay;
 mod snapshot;
 mod staking;
@@ -34,6 +37,7 @@ pub use execution::ExecutedBlock;
 pub use finalized_state::FinalizedState;
 pub use governance::AccountControls;
 pub use ledger::Ledger;
+pub use receipts::Receipts;
 pub use snapshot::{Snapshot, SnapshotError};
 pub use staking::OperationRejection;
 pub use view::{CandidateView, StakingView, UnbondingView};

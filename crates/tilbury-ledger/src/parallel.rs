@@ -5,12 +5,12 @@ use std::sync::LazyLock;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// Number of items from which a job runs on the worker threads.
-pub(crate) const MIN_PARALLEL_ITEM_COUNT: usize = 8192;
+/// Number of transactions or accounts from which a job runs on the worker threads.
+const MIN_PARALLEL_WORK_COUNT: usize = 8192;
 /// Maximum number of worker threads.
 const MAX_THREAD_COUNT: usize = 8;
-/// Number of items that a worker takes at least.
-const MIN_TASK_ITEM_COUNT: usize = 1024;
+/// Number of items whose cache misses [`warm_cache`] should overlap.
+pub(crate) const WARM_GROUP_LENGTH: usize = 64;
 
 static THREAD_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
@@ -18,32 +18,22 @@ static THREAD_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     builder.build().expect("the operating system starts the ledger's worker threads")
 });
 
-/// Runs `job`, whose parallel iterators use the worker threads.
-pub(crate) fn run_on_workers<T: Send>(job: impl FnOnce() -> T + Send) -> T {
-    THREAD_POOL.install(job)
-}
-
-/// Runs `job` on a worker thread without waiting for it.
-pub(crate) fn spawn_on_worker(job: impl FnOnce() + Send + 'static) {
-    THREAD_POOL.spawn(job);
-}
-
-/// Maps each chunk of `chunk_length` items with `map_chunk`, in parallel if there are many items.
-pub(crate) fn map_chunks<T: Sync, U: Send>(
-    items: &[T],
-    chunk_length: usize,
-    map_chunk: impl Fn(&[T]) -> U + Send + Sync,
+/// Maps `tasks` in order, on the worker threads if they cover a large `work_count` of transactions or accounts.
+pub(crate) fn map_tasks<T: Send, U: Send>(
+    tasks: impl IntoIterator<Item = T>,
+    work_count: usize,
+    run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
-    if items.len() < MIN_PARALLEL_ITEM_COUNT {
-        return items.chunks(chunk_length).map(map_chunk).collect();
+    if work_count < MIN_PARALLEL_WORK_COUNT {
+        return tasks.into_iter().map(run_task).collect();
     }
-    run_on_workers(|| items.par_chunks(chunk_length).with_min_len(MIN_TASK_ITEM_COUNT).map(map_chunk).collect())
+    let tasks: Vec<T> = tasks.into_iter().collect();
+    THREAD_POOL.install(|| tasks.into_par_iter().with_max_len(1).map(run_task).collect())
 }
 
-/// Calls `update_chunk` on chunks that cover `items`, in parallel if there are many items.
-pub(crate) fn update_chunks<T: Send>(items: &mut [T], update_chunk: impl Fn(&mut [T]) + Send + Sync) {
-    if items.len() < MIN_PARALLEL_ITEM_COUNT {
-        return update_chunk(items);
-    }
-    run_on_workers(|| items.par_chunks_mut(MIN_TASK_ITEM_COUNT).for_each(update_chunk));
+/// Performs the independent `loads` in one short loop, so that their cache misses overlap. Unlike a prefetch
+/// instruction, it needs no `unsafe`.
+#[inline]
+pub(crate) fn warm_cache(loads: impl Iterator<Item = u64>) {
+    std::hint::black_box(loads.fold(0, u64::wrapping_add));
 }

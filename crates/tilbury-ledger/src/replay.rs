@@ -1,20 +1,21 @@
 //! The replay window: the IDs of executed transactions that have not expired.
 //!
-//! IDs are grouped into buckets by the second in which they expire, and truncated to 128 bits. Every state commits to
-//! the buckets with [`ReplayDigests`]. The IDs themselves are in one [`ReplaySet`] for the finalized chain and one for
-//! each unfinalized block.
+//! IDs are grouped into buckets by the second in which they expire, and truncated to 128 bits. A used single-use salt is
+//! an entry of the same window. Its expiry is rounded up, so that a lookup reads few buckets.
 //!
-//! A used single-use salt is an entry of the same window. Its expiry is rounded up, so that a lookup reads few buckets.
+//! The states along a branch share a bucket's append-only list, and each knows the length that it had. So a reader on
+//! another thread needs no lock, and reverting a block removes the end of the list.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use hashbrown::HashTable;
-use tilbury_types::{
-    Address, BatchEntry, Domain, Hash, Hasher, SINGLE_USE_SALT_LIFETIME_MS, TransactionId, hash_value,
-};
+use tilbury_types::{Address, BatchEntry, Domain, Hash, Hasher, SINGLE_USE_SALT_LIFETIME_MS, hash_value};
+
+use crate::index_table::{IndexTable, hash_words};
+use crate::parallel::map_tasks;
 
 /// The expiry of a single-use salt is a multiple of this many seconds.
 const SALT_BUCKET_INTERVAL_S: u64 = 300;
@@ -24,43 +25,40 @@ const OFFLINE_BUCKET_INTERVAL_S: u64 = 3600;
 /// The first 16 bytes of a transaction ID.
 pub(crate) type IdPrefix = [u8; 16];
 
-/// Senders can grind IDs, so the tables use a keyed hash. All sets share the key, so that a lookup hashes once.
-static TABLE_HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-
-fn hash_prefix(prefix: &IdPrefix) -> u64 {
-    TABLE_HASHER.hash_one(u128::from_le_bytes(*prefix))
-}
-
 fn get_second(time_ms: u64) -> u64 {
     time_ms / 1000
+}
+
+#[inline]
+fn to_words(prefix: &[u8]) -> [u64; 2] {
+    [0, 1].map(|index| u64::from_le_bytes(prefix.as_chunks().0[index]))
 }
 
 /// The identity of a transaction in the replay window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ReplayKey {
-    expiry_second: u64,
-    prefix: IdPrefix,
-    table_hash: u64,
+    pub(crate) expiry_second: u64,
+    words: [u64; 2],
 }
 
 impl ReplayKey {
+    #[inline]
     pub(crate) fn from_entry(entry: &BatchEntry) -> Self {
-        let body = &entry.get_transaction().body;
-        let key = Self::new(entry.get_id(), body.valid_until_ms);
-        let interval_s = if body.offline_max_fee.is_some() { OFFLINE_BUCKET_INTERVAL_S } else { 1 };
-        Self { expiry_second: key.expiry_second.next_multiple_of(interval_s), ..key }
+        let second = get_second(entry.get_valid_until_ms());
+        let expiry_second =
+            if entry.is_offline() { second.next_multiple_of(OFFLINE_BUCKET_INTERVAL_S) } else { second };
+        Self { expiry_second, words: to_words(&entry.get_id().0) }
     }
 
-    fn new(id: &TransactionId, valid_until_ms: u64) -> Self {
-        let prefix = *id.0.first_chunk().expect("an ID is longer than its prefix");
-        Self { expiry_second: get_second(valid_until_ms), prefix, table_hash: hash_prefix(&prefix) }
+    /// Returns the bucket in which a block with the timestamp `time_ms` records single-use salts.
+    pub(crate) fn get_salt_second(time_ms: u64) -> u64 {
+        get_second(time_ms.saturating_add(SINGLE_USE_SALT_LIFETIME_MS)).next_multiple_of(SALT_BUCKET_INTERVAL_S)
     }
 
     /// Returns the key that a block with the timestamp `time_ms` records for the single-use `salt` of `sender`.
     pub(crate) fn from_salt(sender: &Address, salt: u64, time_ms: u64) -> Self {
-        let id = TransactionId(hash_value(Domain::SingleUseSalt, &(sender, salt)).0);
-        let key = Self::new(&id, time_ms.saturating_add(SINGLE_USE_SALT_LIFETIME_MS));
-        Self { expiry_second: key.expiry_second.next_multiple_of(SALT_BUCKET_INTERVAL_S), ..key }
+        let words = to_words(&hash_value(Domain::SingleUseSalt, &(sender, salt)).0);
+        Self { expiry_second: Self::get_salt_second(time_ms), words }
     }
 
     /// Iterates over the unexpired keys that blocks up to `time_ms` can have recorded for this key's salt.
@@ -71,112 +69,55 @@ impl ReplayKey {
     }
 }
 
+/// The prefixes of a bucket in execution order, with a fixed capacity.
+#[derive(Debug, Default)]
+struct IdList {
+    words: Box<[[AtomicU64; 2]]>,
+    indices: IndexTable,
+}
+
+#[inline]
+fn hash_prefix([first, second]: [u64; 2]) -> u64 {
+    hash_words(first, second)
+}
+
+impl IdList {
+    fn new(capacity: usize, prefixes: impl Iterator<Item = [u64; 2]> + Clone) -> Arc<Self> {
+        let indices = IndexTable::new(capacity, prefixes.clone().map(hash_prefix));
+        let mut words = Vec::with_capacity(capacity);
+        words.extend(prefixes.map(|words| words.map(AtomicU64::new)));
+        words.resize_with(capacity, Default::default);
+        Arc::new(Self { words: words.into(), indices })
+    }
+
+    #[inline]
+    fn get_words(&self, index: u32) -> [u64; 2] {
+        self.words[index as usize].each_ref().map(|word| word.load(Relaxed))
+    }
+}
+
+/// The first `length` prefixes of a list.
 #[derive(Clone, Debug, Default)]
 struct Bucket {
-    /// The prefixes in execution order. A snapshot shares them until the next append.
-    prefixes: Arc<Vec<IdPrefix>>,
-    /// Indices into `prefixes`.
-    indices: HashTable<u32>,
+    list: Arc<IdList>,
+    length: u32,
 }
 
 impl Bucket {
-    fn extend(&mut self, added: &[IdPrefix]) {
-        let prefixes = Arc::make_mut(&mut self.prefixes);
-        let mut first_index = prefixes.len();
-        prefixes.extend_from_slice(added);
-        if prefixes.len() > self.indices.capacity() {
-            // Rebuilding reads the prefixes in order, whereas resizing would read them at random.
-            self.indices = HashTable::with_capacity(prefixes.len().max(2 * self.indices.capacity()));
-            first_index = 0;
-        }
-        let hash_index = |index: &u32| hash_prefix(&prefixes[*index as usize]);
-        for index in first_index as u32..prefixes.len() as u32 {
-            self.indices.insert_unique(hash_index(&index), index, hash_index);
-        }
-    }
-}
-
-/// The transactions that one block has executed so far. It has one table, unlike a [`ReplaySet`].
-pub(crate) struct ReplaySetBuilder {
-    /// In execution order.
-    keys: Vec<ReplayKey>,
-    /// Indices into `keys`.
-    indices: HashTable<u32>,
-}
-
-impl ReplaySetBuilder {
-    pub(crate) fn with_capacity(key_count: usize) -> Self {
-        Self { keys: Vec::with_capacity(key_count), indices: HashTable::with_capacity(key_count) }
+    #[inline]
+    fn contains(&self, words: [u64; 2]) -> bool {
+        let is_match = |index| index < self.length && self.list.get_words(index) == words;
+        self.list.indices.find_index(hash_prefix(words), is_match).is_some()
     }
 
-    pub(crate) fn contains(&self, key: &ReplayKey) -> bool {
-        self.indices.find(key.table_hash, |index| self.keys[*index as usize] == *key).is_some()
+    /// Replaces the list with an unshared one for `capacity` prefixes.
+    fn copy_list(&mut self, capacity: usize) {
+        self.list = IdList::new(capacity, (0..self.length).map(|index| self.list.get_words(index)));
     }
 
-    /// Adds `key`, which the builder does not contain.
-    pub(crate) fn insert(&mut self, key: ReplayKey) {
-        self.indices
-            .insert_unique(key.table_hash, self.keys.len() as u32, |index| self.keys[*index as usize].table_hash);
-        self.keys.push(key);
-    }
-
-    pub(crate) fn build_set(&self) -> ReplaySet {
-        let mut groups: BTreeMap<u64, Vec<&ReplayKey>> = BTreeMap::new();
-        self.keys.iter().for_each(|key| groups.entry(key.expiry_second).or_default().push(key));
-        let build_bucket = |keys: Vec<&ReplayKey>| {
-            let mut indices = HashTable::with_capacity(keys.len());
-            for (index, key) in (0..).zip(&keys) {
-                indices.insert_unique(key.table_hash, index, |index: &u32| keys[*index as usize].table_hash);
-            }
-            Bucket { prefixes: Arc::new(keys.iter().map(|key| key.prefix).collect()), indices }
-        };
-        ReplaySet { buckets: groups.into_iter().map(|(second, keys)| (second, build_bucket(keys))).collect() }
-    }
-}
-
-/// A set of executed transactions.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct ReplaySet {
-    buckets: BTreeMap<u64, Bucket>,
-}
-
-impl ReplaySet {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.buckets.is_empty()
-    }
-
-    pub(crate) fn contains(&self, key: &ReplayKey) -> bool {
-        self.buckets.get(&key.expiry_second).is_some_and(|bucket| {
-            bucket.indices.find(key.table_hash, |index| bucket.prefixes[*index as usize] == key.prefix).is_some()
-        })
-    }
-
-    /// Appends `prefixes`, which the set does not contain, to the bucket of `expiry_second`.
-    pub(crate) fn extend_bucket(&mut self, expiry_second: u64, prefixes: &[IdPrefix]) {
-        self.buckets.entry(expiry_second).or_default().extend(prefixes);
-    }
-
-    /// Appends the transactions of a later block.
-    pub(crate) fn append(&mut self, block_set: &Self) {
-        for (expiry_second, bucket) in &block_set.buckets {
-            self.extend_bucket(*expiry_second, &bucket.prefixes);
-        }
-    }
-
-    /// Removes the buckets whose second ended at or before `time_ms`.
-    pub(crate) fn remove_expired(&mut self, time_ms: u64) {
-        remove_expired(&mut self.buckets, time_ms);
-    }
-
-    /// Returns the prefixes of the bucket of `expiry_second` without copying them.
-    pub(crate) fn share_prefixes(&self, expiry_second: u64) -> Arc<Vec<IdPrefix>> {
-        Arc::clone(&self.buckets[&expiry_second].prefixes)
-    }
-}
-
-fn remove_expired<T>(buckets: &mut BTreeMap<u64, T>, time_ms: u64) {
-    while let Some(bucket) = buckets.first_entry().filter(|bucket| *bucket.key() < get_second(time_ms)) {
-        bucket.remove();
+    fn list_prefixes(&self, first_index: u32) -> Vec<IdPrefix> {
+        let to_prefix = |[first, second]: [u64; 2]| (u128::from(second) << 64 | u128::from(first)).to_le_bytes();
+        (first_index..self.length).map(|index| to_prefix(self.list.get_words(index))).collect()
     }
 }
 
@@ -188,33 +129,150 @@ pub(crate) struct BucketDigest {
     hash: Hash,
 }
 
-/// The commitment to the replay window. Appending hashes only the new IDs.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct ReplayDigests {
-    buckets: BTreeMap<u64, (BucketDigest, Hasher)>,
+/// A bucket that is not empty, with the hash of its first `digest.id_count` prefixes.
+#[derive(Clone, Debug)]
+struct HashedBucket {
+    bucket: Bucket,
+    digest: BucketDigest,
+    hasher: Hasher,
 }
 
-impl ReplayDigests {
-    /// Appends the transactions of a block with the timestamp `time_ms`, and removes the expired buckets.
-    pub(crate) fn append(&mut self, block_set: &ReplaySet, time_ms: u64) {
-        for (expiry_second, bucket) in &block_set.buckets {
-            self.extend_bucket(*expiry_second, &bucket.prefixes);
-        }
-        remove_expired(&mut self.buckets, time_ms);
+impl HashedBucket {
+    fn new(expiry_second: u64) -> Self {
+        let digest = BucketDigest { expiry_second, id_count: 0, hash: Hash::ZERO };
+        Self { bucket: Bucket::default(), digest, hasher: Hasher::new(Domain::ReplayBucket) }
     }
 
-    /// Appends `prefixes` to the bucket of `expiry_second`.
-    pub(crate) fn extend_bucket(&mut self, expiry_second: u64, prefixes: &[IdPrefix]) {
-        let (digest, hasher) = self.buckets.entry(expiry_second).or_insert_with(|| {
-            (BucketDigest { expiry_second, id_count: 0, hash: Hash::ZERO }, Hasher::new(Domain::ReplayBucket))
+    fn hash_prefixes(&mut self, prefixes: &[IdPrefix]) {
+        self.hasher.update(prefixes.as_flattened());
+        self.digest.id_count += prefixes.len() as u64;
+        self.digest.hash = self.hasher.clone().finalize();
+    }
+}
+
+/// The replay window after a block. A clone shares the IDs.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct ReplayWindow {
+    buckets: BTreeMap<u64, HashedBucket>,
+}
+
+impl ReplayWindow {
+    #[inline]
+    pub(crate) fn contains(&self, key: &ReplayKey) -> bool {
+        self.buckets.get(&key.expiry_second).is_some_and(|hashed| hashed.bucket.contains(key.words))
+    }
+
+    /// Starts a child block, which adds at most `max_counts` keys to each bucket. No other child's keys may be in the lists.
+    pub(crate) fn start_block(&self, max_counts: BTreeMap<u64, usize>) -> ReplayWriter<'_> {
+        let (seconds, work_count) = (max_counts.keys().copied().collect(), max_counts.values().sum());
+        let buckets = map_tasks(max_counts, work_count, |(second, max_count)| {
+            let mut bucket = self.buckets.get(&second).map(|hashed| hashed.bucket.clone()).unwrap_or_default();
+            let length = bucket.length as usize;
+            if length + max_count > bucket.list.words.len() {
+                bucket.copy_list(length + max_count.max(length / 2));
+            }
+            bucket
         });
-        hasher.update(prefixes.as_flattened());
-        digest.id_count += prefixes.len() as u64;
-        digest.hash = hasher.clone().finalize();
+        ReplayWriter { parent: self, seconds, buckets }
     }
 
-    /// Iterates over the buckets in ascending order of expiry.
-    pub(crate) fn iter(&self) -> impl Iterator<Item = BucketDigest> {
-        self.buckets.values().map(|(digest, _)| *digest)
+    /// Removes the keys that this window's block added to the lists of its `parent`. This window must not be read again.
+    pub(crate) fn revert_block(&self, parent: &Self) {
+        for (second, HashedBucket { bucket, .. }) in &self.buckets {
+            if let Some(old) = parent.buckets.get(second).filter(|old| Arc::ptr_eq(&old.bucket.list, &bucket.list)) {
+                for index in (old.bucket.length..bucket.length).rev() {
+                    bucket.list.indices.pop_index(index, hash_prefix(bucket.list.get_words(index)));
+                }
+            }
+        }
+    }
+
+    /// Returns a window that shares no list with this one.
+    pub(crate) fn copy_lists(&self) -> Self {
+        let mut copy = self.clone();
+        copy.buckets.values_mut().for_each(|hashed| hashed.bucket.copy_list(hashed.bucket.length as usize));
+        copy
+    }
+
+    /// Hashes the keys that the last block added.
+    pub(crate) fn update_digests(&mut self) {
+        let count_new = |hashed: &HashedBucket| hashed.bucket.length as usize - hashed.digest.id_count as usize;
+        let work_count = self.buckets.values().map(count_new).sum();
+        map_tasks(self.buckets.values_mut().filter(|hashed| count_new(hashed) > 0), work_count, |hashed| {
+            hashed.hash_prefixes(&hashed.bucket.list_prefixes(hashed.digest.id_count as u32));
+        });
+    }
+
+    /// Iterates over the digests in ascending order of expiry, after [`Self::update_digests`].
+    pub(crate) fn iterate_digests(&self) -> impl Iterator<Item = BucketDigest> {
+        self.buckets.values().map(|hashed| hashed.digest)
+    }
+
+    /// Iterates over the prefixes of each bucket in ascending order of expiry.
+    pub(crate) fn iterate_prefixes(&self) -> impl Iterator<Item = Vec<IdPrefix>> {
+        self.buckets.values().map(|hashed| hashed.bucket.list_prefixes(0))
+    }
+
+    /// Adds the bucket of `digest` if `prefixes` match it, and returns whether they do.
+    pub(crate) fn load_bucket(&mut self, digest: &BucketDigest, prefixes: &[IdPrefix]) -> bool {
+        let mut hashed = HashedBucket::new(digest.expiry_second);
+        hashed.hash_prefixes(prefixes);
+        // Verifying before indexing keeps repeated prefixes, which would collide, out of the hash table.
+        let is_valid = hashed.digest == *digest;
+        if is_valid {
+            let list = IdList::new(prefixes.len(), prefixes.iter().map(|prefix| to_words(prefix)));
+            hashed.bucket = Bucket { list, length: prefixes.len() as u32 };
+            self.buckets.insert(digest.expiry_second, hashed);
+        }
+        is_valid
+    }
+}
+
+/// The replay window during the execution of a block.
+pub(crate) struct ReplayWriter<'a> {
+    parent: &'a ReplayWindow,
+    /// The expiry of each of `buckets`, in ascending order.
+    seconds: Vec<u64>,
+    /// The buckets to which the block can add keys.
+    buckets: Vec<Bucket>,
+}
+
+impl ReplayWriter<'_> {
+    #[inline]
+    fn find_bucket(&self, key: &ReplayKey) -> Option<usize> {
+        self.seconds.binary_search(&key.expiry_second).ok()
+    }
+
+    /// Reads the first memory that finding `key` needs, for [`crate::parallel::warm_cache`].
+    #[inline]
+    pub(crate) fn load_slot(&self, key: &ReplayKey) -> u64 {
+        self.find_bucket(key).map_or(0, |index| self.buckets[index].list.indices.load_slot(hash_prefix(key.words)))
+    }
+
+    #[inline]
+    pub(crate) fn contains(&self, key: &ReplayKey) -> bool {
+        self.find_bucket(key).map_or_else(|| self.parent.contains(key), |index| self.buckets[index].contains(key.words))
+    }
+
+    /// Adds `key`, which the window does not contain and which [`ReplayWindow::start_block`] has counted.
+    #[inline]
+    pub(crate) fn insert(&mut self, key: &ReplayKey) {
+        let index = self.find_bucket(key).expect("the key's bucket is open");
+        let Bucket { list, length } = &mut self.buckets[index];
+        list.words[*length as usize].iter().zip(key.words).for_each(|(word, value)| word.store(value, Relaxed));
+        list.indices.push_index(*length, hash_prefix(key.words));
+        *length += 1;
+    }
+
+    /// Returns the window after the block, whose timestamp is `time_ms`. Its digests are stale.
+    pub(crate) fn finish_block(self, time_ms: u64) -> ReplayWindow {
+        let mut buckets = self.parent.buckets.clone();
+        while let Some(expired) = buckets.first_entry().filter(|bucket| *bucket.key() < get_second(time_ms)) {
+            expired.remove();
+        }
+        for (second, bucket) in self.seconds.into_iter().zip(self.buckets).filter(|(_, bucket)| bucket.length > 0) {
+            buckets.entry(second).or_insert_with(|| HashedBucket::new(second)).bucket = bucket;
+        }
+        ReplayWindow { buckets }
     }
 }

@@ -11,11 +11,11 @@ use tilbury_types::{
 };
 
 use crate::StakingView;
-use crate::account::Account;
+use crate::accounts::AccountsVersion;
 use crate::governance::Governance;
-use crate::replay::{BucketDigest, ReplayDigests};
+use crate::replay::{BucketDigest, ReplayWindow};
 use crate::staking::{Staking, StakingSummary};
-use crate::tree::{Tree, TreeDigest};
+use crate::tree::TreeDigest;
 
 /// The part of the genesis document that execution reads.
 #[derive(Debug)]
@@ -72,12 +72,12 @@ pub(crate) struct State {
     pub(crate) header: Header,
     /// The history tree of the block's ancestors.
     pub(crate) history: MerkleFrontier,
-    pub(crate) accounts: Tree<Account>,
+    pub(crate) accounts: Arc<AccountsVersion>,
     /// The undistributed fees of each asset.
     pub(crate) fee_pools: Vec<Amount>,
     pub(crate) staking: Staking,
     pub(crate) governance: Governance,
-    pub(crate) replay_digests: ReplayDigests,
+    pub(crate) replay: ReplayWindow,
     /// `None` while a child may still be a version 1 block.
     pub(crate) lag_state: Option<LagState>,
     pub(crate) cache: StateCache,
@@ -102,7 +102,7 @@ impl State {
             account_count: self.accounts.get_digest().leaf_count,
             fee_pools: self.fee_pools.clone(),
             staking: self.staking.build_summary(),
-            replay_buckets: self.replay_digests.iter().collect(),
+            replay_buckets: self.replay.iterate_digests().collect(),
         }
     }
 

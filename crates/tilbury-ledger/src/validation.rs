@@ -7,6 +7,7 @@ use tilbury_types::{Batch, Block, Hash, Header, LagState, Operation, PROTOCOL_VE
 
 use crate::LedgerError;
 use crate::error::MAX_OPERATION_KEY_COUNT;
+use crate::execution::CheckedBlock;
 use crate::state::State;
 
 /// Returns `chosen` with the fields that `parent` determines, and the history tree of that child.
@@ -40,7 +41,19 @@ pub(crate) fn check_derived_fields(header: &Header, expected: &Header) -> Result
     }
 }
 
-pub(crate) fn check_chosen_fields(parent: &State, header: &Header, batches: &[Arc<Batch>]) -> Result<(), LedgerError> {
+/// Checks `block`, whose derived fields are those of a child of `parent`, as far as that needs no execution.
+pub(crate) fn check_block(
+    parent: &State,
+    history: MerkleFrontier,
+    block: &Block,
+    batches: &[Arc<Batch>],
+) -> Result<CheckedBlock, LedgerError> {
+    check_chosen_fields(parent, &block.header, batches)?;
+    let lag_state = check_version_rules(parent, block)?;
+    Ok(CheckedBlock { block: block.clone(), batches: batches.to_vec(), history, lag_state })
+}
+
+fn check_chosen_fields(parent: &State, header: &Header, batches: &[Arc<Batch>]) -> Result<(), LedgerError> {
     if header.slot <= parent.header.slot {
         return Err(LedgerError::SlotNotIncreasing { slot: header.slot, parent_slot: parent.header.slot });
     }
@@ -62,11 +75,11 @@ pub(crate) fn check_chosen_fields(parent: &State, header: &Header, batches: &[Ar
 }
 
 pub(crate) fn needs_version_2(batch: &Batch) -> bool {
-    batch.get_entries().iter().any(|entry| entry.get_transaction().needs_version_2())
+    batch.get_entries().iter().any(|entry| entry.needs_version_2())
 }
 
 /// Checks the rules that depend on the protocol version of `block`, and returns the lag state after it.
-pub(crate) fn check_version_rules(parent: &State, block: &Block) -> Result<Option<LagState>, LedgerError> {
+fn check_version_rules(parent: &State, block: &Block) -> Result<Option<LagState>, LedgerError> {
     let header = &block.header;
     match (header.protocol_version, parent.lag_state) {
         (PROTOCOL_VERSION_1, None) => Ok(None),

@@ -12,8 +12,7 @@ pub(crate) type Holding = (Address, AssetId);
 
 /// Returns the holding from which `entry` pays its fee.
 pub(crate) fn get_fee_holding(entry: &BatchEntry) -> Holding {
-    let body = &entry.get_transaction().body;
-    (body.sender, body.action.get_fee_asset())
+    (entry.get_sender(), entry.get_fee_asset())
 }
 
 /// A final state with the parameters that are needed to read it.
@@ -37,7 +36,7 @@ impl FinalView {
     /// Returns the reason to refuse `entry`, if there is one. A transaction that only lacks funds can wait for them,
     /// unless it is an offline one, which could wait for days.
     pub(crate) fn find_refusal(&self, entry: &BatchEntry) -> Option<SkipReason> {
-        let is_offline = entry.get_transaction().body.offline_max_fee.is_some();
+        let is_offline = entry.is_offline();
         let can_wait = |reason: &SkipReason| {
             !is_offline && matches!(reason, SkipReason::BalanceBelowFee { .. } | SkipReason::UnknownAsset(_))
         };
@@ -46,7 +45,7 @@ impl FinalView {
 
     /// Returns whether no later block can execute `entry`, because it is executed or expired.
     pub(crate) fn is_settled(&self, entry: &BatchEntry) -> bool {
-        entry.get_transaction().body.valid_until_ms < self.get_time_ms() || self.state.is_executed(entry)
+        entry.get_valid_until_ms() < self.get_time_ms() || self.state.is_executed(entry)
     }
 
     /// Returns the index of the first transaction of `batch` from `start_index` on that is not settled, or the length.
@@ -73,9 +72,8 @@ impl FeeCheck {
         let (mut paying_ids, mut fee_totals) =
             (HashSet::with_capacity(entries.len()), HashMap::<Holding, u64>::with_capacity(entries.len()));
         let can_pay = |entry: &&BatchEntry| {
-            let body = &entry.get_transaction().body;
-            let is_new = body.valid_until_ms >= self.earlier.get_time_ms()
-                && body.check_window(next_block_ms.min(body.valid_until_ms)).is_ok()
+            let is_new = entry.get_valid_until_ms() >= self.earlier.get_time_ms()
+                && entry.check_window(next_block_ms.min(entry.get_valid_until_ms())).is_ok()
                 && (mutation::is_enabled(Mutation::SettleByDigestOnly) || !self.latest.state.is_executed(entry))
                 && paying_ids.insert(*entry.get_id());
             let fee_total = fee_totals.entry(get_fee_holding(entry)).or_default();
@@ -83,7 +81,7 @@ impl FeeCheck {
             let payable = quotes.find(|(fee, balance)| is_new && balance - fee >= *fee_total);
             payable.inspect(|(fee, _)| *fee_total += fee).is_some()
         };
-        entries.iter().all(|entry| entry.get_transaction().body.check_keys().is_ok())
+        entries.iter().all(|entry| entry.check_keys().is_ok())
             && entries.iter().filter(can_pay).nth(entries.len().div_ceil(2) - 1).is_some()
     }
 }

@@ -41,7 +41,7 @@ fn has_vector_unit() -> bool {
 pub fn verify_with_vector_library(entries: &[&BatchEntry]) -> bool {
     let mut items = Vec::with_capacity(entries.len());
     for entry in entries {
-        for (key, signature) in entry.get_transaction().iterate_signatures() {
+        for (key, signature) in entry.iterate_signatures() {
             let decoded = (VerifyingKey::decode(Copying(&key.0)), Signature::decode(Copying(&signature.0)));
             let (Ok(public_key), Ok(signature)) = decoded else { return false };
             items.push((public_key, signature, entry.get_id().0));
@@ -80,7 +80,7 @@ mod tests {
     fn reference_library_overrules_a_false_rejection() {
         let entries = build_entries(2);
         assert!(verify_or_confirm(&[&entries[0], &entries[1]], |_| false));
-        let mut transaction = entries[0].get_transaction().clone();
+        let mut transaction = entries[0].to_transaction();
         transaction.body.salt += 1;
         assert!(!verify_or_confirm(&[&BatchEntry::new(&ChainId::ZERO, transaction).unwrap()], |_| false));
     }
@@ -94,7 +94,7 @@ mod tests {
         {
             let sender = (ED25519_BASEPOINT_POINT * secret + EIGHT_TORSION[index / 9 % 8]).compress().0;
             let commitment = (ED25519_BASEPOINT_POINT * nonce + EIGHT_TORSION[index / 72]).compress().0;
-            let mut body = valid[0].get_transaction().body.clone();
+            let mut body = valid[0].to_transaction().body;
             body.sender = Address(sender);
             let message = body.compute_id(&ChainId::ZERO).to_message();
             let digest: [u8; 64] = Sha512::digest([&commitment[..], &sender, &message].concat()).into();
@@ -109,7 +109,7 @@ mod tests {
     /// Returns the verdict on one transaction with `sender` and `signature` among `valid` ones, after asserting that
     /// both libraries give it.
     fn verify_among_valid(valid: &[BatchEntry], sender: [u8; 32], signature: [u8; 64]) -> bool {
-        let mut transaction = valid[0].get_transaction().clone();
+        let mut transaction = valid[0].to_transaction();
         (transaction.body.sender, transaction.authorization) =
             (Address(sender), Authorization::Ed25519(Ed25519Signature(signature)));
         let replacement = BatchEntry::new(&ChainId::ZERO, transaction).unwrap();
@@ -124,8 +124,8 @@ mod tests {
     #[test]
     fn libraries_agree_on_every_changed_byte() {
         let valid = build_entries(17);
-        let sender = valid[0].get_transaction().body.sender.0;
-        let signature = valid[0].get_transaction().iterate_signatures().next().unwrap().1.0;
+        let sender = valid[0].get_sender().0;
+        let signature = valid[0].iterate_signatures().next().unwrap().1.0;
         assert!(verify_among_valid(&valid, sender, signature));
         for index in 0..96 {
             let mut bytes = [&sender[..], &signature].concat();

@@ -170,7 +170,7 @@ impl<'a> Workload<'a> {
 
     pub(crate) fn record_reply(&mut self, id: SubmissionId, results: &[SubmitResult]) {
         let Some(submission) = self.pending_submissions.get_mut(&id) else { return };
-        let is_transfer = matches!(submission.entries[0].get_transaction().body.action, Action::Transfer(_));
+        let is_transfer = matches!(submission.entries[0].to_transaction().body.action, Action::Transfer(_));
         if is_transfer && self.scenario.clients.drops_refusals && results.contains(&Err(SubmitError::Overloaded)) {
             let refused = submission.entries.extract_if(.., |entry| !results.contains(&Ok(*entry.get_id())));
             self.refused_ids.extend(refused.map(|entry| *entry.get_id()));

@@ -2,62 +2,22 @@
 
 use alloc::vec::Vec;
 
+use bytes::Bytes;
 use ed25519_zebra::{Signature, VerificationKeyBytes, batch};
 use rand_core::CryptoRng;
 
+use crate::batch_entry::EntryLayout;
 use crate::{
-    ChainId, DecodeError, Domain, Hash, Transaction, TransactionError, TransactionId, decode, encode, hash_bytes,
+    BatchEntry, ChainId, DecodeError, Domain, Hash, MessageList, TransactionError, TransactionId, decode, encode_into,
+    hash_bytes,
 };
 
+/// The size of the transaction count at the start of a batch.
+const COUNT_SIZE: usize = size_of::<u32>();
 /// Maximum number of signatures in a batch, and therefore of transactions.
 pub const MAX_BATCH_TRANSACTION_COUNT: usize = 2048;
 /// Maximum encoded size of a batch.
-pub const MAX_BATCH_SIZE: usize = 4 + MAX_BATCH_TRANSACTION_COUNT * crate::MAX_TRANSACTION_SIZE;
-
-/// A well-formed transaction with its ID. Its signature is not necessarily verified.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct BatchEntry {
-    id: TransactionId,
-    transaction: Transaction,
-}
-
-impl BatchEntry {
-    /// Checks the structure of `transaction` and computes its ID.
-    ///
-    /// # Errors
-    /// Returns [`TransactionError`] for a foreign chain or a field out of range.
-    pub fn new(chain_id: &ChainId, transaction: Transaction) -> Result<Self, TransactionError> {
-        transaction.body.check_structure(chain_id)?;
-        transaction.authorization.check_structure()?;
-        Ok(Self { id: transaction.body.compute_id(chain_id), transaction })
-    }
-
-    /// Returns the transaction's ID.
-    pub fn get_id(&self) -> &TransactionId {
-        &self.id
-    }
-
-    /// Returns the transaction.
-    pub fn get_transaction(&self) -> &Transaction {
-        &self.transaction
-    }
-
-    /// Returns the number of signatures, which is what the limits of batches and blocks count.
-    pub fn count_signatures(&self) -> usize {
-        self.transaction.iterate_signatures().count()
-    }
-
-    /// Verifies every signature. The ledger checks that their keys authorize the sender's account.
-    ///
-    /// # Errors
-    /// Returns [`TransactionError::InvalidSignature`].
-    pub fn verify_signature(&self) -> Result<(), TransactionError> {
-        let message = self.id.to_message();
-        let is_valid =
-            self.transaction.iterate_signatures().all(|(key, signature)| signature.is_valid(&key.0, &message));
-        is_valid.then_some(()).ok_or(TransactionError::InvalidSignature)
-    }
-}
+pub const MAX_BATCH_SIZE: usize = COUNT_SIZE + MAX_BATCH_TRANSACTION_COUNT * crate::MAX_TRANSACTION_SIZE;
 
 /// Verifies the signatures of all `entries` at once. It agrees with [`BatchEntry::verify_signature`] (ZIP-215).
 ///
@@ -69,7 +29,7 @@ pub fn verify_signatures<'a>(
 ) -> Result<(), TransactionError> {
     let mut verifier = batch::Verifier::new();
     for entry in entries {
-        for (key, signature) in entry.transaction.iterate_signatures() {
+        for (key, signature) in entry.iterate_signatures() {
             verifier.queue((VerificationKeyBytes::from(key.0), Signature::from(signature.0), &entry.id.to_message()));
         }
     }
@@ -100,7 +60,7 @@ pub enum BatchError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Batch {
     digest: Hash,
-    bytes: Vec<u8>,
+    bytes: Bytes,
     entries: Vec<BatchEntry>,
     signature_count: usize,
 }
@@ -112,8 +72,22 @@ impl Batch {
     /// Returns [`BatchError::TransactionCount`] if `entries` is empty or too long.
     pub fn new(entries: Vec<BatchEntry>) -> Result<Self, BatchError> {
         let signature_count = check_signature_count(entries.iter().map(BatchEntry::count_signatures).sum())?;
-        let bytes = encode(&entries.iter().map(BatchEntry::get_transaction).collect::<Vec<_>>());
-        Ok(Self { digest: Self::compute_digest(&bytes), bytes, entries, signature_count })
+        let mut bytes = Vec::with_capacity(COUNT_SIZE + entries.iter().map(|entry| entry.bytes.len()).sum::<usize>());
+        encode_into(&(entries.len() as u32), &mut bytes);
+        entries.iter().for_each(|entry| bytes.extend_from_slice(&entry.bytes));
+        Ok(Self::from_parts(bytes, entries.iter().map(|entry| (entry.id, entry.layout)), signature_count))
+    }
+
+    fn from_parts(
+        bytes: Vec<u8>,
+        items: impl Iterator<Item = (TransactionId, EntryLayout)>,
+        signature_count: usize,
+    ) -> Self {
+        let bytes = Bytes::from(bytes);
+        let mut remainder = bytes.slice(COUNT_SIZE..);
+        let entries =
+            items.map(|(id, layout)| BatchEntry { id, bytes: remainder.split_to(layout.length.into()), layout });
+        Self { digest: Self::compute_digest(&bytes), entries: entries.collect(), bytes, signature_count }
     }
 
     /// Splits `entries` into the longest runs that each fit in a batch.
@@ -137,14 +111,22 @@ impl Batch {
         if bytes.len() > MAX_BATCH_SIZE {
             return Err(BatchError::TooLarge(bytes.len()));
         }
-        let transactions: Vec<Transaction> = decode(&bytes)?;
-        let signature_count =
-            check_signature_count(transactions.iter().flat_map(Transaction::iterate_signatures).count())?;
-        let mut entries = Vec::with_capacity(transactions.len());
-        for transaction in transactions {
-            entries.push(BatchEntry::new(chain_id, transaction)?);
+        let (count_bytes, mut remainder) = bytes.split_at(COUNT_SIZE.min(bytes.len()));
+        let count = check_signature_count(decode::<u32>(count_bytes)? as usize)?;
+        let (mut layouts, mut messages) = (Vec::with_capacity(count), MessageList::with_capacity(count));
+        for _ in 0..count {
+            let layout = EntryLayout::parse_bytes(chain_id, remainder)?;
+            messages.push_message(Domain::TransactionId, |message| {
+                message.extend_from_slice(&chain_id.0);
+                message.extend_from_slice(&remainder[..layout.body_length.into()]);
+            });
+            remainder = &remainder[layout.length.into()..];
+            layouts.push(layout);
         }
-        Ok(Self { digest: Self::compute_digest(&bytes), bytes, entries, signature_count })
+        decode::<()>(remainder)?;
+        let signature_count = check_signature_count(layouts.iter().map(EntryLayout::count_signatures).sum())?;
+        let ids = messages.compute_hashes().into_iter().map(|hash| TransactionId(hash.0));
+        Ok(Self::from_parts(bytes, ids.zip(layouts), signature_count))
     }
 
     /// Returns the digest of the batch that `bytes` encodes. It covers the signatures.

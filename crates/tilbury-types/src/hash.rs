@@ -12,6 +12,14 @@ define_bytes! {
     ChainId[32]
 }
 
+impl Hash {
+    /// Returns the concatenation of `pair`.
+    #[inline]
+    pub fn join_pair(pair: &[Self; 2]) -> [u8; 64] {
+        [pair[0].0, pair[1].0].as_flattened().try_into().expect("two hashes have 64 bytes")
+    }
+}
+
 /// The first byte of every hashed or signed message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]

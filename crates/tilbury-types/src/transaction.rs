@@ -23,7 +23,7 @@ pub const MAX_ENDPOINT_ADDRESS_LENGTH: usize = 255;
 /// Upper bound of the encoded size of a well-formed transaction, per signature.
 pub const MAX_TRANSACTION_SIZE: usize = 640;
 /// The byte before [`TransactionBody::offline_max_fee`]. No [`Action`] has this tag.
-const OFFLINE_TAG: u8 = 255;
+pub(crate) const OFFLINE_TAG: u8 = 255;
 
 /// Minimum time after a successful transfer with a single-use salt during which its sender cannot use that salt again.
 pub const SINGLE_USE_SALT_LIFETIME_MS: u64 = 15 * 60 * 1000;
@@ -282,16 +282,22 @@ impl TransactionBody {
     /// # Errors
     /// Returns [`TransactionError`] if `time_ms` is after or before the validity window.
     pub fn check_window(&self, time_ms: u64) -> Result<(), TransactionError> {
-        let valid_until_ms = self.valid_until_ms;
-        match valid_until_ms.checked_sub(time_ms) {
-            None => Err(TransactionError::Expired { valid_until_ms, time_ms }),
-            Some(0..=MAX_VALIDITY_MS) => Ok(()),
-            Some(_) if self.offline_max_fee.is_none() => {
-                Err(TransactionError::ValidityTooLong { valid_until_ms, time_ms })
-            }
-            Some(0..=MAX_OFFLINE_VALIDITY_MS) => Ok(()),
-            Some(_) => Err(TransactionError::OfflineValidityTooLong { valid_until_ms, time_ms }),
-        }
+        check_validity_window(self.valid_until_ms, self.offline_max_fee.is_some(), time_ms)
+    }
+}
+
+#[inline]
+pub(crate) fn check_validity_window(
+    valid_until_ms: u64,
+    is_offline: bool,
+    time_ms: u64,
+) -> Result<(), TransactionError> {
+    match valid_until_ms.checked_sub(time_ms) {
+        None => Err(TransactionError::Expired { valid_until_ms, time_ms }),
+        Some(0..=MAX_VALIDITY_MS) => Ok(()),
+        Some(_) if !is_offline => Err(TransactionError::ValidityTooLong { valid_until_ms, time_ms }),
+        Some(0..=MAX_OFFLINE_VALIDITY_MS) => Ok(()),
+        Some(_) => Err(TransactionError::OfflineValidityTooLong { valid_until_ms, time_ms }),
     }
 }
 
@@ -308,6 +314,11 @@ impl Transaction {
         let message = body.compute_id(chain_id).to_message();
         let signatures = keys.iter().map(|key| (key.get_address(), key.sign(&message))).collect();
         Self { body, authorization: Authorization::combine_signatures(signatures) }
+    }
+
+    /// Checks the body and the list of signatures.
+    pub(crate) fn check_structure(&self, chain_id: &ChainId) -> Result<(), TransactionError> {
+        self.body.check_structure(chain_id).and_then(|()| self.authorization.check_structure())
     }
 
     /// Iterates over the signatures with their keys.

@@ -11,13 +11,13 @@ use crate::error::check_condition;
 use crate::staking::Staking;
 
 impl Governance {
-    /// Executes `action` of the account `sender`.
+    /// Executes `action` of the account `sender`, and returns the account whose transactions it restricts, if any.
     pub(crate) fn execute_action(
         &mut self,
         action: &GovernanceAction,
         sender: &mut Account,
         staking: &Staking,
-    ) -> Result<(), ResultCode> {
+    ) -> Result<Option<Address>, ResultCode> {
         self.check_role(action, &sender.address)?;
         match *action {
             GovernanceAction::SetSigners(ref signers) => {
@@ -71,7 +71,11 @@ impl Governance {
             }
             GovernanceAction::SetIssuer(asset, issuer) => self.modify_asset(asset).issuer = issuer,
         }
-        Ok(())
+        Ok(match *action {
+            GovernanceAction::SetSigners(_) => Some(sender.address),
+            GovernanceAction::Freeze(_, address) => Some(address),
+            _ => None,
+        })
     }
 
     fn check_role(&self, action: &GovernanceAction, sender: &Address) -> Result<(), ResultCode> {

@@ -17,6 +17,7 @@ use tilbury_types::{
 };
 
 pub(crate) use self::charges::FeeTerms;
+use crate::accounts::PathPrefix;
 use crate::tree::{Leaf, Tree};
 
 /// The account price of a chain that starts with protocol version 2, in fees.
@@ -91,6 +92,12 @@ impl Governance {
 
     pub(crate) fn get_controls(&self, address: &Address) -> Option<&AccountControls> {
         self.controls.get(address).map(Arc::as_ref)
+    }
+
+    /// Returns whether `address`, whose path starts with `prefix`, has a record.
+    #[inline]
+    pub(crate) fn has_controls(&self, address: &Address, prefix: PathPrefix) -> bool {
+        self.controls.find(address, prefix.get_upper_bits()).is_some()
     }
 
     pub(crate) fn is_removed(&self, owner: &Address) -> bool {

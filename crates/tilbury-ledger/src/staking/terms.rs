@@ -8,7 +8,7 @@ use tilbury_types::{Amount, AssetId, Attestation, Checkpoint, Header, Height, Se
 use super::Staking;
 use super::election::{Contender, Election, Incumbent};
 use super::records::TermRecord;
-use crate::account_cache::AccountCache;
+use crate::accounts::WorkingSet;
 use crate::governance::Governance;
 
 /// What the chain has recorded about the open term.
@@ -39,7 +39,7 @@ impl Staking {
         header: &Header,
         attestations: &[Attestation],
         fee_pools: &mut [Amount],
-        accounts: &mut AccountCache,
+        accounts: &mut WorkingSet,
         governance: &mut Governance,
     ) {
         let parameters = self.chain.parameters;
@@ -82,7 +82,7 @@ impl Staking {
     }
 
     /// Pays each pool to the seats' owners in proportion to their attestation counts. Remainders stay in the pool.
-    fn distribute_fees(&self, fee_pools: &mut [Amount], accounts: &mut AccountCache) {
+    fn distribute_fees(&self, fee_pools: &mut [Amount], accounts: &mut WorkingSet) {
         let counts = &self.open_term.attestation_counts;
         let total_count: u128 = counts.iter().copied().map(u128::from).sum();
         if total_count == 0 {

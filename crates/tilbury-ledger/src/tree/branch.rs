@@ -5,13 +5,10 @@
 
 use std::sync::Arc;
 
-use rayon::prelude::*;
 use tilbury_types::Hash;
 use tilbury_types::state::hash_account_node;
 
-use super::prefetch::{Access, MAX_PREFETCH_PATH_COUNT};
 use super::{Leaf, Located, Node, UpdatedNode};
-use crate::parallel::MIN_PARALLEL_ITEM_COUNT;
 
 /// Number of binary levels in a branch.
 pub(super) const BRANCH_DEPTH: usize = 4;
@@ -35,19 +32,11 @@ impl<L> Branch<L> {
     pub(super) fn get_child(&self, index: usize) -> &Node<L> {
         &self.children[index]
     }
-
-    pub(super) fn take_children(&mut self) -> [Node<L>; CHILD_COUNT] {
-        std::mem::replace(&mut self.children, Self::EMPTY.children)
-    }
-
-    pub(super) fn get_hashes(&self) -> &[Hash] {
-        &self.hashes
-    }
 }
 
 impl<L: Leaf> Branch<L> {
-    /// Returns a copy of this branch at `depth` with `changes` applied. If `is_parallel`, each child is a task.
-    pub(super) fn update(&self, depth: usize, changes: &[Located<L>], is_parallel: bool) -> UpdatedNode<L> {
+    /// Returns a copy of this branch at `depth` with `changes` applied.
+    pub(super) fn update(&self, depth: usize, changes: &[Located<L>]) -> UpdatedNode<L> {
         let mut copy = Arc::new(Self { children: Self::EMPTY.children, hashes: self.hashes });
         let branch = Arc::get_mut(&mut copy).expect("a new branch is not shared");
         let (mut changed_mask, mut inserted_count) = (0u32, 0);
@@ -57,24 +46,9 @@ impl<L: Leaf> Branch<L> {
             changed_mask |= 1 << (CHILD_COUNT + index);
             inserted_count += updated.inserted_count;
         };
-        let update_child = |(index, group): (usize, &[Located<L>])| {
-            let (child, child_depth) = (&self.children[index], depth + BRANCH_DEPTH);
-            // Each path is prefetched once, at the first depth at which its group is small enough.
-            if changes.len() > MAX_PREFETCH_PATH_COUNT
-                && group.len() <= MAX_PREFETCH_PATH_COUNT
-                && !matches!(child, Node::Empty)
-            {
-                child.prefetch_paths(child_depth, group.iter(), Access::Update);
-            }
-            (index, child.update(child_depth, group, is_parallel && group.len() >= MIN_PARALLEL_ITEM_COUNT))
-        };
-        let groups = group_by_child(changes, depth);
-        if is_parallel {
-            let updates: Vec<_> = groups.collect::<Vec<_>>().into_par_iter().map(update_child).collect();
-            updates.into_iter().for_each(&mut store_child);
-        } else {
-            groups.map(update_child).for_each(&mut store_child);
-        }
+        let update_child =
+            |(index, group): (usize, &[Located<L>])| (index, self.children[index].update(depth + BRANCH_DEPTH, group));
+        group_by_child(changes, depth).map(update_child).for_each(&mut store_child);
         for index in (0..CHILD_COUNT).filter(|index| changed_mask >> (CHILD_COUNT + index) & 1 == 0) {
             branch.children[index] = self.children[index].clone();
         }

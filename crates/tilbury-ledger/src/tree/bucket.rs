@@ -26,12 +26,7 @@ pub(super) fn find<L: Leaf>(entries: &[Entry<L>], key: &L::Key, path_prefix: u32
 }
 
 /// Applies `changes` to the bucket `entries` at `depth`. A bucket that becomes too long turns into a branch.
-pub(super) fn update<L: Leaf>(
-    entries: &[Entry<L>],
-    depth: usize,
-    changes: &[Located<L>],
-    is_parallel: bool,
-) -> UpdatedNode<L> {
+pub(super) fn update<L: Leaf>(entries: &[Entry<L>], depth: usize, changes: &[Located<L>]) -> UpdatedNode<L> {
     let find_change = |change: &Located<L>| find(entries, change.leaf.get_key(), change.path_prefix);
     if let Some(changed_mask) = changes.iter().try_fold(0, |mask, change| Some(mask | 1 << find_change(change)?)) {
         let mut changes = changes.iter();
@@ -42,25 +37,20 @@ pub(super) fn update<L: Leaf>(
         return build(entries.iter().enumerate().map(copy_entry).collect(), changed_mask, depth, 0);
     }
     if entries.is_empty() {
-        return build_subtree(changes, depth, 0, is_parallel);
+        return build_subtree(changes, depth, 0);
     }
     // The stable sort keeps each change before the leaf that it replaces.
     let mut leaves: Vec<_> = changes.iter().chain(entries.iter().map(|entry| &entry.located)).cloned().collect();
     leaves.sort_by(Located::compare_paths);
     leaves.dedup_by(|second, first| first.leaf.get_key() == second.leaf.get_key());
-    build_subtree(&leaves, depth, entries.len(), is_parallel)
+    build_subtree(&leaves, depth, entries.len())
 }
 
 /// Builds the subtree of `leaves` at `depth`, which replaces one of `replaced_count` leaves.
-fn build_subtree<L: Leaf>(
-    leaves: &[Located<L>],
-    depth: usize,
-    replaced_count: usize,
-    is_parallel: bool,
-) -> UpdatedNode<L> {
+fn build_subtree<L: Leaf>(leaves: &[Located<L>], depth: usize, replaced_count: usize) -> UpdatedNode<L> {
     let inserted_count = (leaves.len() - replaced_count) as u64;
     if leaves.len() > MAX_BUCKET_LENGTH {
-        return UpdatedNode { inserted_count, ..Branch::EMPTY.update(depth, leaves, is_parallel) };
+        return UpdatedNode { inserted_count, ..Branch::EMPTY.update(depth, leaves) };
     }
     let entries = leaves.iter().map(|located| Entry { located: located.clone(), subtree_hash: Hash::ZERO });
     build(entries.collect(), ALL_CHANGED, depth, inserted_count)

@@ -1,4 +1,4 @@
-//! A persistent sparse Merkle tree: cloning is O(1), and an update copies only the nodes that it changes.
+//! A persistent sparse Merkle tree for the small tables: cloning is O(1), and an update copies the nodes that it changes.
 //!
 //! The hashes are those of the binary tree of [`tilbury_types::state`]. In memory, a branch holds four binary levels
 //! and a bucket holds a subtree of at most [`bucket::MAX_BUCKET_LENGTH`] leaves. Both cache their inner hashes.
@@ -7,25 +7,18 @@
 mod branch;
 mod bucket;
 mod leaf;
-mod prefetch;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::Hash;
-use tilbury_types::state::{compute_tree_root, is_right_branch};
+use tilbury_types::state::is_right_branch;
 
 use self::branch::{BRANCH_DEPTH, Branch};
 use self::bucket::Entry;
 pub(crate) use self::leaf::{Leaf, Located};
-use self::prefetch::Access;
-pub(crate) use self::prefetch::MAX_PREFETCH_PATH_COUNT;
-use crate::parallel::{MIN_PARALLEL_ITEM_COUNT, run_on_workers};
-
-/// Number of leaves from which loading a tree uses the worker threads.
-const MIN_PARALLEL_LOAD_COUNT: u64 = 2_000_000;
 
 #[derive(Clone, Debug)]
 enum Node<L> {
@@ -43,11 +36,11 @@ struct UpdatedNode<L> {
 
 impl<L: Leaf> Node<L> {
     /// Applies `changes`, which are sorted, distinct, not empty and inside this node at `depth`.
-    fn update(&self, depth: usize, changes: &[Located<L>], is_parallel: bool) -> UpdatedNode<L> {
+    fn update(&self, depth: usize, changes: &[Located<L>]) -> UpdatedNode<L> {
         match self {
-            Self::Empty => bucket::update(&[], depth, changes, is_parallel),
-            Self::Bucket(entries) => bucket::update(entries, depth, changes, is_parallel),
-            Self::Branch(branch) => branch.update(depth, changes, is_parallel),
+            Self::Empty => bucket::update(&[], depth, changes),
+            Self::Bucket(entries) => bucket::update(entries, depth, changes),
+            Self::Branch(branch) => branch.update(depth, changes),
         }
     }
 }
@@ -83,16 +76,11 @@ pub(crate) struct TreeDigest {
 pub(crate) struct Tree<L: Leaf> {
     top: Node<L>,
     digest: TreeDigest,
-    is_after_parallel_update: bool,
 }
 
 impl<L: Leaf> Default for Tree<L> {
     fn default() -> Self {
-        Self {
-            top: Node::Empty,
-            digest: TreeDigest { leaf_count: 0, root: Hash::ZERO },
-            is_after_parallel_update: false,
-        }
+        Self { top: Node::Empty, digest: TreeDigest { leaf_count: 0, root: Hash::ZERO } }
     }
 }
 
@@ -116,34 +104,17 @@ impl<L: Leaf> Tree<L> {
         bucket::find(node.get_entries(), key, path_prefix).map(|index| &node.get_entries()[index].located.leaf)
     }
 
-    /// Speeds up [`Tree::find`] for the keys of at most [`MAX_PREFETCH_PATH_COUNT`] `leaves`.
-    pub(crate) fn prefetch_leaves<'a>(&self, leaves: impl Iterator<Item = &'a Located<L>>) {
-        self.top.prefetch_paths(0, leaves, Access::Read);
-    }
-
     /// Inserts or replaces `leaf`.
     pub(crate) fn insert(&mut self, leaf: L) {
-        self.update_sorted(&[Located::new(leaf)], false);
+        self.update_sorted(&[Located::new(leaf)]);
     }
 
-    /// Inserts or replaces `changes`, which have distinct keys. Many changes use the worker threads.
-    pub(crate) fn update(&mut self, mut changes: Vec<Located<L>>) {
-        changes.sort_unstable_by(Located::compare_paths);
-        self.is_after_parallel_update = changes.len() >= MIN_PARALLEL_ITEM_COUNT;
-        self.update_sorted(&changes, self.is_after_parallel_update);
-    }
-
-    /// Appends `leaves`, which are in strictly ascending order of path, while loading a tree of `total_count` leaves.
-    pub(crate) fn load_sorted(&mut self, leaves: &[Located<L>], total_count: u64) {
-        self.update_sorted(leaves, total_count >= MIN_PARALLEL_LOAD_COUNT);
-    }
-
-    fn update_sorted(&mut self, changes: &[Located<L>], is_parallel: bool) {
+    /// Inserts or replaces `changes`, which are in strictly ascending order of path.
+    pub(crate) fn update_sorted(&mut self, changes: &[Located<L>]) {
         if changes.is_empty() {
             return;
         }
-        let update_top = || self.top.update(0, changes, is_parallel);
-        let updated = if is_parallel { run_on_workers(update_top) } else { update_top() };
+        let updated = self.top.update(0, changes);
         self.top = updated.node;
         self.digest = TreeDigest { leaf_count: self.digest.leaf_count + updated.inserted_count, root: updated.hash };
     }
@@ -156,19 +127,6 @@ impl<L: Leaf> Tree<L> {
             node = branch.follow_path(&mut siblings, |depth| is_right_branch(&path, depth));
         }
         (bucket::follow_path(node.get_entries(), &path, &mut siblings), siblings)
-    }
-
-    /// Returns whether this tree, which ends with `last_leaf`, holds exactly the leaves up to that one of the tree with
-    /// `root`. `siblings` is the untrusted proof of `last_leaf` in that tree.
-    pub(crate) fn is_prefix_of(&self, root: &Hash, last_leaf: &L, siblings: &[Hash]) -> bool {
-        let (path, own_siblings) = (L::compute_path(last_leaf.get_key()), self.prove(last_leaf.get_key()).1);
-        // The left siblings of a path cover all earlier leaves.
-        let is_left_sibling_equal = |depth| {
-            !is_right_branch(&path, depth) || siblings[depth] == *own_siblings.get(depth).unwrap_or(&Hash::ZERO)
-        };
-        compute_tree_root(&path, last_leaf.compute_hash(), siblings) == Some(*root)
-            && own_siblings.len() <= siblings.len()
-            && (0..siblings.len()).all(is_left_sibling_equal)
     }
 
     /// Iterates over the leaves in ascending order of path.

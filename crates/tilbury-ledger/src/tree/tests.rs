@@ -8,13 +8,12 @@ use tilbury_types::state::{hash_account_node, is_right_branch};
 use tilbury_types::{Domain, Hash, hash_value};
 
 use super::{Leaf, Located, Tree, TreeDigest};
-use crate::parallel::MIN_PARALLEL_ITEM_COUNT;
 
 /// A leaf whose key is its path, so that a test can choose the tree's shape.
 #[derive(Clone, Debug, PartialEq)]
-struct TestLeaf {
-    path: Hash,
-    value: u64,
+pub(crate) struct TestLeaf {
+    pub(crate) path: Hash,
+    pub(crate) value: u64,
 }
 
 impl Leaf for TestLeaf {
@@ -37,7 +36,7 @@ fn split_leaves(leaves: &[TestLeaf], depth: usize) -> (&[TestLeaf], &[TestLeaf])
     leaves.split_at(leaves.partition_point(|leaf| !is_right_branch(&leaf.path, depth)))
 }
 
-fn compute_reference_hash(leaves: &[TestLeaf], depth: usize) -> Hash {
+pub(crate) fn compute_reference_hash(leaves: &[TestLeaf], depth: usize) -> Hash {
     match leaves {
         [] => Hash::ZERO,
         [leaf] => leaf.compute_hash(),
@@ -48,7 +47,7 @@ fn compute_reference_hash(leaves: &[TestLeaf], depth: usize) -> Hash {
     }
 }
 
-fn build_reference_proof<'a>(mut leaves: &'a [TestLeaf], path: &Hash) -> (Option<&'a TestLeaf>, Vec<Hash>) {
+pub(crate) fn build_reference_proof<'a>(mut leaves: &'a [TestLeaf], path: &Hash) -> (Option<&'a TestLeaf>, Vec<Hash>) {
     let mut siblings = Vec::new();
     while leaves.len() > 1 {
         let (left, right) = split_leaves(leaves, siblings.len());
@@ -71,7 +70,7 @@ fn assert_matches_reference(tree: &Tree<TestLeaf>, model: &BTreeMap<Hash, TestLe
 }
 
 /// Returns a random path that shares a prefix of one of `prefix_lengths` bytes with other paths.
-fn generate_path(random_source: &mut StdRng, prefix_lengths: &[usize]) -> Hash {
+pub(crate) fn generate_path(random_source: &mut StdRng, prefix_lengths: &[usize]) -> Hash {
     let mut path: [u8; 32] = random_source.random();
     path[..prefix_lengths[random_source.random_range(..prefix_lengths.len())]].fill(0x5a);
     Hash(path)
@@ -94,7 +93,7 @@ fn check_random_updates(seed: u64, prefix_lengths: &[usize], max_change_count: u
         }
         let absent_paths = [(); 3].map(|()| generate_path(&mut random_source, prefix_lengths));
         let probed_paths = changes.keys().step_by(max_change_count.div_ceil(3)).copied().chain(absent_paths).collect();
-        tree.update(changes.values().rev().cloned().map(Located::new).collect());
+        tree.update_sorted(&changes.values().cloned().map(Located::new).collect::<Vec<_>>());
         model.extend(changes);
         versions.push((tree.clone(), model.clone(), probed_paths));
     }
@@ -115,32 +114,5 @@ fn matches_reference_for_uniform_paths() {
 fn matches_reference_for_long_common_prefixes() {
     for seed in 0..10 {
         check_random_updates(seed, &[0, 1, 3, 4, 5, 31], 2 + 9 * seed as usize, 12);
-    }
-}
-
-#[test]
-fn matches_reference_for_parallel_updates() {
-    check_random_updates(0, &[0], 4 * MIN_PARALLEL_ITEM_COUNT, 3);
-}
-
-#[test]
-fn recognizes_each_prefix_and_rejects_one_with_a_missing_leaf() {
-    let mut random_source = StdRng::seed_from_u64(0);
-    let mut paths = [(); 80].map(|()| generate_path(&mut random_source, &[0, 0, 1, 5]));
-    paths.sort();
-    let leaves = paths.map(|path| TestLeaf { path, value: 0 });
-    let build_tree = |leaves: &[TestLeaf]| {
-        let mut tree = Tree::default();
-        tree.update(leaves.iter().cloned().map(Located::new).collect());
-        tree
-    };
-    let full_tree = build_tree(&leaves);
-    for (last_index, last_leaf) in leaves.iter().enumerate() {
-        let (root, siblings) = (full_tree.get_digest().root, full_tree.prove(&last_leaf.path).1);
-        assert!(build_tree(&leaves[..=last_index]).is_prefix_of(&root, last_leaf, &siblings));
-        for missing_index in 0..last_index {
-            let tree = build_tree(&[&leaves[..missing_index], &leaves[missing_index + 1..=last_index]].concat());
-            assert!(!tree.is_prefix_of(&root, last_leaf, &siblings));
-        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod election;
+mod forks;
 mod genesis;
 mod governance;
 mod operations;

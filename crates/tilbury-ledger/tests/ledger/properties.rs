@@ -136,9 +136,9 @@ fn large_block_matches_the_same_transfers_in_small_blocks() {
     let transactions: Vec<_> = (0..12_000).map(sign_transfer).collect();
     let mut serial_chain = chain.clone();
     let serial_receipts: Vec<Receipt> =
-        transactions.chunks(2000).flat_map(|chunk| serial_chain.add_block(chunk, &[]).receipts.clone()).collect();
+        transactions.chunks(2000).flat_map(|chunk| serial_chain.add_block(chunk, &[]).receipts.to_vec()).collect();
     let executed = chain.add_block(&transactions, &[]);
-    assert_eq!(executed.receipts, serial_receipts);
+    assert_eq!(executed.receipts[..], serial_receipts);
     assert_eq!(executed.receipt_tree, MerkleTree::new(serial_receipts.iter().map(Receipt::compute_leaf).collect()));
     assert_eq!(chain.execute_transactions(&transactions), []);
     serial_chain.add_block(&[], &[]);

@@ -38,7 +38,7 @@ fn loaded_ledger_skips_transactions_executed_before_the_snapshot() {
     let mut chain = build_chain();
     let mut ledger = load_snapshot(&chain, &chain.write_snapshot()).unwrap();
     let entries = chain.get_block(15).batches[0].get_entries();
-    let repeated: Vec<_> = entries.iter().map(|entry| entry.get_transaction().clone()).collect();
+    let repeated: Vec<_> = entries.iter().map(|entry| entry.to_transaction()).collect();
     assert_eq!(chain.execute_transactions(&repeated), []);
     chain.assert_replays(&mut ledger, 16);
 }

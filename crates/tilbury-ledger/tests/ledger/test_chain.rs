@@ -10,11 +10,12 @@ use tilbury_ledger::fixture::{
     derive_vote_key, prove_vote_key,
 };
 use tilbury_ledger::{CandidateView, ExecutedBlock, Ledger};
+use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{
     Action, Address, Allocation, Amount, AssetId, Attestation, Batch, BatchEntry, Block, BlockId, BlockTemplate,
     BlsPublicKey, BlsSecretKey, BlsSignature, ChainId, Checkpoint, CheckpointSignature, Ed25519SecretKey, Endpoint,
     Evidence, Genesis, GovernanceAction, GovernanceRequest, GovernanceState, Hash, Header, Height, Lane, Operation,
-    PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, Reference, Registration, ResultCode, SeatIndex,
+    PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, Receipt, Reference, Registration, ResultCode, SeatIndex,
     SignedStatement, SignerBitmap, Slot, StakingAction, Statement, Term, Transaction, TransactionBody, Transfer,
     ValidatorSet, Vote, to_version_2_allocations_hash,
 };
@@ -311,8 +312,16 @@ impl TestChain {
         let batches = self.build_batches(transactions);
         let (mut block, executed) =
             self.ledger.build_block(self.build_template(), operations.to_vec(), &batches).unwrap();
+        let leaves = executed.receipts.iter().map(Receipt::compute_leaf).collect();
+        assert_eq!(
+            executed.receipt_tree,
+            MerkleTree::new(leaves),
+            "the tree differs from that of the decoded receipts"
+        );
         let proposer_key = find_key_index(&executed.validator_set.get_seat(block.header.proposer).unwrap().vote_key);
-        block.proposer_signature = self.sign_statement(&[proposer_key], block.to_proposal()).signature;
+        if block.header.protocol_version == PROTOCOL_VERSION_1 {
+            block.proposer_signature = self.sign_statement(&[proposer_key], block.to_proposal()).signature;
+        }
         self.ledger.finalize(&executed.id.hash).unwrap();
         self.blocks.push(StoredBlock { block, batches, executed: Arc::clone(&executed) });
         self.next_slot += 1;

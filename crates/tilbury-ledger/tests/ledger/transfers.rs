@@ -33,7 +33,7 @@ fn transfer_moves_amount_and_fee() {
         detail: ReceiptDetail::Transfer { transfer: build_transfer(9, 7, 300), incoming_sequence: 1 },
     };
     assert_eq!(executed.header.receipts_root, MerkleTree::new(vec![expected_receipt.compute_leaf()]).compute_root());
-    assert_eq!(executed.receipts, [expected_receipt]);
+    assert_eq!(executed.receipts[..], [expected_receipt]);
     let build_record = |outgoing_sequence, balance, incoming_sequences| AccountRecord {
         outgoing_sequence,
         balances: vec![(PAYMENT_ASSET, Amount(balance))],

@@ -46,11 +46,12 @@ impl AcceptedTransactions {
         let (fee, balance) = view.quote_fee(entry)?;
         let reserved_total = self.get_commitment(entry).reserved_total;
         let remaining_balance = balance.saturating_sub(reserved_total).checked_sub(fee)?;
-        let amount = match &entry.get_transaction().body.action {
+        let decode_amount = || match entry.to_transaction().body.action {
             Action::Transfer(transfer) => transfer.amount.0,
             Action::Staking(StakingAction::Bond(stake)) => stake.0,
             Action::Staking(_) | Action::Governance(_) => 0,
         };
+        let amount = entry.get_plain_transfer().map_or_else(decode_amount, |transfer| transfer.amount.0);
         // An overdraft pays only its fee.
         Some(fee + if amount <= remaining_balance { amount } else { 0 })
     }

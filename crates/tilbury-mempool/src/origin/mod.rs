@@ -103,8 +103,7 @@ impl Origin {
         if let Some(reason) = view.find_refusal(entry) {
             return Some(Err(TransactionError::from(reason).into()));
         }
-        let has_capacity =
-            self.queue.has_capacity(&entry.get_transaction().body.sender) && self.accepted.has_capacity(view, entry);
+        let has_capacity = self.queue.has_capacity(&entry.get_sender()) && self.accepted.has_capacity(view, entry);
         (!has_capacity).then_some(Err(SubmitError::Overloaded))
     }
 
@@ -124,8 +123,7 @@ impl Origin {
             if !environment.is_caught_up {
                 return Some(Err(SubmitError::NotCaughtUp));
             }
-            let body = &entry.get_transaction().body;
-            let error = body.check_window(environment.time.slot_clock_ms).and_then(|()| body.check_keys()).err();
+            let error = entry.check_window(environment.time.slot_clock_ms).and_then(|()| entry.check_keys()).err();
             let result = (error.map(|error| Err(error.into())))
                 .or_else(|| self.find_early_result(environment, &entry))
                 .or_else(|| {
@@ -181,7 +179,7 @@ impl Origin {
         // A transaction that expires before the next slot would take block space and pay nothing.
         let next_block_ms = environment.get_parameters().get_slot_start_ms(environment.get_slot().next());
         let is_obsolete = |entry: &mut BatchEntry| {
-            entry.get_transaction().body.valid_until_ms < next_block_ms || environment.get_view().is_settled(entry)
+            entry.get_valid_until_ms() < next_block_ms || environment.get_view().is_settled(entry)
         };
         entries.extract_if(.., is_obsolete).for_each(|entry| self.accepted.remove_entry(&entry));
         self.unsettled.send_entries(environment, pool, entries);

@@ -54,7 +54,7 @@ impl SendQueue {
     }
 
     pub(super) fn push_entry(&mut self, entry: BatchEntry, total_limit: RateLimit, now_us: u64) {
-        let (sender, limit) = (entry.get_transaction().body.sender, compute_sender_limit(total_limit));
+        let (sender, limit) = (entry.get_sender(), compute_sender_limit(total_limit));
         let bucket = self.sender_buckets.entry(sender).or_default();
         if bucket.count_available(limit, now_us) > 0 && !self.delayed.contains_key(&sender) {
             bucket.take_tokens(limit, now_us, 1);
@@ -144,7 +144,7 @@ mod tests {
     #[test]
     fn only_the_sender_whose_queue_is_full_lacks_capacity() {
         let mut queue = SendQueue::default();
-        let sender = push_copies(&mut queue, 0, 101_999, HIGH_LIMIT, 0).get_transaction().body.sender;
+        let sender = push_copies(&mut queue, 0, 101_999, HIGH_LIMIT, 0).get_sender();
         assert!(queue.has_capacity(&sender));
         push_copies(&mut queue, 0, 1, HIGH_LIMIT, 0);
         assert_eq!([sender, Address([1; 32])].map(|sender| queue.has_capacity(&sender)), [false, true]);

@@ -79,7 +79,7 @@ fn transaction_waits_if_earlier_ones_spend_the_balance_but_an_overdraft_does_not
 #[test]
 fn transaction_that_expires_before_the_next_slot_enters_no_batch() {
     let mut node = Node::start_gateway();
-    let action = build_entries(1, 0..1)[0].get_transaction().body.action.clone();
+    let action = build_entries(1, 0..1)[0].to_transaction().body.action;
     let sign_with_expiry = |valid_until_ms| {
         let transaction = Transaction::sign(&CHAIN_ID, &derive_account_key(1), 0, valid_until_ms, action.clone());
         BatchEntry::new(&CHAIN_ID, transaction).unwrap()

@@ -55,7 +55,7 @@ pub(crate) fn build_entries(sender_index: usize, salts: Range<u64>) -> Vec<Batch
 
 /// Returns `entry` with another salt, and so with an invalid signature.
 pub(crate) fn forge_entry(entry: &BatchEntry, salt: u64) -> BatchEntry {
-    let mut transaction = entry.get_transaction().clone();
+    let mut transaction = entry.to_transaction();
     transaction.body.salt = salt;
     BatchEntry::new(&CHAIN_ID, transaction).unwrap()
 }

@@ -1,5 +1,6 @@
 //! Unit and property tests of the protocol types.
 
+mod batch_bytes;
 mod encoding;
 mod genesis;
 mod merkle;

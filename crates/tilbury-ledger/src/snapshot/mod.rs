@@ -3,6 +3,8 @@
 //! The stream starts with the system summary, which the header authenticates and which holds the length of every
 //! later list. Each chunk of a tree is followed by its proof, so a reader holds at most one chunk of forged data.
 
+mod leaves;
+
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::sync::Arc;
 
@@ -11,22 +13,22 @@ use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
 use tilbury_types::state::hash_state_root;
 use tilbury_types::{Genesis, Hash, Header, Height};
 
+use self::leaves::{read_leaves, write_leaves};
+pub(crate) use self::leaves::{read_tree, write_tree};
+use crate::account::Account;
+use crate::accounts::AccountStore;
 use crate::finalized_state::ProvableState;
 use crate::governance::Governance;
-use crate::replay::{IdPrefix, ReplayDigests, ReplaySet};
+use crate::replay::{IdPrefix, ReplayWindow};
 use crate::staking::Staking;
 use crate::state::{Chain, State, StateCache, SystemSummary, Version2Summary};
-use crate::tree::{Leaf, Located, Tree, TreeDigest};
+use crate::tree::TreeDigest;
 
 /// Format 2 adds a second summary and the account controls. A version 1 state is written in format 1.
 const MAX_SNAPSHOT_FORMAT_VERSION: u16 = 2;
 const BUFFER_SIZE: usize = 1 << 16;
 /// Maximum encoded size of a summary, a validator set or a proof.
 const MAX_VALUE_SIZE: u64 = 1 << 17;
-/// Maximum encoded size of a leaf. An account with 256 assets and 256 lanes has 5,169 bytes.
-const MAX_LEAF_SIZE: u64 = 6000;
-/// Number of leaves between two proofs.
-const LEAF_CHUNK_LENGTH: u64 = 1 << 14;
 
 /// A stream is not the snapshot for a trusted header.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,19 +56,16 @@ impl From<io::Error> for SnapshotError {
     }
 }
 
-/// The state that a final header commits to. It shares its data with the ledger.
+/// The state that a final header commits to. It shares its data with the ledger, which retains undo logs
+/// until it is dropped.
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     provable: Arc<ProvableState>,
-    /// The IDs of each replay bucket, followed by any that later blocks added.
-    replay_prefixes: Vec<Arc<Vec<IdPrefix>>>,
 }
 
 impl Snapshot {
-    pub(crate) fn new(provable: Arc<ProvableState>, finalized_ids: &ReplaySet) -> Self {
-        let buckets = provable.state.replay_digests.iter();
-        let replay_prefixes = buckets.map(|bucket| finalized_ids.share_prefixes(bucket.expiry_second)).collect();
-        Self { provable, replay_prefixes }
+    pub(crate) fn new(provable: Arc<ProvableState>) -> Self {
+        Self { provable }
     }
 
     /// Returns the final header whose `state_root` commits to this state.
@@ -95,10 +94,14 @@ impl Snapshot {
         state.build_version_2_summary().map_or(Ok(()), |summary| summary.serialize(writer))?;
         state.staking.write_snapshot(writer)?;
         write_tree(&state.governance.controls, writer)?;
-        write_tree(&state.accounts, writer)?;
-        for (bucket, prefixes) in state.replay_digests.iter().zip(&self.replay_prefixes) {
-            writer.write_all(prefixes[..bucket.id_count as usize].as_flattened())?;
-        }
+        let (accounts, account_count) = (state.accounts.iterate_accounts(), state.accounts.get_digest().leaf_count);
+        write_leaves(
+            accounts,
+            account_count,
+            |account: &Account| state.accounts.prove_account(&account.address).1,
+            writer,
+        )?;
+        state.replay.iterate_prefixes().try_for_each(|prefixes| writer.write_all(prefixes.as_flattened()))?;
         writer.flush()
     }
 }
@@ -110,12 +113,12 @@ fn read_version_and_header(reader: &mut impl Read) -> Result<(u16, Header), Snap
     }
 }
 
-/// Reads and verifies the state that `trusted` commits to, and the IDs of its replay window.
+/// Reads and verifies the state that `trusted` commits to.
 pub(crate) fn read_snapshot(
     genesis: &Genesis,
     reader: impl Read,
     trusted: &Header,
-) -> Result<(State, ReplaySet), SnapshotError> {
+) -> Result<(State, AccountStore), SnapshotError> {
     let reader = &mut BufReader::with_capacity(BUFFER_SIZE, reader);
     let (format_version, snapshot_header) = read_version_and_header(reader)?;
     if snapshot_header != *trusted {
@@ -145,36 +148,22 @@ pub(crate) fn read_snapshot(
         },
         None => Governance::from_genesis(genesis, false),
     };
-    let accounts =
-        read_tree("accounts", TreeDigest { leaf_count: summary.account_count, root: accounts_root }, reader)?;
+    let mut store = AccountStore::with_capacity(summary.account_count as usize);
+    read_leaves("accounts", TreeDigest { leaf_count: summary.account_count, root: accounts_root }, &mut store, reader)?;
 
-    let (mut executed_ids, mut replay_digests) = (ReplaySet::default(), ReplayDigests::default());
+    let mut replay = ReplayWindow::default();
     for bucket in &summary.replay_buckets {
         let mut prefixes = vec![IdPrefix::default(); bucket.id_count as usize];
         reader.read_exact(prefixes.as_flattened_mut())?;
-        // Verifying before indexing keeps repeated prefixes, which would collide, out of the hash table.
-        replay_digests.extend_bucket(bucket.expiry_second, &prefixes);
-        check_section("replay window", replay_digests.iter().last() == Some(*bucket))?;
-        executed_ids.extend_bucket(bucket.expiry_second, &prefixes);
+        check_section("replay window", replay.load_bucket(bucket, &prefixes))?;
     }
     if reader.read(&mut [0])? != 0 {
         return Err(SnapshotError::TrailingBytes);
     }
-    let (fee_pools, cache) = (summary.fee_pools, StateCache::default());
-    let state = State {
-        chain,
-        id,
-        header,
-        history,
-        accounts,
-        fee_pools,
-        staking,
-        governance,
-        replay_digests,
-        lag_state,
-        cache,
-    };
-    Ok((state, executed_ids))
+    let (accounts, fee_pools, cache) = (Arc::clone(store.get_newest()), summary.fee_pools, StateCache::default());
+    let state =
+        State { chain, id, header, history, accounts, fee_pools, staking, governance, replay, lag_state, cache };
+    Ok((state, store))
 }
 
 pub(crate) fn check_section(section_name: &'static str, is_valid: bool) -> Result<(), SnapshotError> {
@@ -183,40 +172,4 @@ pub(crate) fn check_section(section_name: &'static str, is_valid: bool) -> Resul
 
 pub(crate) fn read_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
     T::deserialize_reader(&mut reader.take(MAX_VALUE_SIZE))
-}
-
-/// Writes the leaves of `tree` in ascending order of path. Every chunk but the last ends with its last leaf's siblings.
-pub(crate) fn write_tree<L: Leaf + BorshSerialize>(tree: &Tree<L>, writer: &mut impl Write) -> io::Result<()> {
-    for (written_count, leaf) in (1u64..).zip(tree.iter()) {
-        leaf.serialize(writer)?;
-        if written_count.is_multiple_of(LEAF_CHUNK_LENGTH) && written_count < tree.get_digest().leaf_count {
-            tree.prove(leaf.get_key()).1.serialize(writer)?;
-        }
-    }
-    Ok(())
-}
-
-/// Reads what [`write_tree`] wrote, and checks it against `digest`.
-pub(crate) fn read_tree<L: Leaf + BorshDeserialize>(
-    section_name: &'static str,
-    digest: TreeDigest,
-    reader: &mut impl Read,
-) -> Result<Tree<L>, SnapshotError> {
-    let (mut tree, mut chunk) = (Tree::default(), Vec::<Located<L>>::new());
-    for _ in 0..digest.leaf_count {
-        if let Some(last) = chunk.last().filter(|_| chunk.len() as u64 == LEAF_CHUNK_LENGTH) {
-            tree.load_sorted(&chunk, digest.leaf_count);
-            let siblings: Vec<Hash> = read_value(reader)?;
-            check_section(section_name, tree.is_prefix_of(&digest.root, &last.leaf, &siblings))?;
-        }
-        let located = Located::new(L::deserialize_reader(&mut reader.take(MAX_LEAF_SIZE))?);
-        check_section(section_name, chunk.last().is_none_or(|previous| previous.compare_paths(&located).is_lt()))?;
-        if chunk.len() as u64 == LEAF_CHUNK_LENGTH {
-            chunk.clear();
-        }
-        chunk.push(located);
-    }
-    tree.load_sorted(&chunk, digest.leaf_count);
-    check_section(section_name, tree.get_digest() == digest)?;
-    Ok(tree)
 }

@@ -1,0 +1,94 @@
+//! A hash table of the indices `0..length` of an append-only list, with a fixed capacity and linear probing.
+//!
+//! One thread can append and remove the newest indices while others look up older ones: no probe sequence of an older
+//! index passes the slot of a newer one. A lookup is one cache miss, which [`IndexTable::load_slot`] can start early.
+
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The secret keys of all tables. They affect the layout of a table, and no result.
+static HASH_KEYS: LazyLock<[u64; 2]> = LazyLock::new(|| [0u8, 1].map(|index| RandomState::new().hash_one(index)));
+
+/// Returns the table hash of a key that consists of SHA-256 output. Senders can grind such keys, but without the secret
+/// keys they cannot tell which ones collide.
+#[inline]
+pub(crate) fn hash_words(first: u64, second: u64) -> u64 {
+    let [first_key, second_key] = *HASH_KEYS;
+    let product = u128::from(first ^ first_key) * u128::from(second ^ second_key);
+    product as u64 ^ (product >> 64) as u64
+}
+
+/// A slot is zero, or holds `index + 1` in the bits of `index_mask` and a part of the hash in the others.
+#[derive(Debug, Default)]
+pub(crate) struct IndexTable {
+    slots: Box<[AtomicU32]>,
+    index_mask: u32,
+}
+
+impl Clone for IndexTable {
+    fn clone(&self) -> Self {
+        Self { slots: self.slots.iter().map(|slot| slot.load(Relaxed).into()).collect(), ..*self }
+    }
+}
+
+impl IndexTable {
+    /// Returns a table for `capacity` indices, which holds one for each of `hashes`. At most two thirds of it fill.
+    pub(crate) fn new(capacity: usize, hashes: impl IntoIterator<Item = u64>) -> Self {
+        let slots = (0..=capacity * 3 / 2).map(|_| AtomicU32::new(0)).collect();
+        let table = Self { slots, index_mask: ((capacity + 1).next_power_of_two() - 1) as u32 };
+        (0..).zip(hashes).for_each(|(index, hash)| table.push_index(index, hash));
+        table
+    }
+
+    #[inline]
+    fn get_first_position(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.slots.len() as u64) >> 32) as usize
+    }
+
+    #[inline]
+    fn get_next_position(&self, position: usize) -> usize {
+        if position + 1 == self.slots.len() { 0 } else { position + 1 }
+    }
+
+    /// Reads the first slot of `hash`, for [`crate::parallel::warm_cache`].
+    #[inline]
+    pub(crate) fn load_slot(&self, hash: u64) -> u64 {
+        self.slots.get(self.get_first_position(hash)).map_or(0, |slot| slot.load(Relaxed).into())
+    }
+
+    /// Returns the first index with `hash` for which `is_match` holds.
+    #[inline]
+    pub(crate) fn find_index(&self, hash: u64, is_match: impl Fn(u32) -> bool) -> Option<u32> {
+        let mut position = self.get_first_position(hash);
+        loop {
+            let slot = self.slots.get(position)?.load(Relaxed);
+            let index = (slot & self.index_mask).checked_sub(1)?;
+            if (slot ^ hash as u32) & !self.index_mask == 0 && is_match(index) {
+                return Some(index);
+            }
+            position = self.get_next_position(position);
+        }
+    }
+
+    /// Adds `index`, which is the number of indices in the table and is below its capacity.
+    #[inline]
+    pub(crate) fn push_index(&self, index: u32, hash: u64) {
+        self.replace_slot(hash, 0, hash as u32 & !self.index_mask | (index + 1));
+    }
+
+    /// Removes `index`, which is the highest one in the table.
+    pub(crate) fn pop_index(&self, index: u32, hash: u64) {
+        self.replace_slot(hash, hash as u32 & !self.index_mask | (index + 1), 0);
+    }
+
+    #[inline]
+    fn replace_slot(&self, hash: u64, old_value: u32, new_value: u32) {
+        let mut position = self.get_first_position(hash);
+        while self.slots[position].load(Relaxed) != old_value {
+            position = self.get_next_position(position);
+        }
+        self.slots[position].store(new_value, Relaxed);
+    }
+}
