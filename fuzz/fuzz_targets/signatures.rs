@@ -38,8 +38,14 @@ fn build_entry(record: &[u8; 6]) -> BatchEntry {
     let ((secret, sender), (nonce, commitment)) =
         (build_point(secret_byte, key_torsion), build_point(nonce_byte, commitment_torsion));
     let (chain_prefix, action) = (ChainId::ZERO.get_prefix(), Action::Staking(StakingAction::Withdraw));
-    let body =
-        TransactionBody { chain_prefix, sender: Address(sender), salt: change.into(), valid_until_ms: 0, action };
+    let body = TransactionBody {
+        chain_prefix,
+        sender: Address(sender),
+        salt: change.into(),
+        valid_until_ms: 0,
+        offline_max_fee: None,
+        action,
+    };
     let message = body.compute_id(&ChainId::ZERO).to_message();
     let challenge =
         Scalar::from_bytes_mod_order_wide(&Sha512::digest([&commitment[..], &sender, &message].concat()).into());
