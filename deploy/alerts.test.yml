@@ -270,3 +270,31 @@ tests:
           - exp_labels: { instance: faulty, severity: warning }
             exp_annotations:
               summary: New clients will soon be unable to start. See "Publishing checkpoints" in the runbook.
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_seat_problem{instance="a",seat="7",owner="til1sick",problem="yielding"}', values: 1x30 }
+      - { series: 'tilbury_seat_problem{instance="b",seat="7",owner="til1sick",problem="yielding"}', values: 1x30 }
+      - { series: 'tilbury_seat_problem{instance="a",seat="8",owner="til1well",problem="late"}', values: 1x30 }
+      - { series: 'tilbury_seat_problem{instance="b",seat="8",owner="til1well",problem="late"}', values: 0x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburySeatProblem
+        exp_alerts:
+          - exp_labels: { seat: "7", owner: til1sick, problem: yielding, severity: warning }
+            exp_annotations:
+              summary: 'Seat 7 of til1sick: yielding. See "Late validator" in the runbook.'
+  - interval: 1m
+    input_series:
+      - { series: 'tilbury_finality_seconds_bucket{instance="faulty",le="2"}', values: 0+60x30 }
+      - { series: 'tilbury_finality_seconds_bucket{instance="faulty",le="3"}', values: 0+80x30 }
+      - { series: 'tilbury_finality_seconds_bucket{instance="faulty",le="+Inf"}', values: 0+80x30 }
+      - { series: 'tilbury_finality_seconds_bucket{instance="healthy",le="2"}', values: 0+78x30 }
+      - { series: 'tilbury_finality_seconds_bucket{instance="healthy",le="3"}', values: 0+80x30 }
+      - { series: 'tilbury_finality_seconds_bucket{instance="healthy",le="+Inf"}', values: 0+80x30 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TilburySlowFinality
+        exp_alerts:
+          - exp_labels: { instance: faulty, severity: warning }
+            exp_annotations:
+              summary: A tenth of the blocks take over 2 s to become final. Run `tilbury seats`.

@@ -58,6 +58,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Final blocks lack more than 5% of this validator's votes, which costs it fees.
+      # A problem that most of your nodes see is the seat's, and not the observer's.
+      - alert: TilburySeatProblem
+        expr: avg by (seat, owner, problem) (avg_over_time(tilbury_seat_problem[1m])) > 0.5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: 'Seat {{ $labels.seat }} of {{ $labels.owner }}: {{ $labels.problem }}. See "Late validator" in the runbook.'
+      - alert: TilburySlowFinality
+        expr: histogram_quantile(0.9, rate(tilbury_finality_seconds_bucket[5m])) > 2
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A tenth of the blocks take over 2 s to become final. Run `tilbury seats`.
       - alert: TilburyMissedSlots
         expr: increase(tilbury_missed_slots_total[5m]) > 20 and min_over_time(tilbury_caught_up[5m]) == 1
         for: 5m

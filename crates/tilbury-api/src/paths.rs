@@ -8,6 +8,8 @@ pub const STATUS: &str = "/v1/status";
 pub const GENESIS: &str = "/v1/genesis";
 /// `GET`: JSON [`crate::ValidatorsView`].
 pub const VALIDATORS: &str = "/v1/validators";
+/// `GET`: a JSON list of [`crate::SeatHealth`]. The admin API of every node has this path too.
+pub const SEATS: &str = "/v1/seats";
 /// `GET`: binary [`tilbury_types::ValidatorSet`] of `term`. A header's set hashes authenticate it.
 pub const VALIDATOR_SET: &str = "/v1/validator-sets/{term}";
 /// `GET`: JSON [`crate::AccountView`].

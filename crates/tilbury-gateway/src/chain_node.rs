@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use tilbury_api::SeatHealth;
 use tilbury_ledger::StakingView;
 use tilbury_node::{ChainStores, NodeHandle, SubmitError};
 use tilbury_types::state::StatePath;
-use tilbury_types::{Address, Evidence, FinalityProof, Height, Transaction, TransactionId};
+use tilbury_types::{Address, AssetRecord, Evidence, FinalityProof, Height, Transaction, TransactionId};
 
 /// How far a node has followed the chain.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +32,10 @@ pub trait ChainNode: Send + Sync {
     fn get_stores(&self) -> &ChainStores;
     /// Returns the staking state, once the node has a ledger.
     fn get_staking_view(&self) -> Option<Arc<StakingView>>;
+    /// Returns the assets of the finalized state, which governance can extend.
+    fn list_assets(&self) -> Vec<AssetRecord>;
+    /// Returns what the node observes of each seat.
+    fn list_seat_health(&self) -> Vec<SeatHealth>;
     /// Verifies `transactions` and passes the valid ones to peers. Returns one result per transaction.
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<TransactionId, SubmitError>>>;
     /// Verifies `evidence` and passes it to peers.
@@ -59,6 +64,14 @@ impl ChainNode for NodeHandle {
 
     fn get_staking_view(&self) -> Option<Arc<StakingView>> {
         NodeHandle::get_staking_view(self)
+    }
+
+    fn list_assets(&self) -> Vec<AssetRecord> {
+        NodeHandle::list_assets(self)
+    }
+
+    fn list_seat_health(&self) -> Vec<SeatHealth> {
+        NodeHandle::list_seat_health(self)
     }
 
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<TransactionId, SubmitError>>> {

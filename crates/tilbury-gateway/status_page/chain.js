@@ -4,6 +4,7 @@ import { fetchJson, fetchResponse, formatInteger, getElement, renderRows, setTex
 import { CHECKING, HealthTracker, UNAVAILABLE } from "./health.js";
 
 const POLL_INTERVAL_MS = 250;
+const SEAT_POLL_INTERVAL_MS = 2000;
 const SHOWN_BLOCK_COUNT = 10;
 /** Number of blocks at the start of a term in which running validators put their checkpoint signatures on chain. */
 const READINESS_BLOCK_COUNT = 16;
@@ -85,6 +86,21 @@ function renderValidators(view) {
   renderRows("validators", view.candidates.toSorted((first, second) => getRank(first) - getRank(second)).map(toCells));
 }
 
+/** Shows the seats with problems first. */
+function renderSeats(seats) {
+  const sickCount = seats.filter((seat) => seat.problems.length > 0).length;
+  setText("seat-summary", `This gateway sees problems with ${sickCount} of ${seats.length} seats.`);
+  const formatMs = (value) => (value === null ? "–" : `${formatInteger(value)} ms`);
+  const toCells = (seat) => [
+    { text: `${seat.seat}: ${seat.address}`, title: seat.owner },
+    [seat.problems.join(", ").replaceAll("_", " ") || "healthy", seat.version && `v${seat.version}`].filter(Boolean).join("; "),
+    formatMs(seat.round_trip_ms),
+    formatMs(seat.clock_offset_ms),
+    seat.last_recorded_vote_height === null ? "–" : formatInteger(seat.last_recorded_vote_height),
+  ];
+  renderRows("seats", seats.toSorted((first, second) => second.problems.length - first.problems.length).map(toCells));
+}
+
 async function refreshPage() {
   const { body: status, headers } = await fetchResponse("v1/status", (response) => response.json());
   if (chain?.id !== status.chain_id) {
@@ -101,6 +117,11 @@ async function refreshPage() {
     chain.blocks = blocks;
     renderBlocks(blocks);
     renderValidators(validators);
+  }
+  // In a stall no block arrives, and the seats matter most.
+  if (performance.now() >= (chain.nextSeatsTimeMs ?? 0)) {
+    renderSeats(await fetchJson("v1/seats"));
+    chain.nextSeatsTimeMs = performance.now() + SEAT_POLL_INTERVAL_MS;
   }
   renderStatus(status, health);
 }

@@ -33,6 +33,7 @@ pub(crate) async fn start_admin_server(
     let mut router = Router::new()
         .route(STATUS_PATH, get(get_status))
         .route(STAKING_PATH, get(get_staking))
+        .route(tilbury_api::paths::SEATS, get(async |State(node): NodeState| Json(node.list_seat_health())))
         .route(HEALTH_PATH, get(check_health))
         .route(READINESS_PATH, get(check_readiness))
         .route(METRICS_PATH, get(async |State(node): NodeState| telemetry::render_metrics(&node)));

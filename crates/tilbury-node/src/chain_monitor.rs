@@ -8,6 +8,8 @@ use tilbury_types::{Attestation, Height, SeatIndex, Term};
 #[derive(Default)]
 pub(crate) struct ChainMonitor {
     last_finalization_time: Option<Instant>,
+    /// Number of blocks that have become final in this process.
+    pub(crate) final_block_count: u64,
     /// The highest target of a counted attestation.
     counted_height: Height,
     /// Attestations of this node's terms that final blocks record. The ledger divides the fees by the same count.
@@ -20,6 +22,7 @@ impl ChainMonitor {
     /// Records a final block of `term` with its `attestations`. This node holds `seat` in that term.
     pub(crate) fn record_final_block(&mut self, term: Term, seat: Option<SeatIndex>, attestations: &[Attestation]) {
         self.last_finalization_time = Some(Instant::now());
+        self.final_block_count += 1;
         for Attestation { vote, signature } in attestations {
             if let Some(seat) = seat.filter(|_| vote.term == term && vote.target.height > self.counted_height) {
                 self.counted_height = vote.target.height;

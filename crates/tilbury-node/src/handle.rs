@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tilbury_ledger::StakingView;
 use tilbury_network::Network;
 use tilbury_types::state::StatePath;
-use tilbury_types::{Address, ChainId, Evidence, FinalityProof, Genesis, Transaction, TransactionId};
+use tilbury_types::{Address, AssetRecord, ChainId, Evidence, FinalityProof, Genesis, Transaction, TransactionId};
 use tokio::sync::watch;
 
 use crate::submission::Submitter;
@@ -56,6 +56,17 @@ impl NodeHandle {
     /// Returns the finalized staking state, or `None` while the ledger is loading.
     pub fn get_staking_view(&self) -> Option<Arc<StakingView>> {
         Some(self.view.get_finalized_state()?.get_staking_view())
+    }
+
+    /// Returns the assets of the finalized state, or of the genesis document while the ledger is loading.
+    pub fn list_assets(&self) -> Vec<AssetRecord> {
+        let state = self.view.get_finalized_state();
+        state.as_ref().map_or(&self.view.genesis.assets, |state| &state.get_governance().assets).clone()
+    }
+
+    /// Returns what this node observes of each seat. The list is empty while the ledger is loading.
+    pub fn list_seat_health(&self) -> Vec<tilbury_api::SeatHealth> {
+        crate::seat_health::list_seat_health(self)
     }
 
     /// Verifies `transactions` and queues the valid ones for broadcast. Returns one result for each, in order.

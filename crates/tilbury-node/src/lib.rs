@@ -31,6 +31,7 @@ mod peers;
 mod prefault;
 mod priority;
 mod restore;
+mod seat_health;
 mod signer;
 mod signer_recovery;
 mod start;

@@ -2,6 +2,7 @@
 
 const HISTOGRAMS: &[(&str, &str)] = &[
     ("fsync_seconds", "Duration of one group of durable writes."),
+    ("finality_seconds", "Time from the start of a block's slot until it is final on this node."),
     ("execution_seconds", "Duration of one block's execution."),
 ];
 

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use metrics::{counter, gauge};
-use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use tilbury_consensus::SigningStatus;
 use tilbury_replica::Warning;
 use tilbury_types::{NetworkKey, SeatIndex};
@@ -12,11 +12,14 @@ use crate::NodeHandle;
 use crate::view::ReplicaSample;
 
 const DURATION_BUCKETS_S: [f64; 10] = [0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0];
+const FINALITY_BUCKETS_S: [f64; 10] = [0.9, 1.0, 1.1, 1.25, 1.5, 2.0, 2.5, 3.0, 5.0, 10.0];
 
 /// The process-wide recorder, installed at first use.
 pub(crate) static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
-    let builder = PrometheusBuilder::new().set_buckets(&DURATION_BUCKETS_S).expect("the bucket list is not empty");
-    let recorder = builder.build_recorder();
+    let builder = PrometheusBuilder::new().set_buckets(&DURATION_BUCKETS_S).and_then(|builder| {
+        builder.set_buckets_for_metric(Matcher::Full("tilbury_finality_seconds".into()), &FINALITY_BUCKETS_S)
+    });
+    let recorder = builder.expect("no bucket list is empty").build_recorder();
     let handle = recorder.handle();
     if metrics::set_global_recorder(recorder).is_err() {
         tracing::warn!("another metrics recorder is installed, so the metrics endpoint is empty");
@@ -126,5 +129,5 @@ pub(crate) fn render_metrics(node: &NodeHandle) -> String {
         gauge!("tilbury_network_send_queue_bytes", &labels).set(traffic.send_queue_size as f64);
         gauge!("tilbury_network_receive_queue_bytes", &labels).set(traffic.receive_queue_size as f64);
     }
-    RECORDER.render()
+    RECORDER.render() + &crate::seat_health::render_seat_metrics(&node.list_seat_health())
 }

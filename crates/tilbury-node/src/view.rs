@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tilbury_consensus::Status;
+use tilbury_consensus::{SeatStatus, Status};
 use tilbury_ledger::FinalizedState;
 use tilbury_mempool::MempoolMetrics;
 use tilbury_types::{BlsPublicKey, FinalityProof, Genesis, Header, NetworkKey};
@@ -37,6 +37,8 @@ pub(crate) struct NodeView {
     pub(crate) proven_state: RwLock<Option<ProvenState>>,
     /// `None` until the replica runs.
     pub(crate) sample: Mutex<Option<ReplicaSample>>,
+    /// The seats of the open term, at most a second old.
+    pub(crate) seats: Mutex<Vec<SeatStatus>>,
     pub(crate) chain_monitor: Mutex<ChainMonitor>,
 }
 
@@ -71,6 +73,7 @@ impl NodeView {
             status: watch::Sender::new(status),
             proven_state: RwLock::default(),
             sample: Mutex::default(),
+            seats: Mutex::default(),
             chain_monitor: Mutex::default(),
         }
     }

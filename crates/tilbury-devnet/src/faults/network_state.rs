@@ -68,6 +68,9 @@ impl NetworkState {
         let get_fault = |action| self.get_fault(node.name, action);
         conditions.withholds_proposals = get_fault(FaultAction::WithholdProposals).is_some();
         conditions.clock_offset_ms = get_fault(FaultAction::ShiftClock).and_then(|it| it.offset_ms).unwrap_or(0).into();
+        conditions.upload_mbit_per_second = get_fault(FaultAction::LimitUpload).and_then(|it| it.mbit_per_second);
+        conditions.download_mbit_per_second = get_fault(FaultAction::LimitDownload).and_then(|it| it.mbit_per_second);
+        conditions.datagram_loss_percent = get_fault(FaultAction::DropDatagrams).map_or(0, |_| 100);
         conditions
     }
 }

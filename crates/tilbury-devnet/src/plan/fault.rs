@@ -45,6 +45,12 @@ pub enum FaultAction {
     ShiftClock,
     /// Delays what the nodes send to their peers by `delay_ms`. A gateway also receives that much later.
     DelayMessages,
+    /// Limits what each of the nodes sends to its peers to `mbit_per_second`.
+    LimitUpload,
+    /// Limits what each of the nodes receives from its peers to `mbit_per_second`.
+    LimitDownload,
+    /// Drops every datagram that the nodes send, as a firewall does.
+    DropDatagrams,
     /// Limits each of the nodes to `core_count` cores.
     LimitCpu,
     /// Does nothing. It declares a gray failure that is injected by other means, such as the kernel's traffic control.
@@ -64,6 +70,7 @@ impl FaultAction {
         match self {
             Self::DelayVotes | Self::DelayProposals | Self::DelayMessages | Self::DelayFsync => Some("delay_ms"),
             Self::ShiftClock => Some("offset_ms"),
+            Self::LimitUpload | Self::LimitDownload => Some("mbit_per_second"),
             Self::LimitCpu => Some("core_count"),
             _ => None,
         }

@@ -7,8 +7,8 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use serde_json::Value;
 use tilbury_api::{
-    AccountView, AmountView, BlockContents, BlockView, CandidateView, ErrorCode, LaneView, SeatView, Status,
-    ValidatorsView, format_amount, paths,
+    AccountView, AmountView, BlockContents, BlockView, CandidateView, ErrorCode, LaneView, SeatHealth, SeatView,
+    Status, ValidatorsView, format_amount, paths,
 };
 use tilbury_types::{Address, Amount, Genesis, Height, STAKING_ASSET, Seat, Term};
 
@@ -109,6 +109,12 @@ pub(super) async fn get_validators(State(state): SharedState) -> Result<Json<Val
     }))
 }
 
+/// Returns the connection, clock, votes and problems of each seat, as this gateway observes them.
+#[utoipa::path(get, path = paths::SEATS, tag = "chain", responses((status = 200, description = "The seats", body = Vec<SeatHealth>)))]
+pub(super) async fn get_seats(State(state): SharedState) -> Json<Vec<SeatHealth>> {
+    Json(state.prover.node.list_seat_health())
+}
+
 /// Returns the validator set of a term, which a trusted header's `validator_set_hash` or `elected_set_hash` names.
 #[utoipa::path(get, path = paths::VALIDATOR_SET, tag = "chain", params(("term" = u64, Path)),
     responses((status = 200, description = "Borsh `ValidatorSet`", body = BinaryBody, content_type = "application/octet-stream")))]
@@ -122,8 +128,8 @@ pub(super) async fn get_validator_set(State(state): SharedState, Path(term): Pat
 pub(super) async fn get_account(State(state): SharedState, Path(address): Path<Address>) -> Result<Json<AccountView>> {
     let (proof, path) = state.prover.node.prove_account(address).await?;
     let record = path.get_record(&address).cloned().unwrap_or_default();
-    let balances =
-        record.balances.iter().map(|(asset, amount)| AmountView::new(&state.genesis.assets, *asset, *amount));
+    let assets = state.prover.node.list_assets();
+    let balances = record.balances.iter().map(|(asset, amount)| AmountView::new(&assets, *asset, *amount));
     let lanes = record.incoming_sequences.iter().map(|&(lane, incoming_sequence)| LaneView { lane, incoming_sequence });
     Ok(Json(AccountView {
         address,

@@ -22,6 +22,7 @@ use super::{chain, proofs, retention, submission, subscription, transactions};
         chain::check_readiness,
         chain::get_genesis,
         chain::get_validators,
+        chain::get_seats,
         chain::get_validator_set,
         chain::get_account,
         chain::get_block,

@@ -43,6 +43,7 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::STATUS, get(chain::get_status))
         .route(paths::READINESS, get(chain::check_readiness))
         .route(paths::SUBSCRIPTION, get(subscription::open_subscription).route_layer(subscription_guard))
+        .route(paths::SEATS, get(chain::get_seats))
         .route(paths::GENESIS, get(chain::get_genesis))
         .route(paths::OPENAPI, get(openapi::get_document))
         // A set change is valid at any age, and a client checks the timestamp of a page's head.

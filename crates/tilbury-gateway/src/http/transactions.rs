@@ -50,7 +50,7 @@ pub(super) async fn get_transaction(
             let history = state.prover.get_history();
             let header = state.limits.bulk_reads.run_read(move || read_header(&history, height)).await?;
             let timestamp_ms = state.genesis.parameters.get_slot_start_ms(header.slot);
-            let receipt = Box::new(ReceiptView::new(&state.genesis.assets, &receipt));
+            let receipt = Box::new(ReceiptView::new(&state.prover.node.list_assets(), &receipt));
             TransactionStatus::Final { height, timestamp_ms, receipt }
         }
     }))

@@ -9,7 +9,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
-use tilbury_api::{ApiError, BINARY_MEDIA_TYPE, ErrorCode, ReceiptStream, Status, paths};
+use tilbury_api::{ApiError, BINARY_MEDIA_TYPE, ErrorCode, ReceiptStream, SeatHealth, SeatProblem, Status, paths};
 use tilbury_gateway::{ChainNode, Gateway, GatewayConfig, NodeProgress};
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_account_key, derive_vote_key};
 use tilbury_ledger::{ExecutedBlock, FinalizedState, Ledger, StakingView};
@@ -65,6 +65,25 @@ impl ChainNode for ScriptedNode {
 
     fn get_staking_view(&self) -> Option<Arc<StakingView>> {
         Some(self.state.lock().0.get_staking_view())
+    }
+
+    fn list_assets(&self) -> Vec<AssetRecord> {
+        self.state.lock().0.get_governance().assets.clone()
+    }
+
+    /// Seat 2 yields and has a wrong clock.
+    fn list_seat_health(&self) -> Vec<SeatHealth> {
+        let build_health = |index: u16| SeatHealth {
+            seat: SeatIndex(index),
+            owner: get_address(index.into()),
+            address: format!("validator-{index}.example.com:7400"),
+            version: Some("0.2.0".into()),
+            round_trip_ms: Some(165),
+            clock_offset_ms: Some(if index == 2 { -1000 } else { 0 }),
+            last_recorded_vote_height: Some(Height(12)),
+            problems: if index == 2 { vec![SeatProblem::Yielding, SeatProblem::WrongClock] } else { Vec::new() },
+        };
+        (0..SEAT_COUNT).map(build_health).collect()
     }
 
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<TransactionId, SubmitError>>> {

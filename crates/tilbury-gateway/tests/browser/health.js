@@ -27,6 +27,9 @@ await runWithPage(async (page) => {
   assert.equal(await page.innerText("#rotation"), "Term 2 starts at height 19, in about 2 s. It changes 1 of 4 seats.");
   assert.equal(await page.locator("#validators td:text-is('leaving')").count(), 1);
   assert.equal(await page.isVisible("#notice"), false);
+  assert.equal(await page.innerText("#seat-summary"), "This gateway sees problems with 1 of 4 seats.");
+  const sickCells = ["2: validator-2.example.com:7400", "yielding, wrong clock; v0.2.0", "165 ms", "-1,000 ms", "12"];
+  assert.deepEqual(await page.locator("#seats tbody tr:first-child td").allTextContents(), sickCells);
   await checkLayout(page, "live");
 
   advanceChain("execute");

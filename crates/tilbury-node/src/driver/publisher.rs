@@ -132,6 +132,7 @@ impl Publisher {
     }
 
     pub(super) fn publish_sample(&self, replica: &Replica) {
+        *self.view.seats.lock() = replica.get_engine().list_seats();
         *self.view.sample.lock() = Some(ReplicaSample {
             consensus: replica.get_engine().get_status(),
             mempool: replica.get_mempool().get_metrics(),
@@ -156,6 +157,11 @@ impl Publisher {
         let seat = self.view.status.borrow().vote_key.and_then(|key| executed.validator_set.find_seat(&key));
         let term = self.view.genesis.parameters.get_term(header.height);
         self.view.chain_monitor.lock().record_final_block(term, seat, attestations);
+        if self.view.status.borrow().is_caught_up {
+            let age_ms =
+                crate::get_time_ms().saturating_sub(self.view.genesis.parameters.get_slot_start_ms(header.slot));
+            metrics::histogram!("tilbury_finality_seconds").record(age_ms as f64 / 1000.0);
+        }
         self.trace.record_event(TraceEvent::Finalized {
             block: executed.id,
             slot: header.slot,

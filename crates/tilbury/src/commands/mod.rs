@@ -21,6 +21,7 @@ mod operator_arguments;
 mod output_file;
 mod payments;
 mod relay;
+mod seats;
 mod sender_arguments;
 mod signer;
 #[cfg(feature = "test-tools")]
@@ -54,6 +55,7 @@ pub(crate) enum Command {
     Relay(Box<relay::Arguments>),
     Light(light::Arguments),
     Node(node::Arguments),
+    Seats(seats::Arguments),
     Key(key::Arguments),
     Genesis(genesis::Arguments),
     Staking(staking::Arguments),
@@ -82,6 +84,7 @@ impl Command {
             Self::Relay(arguments) => relay::run_command(*arguments, output),
             Self::Light(arguments) => light::run_command(arguments, output),
             Self::Node(arguments) => node::run_command(arguments, output),
+            Self::Seats(arguments) => seats::run_command(arguments, output),
             Self::Key(arguments) => key::run_command(arguments, output),
             Self::Genesis(arguments) => genesis::run_command(arguments, output),
             Self::Staking(arguments) => staking::run_command(arguments, output),

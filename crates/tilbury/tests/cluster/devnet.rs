@@ -51,3 +51,20 @@ fn nodes_recover_from_each_fault() {
     let message = workspace.run_failing_command("devnet kill validator-5 --dir net");
     assert_eq!(message, "error: the devnet has no node validator-5\n");
 }
+
+#[test]
+fn seats_command_names_the_killed_validator() {
+    let workspace = Workspace::create();
+    workspace.run_command("devnet up --dir net --validators 4 --standby 0 --gateways 1 --slot-ms 250");
+    let status = workspace.run_json_command("devnet status --dir net");
+    let command = format!("seats --node {}", status["nodes"][4]["api_url"].as_str().unwrap());
+    let list_problems = || crate::workspace::list_values(&workspace.run_json_command(&command)["seats"], "problems");
+    wait_until(|| list_problems() == vec![serde_json::json!([]); 4]);
+    workspace.run_command("devnet kill validator-2 --dir net");
+    wait_until(|| {
+        serde_json::json!(list_problems()) == serde_json::json!([[], [], ["disconnected", "missing_votes"], []])
+    });
+    let table = workspace.run_command(&command);
+    assert!(table.lines().nth(3).unwrap().ends_with("disconnected, missing_votes"), "{table}");
+    workspace.run_command("devnet down --dir net");
+}

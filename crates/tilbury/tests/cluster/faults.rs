@@ -95,13 +95,16 @@ fn gray_failures_of_one_seat_lose_no_transfer_and_end_one_by_one() {
         json!({"action": "delay_proposals", "delay_ms": 300}),
         json!({"action": "delay_fsync", "delay_ms": 500}),
         json!({"action": "delay_messages", "delay_ms": 400}),
+        json!({"action": "limit_upload", "mbit_per_second": 0.05}),
+        json!({"action": "limit_download", "mbit_per_second": 0.05}),
+        json!({"action": "drop_datagrams"}),
         json!({"action": "limit_cpu", "core_count": 0.01}),
     ];
     let mut faults = vec![
         json!({"at_height": 0, "action": "shift_clock", "nodes": ["seat-3"], "offset_ms": -40, "duration_ms": 1000}),
     ];
     for (index, mut fault) in actions.into_iter().enumerate() {
-        (fault["at_ms"], fault["duration_ms"]) = ((1500 * index).into(), 2500.into());
+        (fault["at_ms"], fault["duration_ms"]) = ((1000 * index).into(), 2500.into());
         fault["nodes"] = json!(["validator-3"]);
         faults.push(fault);
     }
