@@ -52,7 +52,7 @@ impl ChainNode for NodeHandle {
         NodeProgress {
             is_caught_up: status.is_caught_up,
             is_seat_reachable: status.is_seat_reachable,
-            delivery_delay_ms: None,
+            delivery_delay_ms: status.delivery_delay_ms,
             justified_height: status.justified.height,
             finalized_height: status.finalized.height,
         }

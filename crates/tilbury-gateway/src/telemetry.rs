@@ -30,6 +30,7 @@ pub(crate) fn describe_metrics() {
     metrics::counter!("tilbury_gateway_imported_blocks_total").increment(0);
     for (name, help) in [
         ("connections", "Open client connections."),
+        ("delivery_delay_seconds", "Time in which this gateway's batches reach a third of the stake."),
         ("subscriptions", "Open subscriptions."),
         ("buffered_bytes", "Memory held by request bodies, and by answers that clients have not read."),
         ("finalized_height", "The highest block that the gateway can prove final."),
@@ -44,6 +45,8 @@ pub(crate) fn describe_metrics() {
 pub(crate) fn sample_gauges(prover: &Prover, limits: &Limits, checkpoints: &CheckpointStore) {
     gauge!("tilbury_gateway_connections").set(limits.connections.get_used_count() as f64);
     gauge!("tilbury_gateway_subscriptions").set(limits.subscriptions.get_used_count() as f64);
+    let delay_ms = prover.node.get_progress().delivery_delay_ms.unwrap_or(0);
+    gauge!("tilbury_gateway_delivery_delay_seconds").set(f64::from(delay_ms) / 1000.0);
     let pools = [&limits.request_buffers, &limits.read_buffers, &limits.write_buffers];
     gauge!("tilbury_gateway_buffered_bytes").set(pools.iter().map(|pool| pool.get_used_size() as f64).sum::<f64>());
     gauge!("tilbury_gateway_first_receipt_height").set(prover.get_first_receipt_height().0 as f64);

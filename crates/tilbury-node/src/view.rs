@@ -66,6 +66,7 @@ impl NodeView {
             is_quorum_reachable: false,
             is_seat_reachable: false,
             needs_trusted_block: false,
+            delivery_delay_ms: None,
             peer_count: 0,
         };
         Self {

@@ -13,6 +13,7 @@ use crate::results::{FinalizedRecord, NodeSummary, Promise, StartRecord, StatusR
 enum ConflictGroup {
     Term(u64),
     Slot(u64),
+    Round(u64, u64),
 }
 
 fn get_conflict_group(statement: &Statement) -> Option<ConflictGroup> {
@@ -21,6 +22,7 @@ fn get_conflict_group(statement: &Statement) -> Option<ConflictGroup> {
         Statement::Commit(commit) => Some(ConflictGroup::Term(commit.term.0)),
         Statement::Checkpoint(checkpoint) => Some(ConflictGroup::Term(checkpoint.term.0)),
         Statement::Proposal { slot, .. } => Some(ConflictGroup::Slot(slot.0)),
+        Statement::RoundProposal(proposal) => Some(ConflictGroup::Round(proposal.term.0, proposal.round.0)),
         _ => None,
     }
 }
@@ -45,7 +47,7 @@ pub(super) fn summarize_trace(name: ProcessName, records: Vec<TraceRecord>) -> N
                 }
                 let Some(group) = get_conflict_group(&statement) else { continue };
                 let group = signed.entry(group).or_default();
-                if let Some(earlier) = group.iter().find(|earlier| earlier.conflicts_with(&statement)) {
+                if let Some(earlier) = group.iter().find(|earlier| earlier.conflicts_in_version_2(&statement)) {
                     let message = format!("{name} signed {earlier:?} and then {statement:?}");
                     summary.violations.add_violation(Promise::ConflictingVotes, message);
                 }
@@ -71,7 +73,7 @@ pub(super) fn summarize_trace(name: ProcessName, records: Vec<TraceRecord>) -> N
 
 #[cfg(test)]
 mod tests {
-    use tilbury_types::{BlockId, BlsPublicKey, BlsSignature, Hash, Height, Term, Vote, encode};
+    use tilbury_types::{BlockId, BlsPublicKey, BlsSignature, Hash, Height, Round, RoundBlock, Term, Vote, encode};
 
     use super::*;
 
@@ -84,6 +86,18 @@ mod tests {
             TraceRecord { time_us: 1, event }
         };
         summarize_trace(ProcessName::Validator(0), votes.iter().map(build_record).collect()).violations.0.len()
+    }
+
+    #[test]
+    fn finds_two_proposals_of_one_round() {
+        let build_record = |(round, hash_byte)| {
+            let block = BlockId { height: Height(1), hash: Hash([hash_byte; 32]) };
+            let statement = encode(&Statement::RoundProposal(RoundBlock { term: Term(0), round: Round(round), block }));
+            let event = TraceEvent::Signed { vote_key: BlsPublicKey::ZERO, statement, signature: BlsSignature::ZERO };
+            TraceRecord { time_us: 1, event }
+        };
+        let records = [(1, 1), (2, 2), (2, 2), (1, 3)].map(build_record).into();
+        assert_eq!(summarize_trace(ProcessName::Validator(0), records).violations.0.len(), 1);
     }
 
     #[test]

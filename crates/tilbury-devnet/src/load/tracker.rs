@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use tilbury_api::{LookupRequest, Status, TransactionState, paths};
 use tilbury_client::{Gateway, GatewayPool, limit_response_time};
-use tilbury_types::{Height, ResultCode, TransactionId, encode};
+use tilbury_types::{ChainId, Height, ResultCode, TransactionId, encode};
 
 use super::payers::Payers;
 use super::signing::SignedTransfer;
@@ -92,6 +92,7 @@ impl State {
 
 pub(super) struct Tracker {
     state: Mutex<State>,
+    chain_id: ChainId,
     lookup_delay_us: u64,
     history: HistoryWriter,
 }
@@ -100,6 +101,7 @@ impl Tracker {
     pub(super) fn new(plan: &Plan, history: HistoryWriter) -> Self {
         Self {
             state: Mutex::default(),
+            chain_id: plan.cluster.genesis.compute_chain_id(),
             lookup_delay_us: LOOKUP_SLOT_COUNT * plan.cluster.options.slot_ms * 1000,
             history,
         }
@@ -168,7 +170,8 @@ impl Tracker {
     async fn resolve_at_gateway(&self, gateway: &Gateway, payers: &Payers) {
         loop {
             let status = limit_response_time(LOOKUP_TIMEOUT, gateway.fetch_status()).await;
-            let status = status.ok().filter(|status| status.is_caught_up);
+            // Before the start, a gateway of the previous run can still have the address.
+            let status = status.ok().filter(|status| status.is_caught_up && status.chain_id == self.chain_id);
             if !self.resolve_one_request(gateway, status, payers).await {
                 tokio::time::sleep(LOOKUP_INTERVAL).await;
             }

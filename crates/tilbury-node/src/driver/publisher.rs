@@ -133,9 +133,12 @@ impl Publisher {
 
     pub(super) fn publish_sample(&self, replica: &Replica) {
         *self.view.seats.lock() = replica.get_engine().list_seats();
+        let mempool = replica.get_mempool().get_metrics();
+        let delay_ms = u32::try_from(mempool.delivery_delay_us / 1000).unwrap_or(u32::MAX);
+        self.view.update_status(|status| status.delivery_delay_ms = status.vote_key.is_none().then_some(delay_ms));
         *self.view.sample.lock() = Some(ReplicaSample {
             consensus: replica.get_engine().get_status(),
-            mempool: replica.get_mempool().get_metrics(),
+            mempool,
             clock_offset_ms: replica.estimate_clock_offset_ms(),
         });
     }
