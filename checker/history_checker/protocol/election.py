@@ -6,6 +6,33 @@ from .staking_state import Candidate, StakingState
 from .validator_set import Seat, ValidatorSet
 
 MIN_CAPPED_SEAT_COUNT = 4
+CHECKPOINT_DUTY_TERM_COUNT = 144
+
+
+def _has_enough_proposers(state: StakingState) -> bool:
+    flags = zip(state.validator_set.seats, state.open_term.has_proposed, strict=True)
+    proposers = [seat for seat, flag in flags if flag]
+    if state.governance.protocol_version >= 2:
+        return 2 * sum(seat.stake for seat in proposers) > state.validator_set.total_stake
+    return state.validator_set.has_quorum({seat.vote_key for seat in proposers})
+
+
+def _find_demotable_owners(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> set[bytes]:
+    if state.governance.protocol_version < 2:
+        return {
+            owner
+            for owner, seat in seats_by_owner.items()
+            if not state.is_ready(seat.vote_key)
+            and not state.is_ready(state.candidates[owner].vote_key)
+        }
+    return {
+        record.owner
+        for vote_key, record in state.vote_keys.items()
+        if record.last_seated_term is not None
+        and record.last_seated_term >= state.open_term.term - CHECKPOINT_DUTY_TERM_COUNT
+        and state.is_slashable(vote_key)
+        and not state.is_ready(vote_key)
+    }
 
 
 def _rank_contenders(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> list[Candidate]:
@@ -23,17 +50,16 @@ def _rank_contenders(state: StakingState, seats_by_owner: dict[bytes, Seat]) -> 
     leaver_count = min(state.parameters.max_swap_count, len(state.validator_set.seats) // 3)
     staying = [owner for owner in removed if owner in seats_by_owner][leaver_count:]
     ranking = [c for c in ranking if c.owner not in removed or c.owner in staying]
-    flags = zip(state.validator_set.seats, state.open_term.has_proposed, strict=True)
-    if not state.validator_set.has_quorum({seat.vote_key for seat, flag in flags if flag}):
+    if not _has_enough_proposers(state):
         return ranking
     allowance = state.validator_set.total_stake // 3
+    demotable_owners = _find_demotable_owners(state, seats_by_owner)
     demoted_owners = set()
     for candidate in reversed(ranking):
         seat = seats_by_owner.get(candidate.owner)
-        if seat is None or state.is_ready(seat.vote_key) or state.is_ready(candidate.vote_key):
-            continue
-        if seat.stake <= allowance:
-            allowance -= seat.stake
+        stake = 0 if seat is None else seat.stake
+        if candidate.owner in demotable_owners and stake <= allowance:
+            allowance -= stake
             demoted_owners.add(candidate.owner)
     return sorted(ranking, key=lambda candidate: candidate.owner in demoted_owners)
 

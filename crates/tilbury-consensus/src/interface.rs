@@ -21,6 +21,11 @@ pub struct Config {
     pub parameters: ChainParameters,
     /// The vote key, or `None` for a gateway.
     pub vote_key: Option<BlsSecretKey>,
+    /// The operator's earlier vote keys, with which the node signs checkpoints.
+    pub retired_vote_keys: Vec<BlsSecretKey>,
+    /// The monotonic time since which this process has locked the signer file, if that precedes the engine's start.
+    /// No earlier process has signed since then, so the wait at start counts from it.
+    pub signer_locked_at_us: Option<u64>,
     /// Random bytes that differ at every start. Fence nonces and the order of peers derive from them.
     pub random_seed: [u8; 32],
     /// Signs, aggregates and verifies.
@@ -34,6 +39,8 @@ impl Config {
             chain_id: genesis.compute_chain_id(),
             parameters: genesis.parameters,
             vote_key,
+            retired_vote_keys: Vec::new(),
+            signer_locked_at_us: None,
             random_seed,
             signature_scheme: Arc::new(BlsScheme),
         }

@@ -1,30 +1,17 @@
-//! The candidates of a generated chain, and who joins and leaves at each election.
+//! Candidates that join and leave at each election, by their stakes.
 
 use std::collections::BTreeMap;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
-use tilbury_ledger::fixture::{SEATED_STAKE, STANDBY_STAKE, derive_owner_key, derive_vote_key};
-use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, Hash, ProvenVoteKey, Stake, StakingAction};
+use tilbury_ledger::fixture::{SEATED_STAKE, STANDBY_STAKE, derive_vote_key};
+use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, Stake, StakingAction, Term, ValidatorSet};
 
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+use crate::population::{Churn, DAY_MS, Population, create_keys};
+
 /// Number of validators that leave for good each day under [`Churn::Attrition`].
 const DAILY_DEPARTURE_COUNT: u64 = 10;
-
-/// Who replaces the members that an election unseats. Every election swaps `max_swap_count` random seats.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Churn {
-    /// Standby candidates, all of which keep running.
-    Pool,
-    /// The same, and 10 validators a day leave for good. New keys join only when too few candidates remain.
-    Attrition,
-    /// New keys. Leavers stop at once.
-    Replace,
-}
 
 /// The owners of a genesis document, each in one of three states.
 pub(crate) struct Candidates {
@@ -64,30 +51,9 @@ impl Candidates {
         }
     }
 
-    /// Returns the keys of all running validators.
-    pub(crate) fn get_running_keys(&self) -> BTreeMap<BlsPublicKey, &BlsSecretKey> {
-        self.running_keys.values().map(|key| (key.get_public_key(), key)).collect()
-    }
-
-    /// Opens a term `elapsed_ms` after genesis. Returns the owners' actions that decide the next election.
-    pub(crate) fn prepare_election(&mut self, elapsed_ms: u64) -> Vec<(usize, StakingAction)> {
-        self.standby_owners.shuffle(&mut self.random);
-        self.seated_owners.shuffle(&mut self.random);
-        self.stop_departing_validators(elapsed_ms);
-        let swap_count = usize::from(self.parameters.max_swap_count);
-        let mut actions = self.start_new_validators(swap_count.saturating_sub(self.standby_owners.len()));
-
-        let (leavers, newcomers) = (&mut self.seated_owners[..swap_count], &mut self.standby_owners[..swap_count]);
-        let stake_difference = Stake(SEATED_STAKE.0 - STANDBY_STAKE.0);
-        actions.extend(leavers.iter().map(|owner| (*owner, StakingAction::Unbond(stake_difference))));
-        actions.extend(newcomers.iter().map(|owner| (*owner, StakingAction::Bond(stake_difference))));
-        leavers.swap_with_slice(newcomers);
-        actions
-    }
-
     fn stop_departing_validators(&mut self, elapsed_ms: u64) {
         let due_count = match self.churn {
-            Churn::Pool => 0,
+            Churn::Pool | Churn::Rotation | Churn::Adversarial => 0,
             Churn::Attrition => elapsed_ms * DAILY_DEPARTURE_COUNT / DAY_MS,
             Churn::Replace => u64::MAX,
         };
@@ -102,18 +68,37 @@ impl Candidates {
 
     fn start_new_validators(&mut self, count: usize) -> Vec<(usize, StakingAction)> {
         let owners = self.departed_owners.split_off(self.departed_owners.len() - count);
-        let create_key = |(offset, owner): (usize, &usize)| {
-            let key = derive_vote_key(self.next_key_index + offset);
-            (key.prove_possession(&Hash(self.chain_id.0), &derive_owner_key(*owner).get_address()), key)
-        };
-        let keys: Vec<_> = owners.par_iter().enumerate().map(create_key).collect();
-        self.next_key_index += count;
+        let keys = create_keys(&self.chain_id, &mut self.next_key_index, &owners);
         self.standby_owners.extend(&owners);
-        let register_key = |(owner, (possession_proof, key)): (usize, (_, BlsSecretKey))| {
-            let proven_key = ProvenVoteKey { vote_key: key.get_public_key(), possession_proof };
+        let register_key = |(owner, key, action)| {
             self.running_keys.insert(owner, key);
-            (owner, StakingAction::RotateVoteKey(Box::new(proven_key)))
+            (owner, action)
         };
-        owners.into_iter().zip(keys).map(register_key).collect()
+        keys.into_iter().map(register_key).collect()
+    }
+}
+
+impl Population for Candidates {
+    fn prepare_election(&mut self, _term: Term, _set: &ValidatorSet, elapsed_ms: u64) -> Vec<(usize, StakingAction)> {
+        self.standby_owners.shuffle(&mut self.random);
+        self.seated_owners.shuffle(&mut self.random);
+        self.stop_departing_validators(elapsed_ms);
+        let swap_count = usize::from(self.parameters.max_swap_count);
+        let mut actions = self.start_new_validators(swap_count.saturating_sub(self.standby_owners.len()));
+
+        let (leavers, newcomers) = (&mut self.seated_owners[..swap_count], &mut self.standby_owners[..swap_count]);
+        let stake_difference = Stake(SEATED_STAKE.0 - STANDBY_STAKE.0);
+        actions.extend(leavers.iter().map(|owner| (*owner, StakingAction::Unbond(stake_difference))));
+        actions.extend(newcomers.iter().map(|owner| (*owner, StakingAction::Bond(stake_difference))));
+        leavers.swap_with_slice(newcomers);
+        actions
+    }
+
+    fn list_checkpoint_keys(&self) -> BTreeMap<BlsPublicKey, &BlsSecretKey> {
+        self.running_keys.values().map(|key| (key.get_public_key(), key)).collect()
+    }
+
+    fn find_key(&self, vote_key: &BlsPublicKey) -> Option<&BlsSecretKey> {
+        self.running_keys.values().find(|key| key.get_public_key() == *vote_key)
     }
 }

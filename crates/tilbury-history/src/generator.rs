@@ -12,17 +12,20 @@ use tilbury_node::{ChainWriter, StorageSection};
 use tilbury_types::{
     Action, Allocation, Attestation, Batch, BatchEntry, Block, BlockId, BlockTemplate, BlsSignature, ChainId,
     ChainParameters, Checkpoint, CheckpointSignature, FinalityCertificate, FinalityProof, Genesis, Height,
-    MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_1, QuorumSignature, SeatIndex, SignerBitmap, Slot,
-    Statement, Term, Transaction, ValidatorSet, Vote,
+    MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, SeatIndex,
+    SignerBitmap, Slot, Statement, Term, Transaction, ValidatorSet, Vote,
 };
 
-use crate::Churn;
 use crate::candidates::Candidates;
+use crate::population::{Churn, Population};
+use crate::rotation::RotatingOwners;
 
 /// Distance from a term's root to the block with the staking transactions for the next election.
 const STAKING_OFFSET: u64 = 2;
 /// Distance from a term's root to the block with its checkpoint signatures, which follow the keys' registration.
 const CHECKPOINT_OFFSET: u64 = 3;
+/// Number of further blocks for the signatures of retired keys.
+const RETIRED_KEY_BLOCK_COUNT: u64 = 3;
 
 /// What to generate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +43,22 @@ impl HistoryOptions {
     ///
     /// Every block's slot equals its height.
     pub fn get_final_height(&self, parameters: &ChainParameters) -> Height {
-        Height(parameters.get_root_height(Term(self.epoch_count.into())).0 + CHECKPOINT_OFFSET)
+        Height(parameters.get_root_height(Term(self.epoch_count.into())).0 + self.get_last_signature_offset())
+    }
+
+    fn get_last_signature_offset(&self) -> u64 {
+        CHECKPOINT_OFFSET + if self.churn.is_rotating() { RETIRED_KEY_BLOCK_COUNT } else { 0 }
+    }
+
+    fn create_population(&self, genesis: &Genesis) -> Box<dyn Population + Sync> {
+        let (parameters, chain_id, owner_count) =
+            (genesis.parameters, genesis.compute_chain_id(), genesis.validators.len());
+        let byzantine_count =
+            if self.churn == Churn::Adversarial { usize::from(parameters.seat_count - 1) / 3 } else { 0 };
+        match self.churn.is_rotating() {
+            true => Box::new(RotatingOwners::new(chain_id, owner_count, byzantine_count)),
+            false => Box::new(Candidates::new(self.churn, self.seed, parameters, chain_id, owner_count)),
+        }
     }
 }
 
@@ -59,18 +77,25 @@ pub fn write_history(
 ) -> Result<()> {
     check_candidates(genesis)?;
     let (parameters, chain_id) = (genesis.parameters, genesis.compute_chain_id());
+    let min_epoch_length = parameters.switch_delay + options.get_last_signature_offset() + 1;
+    ensure!(parameters.epoch_length >= min_epoch_length, "epoch_length must be at least {min_epoch_length}");
     let (mut writer, _) = ChainWriter::open(data_directory, genesis, StorageSection::default().segment_bytes)?;
     let mut generator = Generator {
         parameters,
         chain_id,
         ledger: Ledger::from_genesis(genesis, allocations)?,
-        candidates: Candidates::new(options.churn, options.seed, parameters, chain_id, genesis.validators.len()),
+        population: options.create_population(genesis),
+        protocol_version: if options.churn.is_rotating() { PROTOCOL_VERSION_2 } else { PROTOCOL_VERSION_1 },
+        final_height: options.get_final_height(&parameters),
+        set: Arc::new(genesis.build_validator_set()?),
+        unrecorded_operations: Vec::new(),
         checkpoint: Checkpoint::from_root(Term(0), &genesis.build_header()),
         unrecorded_attestations: Vec::new(),
+        last_link: None,
     };
-    visit_set(&genesis.build_validator_set()?);
+    visit_set(&generator.set);
 
-    let final_height = options.get_final_height(&parameters);
+    let final_height = generator.final_height;
     let mut current = generator.build_child(genesis.build_header().compute_id())?;
     loop {
         let BuiltBlock { executed, .. } = &current;
@@ -82,7 +107,9 @@ pub fn write_history(
         generator.ledger.finalize(&executed.id.hash)?;
         writer.stores.archive_block(executed, proof.as_ref())?;
         if is_election {
-            check_swap_count(&parameters, executed)?;
+            if !options.churn.is_rotating() {
+                check_swap_count(&parameters, executed)?;
+            }
             visit_set(&executed.elected_set);
         }
         if let Some(proof) = proof.filter(|_| height == final_height) {
@@ -132,10 +159,17 @@ struct Generator {
     parameters: ChainParameters,
     chain_id: ChainId,
     ledger: Ledger,
-    candidates: Candidates,
+    population: Box<dyn Population + Sync>,
+    protocol_version: u16,
+    final_height: Height,
+    /// The set of the next block.
+    set: Arc<ValidatorSet>,
+    unrecorded_operations: Vec<Operation>,
     /// The checkpoint of the latest root.
     checkpoint: Checkpoint,
     unrecorded_attestations: Vec<Attestation>,
+    /// The link to the latest block from its parent.
+    last_link: Option<Vote>,
 }
 
 impl Generator {
@@ -143,27 +177,41 @@ impl Generator {
         let (height, term) = (parent.height.next(), self.checkpoint.term);
         let (slot, root_distance) = (Slot(height.0), height.0 - self.checkpoint.root.height.0);
         let batches = if root_distance == STAKING_OFFSET { self.sign_staking_batch(slot)? } else { None };
-        let operations = if root_distance == CHECKPOINT_OFFSET { self.sign_checkpoint() } else { Vec::new() };
-        let proposer = SeatIndex((slot.0 % u64::from(self.parameters.seat_count)) as u16);
-        let attestations = std::mem::take(&mut self.unrecorded_attestations);
-        let template = BlockTemplate {
-            protocol_version: PROTOCOL_VERSION_1,
-            parent,
-            slot,
-            source: parent,
-            proposer,
-            attestations,
-        };
+        if root_distance == CHECKPOINT_OFFSET {
+            self.unrecorded_operations = self.sign_checkpoint();
+        }
+        let operation_count = self.unrecorded_operations.len().min(MAX_BLOCK_OPERATION_COUNT);
+        let operations = self.unrecorded_operations.drain(..operation_count).collect();
+        let (protocol_version, proposer) = (self.protocol_version, self.population.select_proposer(&self.set, slot));
+        let attestations = self.take_attestations(parent);
+        let template = BlockTemplate { protocol_version, parent, slot, source: parent, proposer, attestations };
         let (block, executed) = self.ledger.build_block(template, operations, batches.as_slice())?;
         if height == self.parameters.get_last_height(term) {
             self.checkpoint = Checkpoint::from_root(term.next(), &block.header);
         }
+        self.set = executed.child_validator_set.clone();
+        self.last_link =
+            Some(Vote { term: self.parameters.get_term(parent.height), source: parent, target: executed.id });
         Ok(BuiltBlock { block, executed })
+    }
+
+    /// The lag rule of version 2 needs an attestation in nearly every block. Only the last block is retained, so it has
+    /// none, and the others' are unsigned.
+    fn take_attestations(&mut self, parent: BlockId) -> Vec<Attestation> {
+        let signed_attestations = std::mem::take(&mut self.unrecorded_attestations);
+        if self.protocol_version == PROTOCOL_VERSION_1 {
+            return signed_attestations;
+        }
+        let signers = SignerBitmap::from_signers(self.parameters.seat_count.into(), []);
+        let signature = QuorumSignature { signers, aggregate: BlsSignature::ZERO };
+        let vote = self.last_link.filter(|_| parent.height.next() != self.final_height);
+        Vec::from_iter(vote.map(|vote| Attestation { vote, signature }))
     }
 
     fn sign_staking_batch(&mut self, slot: Slot) -> Result<Option<Arc<Batch>>> {
         let time_ms = self.parameters.get_slot_start_ms(slot);
-        let actions = self.candidates.prepare_election(time_ms - self.parameters.genesis_time_ms);
+        let elapsed_ms = time_ms - self.parameters.genesis_time_ms;
+        let actions = self.population.prepare_election(self.checkpoint.term, &self.set, elapsed_ms);
         let sign_action = |(owner, action)| {
             let (key, action) = (derive_owner_key(owner), Action::Staking(action));
             BatchEntry::new(&self.chain_id, Transaction::sign(&self.chain_id, &key, 0, time_ms, action))
@@ -175,7 +223,7 @@ impl Generator {
     fn sign_checkpoint(&self) -> Vec<Operation> {
         let checkpoint = self.checkpoint;
         let message = Statement::Checkpoint(checkpoint).to_message(&self.chain_id);
-        let keys = self.candidates.get_running_keys().into_par_iter();
+        let keys = self.population.list_checkpoint_keys().into_par_iter();
         keys.map(|(vote_key, key)| CheckpointSignature { checkpoint, vote_key, signature: key.sign(&message) })
             .map(Operation::CheckpointSignature)
             .collect()
@@ -183,7 +231,7 @@ impl Generator {
 
     fn sign_as_seat(&self, set: &ValidatorSet, seat: SeatIndex, statement: &Statement) -> Result<BlsSignature> {
         let vote_key = set.get_seat(seat).context("the seat does not exist")?.vote_key;
-        let key = *self.candidates.get_running_keys().get(&vote_key).context("a seated validator has departed")?;
+        let key = self.population.find_key(&vote_key).context("a seated validator has departed")?;
         Ok(key.sign(&statement.to_message(&self.chain_id)))
     }
 
@@ -205,8 +253,10 @@ impl Generator {
 
     fn write_last_block(&self, writer: &mut ChainWriter, last: BuiltBlock, proof: &FinalityProof) -> Result<()> {
         let BuiltBlock { mut block, executed } = last;
-        block.proposer_signature =
-            self.sign_as_seat(&executed.validator_set, block.header.proposer, &block.to_proposal())?;
+        if self.protocol_version == PROTOCOL_VERSION_1 {
+            block.proposer_signature =
+                self.sign_as_seat(&executed.validator_set, block.header.proposer, &block.to_proposal())?;
+        }
         writer.stores.sync_archives()?;
         let mut snapshot_writer = writer.stores.snapshots.create_writer(executed.id.height)?;
         self.ledger.take_snapshot().context("no block is final")?.write_to(&mut snapshot_writer)?;

@@ -11,6 +11,8 @@
 
 mod candidates;
 mod generator;
+mod population;
+mod rotation;
 
-pub use candidates::Churn;
 pub use generator::{HistoryOptions, write_history};
+pub use population::Churn;

@@ -57,3 +57,11 @@ fn attrition_shrinks_the_pool_until_new_keys_are_needed() {
 fn replaced_validators_sign_no_later_checkpoint() {
     assert_eq!(generate_and_verify(Churn::Replace), (vec![8; 49], 6 + 2 * 49));
 }
+
+#[test]
+fn retired_keys_keep_signing_after_a_rotation() {
+    let (signature_counts, key_count) = generate_and_verify(Churn::Rotation);
+    // Each of the 12 owners rotates twice. The 6 seated ones keep their old keys.
+    assert_eq!((signature_counts[0], key_count), (12, 3 * 12));
+    assert_eq!(signature_counts[48], 12 + 2 * 6);
+}

@@ -2,14 +2,18 @@
 //!
 //! From each set the planner takes the furthest checkpoint that a quorum of that set signed, and otherwise the handoff
 //! proof, which always exists. Its output needs no trust, and a suboptimal choice costs only bytes.
+//!
+//! Members that withhold a checkpoint signature lose their seats at that term's election. So where a set's steps end
+//! early, one of the next two sets reaches far, and the planner goes there by handoffs.
 
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use tilbury_types::{
-    BlsError, BlsPublicKey, BlsSignature, ChainParameters, CheckpointCertificate, FinalityProof, HandoffProof, Header,
-    QuorumSignature, SeatIndex, SetDifference, SignerBitmap, Stake, Term, ValidatorSet, encode,
+    BlsError, BlsPublicKey, BlsSignature, CHECKPOINT_DUTY_TERM_COUNT, ChainParameters, CheckpointCertificate,
+    FinalityProof, HandoffProof, Header, QuorumSignature, SeatIndex, SetDifference, SignerBitmap, Stake, Term,
+    ValidatorSet, encode,
 };
 
 use crate::{CatchUpPage, CatchUpStep, MAX_PAGE_SIZE};
@@ -18,6 +22,8 @@ use crate::{CatchUpPage, CatchUpStep, MAX_PAGE_SIZE};
 const HEAD_RESERVE_SIZE: usize = 3 * 1024;
 /// Number of latest checkpoints that are tried before the search. The very latest may still be collecting signatures.
 const RECENT_CHECKPOINT_COUNT: u64 = 3;
+/// Number of handoffs from the last checkpoint that a set signed to the first set without its withholding members.
+const LOOKAHEAD_TERM_COUNT: u64 = 2;
 /// Maximum total encoded size of the cached steps.
 const MAX_CACHE_SIZE: usize = 16 * 1024 * 1024;
 
@@ -178,10 +184,10 @@ impl<S: TermSource> RouteSearch<'_, S> {
         Ok(route)
     }
 
-    /// Returns the furthest step that the set of `signer_term` signed, and the term to which it leads.
+    /// Returns the best step that the set of `signer_term` signed, and the term to which it leads.
     fn plan_step(&mut self, signer_term: Term) -> Result<(CatchUpStep, Term), PlanError<S::Error>> {
         let signer_set = self.read_set(signer_term)?;
-        let term = self.find_furthest_term(signer_term, &signer_set)?;
+        let term = self.select_next_term(signer_term, &signer_set)?;
         if term == signer_term.next() {
             let handoff = self.source.read_handoff(term).map_err(PlanError::Source)?;
             return Ok((CatchUpStep::Handoff(handoff.ok_or(PlanError::MissingTerm(term))?), term));
@@ -196,6 +202,22 @@ impl<S: TermSource> RouteSearch<'_, S> {
         };
         let certificate = CheckpointCertificate { signer_term, root: signed_root.root.clone(), difference, signature };
         Ok((CatchUpStep::Checkpoint(certificate), term))
+    }
+
+    /// Returns the furthest term for `signer_set`, or the next term if that step is short and a close set has a long one.
+    fn select_next_term(&mut self, signer_term: Term, signer_set: &ValidatorSet) -> Result<Term, PlanError<S::Error>> {
+        let recent_term = self.head_term.0.saturating_sub(RECENT_CHECKPOINT_COUNT - 1);
+        let is_long = |first: Term, last: Term| last.0 >= recent_term.min(first.0 + CHECKPOINT_DUTY_TERM_COUNT);
+        let furthest_term = self.find_furthest_term(signer_term, signer_set)?;
+        if furthest_term > signer_term.next() && !is_long(signer_term, furthest_term) {
+            for term in (1..=LOOKAHEAD_TERM_COUNT).map(|offset| Term(signer_term.0 + offset)) {
+                let set = self.read_set(term)?;
+                if is_long(term, self.find_furthest_term(term, &set)?) {
+                    return Ok(signer_term.next());
+                }
+            }
+        }
+        Ok(furthest_term)
     }
 
     /// Returns a late term whose checkpoint a quorum of `signer_set` signed, or else the term after `signer_term`.

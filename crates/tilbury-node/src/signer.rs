@@ -104,6 +104,19 @@ pub(crate) fn read_vote_key(config: &NodeConfig) -> Result<BlsSecretKey, NodeErr
     Ok(tilbury_keys::read_vote_key(config.vote_key_file.as_ref().ok_or_else(missing_key)?)?)
 }
 
+/// Reads every file in the directory `retired-vote-keys` beside the vote key, if there is one.
+pub(crate) fn read_retired_vote_keys(config: &NodeConfig) -> Result<Vec<BlsSecretKey>, NodeError> {
+    let directory = config.vote_key_file.as_ref().map(|path| path.with_file_name("retired-vote-keys"));
+    let Some(directory) = directory.filter(|directory| directory.exists()) else { return Ok(Vec::new()) };
+    let to_error = |error| NodeError::from_file(&directory, error);
+    let read_key = |entry: std::io::Result<std::fs::DirEntry>| {
+        let key = tilbury_keys::read_vote_key(&entry.map_err(to_error)?.path())?;
+        tracing::info!(vote_key = %key.get_public_key(), "signing checkpoints with a retired vote key");
+        Ok(key)
+    };
+    std::fs::read_dir(&directory).map_err(to_error)?.map(read_key).collect()
+}
+
 fn read_identity(config: &NodeConfig) -> Result<SignerIdentity, NodeError> {
     let chain_id = read_genesis_file(&config.genesis_file)?.compute_chain_id();
     Ok(SignerIdentity { chain_id, vote_key: read_vote_key(config)?.get_public_key() })

@@ -55,6 +55,7 @@ pub(crate) async fn start_with_recovery(
     let (testing, chain_id) = (config.testing.clone().unwrap_or_default(), genesis.compute_chain_id());
     let network_key = tilbury_keys::read_network_key(&config.network_key_file)?;
     let vote_key = config.vote_key_file.as_deref().map(tilbury_keys::read_vote_key).transpose()?;
+    let retired_vote_keys = signer::read_retired_vote_keys(&config)?;
     let role = match (vote_key.is_some(), gateway.is_some()) {
         (true, true) => Role::ValidatorAndGateway,
         (true, false) => Role::Validator,
@@ -63,6 +64,7 @@ pub(crate) async fn start_with_recovery(
     };
     // A signer file that refuses the upgrade must leave the other files as the previous release wrote them.
     let signer = vote_key.as_ref().map(|_| signer::open_signer(&config)).transpose()?;
+    let signer_locked_at_us = crate::clock::get_monotonic_us();
     let (writer, recovered) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
     let (events, replay_window_ms) = gateway.map(|role| (role.events, role.receipt_retention_ms)).unzip();
     let sync_config = build_sync_config(&config, &genesis, &writer.stores, replay_window_ms.unwrap_or(0))?;
@@ -92,6 +94,8 @@ pub(crate) async fn start_with_recovery(
         writer,
         recovered,
         vote_key,
+        retired_vote_keys,
+        signer_locked_at_us,
         signer_file,
         signer_state: signer_state.flatten(),
         recovery_connection_time,
@@ -114,6 +118,8 @@ struct Launcher {
     writer: ChainWriter,
     recovered: RecoveredLog,
     vote_key: Option<BlsSecretKey>,
+    retired_vote_keys: Vec<BlsSecretKey>,
+    signer_locked_at_us: u64,
     signer_file: Option<SignerFile>,
     signer_state: Option<SignerState>,
     recovery_connection_time: Option<Duration>,
@@ -169,8 +175,12 @@ impl Launcher {
             state: record.map_err(|error| NodeError::InconsistentData(error.to_string()))?.unwrap_or_default(),
             signer_state: self.signer_state,
         };
-        let mut consensus =
-            Consensus::new(tilbury_consensus::Config::new(&genesis, self.vote_key, rand::random()), restored, time);
+        let consensus_config = tilbury_consensus::Config {
+            retired_vote_keys: self.retired_vote_keys,
+            signer_locked_at_us: Some(self.signer_locked_at_us),
+            ..tilbury_consensus::Config::new(&genesis, self.vote_key, rand::random())
+        };
+        let mut consensus = Consensus::new(consensus_config, restored, time);
         if let Some(connection_time) = self.recovery_connection_time {
             consensus.request_recovery(connection_time.as_micros().try_into().unwrap_or(u64::MAX));
         }

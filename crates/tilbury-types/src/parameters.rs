@@ -10,6 +10,9 @@ use crate::{Height, MAX_BLOCK_LIMIT, MAX_SEAT_COUNT, MIN_BLOCK_LIMIT, Slot, Stak
 
 /// The block limit that a ceremony or a devnet gives a new chain: one million transfers per second at the default slot duration.
 pub const DEFAULT_BLOCK_LIMIT: u32 = 750_000;
+/// Number of terms after its last seat in which a vote key must sign the checkpoints, or its owner ranks last in the
+/// election: 6 hours with the default parameters. A catch-up takes at most four steps per this many terms.
+pub const CHECKPOINT_DUTY_TERM_COUNT: u64 = 144;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const MIN_SLOT_DURATION_MS: u64 = 10;

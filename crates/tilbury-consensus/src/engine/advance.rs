@@ -67,7 +67,8 @@ impl Consensus {
             self.signer.recover(finalized_height, is_transition_term.then_some(&votes));
         }
         if self.sync.is_caught_up {
-            self.effects.extend(self.checkpoint.poll(now_us, &self.signer).map(Effect::SubmitOperation));
+            let operations = self.checkpoint.poll(now_us, &self.signer, &self.retired_keys);
+            self.effects.extend(operations.into_iter().map(Effect::SubmitOperation));
         }
     }
 

@@ -21,7 +21,7 @@ use crate::status::{Counters, SeatStatus, Status};
 use crate::terms::Terms;
 use crate::timing::Timeouts;
 use crate::verification::{Verified, Verifier};
-use crate::votes::{CheckpointSubmitter, Participation, Votes, find_source};
+use crate::votes::{CheckpointSubmitter, Participation, RetiredKeys, Votes, find_source};
 use crate::writer::Writer;
 
 /// One node's consensus state.
@@ -49,6 +49,7 @@ pub struct Consensus {
     base_round: Option<BaseRound>,
     votes: Votes,
     checkpoint: CheckpointSubmitter,
+    retired_keys: RetiredKeys,
     participation: Participation,
     peers: Peers,
     statuses: StatusSchedule,
@@ -62,12 +63,21 @@ pub struct Consensus {
 impl Consensus {
     /// Starts from `restored`. The first deadline is `time`.
     pub fn new(config: Config, restored: RestoredState, time: Time) -> Self {
-        let Config { chain_id, parameters, vote_key, random_seed, signature_scheme } = config;
+        let Config {
+            chain_id,
+            parameters,
+            vote_key,
+            retired_vote_keys,
+            signer_locked_at_us,
+            random_seed,
+            signature_scheme,
+        } = config;
         let RestoredState { tip, blocks, state, signer_state } = restored;
         let (timeouts, tree) = (Timeouts::new(&parameters), BlockTree::new(parameters, &tip));
         let signer_config =
             SignerConfig { chain_id, parameters, vote_key, random_seed, signature_scheme: signature_scheme.clone() };
-        let signer = Signer::new(signer_config, signer_state, time.monotonic_us);
+        let signer = Signer::new(signer_config, signer_state, signer_locked_at_us.unwrap_or(time.monotonic_us));
+        let retired_keys = RetiredKeys { keys: retired_vote_keys, chain_id, scheme: signature_scheme.clone() };
         let seat_count = tip.child_validator_set.get_seats().len();
         let mut consensus = Self {
             chain_id,
@@ -88,7 +98,8 @@ impl Consensus {
             rounds: Rounds::new(&chain_id, tree.get_open_term(), tree.get_root(), seat_count),
             base_round: BaseRound::new(&tree, tree.get_open_term(), tree.get_root()),
             votes: Votes::new(tree.get_finalized()),
-            checkpoint: CheckpointSubmitter::new(&tree),
+            checkpoint: CheckpointSubmitter::new(&tree, &signer, &retired_keys),
+            retired_keys,
             participation: Participation::default(),
             peers: Peers::new(timeouts, time.monotonic_us),
             statuses: StatusSchedule::new(timeouts),
@@ -190,6 +201,11 @@ impl Consensus {
             is_quorum_reachable: set.set.is_quorum(reachable_stake),
             counters: self.counters,
         }
+    }
+
+    /// Returns the public vote key, unless the node is a gateway.
+    pub fn get_vote_key(&self) -> Option<BlsPublicKey> {
+        self.signer.get_vote_key()
     }
 
     /// Returns what this node knows of each seat of the open term, in seat order.

@@ -192,7 +192,7 @@ impl Consensus {
 
     fn observe_final_block(&mut self, entry: &Entry) {
         for operation in &entry.block.body.operations {
-            self.checkpoint.record_final_operation(operation, self.signer.get_vote_key());
+            self.checkpoint.record_final_operation(operation);
             self.signer.observe_final_operation(operation, entry.id.height);
         }
         for attestation in &entry.block.attestations {
@@ -235,7 +235,7 @@ impl Consensus {
             self.participation.prune(&self.terms);
             self.witness.retain_keys(|vote_key| self.terms.is_seated(Some(*vote_key)));
             self.verifier.clear_exclusions();
-            self.checkpoint = CheckpointSubmitter::new(&self.tree);
+            self.checkpoint = CheckpointSubmitter::new(&self.tree, &self.signer, &self.retired_keys);
             tracing::info!(term = %open_term, seat = ?self.terms.get_set(open_term).own_seat, "term opened");
         }
     }

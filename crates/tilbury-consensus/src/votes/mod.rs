@@ -6,7 +6,7 @@ mod recording;
 mod rule;
 mod state;
 
-pub(crate) use checkpoint::CheckpointSubmitter;
+pub(crate) use checkpoint::{CheckpointSubmitter, RetiredKeys};
 pub(crate) use participation::Participation;
 pub(crate) use recording::select_attestations;
 pub(crate) use rule::{find_source, list_votes};

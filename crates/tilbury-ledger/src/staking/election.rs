@@ -1,6 +1,7 @@
 //! The election rule, as a function of plain inputs.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use tilbury_types::{Address, BlsPublicKey, Seat, Stake, compute_weight_cap, is_quorum};
 
@@ -26,6 +27,8 @@ pub(super) struct Contender {
     pub(super) vote_key: BlsPublicKey,
     /// Whether `vote_key` is ready.
     pub(super) is_ready: bool,
+    /// Whether any key of the owner that must sign the checkpoint is not ready.
+    pub(super) is_withholding: bool,
     /// Whether the authority has removed the candidate.
     pub(super) is_removed: bool,
 }
@@ -35,8 +38,8 @@ pub(super) struct Contender {
 pub(super) struct Election {
     pub(super) seat_count: usize,
     pub(super) max_swap_count: usize,
-    /// Whether a seat's weight is limited to less than a third of the set's, as from protocol version 2.
-    pub(super) is_weight_capped: bool,
+    /// Version 2 limits a seat's weight to less than a third of the set's, and demotes withholding owners.
+    pub(super) is_version_2: bool,
     /// In seat order.
     pub(super) incumbents: Vec<Incumbent>,
     pub(super) contenders: Vec<Contender>,
@@ -56,7 +59,7 @@ impl Election {
     /// Returns the elected seats, or `None` if the current set stays because their ready members hold no quorum.
     pub(super) fn elect_seats(&self) -> Option<Vec<Seat>> {
         let mut members = self.fill_seats(&self.rank_contenders());
-        if self.is_weight_capped {
+        if self.is_version_2 {
             let weight_cap = compute_weight_cap(&members.iter().map(|member| member.seat.stake).collect::<Vec<_>>());
             members.iter_mut().for_each(|member| member.seat.stake = member.seat.stake.min(weight_cap));
         }
@@ -65,15 +68,15 @@ impl Election {
         is_quorum(ready_stake, sum_stakes(&seats)).then_some(seats)
     }
 
-    /// Orders the contenders by descending stake and ascending owner, with the demoted incumbents last.
+    /// Orders the contenders by descending stake and ascending owner, with the demoted ones last.
     fn rank_contenders(&self) -> Vec<Ranked> {
         let find_seat = |owner| self.incumbents.iter().position(|seat| seat.owner == owner && !seat.is_slashed);
         let mut ranking: Vec<Ranked> =
             self.contenders.iter().map(|contender| (*contender, find_seat(contender.owner))).collect();
         ranking.sort_unstable_by_key(|(contender, _)| (Reverse(contender.stake), contender.owner));
         self.drop_removed(&mut ranking);
-        let demoted_seats = self.find_demoted_seats(&ranking);
-        ranking.sort_by_key(|(_, index)| index.is_some_and(|index| demoted_seats.contains(&index)));
+        let demoted_owners = self.find_demoted_owners(&ranking);
+        ranking.sort_by_key(|(contender, _)| demoted_owners.contains(&contender.owner));
         ranking
     }
 
@@ -87,26 +90,31 @@ impl Election {
         });
     }
 
-    /// Returns the seats that lose their rank because their owner has no ready key.
+    /// Returns the owners that lose their rank because they have not signed the checkpoint.
     ///
-    /// Proposers without a quorum could have censored the checkpoint signatures, so they demote nobody. Demoted seats
-    /// hold at most a third of the set's stake.
-    fn find_demoted_seats(&self, ranking: &[Ranked]) -> Vec<usize> {
+    /// Few proposers could have censored the signatures, so they demote nobody. Version 1 requires a quorum of them,
+    /// which withholding seats prevent once one other seat is offline. Demoted seats hold at most a third of the stake.
+    fn find_demoted_owners(&self, ranking: &[Ranked]) -> BTreeSet<Address> {
         let total_stake = sum_stakes(self.incumbents.iter().map(|incumbent| &incumbent.seat));
         let proposers = self.incumbents.iter().filter(|incumbent| incumbent.has_proposed);
-        if !is_quorum(sum_stakes(proposers.map(|incumbent| &incumbent.seat)), total_stake) {
-            return Vec::new();
-        }
-        let (mut demoted_seats, mut allowance) = (Vec::new(), Stake(total_stake.0 / 3));
-        for (contender, index) in ranking.iter().rev() {
-            if let Some(index) = index.filter(|index| !contender.is_ready && !self.incumbents[*index].is_ready)
-                && let Some(remainder) = allowance.checked_sub(self.incumbents[index].seat.stake)
-            {
+        let proposer_stake = sum_stakes(proposers.map(|incumbent| &incumbent.seat));
+        let has_enough_proposers = if self.is_version_2 {
+            proposer_stake.0 > total_stake.0 / 2
+        } else {
+            is_quorum(proposer_stake, total_stake)
+        };
+        let (mut demoted_owners, mut allowance) = (BTreeSet::new(), Stake(total_stake.0 / 3));
+        for (contender, index) in ranking.iter().rev().filter(|_| has_enough_proposers) {
+            let incumbent = index.map(|index| &self.incumbents[index]);
+            let is_unready = !contender.is_ready && incumbent.is_some_and(|incumbent| !incumbent.is_ready);
+            let is_demotable = if self.is_version_2 { contender.is_withholding } else { is_unready };
+            let seat_stake = incumbent.map_or(Stake(0), |incumbent| incumbent.seat.stake);
+            if let Some(remainder) = allowance.checked_sub(seat_stake).filter(|_| is_demotable) {
                 allowance = remainder;
-                demoted_seats.push(index);
+                demoted_owners.insert(contender.owner);
             }
         }
-        demoted_seats
+        demoted_owners
     }
 
     /// Selects from the top of `ranking` within the swap limit. Newcomers take the vacated seats in order.

@@ -4,6 +4,7 @@
 //! and every term up to the open one has a [`TermRecord`].
 
 mod actions;
+mod checkpoint_duty;
 mod election;
 mod operations;
 mod records;
@@ -49,6 +50,8 @@ pub(crate) struct Staking {
     fence_nonces: Table<FenceNonceRecord>,
     /// The owners in `candidates` that are electable, so that an election does not read former candidates.
     electable_owners: Arc<BTreeSet<Address>>,
+    /// Includes every key in `vote_keys` that must sign the open term's checkpoint.
+    duty_keys: Arc<BTreeSet<BlsPublicKey>>,
 }
 
 impl Staking {
@@ -69,6 +72,7 @@ impl Staking {
             terms: Table::default(),
             fence_nonces: Table::default(),
             electable_owners: Arc::default(),
+            duty_keys: Arc::default(),
         };
         for GenesisValidator { owner, stake, registration, .. } in &genesis.validators {
             let mut candidate = Candidate { stake: *stake, ..Candidate::new(*owner) };

@@ -95,7 +95,7 @@ impl Staking {
         }
     }
 
-    /// Returns a sort key that puts last the operations of keys that neither a seat nor a candidate uses.
+    /// Returns a sort key that puts last the operations of keys that no seat, candidate or election needs.
     ///
     /// An owner can accumulate such keys, and must not be able to fill the blocks' operation space with them.
     pub(crate) fn get_operation_priority(&self, operation: &Operation) -> u8 {
@@ -105,7 +105,8 @@ impl Staking {
             | Operation::FenceNonce { vote_key, .. } => vote_key,
         };
         let is_in_use = |record: &Arc<VoteKeyRecord>| {
-            record.last_seated_term >= Some(self.open_term.term) || self.is_current_key(record)
+            let has_duty = self.is_version_2 && record.has_checkpoint_duty(self.open_term.term);
+            has_duty || record.last_seated_term >= Some(self.open_term.term) || self.is_current_key(record)
         };
         if self.vote_keys.get(vote_key).is_some_and(is_in_use) { 1 } else { 2 }
     }
@@ -115,7 +116,7 @@ impl Staking {
     }
 
     /// A key is slashable once, while it is its owner's current key or until its last term is released.
-    fn is_slashable(&self, record: &VoteKeyRecord, time_ms: u64) -> bool {
+    pub(super) fn is_slashable(&self, record: &VoteKeyRecord, time_ms: u64) -> bool {
         let is_unreleased = |last_term| !self.is_released(last_term, time_ms);
         !record.is_slashed && (self.is_current_key(record) || record.last_seated_term.is_some_and(is_unreleased))
     }

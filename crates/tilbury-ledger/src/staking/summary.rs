@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{Hash, Term, ValidatorSet};
 
+use super::checkpoint_duty::find_duty_keys;
 use super::records::{Candidate, Table};
 use super::terms::OpenTerm;
 use super::{Staking, is_electable};
@@ -70,7 +71,9 @@ impl Staking {
         let elected_set = read_set(summary.elected_set_hash, reader)?;
         let candidates: Table<Candidate> = read_tree("candidates", summary.candidates, reader)?;
         let electable_candidates = candidates.iter().filter(|candidate| is_electable(&chain, candidate));
+        let vote_keys = read_tree("vote keys", summary.vote_keys, reader)?;
         Ok(Self {
+            duty_keys: find_duty_keys(&vote_keys, summary.open_term.term),
             electable_owners: Arc::new(electable_candidates.map(|candidate| candidate.owner).collect()),
             chain,
             is_version_2,
@@ -81,7 +84,7 @@ impl Staking {
             validator_set,
             elected_set,
             candidates,
-            vote_keys: read_tree("vote keys", summary.vote_keys, reader)?,
+            vote_keys,
             network_keys: read_tree("network keys", summary.network_keys, reader)?,
             terms: read_tree("terms", summary.terms, reader)?,
             fence_nonces: read_tree("fence nonces", summary.fence_nonces, reader)?,

@@ -48,7 +48,7 @@ impl Staking {
             self.record_attestation(attestation, parameters.get_slot_start_ms(header.slot));
         }
         if parameters.get_elected_term(header.height.next()) > self.elected_term {
-            self.run_election(governance);
+            self.run_election(governance, parameters.get_slot_start_ms(header.slot));
         }
         if header.height == parameters.get_last_height(self.open_term.term) {
             self.distribute_fees(fee_pools, accounts);
@@ -99,8 +99,8 @@ impl Staking {
         }
     }
 
-    fn run_election(&mut self, governance: &Governance) {
-        if let Some(seats) = self.build_election(governance).elect_seats() {
+    fn run_election(&mut self, governance: &Governance, time_ms: u64) {
+        if let Some(seats) = self.build_election(governance, time_ms).elect_seats() {
             let set = self.validator_set.with_seats(seats);
             self.elected_set =
                 Arc::new(set.expect("elected keys are valid and distinct, and stakes within the supply"));
@@ -109,12 +109,14 @@ impl Staking {
         self.record_elected_seats();
     }
 
-    fn build_election(&self, governance: &Governance) -> Election {
+    fn build_election(&self, governance: &Governance, time_ms: u64) -> Election {
+        let withholding_owners = self.find_withholding_owners(time_ms);
         let contenders = self.electable_owners.iter().map(|owner| {
             let candidate = self.get_candidate(owner);
             let vote_key = candidate.get_vote_key().expect("an electable candidate is registered");
             let (is_ready, is_removed) = (self.is_ready(&vote_key), governance.is_removed(owner));
-            Contender { owner: *owner, stake: candidate.stake, vote_key, is_ready, is_removed }
+            let is_withholding = withholding_owners.contains(owner);
+            Contender { owner: *owner, stake: candidate.stake, vote_key, is_ready, is_withholding, is_removed }
         });
         let incumbents = self.validator_set.get_seats().iter().zip(&self.open_term.has_proposed);
         let incumbents = incumbents.map(|(seat, has_proposed)| {
@@ -125,7 +127,7 @@ impl Staking {
         Election {
             seat_count: self.chain.parameters.seat_count.into(),
             max_swap_count: self.chain.parameters.max_swap_count.into(),
-            is_weight_capped: self.is_version_2,
+            is_version_2: self.is_version_2,
             incumbents: incumbents.collect(),
             contenders: contenders.collect(),
         }
@@ -133,6 +135,7 @@ impl Staking {
 
     /// Keeps the keys and the stake that the elected set counts slashable for the elected term.
     pub(super) fn record_elected_seats(&mut self) {
+        self.update_duty_keys();
         let elected_term = self.elected_term;
         for seat in Arc::clone(&self.elected_set).get_seats() {
             self.update_key_record(&seat.vote_key, |record| record.last_seated_term = Some(elected_term));

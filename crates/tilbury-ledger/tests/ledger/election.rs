@@ -1,7 +1,8 @@
 //! Elections and the switch between sets.
 
+use tilbury_ledger::Ledger;
 use tilbury_types::StakingAction::{Bond, Unbond};
-use tilbury_types::{Height, ResultCode, SeatIndex, Stake, Term};
+use tilbury_types::{CHECKPOINT_DUTY_TERM_COUNT, Height, PROTOCOL_VERSION_2, ResultCode, SeatIndex, Stake, Term};
 
 use crate::test_chain::{TestChain, describe_network, get_owner};
 
@@ -164,4 +165,62 @@ fn swaps_15_of_45_seats_in_the_shortest_epoch() {
     chain.advance_to(15);
     assert_eq!(chain.get_elected_keys(), (45..75).rev().chain(30..45).collect::<Vec<_>>());
     assert_eq!(chain.ledger.get_finalized_state().get_root_header().height, Height(12));
+}
+
+fn build_version_2_chain(stakes: &[u64]) -> TestChain {
+    let mut chain = build_chain(stakes);
+    chain.protocol_version = PROTOCOL_VERSION_2;
+    chain
+}
+
+#[test]
+fn proposers_with_more_than_half_of_the_stake_demote_in_version_2() {
+    for (proposer_count, last_key) in [(3, 5), (4, 6)] {
+        let mut chain = build_version_2_chain(&[10, 10, 10, 10, 10, 10, 9]);
+        chain.proposer_count = proposer_count;
+        assert_eq!(elect_keys(chain, &[0, 1, 2, 3, 4, 6]), [0, 1, 2, 3, 4, last_key]);
+    }
+}
+
+#[test]
+fn lost_key_leaves_at_once_in_version_2_and_its_owner_too_if_a_candidate_is_ready() {
+    let mut chain = build_version_2_chain(&[10, 11, 12, 13, 14, 15, 9]);
+    chain.execute_action(0, chain.build_rotation(0, 20));
+    assert_eq!(elect_keys(chain.clone(), &[0, 20, 1, 2, 3, 4, 5, 6]), [20, 1, 2, 3, 4, 5]);
+    assert_eq!(elect_keys(chain.clone(), &[20, 1, 2, 3, 4, 5, 6]), [6, 1, 2, 3, 4, 5]);
+    assert_eq!(elect_keys(chain, &[20, 1, 2, 3, 4, 5]), [20, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn released_key_has_no_checkpoint_duty() {
+    let mut chain = build_version_2_chain(&[10, 11, 12, 13, 14, 15, 9]);
+    chain.execute_action(0, chain.build_rotation(0, 20));
+    chain.ready_keys = (1..7).chain([20]).collect();
+    chain.advance_to(11);
+    assert_eq!(chain.get_elected_keys()[0], 6);
+    chain.advance_to(12 * 10 + 11);
+    assert_eq!(chain.get_elected_keys()[0], 20);
+}
+
+#[test]
+fn owner_ranks_last_while_a_recently_seated_key_does_not_sign() {
+    let mut builder = describe_network(6, 0);
+    builder.stakes = [10, 11, 12, 13, 14, 15, 9].map(Stake).into();
+    builder.parameters.unbonding_period_ms = 24 * 3_600_000;
+    let mut chain = TestChain::from_builder(&builder);
+    chain.protocol_version = PROTOCOL_VERSION_2;
+    let elect_first_seat = |chain: &mut TestChain, open_term: u64, signs_with_old_key: bool| {
+        chain.ready_keys = (usize::from(!signs_with_old_key)..7).chain([20]).collect();
+        chain.advance_to(12 * open_term + 11);
+        chain.get_elected_keys()[0]
+    };
+    chain.execute_action(0, chain.build_rotation(0, 20));
+    let elected_keys = [(0, true), (1, true), (2, false), (3, false), (4, true), (5, false)];
+    assert_eq!(elected_keys.map(|(term, signs)| elect_first_seat(&mut chain, term, signs)), [20, 20, 6, 6, 20, 6]);
+
+    let (snapshot, header) = (chain.write_snapshot(), chain.get_header(chain.get_height()));
+    assert_eq!(elect_first_seat(&mut chain, CHECKPOINT_DUTY_TERM_COUNT, false), 6);
+    assert_eq!(elect_first_seat(&mut chain, CHECKPOINT_DUTY_TERM_COUNT + 1, false), 20);
+    let mut restored = Ledger::from_snapshot(&chain.genesis, &snapshot[..], &header).unwrap();
+    chain.assert_replays(&mut restored, header.height.0 + 1);
 }

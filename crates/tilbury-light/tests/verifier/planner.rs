@@ -5,9 +5,9 @@ use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tilbury_light::test_chain::{Churn, TestChain};
+use tilbury_light::test_chain::{Churn, TEST_STAKE, TestChain};
 use tilbury_light::{CatchUpPlanner, CatchUpStep, MAX_PAGE_SIZE, PlanError, SignedRoot, TermSource};
-use tilbury_types::{HandoffProof, Height, Term, ValidatorSet, encode};
+use tilbury_types::{BlsPublicKey, HandoffProof, Height, Term, ValidatorSet, encode};
 
 use crate::support::*;
 
@@ -16,6 +16,8 @@ struct PartialSource {
     chain: TestChain,
     /// The terms that have checkpoint signatures.
     signed_terms: RangeInclusive<u64>,
+    /// A key, and the first term whose checkpoint it does not sign.
+    withholding: Option<(BlsPublicKey, Term)>,
     first_stored_term: Term,
     root_read_count: Cell<usize>,
 }
@@ -23,7 +25,7 @@ struct PartialSource {
 impl PartialSource {
     fn new(epoch_count: u64, signed_terms: RangeInclusive<u64>) -> Self {
         let chain = build_short_epoch_chain(Churn::Pool, 3, epoch_count);
-        Self { chain, signed_terms, first_stored_term: Term(0), root_read_count: Cell::new(0) }
+        Self { chain, signed_terms, withholding: None, first_stored_term: Term(0), root_read_count: Cell::new(0) }
     }
 
     /// Returns the term to which each step from genesis leads, after checking that a client accepts the page.
@@ -53,7 +55,14 @@ impl TermSource for PartialSource {
     fn read_signed_root(&self, term: Term) -> Result<Option<SignedRoot>, Infallible> {
         self.root_read_count.set(self.root_read_count.get() + 1);
         let mut signed_root = self.chain.read_signed_root(term)?;
-        signed_root.iter_mut().for_each(|root| root.signatures.retain(|_, _| self.signed_terms.contains(&term.0)));
+        signed_root.iter_mut().for_each(|root| {
+            root.signatures.retain(|key, _| {
+                self.signed_terms.contains(&term.0)
+                    && self
+                        .withholding
+                        .is_none_or(|(withholding_key, first_term)| *key != withholding_key || term < first_term)
+            })
+        });
         Ok(signed_root)
     }
 }
@@ -82,6 +91,22 @@ fn finds_the_last_signed_checkpoint_in_logarithmic_reads() {
     let source = PartialSource::new(1000, 0..=990);
     assert_eq!(source.plan_terms(), Vec::from_iter(990..=1000));
     assert!(source.root_read_count.get() <= 30, "{} reads", source.root_read_count.get());
+}
+
+/// Every set but one needs the signature of validator 0, which signs no checkpoint after that of term 5.
+#[test]
+fn takes_up_to_two_handoffs_to_a_set_without_withholding_members() {
+    for (honest_term, expected_terms) in [(1, vec![1, 9]), (2, vec![1, 2, 9]), (3, vec![5, 6, 7, 8, 9])] {
+        let mut chain = build_short_epoch_chain(Churn::Pool, 3, 0);
+        let withholding_key = chain.get_set(Term(0)).get_seats()[0].vote_key;
+        for term in 1..=9 {
+            let first_member = if term == honest_term { 3 } else { 0 };
+            chain.set_next_members([first_member, 1, 2].map(|index| (index, TEST_STAKE)).into());
+            chain.extend_to(Height(6 * term + 4));
+        }
+        let withholding = Some((withholding_key, Term(6)));
+        assert_eq!(PartialSource { chain, withholding, ..PartialSource::new(0, 0..=9) }.plan_terms(), expected_terms);
+    }
 }
 
 #[test]

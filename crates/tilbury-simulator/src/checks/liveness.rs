@@ -145,10 +145,12 @@ impl<'a> Liveness<'a> {
             (record.connected_since_ms, record.up_since_ms) = (None, None);
         }
         if let Some(status) = status {
-            let is_up =
-                status.is_caught_up && matches!(status.signing, SigningStatus::Active | SigningStatus::NoVoteKey);
+            // A node that was cut off says that it is caught up until it hears its peers.
+            let missing_count = chain.get_tip().height.0 - status.finalized.height.0;
+            let is_up = status.is_caught_up
+                && missing_count <= MAX_LAG
+                && matches!(status.signing, SigningStatus::Active | SigningStatus::NoVoteKey);
             if record.connected_since_ms.is_none() {
-                let missing_count = chain.get_tip().height.0 - status.finalized.height.0;
                 record.catch_up_ms = missing_count * self.scenario.timing.execution_ms.end();
                 record.connected_since_ms = Some(now_ms);
             }

@@ -1,5 +1,6 @@
 //! Leaving, key rotation and slashing, on a running chain.
 
+use tilbury_node::ChainWriter;
 use tilbury_types::{Evidence, Hash, SignedStatement, Slot, Statement, encode};
 
 use crate::network::Network;
@@ -57,6 +58,9 @@ fn unbonding_below_the_minimum_stake_needs_a_confirmation() {
 fn second_node_takes_over_the_seat_after_a_key_rotation() {
     let workspace = Workspace::create();
     let mut network = Network::start_traced(&workspace, "", "");
+    let retired_directory = network.spare.get_path("retired-vote-keys");
+    std::fs::create_dir(&retired_directory).unwrap();
+    std::fs::copy(network.validators[0].get_path("vote.key"), retired_directory.join("old.key")).unwrap();
     network.spare.run_command("node --init");
     network.spare.start_process();
     let (old_node, new_node) = (&network.validators[0], &network.spare);
@@ -77,6 +81,15 @@ fn second_node_takes_over_the_seat_after_a_key_rotation() {
     network.validators[1].stop_process();
     network.spare.wait_for_vote();
     network.assert_nobody_is_slashed();
+
+    // The seat's old key signs the checkpoints of later terms, although its node has stopped.
+    let term = network.spare.fetch_status().term.next();
+    network.gateway.wait_for_status("has closed the next term", |status| status.term > term);
+    network.gateway.stop_process();
+    let genesis = tilbury_node::read_genesis_file(&network.gateway.get_path("../genesis.json")).unwrap();
+    let (writer, _) = ChainWriter::open(&network.gateway.get_path("data"), &genesis, 1 << 20).unwrap();
+    let (signatures, old_key) = (writer.stores.terms.read_signatures(term), network.validators[0].show_key("vote.key"));
+    assert!(signatures.unwrap().iter().any(|(vote_key, _)| vote_key.to_string() == old_key));
 }
 
 #[test]
