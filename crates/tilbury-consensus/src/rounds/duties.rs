@@ -116,7 +116,7 @@ impl Planner<'_> {
         }
     }
 
-    /// Visits the seats by rank, up to the first accepted proposal.
+    /// Visits the seats by rank, up to the first proposal that is accepted, or that a third of the stake has acked.
     fn add_ranked_duties(&mut self) {
         let (rounds, view) = (self.rounds, self.view);
         let mut earlier_count = 0;
@@ -125,10 +125,11 @@ impl Planner<'_> {
                 continue;
             }
             let proposal = rounds.iterate_seat_proposals(rounds.get_id(), seat).next();
-            if let Some(block) =
-                proposal.map(|proposal| proposal.content.block).filter(|block| self.is_accepted(*block))
-            {
-                return self.add_ranked_ack(block, rank, earlier_count);
+            match proposal.map(|proposal| proposal.content.block) {
+                Some(block) if self.is_accepted(block) => return self.add_ranked_ack(block, rank, earlier_count),
+                // An honest seat serves its batches, and a rival could only prevent the decision.
+                Some(block) if self.is_joinable(block) => return,
+                _ => {}
             }
             if Some(seat) == view.set.own_seat {
                 if view.is_yielding && !rounds.is_fallback() {
