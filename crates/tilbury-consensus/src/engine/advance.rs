@@ -98,6 +98,7 @@ impl Consensus {
                 tree: &self.tree,
                 peers: &self.peers,
                 pool: &self.pool,
+                terms: &self.terms,
                 set: self.terms.get_set(round.term),
                 is_yielding: self.is_yielding(),
                 is_restored: self.signer.is_restored_round(round.term, round.round),

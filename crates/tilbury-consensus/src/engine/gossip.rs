@@ -1,6 +1,6 @@
 //! Sends statuses, retransmissions and the forecast of proposers.
 
-use tilbury_types::NetworkKey;
+use tilbury_types::{NetworkKey, SignerBitmap};
 
 use super::Consensus;
 use crate::interface::Effect;
@@ -17,7 +17,8 @@ impl Consensus {
     pub(super) fn send_periodic_messages(&mut self) {
         let is_ranked = self.signer.is_signing(self.rounds.get_id().term) && self.sync.is_caught_up;
         let is_interval_over = self.statuses.start_interval(self.time.monotonic_us);
-        if self.statuses.record_flags(is_ranked, self.is_yielding()) || is_interval_over {
+        let has_new_late_seat = self.statuses.record_late_seat_count(self.build_late_list().iter().count());
+        if self.statuses.record_flags(is_ranked, self.is_yielding()) || has_new_late_seat || is_interval_over {
             self.effects.push(Effect::Broadcast(self.build_status()));
         }
         if is_interval_over {
@@ -38,6 +39,10 @@ impl Consensus {
         }
     }
 
+    fn build_late_list(&self) -> SignerBitmap {
+        self.peers.build_late_list(self.time.monotonic_us, self.terms.get_set(self.rounds.get_id().term))
+    }
+
     fn build_status(&self) -> Message {
         let term = self.rounds.get_id().term;
         Message::Status(Box::new(PeerStatus {
@@ -47,7 +52,7 @@ impl Consensus {
             clock_ms: self.time.slot_clock_ms,
             execution_ms: self.execution_timer.get_average_ms(),
             stored_round: self.writer.get_stored_round(),
-            late_seats: self.peers.build_late_list(self.time.monotonic_us, self.terms.get_set(term)),
+            late_seats: self.build_late_list(),
             progress: self.get_progress(),
         }))
     }

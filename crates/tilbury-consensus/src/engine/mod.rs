@@ -221,7 +221,11 @@ impl Consensus {
                 vote_key,
                 peer,
                 is_silent: if is_own { !is_signing } else { self.peers.find_signing_peer(now_us, vote_key).is_none() },
-                is_yielding: if is_own { self.is_yielding() } else { self.peers.is_yielding(vote_key) },
+                is_yielding: if is_own {
+                    self.is_yielding()
+                } else {
+                    self.peers.is_yielding(now_us, &self.terms, term, vote_key)
+                },
                 last_recorded_vote_height: self.participation.find_last_height(&vote_key),
             }
         };
@@ -257,6 +261,7 @@ impl Consensus {
     }
 
     fn is_yielding(&self) -> bool {
-        self.peers.is_listed_by_quorum(self.time.monotonic_us, &self.terms, self.rounds.get_id().term)
+        let (now_us, term) = (self.time.monotonic_us, self.rounds.get_id().term);
+        self.signer.get_vote_key().is_some_and(|key| self.peers.is_listed_by_quorum(now_us, &self.terms, term, key))
     }
 }

@@ -1,4 +1,4 @@
-//! When a node sends its status: once per interval, and at once when its rank changes.
+//! When a node sends its status: once per interval, and at once when its rank changes or another seat is late.
 
 use crate::timing::Timeouts;
 
@@ -8,11 +8,17 @@ pub(crate) struct StatusSchedule {
     next_interval_us: u64,
     /// Whether the last status said that the node signs, and that it yields.
     sent_flags: (bool, bool),
+    late_seat_count: usize,
 }
 
 impl StatusSchedule {
     pub(crate) fn new(timeouts: Timeouts) -> Self {
-        Self { interval_us: timeouts.status_interval_us, next_interval_us: 0, sent_flags: (false, false) }
+        Self {
+            interval_us: timeouts.status_interval_us,
+            next_interval_us: 0,
+            sent_flags: (false, false),
+            late_seat_count: 0,
+        }
     }
 
     pub(crate) fn get_next_deadline_us(&self) -> u64 {
@@ -31,5 +37,10 @@ impl StatusSchedule {
     /// Records the flags of the next status. Returns whether they differ from those of the last one.
     pub(crate) fn record_flags(&mut self, is_signing: bool, is_yielding: bool) -> bool {
         std::mem::replace(&mut self.sent_flags, (is_signing, is_yielding)) != self.sent_flags
+    }
+
+    /// Records the length of the late list. Returns whether it has grown.
+    pub(crate) fn record_late_seat_count(&mut self, count: usize) -> bool {
+        std::mem::replace(&mut self.late_seat_count, count) < count
     }
 }

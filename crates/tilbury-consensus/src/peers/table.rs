@@ -73,7 +73,7 @@ impl Peers {
         self.peers_by_vote_key.range(range).map(|(_, key)| (*key, &self.peers[key]))
     }
 
-    /// Records `status`. Returns whether it changes a rank or the peer's list.
+    /// Records `status`. Returns whether it changes a rank or a late list.
     pub(crate) fn record_status(&mut self, time: Time, own: OwnPace, key: NetworkKey, status: PeerStatus) -> bool {
         let (now_us, silence_us) = (time.monotonic_us, self.timeouts.get_silence_us());
         let Some(peer) = self.peers.get_mut(&key) else { return false };
@@ -82,6 +82,7 @@ impl Peers {
         let execution_delay_ms = 2 * u64::from(status.execution_ms.saturating_sub(own.execution_ms));
         let is_delayed = peer.status_delay_ms.unsigned_abs() + execution_delay_ms > self.timeouts.rank_us / 1000;
         let is_behind = status.stored_round.is_some() && status.stored_round < own.finished_round;
+        let was_timely = peer.late_at_us.is_none_or(|late_at_us| late_at_us + silence_us <= now_us);
         if is_delayed || is_behind {
             peer.late_at_us = Some(now_us);
         }
@@ -94,7 +95,7 @@ impl Peers {
             (previous.is_yielding, &previous.late_seats) != (status.is_yielding, &status.late_seats)
         });
         peer.status = Some((now_us, status));
-        has_changed || (was_silent && is_signing)
+        has_changed || (was_silent && is_signing) || (was_timely && (is_delayed || is_behind))
     }
 
     fn is_recent(&self, now_us: u64, time_us: Option<u64>) -> bool {
@@ -112,9 +113,11 @@ impl Peers {
         self.iterate_with_key(vote_key).filter_map(|(_, peer)| peer.signing_at_us).fold(self.started_at_us, u64::max)
     }
 
-    pub(crate) fn is_yielding(&self, vote_key: BlsPublicKey) -> bool {
-        self.iterate_with_key(vote_key)
-            .any(|(_, peer)| peer.status.as_ref().is_some_and(|(_, status)| status.is_yielding))
+    /// Returns whether another seat says that it yields, or will once it has the lists that this node has. Its own
+    /// status can be late.
+    pub(crate) fn is_yielding(&self, now_us: u64, terms: &Terms, term: Term, vote_key: BlsPublicKey) -> bool {
+        let mut statuses = self.iterate_with_key(vote_key).filter_map(|(_, peer)| peer.status.as_ref());
+        statuses.any(|(_, status)| status.is_yielding) || self.is_listed_by_quorum(now_us, terms, term, vote_key)
     }
 
     /// Returns the peer with `vote_key` whose status is the latest.
@@ -162,14 +165,15 @@ impl Peers {
         SignerBitmap::from_signers(set.get_seat_count(), seats.into_iter().filter(|_| is_plausible))
     }
 
-    /// Returns whether a quorum of the set of `term` lists this node as late. Each list refers to the set of
-    /// its sender's round, so a slow node keeps yielding during a handoff.
-    pub(crate) fn is_listed_by_quorum(&self, now_us: u64, terms: &Terms, term: Term) -> bool {
-        let set = terms.get_set(term);
+    /// Returns whether a quorum of the set of `term` lists `vote_key` as late. Each list refers to the set of its
+    /// sender's round, so a slow node keeps yielding during a handoff.
+    pub(crate) fn is_listed_by_quorum(&self, now_us: u64, terms: &Terms, term: Term, vote_key: BlsPublicKey) -> bool {
         let is_listing = |(_, status): &(u64, PeerStatus)| {
-            let own_seat = terms.find_set(status.progress.round.term).and_then(|set| set.own_seat);
-            own_seat.is_some_and(|seat| status.late_seats.contains(seat))
+            let find_seat = || terms.find_set(status.progress.round.term)?.find_seat(Some(vote_key));
+            status.late_seats.iter().next().is_some()
+                && find_seat().is_some_and(|seat| status.late_seats.contains(seat))
         };
+        let set = terms.get_set(term);
         let seats = self.select_seats(now_us, set, |peer| peer.status.as_ref().is_some_and(is_listing));
         set.set.is_quorum(set.sum_stake(seats))
     }

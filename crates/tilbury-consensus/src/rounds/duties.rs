@@ -7,7 +7,7 @@ use crate::blocks::{BlockTree, Branch};
 use crate::peers::Peers;
 use crate::quorum::Claim;
 use crate::quorums::SignaturePool;
-use crate::terms::TermSet;
+use crate::terms::{TermSet, Terms};
 use crate::timing::{Timeouts, get_slot_start_us};
 
 /// The most that earlier seats delay a proposal, and an ack, in units of `T`.
@@ -27,6 +27,7 @@ pub(crate) struct RoundView<'a> {
     pub(crate) tree: &'a BlockTree,
     pub(crate) peers: &'a Peers,
     pub(crate) pool: &'a SignaturePool,
+    pub(crate) terms: &'a Terms,
     /// The set of the round's term.
     pub(crate) set: &'a TermSet,
     pub(crate) is_yielding: bool,
@@ -150,10 +151,11 @@ impl Planner<'_> {
 
     /// Returns the time at which another `seat` becomes silent, unless it is silent or yielding already.
     fn find_silence_time_us(&self, seat: SeatIndex) -> Option<u64> {
-        let RoundView { peers, set, time, .. } = *self.view;
+        let RoundView { peers, terms, set, time, .. } = *self.view;
         let vote_key = set.get_vote_key(seat);
         let silent_at_us = peers.get_signing_time_us(vote_key) + self.timeouts.get_silence_us();
-        let is_yielding = !self.rounds.is_fallback() && peers.is_yielding(vote_key);
+        let is_yielding = !self.rounds.is_fallback()
+            && peers.is_yielding(time.monotonic_us, terms, self.rounds.get_id().term, vote_key);
         (silent_at_us > time.monotonic_us && !is_yielding).then_some(silent_at_us)
     }
 

@@ -32,8 +32,10 @@ pub(crate) fn predict_proposers(
             if is_current { rounds.get_order().to_vec() } else { rank_seats(round, set.get_seat_count()).collect() };
         let vote_keys =
             order.into_iter().take_while(|seat| Some(*seat) != set.own_seat).map(|seat| set.get_vote_key(seat));
-        let mut vote_keys =
-            vote_keys.filter(|vote_key| (is_current && rounds.is_fallback()) || !peers.is_yielding(*vote_key));
+        let mut vote_keys = vote_keys.filter(|vote_key| {
+            (is_current && rounds.is_fallback())
+                || !peers.is_yielding(time.monotonic_us, terms, current.term, *vote_key)
+        });
         Some((slot, vote_keys.find_map(|vote_key| peers.find_signing_peer(time.monotonic_us, vote_key))?))
     };
     (0..PREDICTED_ROUND_COUNT).filter_map(predict_proposer).collect()

@@ -76,6 +76,15 @@ fn the_list_of_seats_names_the_silent_late_and_yielding_ones_and_their_last_reco
 }
 
 #[test]
+fn a_seat_that_becomes_late_is_listed_before_the_next_interval() {
+    let mut node = TestNode::new(0);
+    node.wait_until(260);
+    let status = PeerStatus { clock_ms: GENESIS_TIME_MS - 100, ..node.get_last_status().clone() };
+    node.send_message(2, Message::Status(Box::new(status)));
+    assert!(node.get_last_status().late_seats.iter().eq([SeatIndex(2)]));
+}
+
+#[test]
 fn a_seat_stays_late_after_a_timely_status() {
     assert_eq!(
         list_late_seats(

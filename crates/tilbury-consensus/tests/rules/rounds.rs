@@ -80,6 +80,28 @@ fn a_proposal_without_its_batches_or_before_its_slot_delays_no_other_seat() {
 }
 
 #[test]
+fn a_proposal_without_its_batches_prevents_the_own_once_a_third_has_acked_it() {
+    let block = build_first_block(1).edit_block(|block| block.body.batch_digests.push(Hash::ZERO));
+    for (acking_seats, proposal_time_ms) in [(&[1, 2][..], Some(SLOT_MS + T_MS)), (&[1, 2, 3], None)] {
+        let mut node = start_first_round(4);
+        node.send_proposal(block.to_proposal(1, None));
+        node.send_signatures(acking_seats, Statement::RoundAck(block.in_round(1)));
+        node.wait_until(3 * SLOT_MS);
+        assert_eq!(node.find_proposal_time_ms(1), proposal_time_ms);
+    }
+}
+
+#[test]
+fn a_seat_that_a_quorum_lists_delays_nobody_before_it_says_that_it_yields() {
+    let mut node = TestNode::new(4);
+    node.edit_status = Box::new(|seat, status| {
+        status.late_seats = SignerBitmap::from_signers(SEAT_COUNT, (seat != 1).then_some(SeatIndex(1)));
+    });
+    node.wait_until(2 * SLOT_MS);
+    assert_eq!(node.find_proposal_time_ms(1), Some(SLOT_MS));
+}
+
+#[test]
 fn a_late_proposal_is_acked_only_at_three_t() {
     let (mut node, late_block) = (start_first_round(4), build_first_block(1));
     node.wait_until(SLOT_MS + T_MS + 10);

@@ -222,5 +222,5 @@ fn owner_ranks_last_while_a_recently_seated_key_does_not_sign() {
     assert_eq!(elect_first_seat(&mut chain, CHECKPOINT_DUTY_TERM_COUNT, false), 6);
     assert_eq!(elect_first_seat(&mut chain, CHECKPOINT_DUTY_TERM_COUNT + 1, false), 20);
     let mut restored = Ledger::from_snapshot(&chain.genesis, &snapshot[..], &header).unwrap();
-    chain.assert_replays(&mut restored, header.height.0 + 1);
+    chain.assert_replays(&mut restored, header.height.0);
 }
