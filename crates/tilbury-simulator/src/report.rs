@@ -116,6 +116,8 @@ define_report! {
     slot_count,
     /// Final blocks.
     block_count,
+    /// Final blocks of protocol version 3, which only tests know.
+    version_3_block_count,
     /// Fallback rounds that honest nodes entered, added over the nodes.
     fallback_round_count,
     /// Times that an honest validator began to yield its turns.

@@ -8,7 +8,7 @@ use tilbury_consensus::Status;
 use tilbury_ledger::Ledger;
 use tilbury_mempool::Gossip;
 use tilbury_replica::ChainUpdate;
-use tilbury_types::{Genesis, Statement, fixtures, to_version_2_allocations_hash};
+use tilbury_types::{Genesis, PROTOCOL_VERSION_2, Statement, fixtures, to_version_2_allocations_hash};
 
 use crate::adversary::{Adversary, Colluders, Stimulus};
 use crate::checks::{CheckResult, Liveness, Safety, StatementNews};
@@ -53,7 +53,8 @@ fn build_genesis(scenario: &Scenario) -> (Genesis, Ledger) {
     if scenario.version_1_slot_count.is_none() {
         genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
     }
-    let ledger = Ledger::from_genesis(&genesis, &allocations).expect("the scenario has a valid genesis");
+    let mut ledger = Ledger::from_genesis(&genesis, &allocations).expect("the scenario has a valid genesis");
+    ledger.set_max_protocol_version(PROTOCOL_VERSION_2 + u16::from(scenario.version_3_term.is_some()));
     (genesis, ledger)
 }
 

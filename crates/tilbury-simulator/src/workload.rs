@@ -12,8 +12,9 @@ use rand::seq::SliceRandom;
 use tilbury_mempool::{SubmissionId, SubmitError, SubmitResult};
 use tilbury_replica::{FinalBlock, ReplicaInput};
 use tilbury_types::{
-    Action, Address, Amount, BatchEntry, ChainId, Genesis, Height, Lane, MAX_VALIDITY_MS, Reference, STAKING_ASSET,
-    Stake, StakingAction, Term, Transaction, TransactionBody, TransactionId, Transfer, fixtures,
+    Action, Address, Amount, BatchEntry, ChainId, Genesis, GovernanceAction, GovernanceRequest, Height, Lane,
+    MAX_VALIDITY_MS, Reference, STAKING_ASSET, Stake, StakingAction, Term, Transaction, TransactionBody, TransactionId,
+    Transfer, VersionSchedule, fixtures,
 };
 
 use crate::checks::{CheckResult, Violation};
@@ -162,6 +163,12 @@ impl<'a> Workload<'a> {
             entries.push(build_staking_entry(*leaver, StakingAction::Unbond));
             entries.push(build_staking_entry(*newcomer, StakingAction::Bond));
             std::mem::swap(leaver, newcomer);
+        }
+        if let Some(term) = self.scenario.version_3_term.filter(|_| next_term == Term(1)) {
+            let action = GovernanceAction::ScheduleVersion(VersionSchedule { version: 3, term });
+            let action = Action::Governance(Box::new(GovernanceRequest { fee_asset: STAKING_ASSET, action }));
+            let authority = fixtures::derive_authority_key().get_address();
+            entries.push(build_entry(&self.chain_id, cluster.get_now_ms(), 0, authority, action));
         }
         if !entries.is_empty() {
             self.submit_entries(cluster, entries, None);

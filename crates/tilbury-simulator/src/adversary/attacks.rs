@@ -263,6 +263,7 @@ fn corrupt_at_random(forger: &mut Forger<'_, '_>, block: &mut Block) {
         0 | 1 => block.header.receipts_root = Hash(forger.random.random()),
         2 => block.attestations.iter_mut().for_each(|attestation| attestation.signature.aggregate = BlsSignature::ZERO),
         3 => block.body.batch_digests.push(Hash(forger.random.random())),
+        4 => block.header.protocol_version += 1,
         _ => return,
     }
     block.header.body_root = block.body.compute_root();

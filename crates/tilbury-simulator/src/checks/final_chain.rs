@@ -145,6 +145,8 @@ impl FinalChain {
             new.iter().filter(|validator| !old.contains(validator)).count() as u64
         };
         (report.slot_count, report.block_count) = (self.store.get_header(&tip.hash).slot.0, tip.height.0);
+        let headers = self.store.iterate_chain(&tip.hash).map(|stored| &stored.block.header);
+        report.version_3_block_count = headers.filter(|header| header.protocol_version == 3).count() as u64;
         report.handoff_count = self.store.parameters.get_open_term(tip.height).0;
         report.swap_count = (1..=report.handoff_count).map(count_swaps).sum();
         report.jailed_count = self.get_staking_view().candidates.iter().filter(|it| it.is_jailed).count() as u64;

@@ -175,6 +175,7 @@ impl Disk {
         };
         let snapshot = store.list_snapshots().expect("memory is readable").into_iter().rev().find_map(load_snapshot);
         let (snapshot_height, mut ledger) = snapshot.unwrap_or_else(|| (Height(0), genesis_ledger.clone()));
+        ledger.set_max_protocol_version(genesis_ledger.get_max_protocol_version());
         let mut proof = None;
         for height in (snapshot_height.0.max(1)..=self.get_finalized_height().0).map(Height) {
             let stored = store.read_stored_block(height).expect("the blocks from the snapshot on are retained");

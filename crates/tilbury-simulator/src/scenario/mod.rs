@@ -12,7 +12,7 @@ use std::ops::Range;
 pub use clients::*;
 pub use fault::*;
 pub use named::NamedScenario;
-use tilbury_types::{ChainParameters, Slot, Stake};
+use tilbury_types::{ChainParameters, Slot, Stake, Term};
 pub use timing::Timing;
 
 /// Unix time of slot 0 in every scenario.
@@ -57,6 +57,8 @@ pub struct Scenario {
     pub certificate_sample_interval: u32,
     /// Number of slots of protocol version 1, after which all nodes are upgraded. `None` for a new chain.
     pub version_1_slot_count: Option<u64>,
+    /// The term for which the authority schedules protocol version 3, which a node supports from its first restart.
+    pub version_3_term: Option<Term>,
     /// The run lasts until at least this many handoffs are final.
     pub handoff_count: u64,
     /// Whether the time limits of P4 apply. If not, the run requires safety, the lag bound and that finality resumes.
@@ -111,6 +113,7 @@ impl Scenario {
             snapshot_interval_blocks: 1000,
             certificate_sample_interval: 1,
             version_1_slot_count: None,
+            version_3_term: None,
             handoff_count: 2,
             checks_liveness_bounds: true,
         }

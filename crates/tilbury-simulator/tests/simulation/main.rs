@@ -6,6 +6,7 @@ mod failure_cases;
 mod named_scenarios;
 mod overload;
 mod regressions;
+mod scheduled_version;
 mod seeds;
 mod split_votes;
 mod tail_latency;
