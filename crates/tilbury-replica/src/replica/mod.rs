@@ -235,7 +235,9 @@ impl Replica {
                 self.router.push_effect(ReplicaEffect::Publish(ChainUpdate::Committed(proof.into())));
             }
             Effect::SubmitOperation(operation) => {
-                if let Operation::CheckpointSignature(signed) = &operation {
+                if let Operation::CheckpointSignature(signed) = &operation
+                    && Some(signed.vote_key) == self.consensus.get_vote_key()
+                {
                     let (statement, signature) = (Statement::Checkpoint(signed.checkpoint), signed.signature);
                     self.router.push_effect(ReplicaEffect::Signed(StatementSignature { statement, signature }));
                 }
