@@ -52,3 +52,10 @@ A test joins chains of 4,000 and 12,000 blocks with the same number of requests,
 
 The backfill runs newest first, so each page is checked by one parent hash and the most useful part arrives first. It is an
 ordinary sync that any other interrupts, which costs at most one page.
+
+## Old proofs
+
+A saved proof holds a header and a path from its receipt to that header. Only the header's finality expires. `light verify
+--gateway` therefore asks for a current proof of the same height, which the first release's gateways already serve, and replaces
+that part. Verifying the saved certificate too would add nothing, and could freeze the verifier on keys that are no longer
+accountable.

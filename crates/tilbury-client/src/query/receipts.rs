@@ -1,10 +1,10 @@
-//! Pages of a stream's receipts, from whichever gateway retains them.
+//! Pages of a stream's receipts and proofs of old blocks, from whichever gateway retains them.
 
 use std::collections::BTreeMap;
 
 use tilbury_api::{ReceiptPage, ReceiptStream, StreamRange, paths};
 use tilbury_light::{Recovery, VerifiedReceipts, VerifyError};
-use tilbury_types::Height;
+use tilbury_types::{FinalityProof, Height, Proof};
 
 use super::QueryClient;
 use crate::error::Failure;
@@ -61,6 +61,27 @@ pub(crate) fn check_sequences(
 }
 
 impl QueryClient {
+    /// Returns a current, verified proof of the final block at `height`, however old that block is. It can replace the
+    /// header proof of a saved proof, whose own signers the client no longer trusts.
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn fetch_finality_proof(&mut self, height: Height) -> Result<FinalityProof, ClientError> {
+        let (path, mut attempts) = (format!("{}?height={height}", paths::FINALITY_PROOF), self.start_attempts().await?);
+        loop {
+            let gateway = self.selector.start_attempt().await;
+            let result = self.verify_response(&gateway, &path).await.and_then(|(_, proof)| match proof {
+                Proof::Finality(proof) if proof.get_proven_header().height == height => Ok(proof),
+                _ => {
+                    Err(GatewayError::Malformed(format!("the proof is not a finality proof of height {height}")).into())
+                }
+            });
+            if let Some(proof) = self.finish_attempt(&mut attempts, &gateway, result).await? {
+                return Ok(proof);
+            }
+        }
+    }
+
     /// Returns one page of the receipts of `stream` from `from_sequence` to at most `to_sequence`. A gateway's claim that
     /// it has none can be false, so that answer takes an attempt at every gateway.
     ///

@@ -1,5 +1,6 @@
 //! The procedures of `docs/operations.md` and `docs/runbook.md`, on real processes and without `devnet`.
 
+mod compressed_year;
 mod consumer_history;
 mod deployment;
 mod expired_nodes;
@@ -11,6 +12,7 @@ mod host_conditions;
 mod network;
 mod new_network;
 mod node;
+mod old_proofs;
 mod payer_history;
 mod signer_recovery;
 mod snapshot_sync;

@@ -3,21 +3,19 @@
 mod checkpoint;
 mod evidence;
 mod report;
+mod verify;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use serde_json::json;
-use tilbury_client::{
-    ClientError, QueryClient, QueryConfig, describe_failures, get_unix_time_ms, open_state_store, read_light_client,
-    read_small_file,
-};
-use tilbury_light::{Recovery, Verified, VerifyError};
-use tilbury_types::{Proof, TransactionId, decode, encode};
+use tilbury_client::{ClientError, QueryClient, QueryConfig, describe_failures, open_state_store, read_light_client};
+use tilbury_light::Verified;
+use tilbury_types::{TransactionId, encode};
 
 use self::evidence::{export_evidence, submit_evidence};
 use self::report::{print_state, print_verified};
-use super::client_arguments::{GatewayArguments, GenesisArguments, check_chain, create_runtime, explain_error};
+use super::client_arguments::{GatewayArguments, create_runtime, explain_error};
 use crate::commands::output_file::write_output_file;
 use crate::output::Output;
 
@@ -53,20 +51,7 @@ enum Command {
         #[arg(long)]
         cross_check: bool,
     },
-    /// Verify offline that a proof file shows a payment that was made. A valid proof of a higher block advances the state.
-    #[command(after_help = "Example:\n  tilbury light verify --state light.state --genesis genesis.json payment.proof")]
-    Verify {
-        #[command(flatten)]
-        state: StateArguments,
-        /// The proof, as `--proof` writes it and the gateway's /v1/proofs endpoints serve it.
-        proof: PathBuf,
-        /// The genesis document. Without it, amounts are printed in base units and assets by index.
-        #[arg(long, value_name = "FILE")]
-        genesis: Option<PathBuf>,
-        /// Exit with 0 for every valid proof, also one of a failed transfer, a staking action, an account or a block.
-        #[arg(long)]
-        any_proof: bool,
-    },
+    Verify(verify::Arguments),
     /// Fetch, verify and save the proof of a transaction's receipt.
     #[command(after_help = "Example:
   tilbury light fetch-proof --state light.state --gateway http://127.0.0.1:8080 --output payment.proof 5f0c...")]
@@ -110,12 +95,12 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     match arguments.command {
         Command::Init(arguments) => arguments.create_state(output),
         Command::Sync { state, gateways, cross_check } => state.sync_state(&gateways, cross_check, output),
-        Command::Verify { state, proof, genesis, any_proof } => state.verify_proof(&proof, genesis, any_proof, output),
+        Command::Verify(arguments) => arguments.verify_proof(output),
         Command::FetchProof { state, gateways, id, output: path, any_proof } => {
             let mut client = state.open_client(&gateways)?;
             let (receipts, proof) = state.run_query(client.fetch_receipt(&id))?;
             write_output_file("--output", &path, &encode(&proof))?;
-            print_verified(&Verified::Receipts(receipts), &[], any_proof, output)
+            print_verified(&Verified::Receipts(receipts), &[], None, any_proof, output)
         }
         Command::Status { state } => print_state(&read_light_client(&state.state)?, json!({}), output),
         Command::CreateCheckpoint(arguments) => arguments.create_checkpoint(output),
@@ -147,37 +132,5 @@ impl StateArguments {
         print_state(client.get_light_client(), serde_json::to_value(client.get_statistics())?, output)?;
         anyhow::ensure!(failures.is_empty(), "cross-check failed: {}", describe_failures(&failures));
         Ok(())
-    }
-
-    fn verify_proof(
-        &self,
-        path: &Path,
-        genesis_path: Option<PathBuf>,
-        accepts_any_proof: bool,
-        output: Output,
-    ) -> anyhow::Result<()> {
-        let proof: Proof =
-            decode(&read_small_file(path)?).with_context(|| format!("{} is not a proof", path.display()))?;
-        let store = open_state_store(&self.state)?;
-        let mut light_client = store.load_light_client()?;
-        let genesis = genesis_path.map(|genesis| GenesisArguments { genesis }.read_genesis()).transpose()?;
-        genesis.as_ref().map_or(Ok(()), |genesis| check_chain(&self.state, genesis))?;
-        let previous_state = light_client.clone();
-        let result = light_client.verify_proof(&proof, get_unix_time_ms());
-        if light_client != previous_state {
-            store.save_light_client(&light_client)?;
-        }
-        let verified = result.map_err(|error| self.explain_refusal(error))?;
-        print_verified(&verified, &genesis.map(|genesis| genesis.assets).unwrap_or_default(), accepts_any_proof, output)
-    }
-
-    fn explain_refusal(&self, error: VerifyError) -> anyhow::Error {
-        let advice = match error.get_recovery() {
-            Recovery::ImportCheckpoint => return explain_error(ClientError::Unusable(error), Some(&self.state)),
-            Recovery::CatchUp => "the proof is from a later term than the state; run `tilbury light sync`",
-            Recovery::RequestAncestry => "the proof is from an earlier term than the state; fetch a current proof",
-            Recovery::ChangeGateway => "the proof is invalid",
-        };
-        anyhow::Error::new(error).context(advice)
     }
 }

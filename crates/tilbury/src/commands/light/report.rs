@@ -1,9 +1,11 @@
 //! The output of `tilbury light`.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use serde_json::{Value, json};
 use tilbury_api::{AmountView, ReceiptView};
 use tilbury_client::get_unix_time_ms;
-use tilbury_light::{LightClient, Verified, VerifyError};
+use tilbury_light::{LightClient, Verified, VerifiedHeader, VerifyError};
 use tilbury_types::AssetRecord;
 
 use crate::output::Output;
@@ -32,9 +34,11 @@ pub(super) fn print_state(light_client: &LightClient, mut fields: Value, output:
 }
 
 /// Prints what a proof shows. Fails afterwards unless that is a payment that was made, or `accepts_any_proof` is set.
+/// `anchor` is the current block to which a gateway has linked a saved proof.
 pub(super) fn print_verified(
     verified: &Verified,
     assets: &[AssetRecord],
+    anchor: Option<&VerifiedHeader>,
     accepts_any_proof: bool,
     output: Output,
 ) -> anyhow::Result<()> {
@@ -70,6 +74,20 @@ pub(super) fn print_verified(
             text += if views.is_empty() { " no funds" } else { "" };
             (fields["address"], fields["balances"]) = (json!(account.get_address()), json!(views));
         }
+    }
+    if let Some(anchor) = anchor {
+        let format_time = |block: &VerifiedHeader| {
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(block.get_timestamp_ms()))
+        };
+        text += &format!(
+            "\nThis block of {} is still part of the chain: it leads to block {} of {}, which the validators that you \
+             trust have signed. A gateway supplied that link, and could not have forged it.",
+            format_time(verified.get_block()),
+            anchor.get_height(),
+            format_time(anchor)
+        );
+        (fields["timestamp_ms"], fields["anchor_height"]) =
+            (json!(verified.get_block().get_timestamp_ms()), json!(anchor.get_height()));
     }
     output.print_result(&fields, text)?;
     anyhow::ensure!(

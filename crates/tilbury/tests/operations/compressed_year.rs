@@ -1,0 +1,113 @@
+//! An old chain, with the default periods at a scale of one second per day.
+
+use serde_json::Value;
+use tilbury_client::get_unix_time_ms;
+
+use crate::expired_nodes::set_trusted_block;
+use crate::network::{Network, select_ports};
+use crate::node::{GATEWAY_CONFIG, Node, send_request};
+use crate::workspace::{Workspace, wait_until};
+
+const TRUSTING_PERIOD_MS: u64 = 14_000;
+const PERIODS: &str = "parameters = { trusting_period_ms = 14000, unbonding_period_ms = 21000 }";
+const STORAGE: &str = "storage = { block_retention_s = 1, snapshot_interval_blocks = 8, segment_bytes = 4096 }";
+const RECEIPT_STORAGE: &str = "gateway = { receipt_retention_s = 21, segment_bytes = 1024 }";
+
+/// The operator's daily job.
+fn publish_checkpoint(network: &Network, gateway: &Node) {
+    let (block, url) = (gateway.wait_for_blocks(1).finalized, gateway.get_gateway_url());
+    network.workspace.run_command(&format!(
+        "light create-checkpoint --key authority.key --genesis genesis.json --height {} --hash {} --gateway {url} \
+         --publish --output today.checkpoint",
+        block.height, block.hash
+    ));
+}
+
+/// Replaces the vote key of validator `index`, and waits until the new key votes.
+fn rotate_vote_key(network: &mut Network, index: usize) {
+    let node = &network.validators[index];
+    node.generate_key("vote", "new-vote.key");
+    publish_checkpoint(network, &network.gateway);
+    network.run_staking_command(node, &format!("rotate-key --vote-key {}/new-vote.key", node.name));
+    let node = &mut network.validators[index];
+    node.stop_process();
+    node.set_config("vote_key_file = 'new-vote.key'");
+    std::fs::remove_dir_all(node.get_path("data/signer")).unwrap();
+    node.run_command("node --init");
+    node.start_process();
+    node.wait_for_vote();
+}
+
+/// Runs the terminal of `arguments` up to payment `sequence`, and returns the payments that it has released.
+fn run_terminal(network: &Network, gateway: &Node, arguments: &str, sequence: u64) -> Vec<Value> {
+    let (url, merchant) = (gateway.get_gateway_url(), &network.merchant);
+    let lines = network.workspace.run_command(&format!(
+        "terminal --genesis genesis.json --gateway {url} --address {merchant} --accept-any-invoice {arguments} \
+         --until-sequence {sequence}"
+    ));
+    lines.into_iter().filter(|line| line["event"] == "released").map(|line| line["sequence"].clone()).collect()
+}
+
+#[test]
+fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
+    let workspace = Workspace::create();
+    let mut network = Network::assemble_traced(&workspace, PERIODS, STORAGE);
+    network.gateway.set_config(RECEIPT_STORAGE);
+    network.start_nodes();
+    publish_checkpoint(&network, &network.gateway);
+    let (chain, merchant) = (network.format_chain_arguments(), network.merchant.clone());
+    let transfer = format!("transfer {chain} --key payer.key --to {merchant} --asset USD --amount 7 --proof old.proof");
+    let payment = workspace.run_command(&transfer).remove(0);
+    assert_eq!(run_terminal(&network, &network.gateway, "--state old.db --first-sequence 1", 1), [1]);
+
+    (0..network.validators.len()).for_each(|index| rotate_vote_key(&mut network, index));
+    network.gateway.wait_for_status("is three trusting periods old", |status| status.finalized.height.0 > 3 * 14 * 4);
+    network.validators[..2].iter_mut().for_each(Node::kill_process);
+    let expiry_ms = get_unix_time_ms() + TRUSTING_PERIOD_MS + 1000;
+    wait_until("the halt has outlasted the trusting period", || get_unix_time_ms() > expiry_ms);
+    network.validators[..2].iter_mut().for_each(Node::start_process);
+    network.validators.iter().for_each(|node| _ = node.wait_for_vote());
+    for node in &network.validators {
+        assert!(!node.get_path("data/history/headers.log").exists(), "{} keeps its first headers", node.name);
+        assert!(!node.get_path("data/terms/terms.log").exists(), "{} keeps its first terms", node.name);
+    }
+
+    // A wiped validator, by the runbook's "Expired node".
+    let trusted_block = network.gateway.wait_for_blocks(2).finalized;
+    network.validators[0].wipe_disk();
+    set_trusted_block(&network.validators[0], trusted_block);
+    network.validators[0].start_process();
+    network.validators[0].wait_for_vote();
+    network.validators[1].stop_process();
+
+    // A new gateway, from a checkpoint file and with the old gateway as a seed.
+    let mut gateway = Node::create(&workspace, "new-gateway", GATEWAY_CONFIG, select_ports(&network.port_lease, 6));
+    gateway.generate_key("network", "network.key");
+    let (seed_key, seed_address) = (network.gateway.show_key("network.key"), network.gateway.get_peer_address());
+    gateway.set_config(&format!(
+        "{STORAGE}\n{RECEIPT_STORAGE}\nsync.checkpoint_file = '../today.checkpoint'\n\
+         network.seeds = [{{ network_key = '{seed_key}', address = '{seed_address}' }}]"
+    ));
+    publish_checkpoint(&network, &network.gateway);
+    gateway.start_process();
+    gateway.wait_for_blocks(2);
+    let url = gateway.get_gateway_url();
+    wait_until("the new gateway has every header", || {
+        send_request(&format!("{url}/v1/blocks/1"), None).unwrap().0 == 200
+    });
+    network.gateway.stop_process();
+
+    // A payer, the old terminal, a new terminal and a dispute, all through the new gateway.
+    publish_checkpoint(&network, &gateway);
+    let chain = format!("--genesis genesis.json --gateway {url}");
+    workspace.run_command(&format!("transfer {chain} --key payer.key --to {merchant} --asset USD --amount 2"));
+    publish_checkpoint(&network, &gateway);
+    workspace.run_command(&format!("light import-checkpoint --state old.db --gateway {url}"));
+    assert_eq!(run_terminal(&network, &gateway, "--state old.db", 2), [2]);
+    assert_eq!(run_terminal(&network, &gateway, "--state new.db --first-sequence 2", 2), [2]);
+    publish_checkpoint(&network, &gateway);
+    workspace.run_command(&format!("light init --state dispute.state {chain}"));
+    let result = workspace.run_command(&format!("light verify --state dispute.state {chain} old.proof")).remove(0);
+    assert_eq!((&result["is_paid"], &result["receipts"][0]["id"]), (&true.into(), &payment["id"]));
+    assert_eq!(gateway.fetch_metric("tilbury_evidence_total"), 0.0);
+}
