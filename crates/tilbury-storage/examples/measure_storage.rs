@@ -6,7 +6,7 @@ mod fixtures;
 
 use std::hint::black_box;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use fixtures::{CHAIN_ID, build_batch, build_child, build_header, build_proof};
 use tilbury_storage::*;
@@ -15,17 +15,24 @@ use tilbury_types::*;
 const SIGNER_IDENTITY: SignerIdentity = SignerIdentity { chain_id: ChainId::ZERO, vote_key: BlsPublicKey::ZERO };
 const SEGMENT_SIZE: u64 = 128 << 20;
 
-/// Prints the median and the maximum duration of `run(prepare(index))` for each index below `count`.
+fn read_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
+/// Prints the median and the maximum duration, and the mean CPU time, of `run(prepare(index))` for each index below `count`.
 fn measure_duration<T>(name: &str, count: u64, mut prepare: impl FnMut(u64) -> T, mut run: impl FnMut(T)) {
+    let mut cpu_time = Duration::ZERO;
     let measure_run = |index| {
         let input = prepare(index);
-        let start_time = Instant::now();
+        let (start_time, start_cpu_time) = (Instant::now(), read_cpu_time());
         run(input);
+        cpu_time += read_cpu_time() - start_cpu_time;
         start_time.elapsed()
     };
     let mut durations: Vec<_> = (0..count).map(measure_run).collect();
     durations.sort();
-    println!("{name}: p50 {:.2?}, max {:.2?}", durations[durations.len() / 2], durations[durations.len() - 1]);
+    let (median, maximum) = (durations[durations.len() / 2], durations[durations.len() - 1]);
+    println!("{name}: p50 {median:.2?}, max {maximum:.2?}, CPU {:.2?}", cpu_time / count as u32);
 }
 
 fn measure_block_log(directory: &Path, batch_size: usize, block_count: u64) {
@@ -101,6 +108,8 @@ fn main() {
     let mut signer_file = SignerFile::open(&directory.path().join("signer/state"), SIGNER_IDENTITY).unwrap();
     measure_duration("signer file write", 200, drop, |()| signer_file.write(&[0; 128]).unwrap());
     measure_block_log(create_directory().path(), 35, 200);
+    measure_block_log(create_directory().path(), 100, 100);
+    measure_block_log(create_directory().path(), 300, 100);
     measure_block_log(create_directory().path(), 1700, 48);
     for scale in [1, 10] {
         measure_history(create_directory().path(), 100_000 * scale);

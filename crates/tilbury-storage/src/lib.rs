@@ -8,6 +8,7 @@
 
 mod atomic_file;
 mod block_log;
+mod direct_writer;
 mod directory;
 mod error;
 mod format;

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshDeserialize;
 
+use crate::direct_writer::DirectWriter;
 use crate::directory::{get_temporary_path, publish_file, sync_parent};
 use crate::error::{FailureLatch, IoContext, Result, ignore_not_found};
 use crate::format::FORMAT_PREFIX_SIZE;
@@ -183,6 +184,7 @@ impl RecordReader {
 pub struct RecordFile {
     reader: RecordReader,
     synced_length: u64,
+    direct_writer: Option<DirectWriter>,
     failure: FailureLatch,
 }
 
@@ -213,7 +215,7 @@ impl RecordFile {
                 Err(error) => return Err(error),
             }
         }
-        let mut record_file = Self { reader, synced_length, failure: FailureLatch::default() };
+        let mut record_file = Self { reader, synced_length, direct_writer: None, failure: FailureLatch::default() };
         record_file.truncate(valid_length)?;
         // The previous process may have ended between renaming the file and syncing the directory.
         sync_parent(path)?;
@@ -229,13 +231,18 @@ impl RecordFile {
         file.write_all(&header).add_context("write", &temporary_path)?;
         let shared = SharedFile { file, path: path.into(), length: FIRST_RECORD_OFFSET.into() };
         let reader = RecordReader(Arc::new(shared));
-        Ok(Self { reader, synced_length: FIRST_RECORD_OFFSET, failure: FailureLatch::default() })
+        Ok(Self { reader, synced_length: FIRST_RECORD_OFFSET, direct_writer: None, failure: FailureLatch::default() })
     }
 
     /// Moves an unpublished file, with all of its records, to its path atomically and durably.
     pub fn publish(&mut self) -> Result<()> {
         self.write_synced_length(self.reader.get_length())?;
         self.failure.record_result(publish_file(&self.reader.0.file, &self.reader.0.path))
+    }
+
+    /// Lets large appends bypass the page cache, if the file system allows it. The file must be published.
+    pub(crate) fn enable_direct_writes(&mut self) {
+        self.direct_writer = DirectWriter::open(self.reader.get_path());
     }
 
     /// Returns a reader, which can be cloned.
@@ -286,8 +293,13 @@ impl RecordFile {
             end_offset += RECORD_HEADER_SIZE + payload.len() as u64;
         }
         let parts = headers.iter().zip(payloads).flat_map(|(header, payload)| [&header[..], payload]);
-        let mut slices: Vec<_> = parts.map(IoSlice::new).collect();
-        self.modify_file("write", |file| write_all_vectored(file, start_offset, &mut slices))?;
+        let mut direct_writer = self.direct_writer.take();
+        let is_large = end_offset - start_offset >= DirectWriter::MIN_WRITE_SIZE;
+        self.modify_file("write", |file| match direct_writer.as_mut().filter(|_| is_large) {
+            Some(writer) => writer.write_parts(file, start_offset, parts),
+            None => write_all_vectored(file, start_offset, &mut Vec::from_iter(parts.map(IoSlice::new))),
+        })?;
+        self.direct_writer = direct_writer;
         self.reader.set_length(end_offset);
         Ok(offsets)
     }

@@ -124,6 +124,7 @@ impl BlockLog {
             ActiveSegment::create(directory, 0, SegmentHeader::new_first(Height(1)), None)?.file.publish()?;
         }
         let mut active = ActiveSegment::recover(directory, numbers.last().copied().unwrap_or(0))?;
+        active.file.enable_direct_writes();
         let mut sealed_segments = read_summaries(directory, &numbers, active.number)?;
         remove_segments(directory, sealed_segments[0].number)?;
         let catalog = Catalog {
@@ -234,6 +235,7 @@ impl BlockLog {
 
     fn activate_segment(&mut self, segment: ActiveSegment, summary: SegmentSummary, update: impl FnOnce(&mut Catalog)) {
         self.active = segment;
+        self.active.file.enable_direct_writes();
         let mut catalog = self.reader.catalog.write();
         update(&mut catalog);
         catalog.active_segment = summary;

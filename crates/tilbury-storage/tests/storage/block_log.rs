@@ -266,3 +266,26 @@ fn reports_deleted_inner_segment() {
     fs::remove_file(directory.path().join("000000000001.log")).unwrap();
     assert!(matches!(BlockLog::open(directory.path(), CHAIN_ID, 1), Err(StorageError::Io { operation: "open", .. })));
 }
+
+#[test]
+fn large_blocks_at_any_alignment_are_read_back_before_and_after_a_restart() {
+    let directory = tempdir().unwrap();
+    let (mut log, _) = BlockLog::open(directory.path(), CHAIN_ID, 12 << 20).unwrap();
+    let (mut parent, mut blocks) = (build_header(0, tilbury_types::Hash::ZERO), Vec::new());
+    // The sizes lie on both sides of the threshold of direct writes, and of one and of two buffers.
+    for batch_count in [1, 17, 18, 19, 1, 40, 7, 36] {
+        let batches = (0..batch_count).map(|index| build_batch(100 * parent.height.0 + index, 1999 - index as usize));
+        let stored = build_child(&parent, batches.collect());
+        parent = stored.block.header.clone();
+        log.append_block(&stored.block, &stored.batches).unwrap();
+        log.append_finalized(&[parent.compute_id()], &build_proof(&parent)).unwrap();
+        log.sync().unwrap();
+        assert!(log.get_reader().read_stored_block(parent.height).unwrap().unwrap() == stored);
+        blocks.push(stored);
+    }
+    drop(log);
+    let (log, _) = BlockLog::open(directory.path(), CHAIN_ID, 12 << 20).unwrap();
+    for stored in blocks {
+        assert!(log.get_reader().read_stored_block(stored.block.header.height).unwrap().unwrap() == stored);
+    }
+}
