@@ -143,6 +143,24 @@ fn recovery_in_a_transition_term_raises_the_version_1_watermark() {
 }
 
 #[test]
+fn recovered_signer_refuses_what_conflicts_with_its_vote_for_a_rival_of_an_attested_block() {
+    let own_vote = Statement::Vote(Vote { term: Term(0), source: build_block(6, 0), target: build_block(8, 1) });
+    let attested_vote = Vote { term: Term(0), source: build_block(7, 0), target: build_block(8, 2) };
+    let mut state = SignerState::new_fenced();
+    state.raise_to(&own_vote);
+    state.recover(&Recovery {
+        round: build_round(0, 1),
+        finalized_height: Height(2),
+        transition_votes: Some(&[attested_vote]),
+    });
+    let refusal = Err(SignerError::BelowVersion1Watermark(state.version_1_watermark.unwrap()));
+    for statement in [Statement::Vote(attested_vote), build_commit(0, 7, 0)] {
+        assert!(own_vote.conflicts_with(&statement));
+        assert_eq!(judge_statement(SignerRule::new(state), statement), refusal);
+    }
+}
+
+#[test]
 fn upgraded_signer_stays_above_its_version_1_watermark() {
     let state = upgrade_state(230, 233).unwrap();
     assert_eq!(state.fence, Some(Fence::UntilTerm(Term(1))));
