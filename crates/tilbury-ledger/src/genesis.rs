@@ -16,7 +16,7 @@ use crate::state::{Chain, State, StateCache};
 use crate::{AllocationsError, LedgerError};
 
 /// Number of allocations that are committed together.
-const ALLOCATION_CHUNK_LENGTH: usize = 1 << 19;
+const ALLOCATION_CHUNK_LENGTH: usize = 1 << 18;
 /// Maximum number of accounts for which memory is reserved before the hash of the allocations is verified.
 const MAX_RESERVED_ACCOUNT_COUNT: u32 = 1 << 25;
 

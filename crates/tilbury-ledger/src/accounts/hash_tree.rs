@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use tilbury_types::state::is_right_branch;
 use tilbury_types::{Domain, Hash, hash_fixed_messages};
 
+use super::drop_oldest;
 use super::path::SHARD_DEPTH;
-use super::{compute_capacity, drop_oldest};
 use crate::parallel::warm_cache;
 
 /// Marks a child that is a leaf index and not a node index.
@@ -87,16 +87,13 @@ impl HashTree {
         entries.find(|entry| entry.0 == node).map(|entry| entry.1)
     }
 
-    /// Makes room for `added_count` further leaves.
-    pub(super) fn reserve_leaves(&mut self, shard_index: usize, added_count: usize) {
-        let length = self.links.len();
-        if length + added_count > self.links.capacity() {
-            let additional = compute_capacity(shard_index, length + added_count) - length;
-            self.pairs.reserve_exact(additional);
-            self.links.reserve_exact(additional);
-            self.children.reserve_exact(additional);
-            self.leaf_slots.reserve_exact(additional);
-        }
+    /// Makes room for `capacity` leaves in all.
+    pub(super) fn set_capacity(&mut self, capacity: usize) {
+        let added_count = capacity - self.links.len();
+        self.pairs.reserve_exact(added_count);
+        self.links.reserve_exact(added_count);
+        self.children.reserve_exact(added_count);
+        self.leaf_slots.reserve_exact(added_count);
     }
 
     /// Drops the undo entries that only versions before `oldest` need.
@@ -198,8 +195,17 @@ impl<P: Fn(u32) -> Hash> TreeUpdate<'_, P> {
         self.queue_node(child);
     }
 
-    /// Appends a leaf with `path`, which no other leaf has. The caller then sets its hash.
-    pub(super) fn insert_leaf(&mut self, path: &Hash) {
+    /// Appends a leaf for each of `paths`, which no other leaf has. The caller then sets their hashes.
+    pub(super) fn insert_leaves(&mut self, paths: &[Hash]) {
+        // An insertion waits for about ten cache misses in turn. Reading a list in order takes less for many insertions.
+        if paths.len() > self.tree.links.len() / 1024 {
+            warm_cache(self.tree.links.iter().step_by(5).map(|link| link.depth.into()));
+            warm_cache(self.tree.children.iter().step_by(8).map(|children| children[0].into()));
+        }
+        paths.iter().for_each(|path| self.insert_leaf(path));
+    }
+
+    fn insert_leaf(&mut self, path: &Hash) {
         let (node, tree) = (self.tree.links.len() as u32, &mut *self.tree);
         tree.pairs.push(HashPair([Hash::ZERO; 2]));
         tree.children.push([LEAF_FLAG; 2]);

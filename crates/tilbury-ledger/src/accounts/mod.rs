@@ -27,11 +27,11 @@ pub(crate) use self::working_set::{AccountIndex, AddressGroup, WorkingSet};
 use crate::parallel::map_tasks;
 use crate::tree::TreeDigest;
 
-/// Returns the capacity of a shard's lists for `length` items: 6 to 19% more.
+/// Returns the room that a shard of `length` accounts adds when it is full: 6 to 19%.
 ///
 /// Shards grow at the same rate, so equal margins would make one block copy all of them.
-fn compute_capacity(shard_index: usize, length: usize) -> usize {
-    length + length * (SHARD_COUNT / 2 + shard_index) / (8 * SHARD_COUNT)
+fn compute_margin(shard_index: usize, length: usize) -> usize {
+    length * (SHARD_COUNT / 2 + shard_index) / (8 * SHARD_COUNT)
 }
 
 /// Drops the first `count` entries of an undo log, and frees the memory that a long-lived version made it take.
@@ -53,7 +53,10 @@ impl AccountStore {
     /// Returns a store without accounts that has room for about `account_count`.
     pub(crate) fn with_capacity(account_count: usize) -> Self {
         let store: Arc<[Shard]> = (0..SHARD_COUNT).map(|_| Shard::default()).collect();
-        store.iter().enumerate().for_each(|(index, shard)| shard.reserve_accounts(index, account_count / SHARD_COUNT));
+        let mean_length = account_count / SHARD_COUNT;
+        for (index, shard) in store.iter().enumerate().filter(|_| mean_length > 0) {
+            shard.set_capacity(mean_length + 3 * mean_length.isqrt() + compute_margin(index, mean_length) / 8);
+        }
         let subtrees = [TreeDigest { leaf_count: 0, root: Hash::ZERO }; 2 * SHARD_COUNT];
         let version = AccountsVersion { store, shards: [ShardVersion::default(); SHARD_COUNT], subtrees };
         Self { versions: [Arc::new(version)].into() }

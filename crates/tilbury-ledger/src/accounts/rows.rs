@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use tilbury_types::Address;
 
+use super::drop_oldest;
 use super::path::{PathPrefix, compute_path_prefixes};
-use super::{compute_capacity, drop_oldest};
 use crate::account::{Account, Record};
 use crate::index_table::IndexTable;
 
@@ -98,14 +98,16 @@ impl Rows {
         Account { address: row.account.address, record: record.clone() }
     }
 
-    /// Makes room for `added_count` further rows.
-    pub(super) fn reserve_rows(&mut self, shard_index: usize, added_count: usize) {
-        if self.rows.len() + added_count > self.capacity {
-            self.capacity = compute_capacity(shard_index, self.rows.len() + added_count);
-            self.rows.reserve_exact(self.capacity - self.rows.len());
-            let prefixes = compute_path_prefixes(self.rows.iter().map(|row| row.account.address));
-            self.row_indices = IndexTable::new(self.capacity, prefixes.into_iter().map(PathPrefix::compute_table_hash));
-        }
+    pub(super) fn get_capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// Makes room for `capacity` rows in all.
+    pub(super) fn set_capacity(&mut self, capacity: usize) {
+        self.rows.reserve_exact(capacity - self.rows.len());
+        let prefixes = compute_path_prefixes(self.rows.iter().map(|row| row.account.address));
+        let hashes = prefixes.into_iter().map(PathPrefix::compute_table_hash);
+        (self.row_indices, self.capacity) = (IndexTable::new(capacity, hashes), capacity);
     }
 
     /// Appends `account`, for which room is reserved, and returns its row index.

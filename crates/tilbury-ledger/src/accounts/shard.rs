@@ -7,6 +7,7 @@ use parking_lot::{Mutex, RwLock};
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{Domain, Hash, MessageList, encode_into};
 
+use super::compute_margin;
 use super::hash_tree::{HashTree, TreeVersion};
 use super::path::compute_paths;
 use super::rows::{Rows, RowsVersion};
@@ -48,9 +49,9 @@ fn compute_row_path(rows: &Rows, row_index: u32) -> Hash {
 }
 
 impl Shard {
-    pub(super) fn reserve_accounts(&self, shard_index: usize, added_count: usize) {
-        self.tree.lock().reserve_leaves(shard_index, added_count);
-        self.rows.write().reserve_rows(shard_index, added_count);
+    pub(super) fn set_capacity(&self, capacity: usize) {
+        self.tree.lock().set_capacity(capacity);
+        self.rows.write().set_capacity(capacity);
     }
 
     /// Stores the modified accounts of `changes`, and returns the new version with its hash.
@@ -61,7 +62,10 @@ impl Shard {
         let leaf_hashes = hash_leaves(iterate_modified().map(|working| &working.account));
         let new_accounts = iterate_modified().filter(|working| working.row_index == NEW_ROW);
         let new_paths = compute_paths(new_accounts.map(|working| working.account.address));
-        self.reserve_accounts(changes.shard_index, new_paths.len());
+        let row_count = self.rows.read().get_version().row_count as usize + new_paths.len();
+        if row_count > self.rows.read().get_capacity() {
+            self.set_capacity(row_count + compute_margin(changes.shard_index, row_count));
+        }
 
         let (mut tree, mut rows) = (self.tree.lock(), self.rows.write());
         rows.release_before(oldest.rows);
@@ -79,7 +83,7 @@ impl Shard {
 
         tree.release_before(oldest.tree);
         let mut update = tree.start_update(|row_index| compute_row_path(&rows, row_index));
-        new_paths.iter().for_each(|path| update.insert_leaf(path));
+        update.insert_leaves(&new_paths);
         let hash = update.finish_update(&row_indices, &leaf_hashes);
         (ShardVersion { rows: rows.get_version(), tree: tree.get_version() }, hash)
     }

@@ -57,7 +57,7 @@ fn tree_matches_reference_in_all_versions_after_updates_and_reverts() {
                     paths.filter(|path| newest.iter().all(|it| it.path != *path)).collect();
                 leaves.extend(paths.iter().map(|path| TestLeaf { path: *path, value: 0 }));
                 let mut update = tree.start_update(|index| leaves[index as usize].path);
-                paths.iter().for_each(|path| update.insert_leaf(path));
+                update.insert_leaves(&Vec::from_iter(paths));
                 let (indices, hashes) = hash_changed_leaves(&leaves, &newest);
                 let hash = update.finish_update(&indices, &hashes);
                 models.push((tree.get_version(), leaves));
