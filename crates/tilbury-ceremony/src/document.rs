@@ -8,8 +8,11 @@ use std::time::UNIX_EPOCH;
 use serde::Deserialize;
 use tilbury_api::parse_amount;
 use tilbury_client::payment_file::{ReadOptions, read_payment_file};
+use tilbury_ledger::{ExportedState, InitialState};
 use tilbury_types::{Address, Allocation, Amount, AssetRecord, ChainParameters, DEFAULT_BLOCK_LIMIT, Stake};
 use toml::value::{Datetime, Offset};
+
+use crate::exported_file::read_exported_state;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -18,10 +21,12 @@ pub(crate) struct CeremonyDocument {
     #[serde(default)]
     pub(crate) is_test_network: bool,
     genesis_time: Datetime,
-    pub(crate) authority: Address,
-    balances_file: PathBuf,
+    authority: Option<Address>,
+    balances_file: Option<PathBuf>,
+    exported_state_file: Option<PathBuf>,
     #[serde(default)]
     parameters: ParameterOverrides,
+    #[serde(default)]
     assets: Vec<AssetDocument>,
 }
 
@@ -48,6 +53,12 @@ struct AssetDocument {
     issuer: Option<Address>,
 }
 
+/// The source of the initial balances.
+pub(crate) enum Balances<'a> {
+    File(&'a Path),
+    Exported(InitialState),
+}
+
 const DEFAULT_SEAT_COUNT: u16 = 45;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
@@ -58,27 +69,44 @@ impl CeremonyDocument {
         if document.network_name.trim().is_empty() {
             return Err("network_name is empty".into());
         }
-        document.balances_file = path.with_file_name(&document.balances_file);
+        for named_path in [&mut document.balances_file, &mut document.exported_state_file].into_iter().flatten() {
+            *named_path = path.with_file_name(&*named_path);
+        }
         Ok(document)
     }
 
-    /// Returns the assets with a supply of zero.
-    pub(crate) fn build_assets(&self) -> Result<Vec<AssetRecord>> {
+    /// Returns the authority, the assets with a supply of zero, and where the balances come from.
+    pub(crate) fn read_accounts(&self) -> Result<(Address, Vec<AssetRecord>, Balances<'_>)> {
+        match (self.authority, &self.balances_file, &self.exported_state_file) {
+            (Some(authority), Some(path), None) => Ok((authority, self.build_assets(authority)?, Balances::File(path))),
+            (None, None, Some(path)) if self.assets.is_empty() => {
+                let ExportedState { authority, mut assets, initial_state, .. } = read_exported_state(path)?;
+                assets.iter_mut().for_each(|asset| asset.supply = Amount(0));
+                Ok((authority, assets, Balances::Exported(initial_state)))
+            }
+            _ => {
+                Err("the file must have either authority, balances_file and assets, or exported_state_file alone"
+                    .into())
+            }
+        }
+    }
+
+    fn build_assets(&self, authority: Address) -> Result<Vec<AssetRecord>> {
         let build_asset = |AssetDocument { code, decimals, fee, issuer }: &AssetDocument| {
             let fee = parse_amount(fee, *decimals).map_err(|error| format!("fee of {code}: {error}"))?;
-            let issuer = issuer.unwrap_or(self.authority);
+            let issuer = issuer.unwrap_or(authority);
             Ok(AssetRecord { code: code.clone(), decimals: *decimals, supply: Amount(0), fee, issuer })
         };
         self.assets.iter().map(build_asset).collect()
     }
 
-    pub(crate) fn build_parameters(&self) -> Result<ChainParameters> {
+    pub(crate) fn build_parameters(&self, assets: &[AssetRecord]) -> Result<ChainParameters> {
         let genesis_time_ms = convert_to_unix_ms(self.genesis_time).ok_or(
             "genesis_time must be a date and time from 1970 on with a UTC offset, such as 2027-03-01T12:00:00Z",
         )?;
         let overrides = &self.parameters;
         let defaults = ChainParameters::new(genesis_time_ms, overrides.seat_count.unwrap_or(DEFAULT_SEAT_COUNT));
-        let staking_decimals = self.assets.first().ok_or("assets must have at least one entry")?.decimals;
+        let staking_decimals = assets.first().ok_or("assets must have at least one entry")?.decimals;
         let minimum_stake = overrides.minimum_stake.as_ref().map(|text| parse_amount(text, staking_decimals));
         let minimum_stake = minimum_stake.transpose().map_err(|error| format!("minimum_stake: {error}"))?;
         Ok(ChainParameters {
@@ -93,11 +121,16 @@ impl CeremonyDocument {
             ..defaults
         })
     }
+}
 
+impl Balances<'_> {
     /// Returns the initial balances, ordered by address and asset so that the order of the rows has no effect.
-    pub(crate) fn read_allocations(&self, assets: &[AssetRecord]) -> Result<Vec<Allocation>> {
-        let path = self.balances_file.display();
-        let read_rows = || read_payment_file(File::open(&self.balances_file)?, assets, ReadOptions::default());
+    pub(crate) fn read_initial_state(self, assets: &[AssetRecord]) -> Result<InitialState> {
+        let (file_path, path) = match self {
+            Self::File(path) => (path, path.display()),
+            Self::Exported(state) => return Ok(state),
+        };
+        let read_rows = || read_payment_file(File::open(file_path)?, assets, ReadOptions::default());
         let mut allocations = BTreeMap::new();
         for row in read_rows().map_err(|error| format!("{path}: {error}"))?.rows {
             let allocation =
@@ -106,7 +139,7 @@ impl CeremonyDocument {
                 return Err(format!("{path}: line {} repeats an account and asset", row.line_number).into());
             }
         }
-        Ok(allocations.into_values().collect())
+        Ok(InitialState { allocations: allocations.into_values().collect(), carried: None })
     }
 }
 

@@ -6,17 +6,19 @@
 #![forbid(unsafe_code)]
 
 mod document;
+mod exported_file;
 
 use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 
-use tilbury_ledger::{Ledger, LedgerError};
+use tilbury_ledger::{InitialState, Ledger, LedgerError};
 use tilbury_types::{
-    Address, Allocation, Amount, Domain, GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisValidator, Hash, Stake,
-    compute_allocations_hash, compute_weight_cap, hash_value, is_small_order_key, to_version_2_allocations_hash,
+    Address, Amount, AssetId, Domain, GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisValidator, Hash, Stake,
+    compute_weight_cap, hash_value, is_small_order_key,
 };
 
 use crate::document::CeremonyDocument;
+pub use crate::exported_file::encode_exported_state;
 
 /// A ceremony cannot produce a working chain.
 #[derive(Debug, thiserror::Error)]
@@ -75,7 +77,7 @@ pub struct Ceremony {
     /// The genesis document without validators. Its supplies are zero.
     pub draft: Genesis,
     /// The initial balances.
-    pub allocations: Vec<Allocation>,
+    pub initial_state: InitialState,
 }
 
 impl Ceremony {
@@ -86,25 +88,26 @@ impl Ceremony {
     pub fn read_file(path: &Path) -> Result<Self, CeremonyError> {
         let read_ceremony = || -> Result<Self, Box<dyn std::error::Error>> {
             let document = CeremonyDocument::read_file(path)?;
-            let (parameters, assets) = (document.build_parameters()?, document.build_assets()?);
+            let (authority, assets, balances) = document.read_accounts()?;
+            let parameters = document.build_parameters(&assets)?;
             let mut draft = Genesis {
                 format_version: GENESIS_FORMAT_VERSION,
                 network_name: document.network_name.clone(),
                 is_test_network: document.is_test_network,
                 ceremony_id: Hash::ZERO,
                 parameters,
-                authority: document.authority,
+                authority,
                 assets,
                 allocations_hash: Hash::ZERO,
                 validators: Vec::new(),
             };
             parameters.validate()?;
             draft.validate_assets()?;
-            let allocations = document.read_allocations(&draft.assets)?;
-            check_account_keys(&draft, &allocations)?;
-            draft.allocations_hash = to_version_2_allocations_hash(&compute_allocations_hash(&allocations));
+            let initial_state = balances.read_initial_state(&draft.assets)?;
+            check_account_keys(&draft, &initial_state)?;
+            draft.allocations_hash = initial_state.compute_hash();
             draft.ceremony_id = compute_ceremony_id(&draft);
-            Ok(Self { draft, allocations })
+            Ok(Self { draft, initial_state })
         };
         read_ceremony().map_err(|error| CeremonyError::InvalidFile { path: path.into(), reason: error.to_string() })
     }
@@ -117,22 +120,24 @@ impl Ceremony {
         validators.sort_by_key(get_rank);
         let mut genesis = Genesis { validators, ..self.draft.clone() };
         let stakes = genesis.validators.iter().map(|validator| (0, Amount(validator.stake.0)));
-        for (asset_index, amount) in self.allocations.iter().map(|entry| (entry.asset.0, entry.amount)).chain(stakes) {
-            let asset = &mut genesis.assets[usize::from(asset_index)];
+        let balances = self.initial_state.allocations.iter().map(|entry| (entry.asset.0, entry.amount));
+        for (asset_index, amount) in balances.chain(stakes) {
+            let unknown_asset = LedgerError::UnknownAsset(AssetId(asset_index));
+            let asset = genesis.assets.get_mut(usize::from(asset_index)).ok_or(unknown_asset)?;
             asset.supply =
                 asset.supply.checked_add(amount).ok_or_else(|| CeremonyError::SupplyOverflow(asset.code.clone()))?;
         }
-        verify_genesis(&genesis, &self.allocations)?;
+        verify_genesis(&genesis, &self.initial_state)?;
         check_seat_weights(&genesis)?;
         Ok(genesis)
     }
 }
 
-/// Checks that `genesis` and `allocations` are the result of a ceremony that every listed validator signed.
+/// Checks that `genesis` and `initial_state` are the result of a ceremony that every listed validator signed.
 ///
 /// # Errors
 /// Returns [`CeremonyError`] for the first invalid part.
-pub fn verify_genesis(genesis: &Genesis, allocations: &[Allocation]) -> Result<(), CeremonyError> {
+pub fn verify_genesis(genesis: &Genesis, initial_state: &InitialState) -> Result<(), CeremonyError> {
     let (stated, computed) = (genesis.ceremony_id, compute_ceremony_id(genesis));
     if stated != computed {
         return Err(CeremonyError::CeremonyIdMismatch { stated, computed });
@@ -141,12 +146,14 @@ pub fn verify_genesis(genesis: &Genesis, allocations: &[Allocation]) -> Result<(
         return Err(CeremonyError::ValidatorOrder);
     }
     genesis.validate()?;
-    check_account_keys(genesis, allocations)?;
-    Ledger::from_genesis(genesis, allocations)?;
+    check_account_keys(genesis, initial_state)?;
+    Ledger::from_initial_state(genesis, initial_state)?;
     Ok(())
 }
 
-fn check_account_keys(genesis: &Genesis, allocations: &[Allocation]) -> Result<(), CeremonyError> {
+fn check_account_keys(genesis: &Genesis, initial_state: &InitialState) -> Result<(), CeremonyError> {
+    // A version 1 chain can have paid such a key. The export keeps that balance, and version 2 lets nobody spend it.
+    let allocations = if initial_state.carried.is_some() { &[][..] } else { &initial_state.allocations };
     let mut accounts = (std::iter::once(("authority", genesis.authority)))
         .chain(genesis.assets.iter().map(|asset| ("issuer", asset.issuer)))
         .chain(genesis.validators.iter().map(|validator| ("owner", validator.owner)))

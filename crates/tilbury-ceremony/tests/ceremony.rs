@@ -55,7 +55,7 @@ fn rejects_parameter_edited_after_signing() {
     let ceremony = read_ceremony("", &[(0, "1")]).unwrap();
     let mut genesis = ceremony.assemble_genesis(vec![sign_registration(&ceremony.draft.ceremony_id, 0)]).unwrap();
     genesis.parameters.epoch_length += 1;
-    assert!(matches!(verify_genesis(&genesis, &ceremony.allocations), Err(CeremonyError::CeremonyIdMismatch { .. })));
+    assert!(matches!(verify_genesis(&genesis, &ceremony.initial_state), Err(CeremonyError::CeremonyIdMismatch { .. })));
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn rejects_a_seat_with_a_third_of_the_stake() {
 #[test]
 fn rejects_a_small_order_account() {
     let mut ceremony = read_ceremony("", &[(0, "1")]).unwrap();
-    ceremony.allocations[0].address = Address([0; 32]);
+    ceremony.initial_state.allocations[0].address = Address([0; 32]);
     let error = ceremony.assemble_genesis(vec![sign_registration(&ceremony.draft.ceremony_id, 0)]);
     assert!(matches!(error, Err(CeremonyError::SmallOrderKey { role: "account", .. })));
 }

@@ -41,6 +41,9 @@ pub enum LedgerError {
     /// Two allocations have the same account and asset.
     #[error("account {0} has two allocations of asset {1}")]
     DuplicateAllocation(Address, AssetId),
+    /// The carried state of the allocations file does not fit the genesis document.
+    #[error("allocations file has {0} account prices, which is not one per asset")]
+    AccountPriceCount(usize),
     /// The allocations and stakes do not sum to an asset's supply.
     #[error("supply of asset {asset} is {supply}, but its allocations and stakes sum to {total}")]
     SupplyMismatch {

@@ -14,7 +14,7 @@ use crate::accounts::PathPrefix;
 use crate::governance::FeeTerms;
 use crate::replay::ReplayKey;
 use crate::state::State;
-use crate::{AccountControls, OperationRejection, StakingView};
+use crate::{AccountControls, ExportedState, OperationRejection, StakingView};
 
 /// A final header and the state that its `state_root` commits to, which is the state after its parent.
 #[derive(Clone, Debug)]
@@ -179,10 +179,16 @@ impl FinalizedState {
         self.state.staking.check_operation(operation, self.state.get_time_ms())
     }
 
+    /// Returns what a new chain would keep of the state after the finalized block. It reads every account.
+    pub fn export_state(&self) -> ExportedState {
+        ExportedState::from_state(&self.state)
+    }
+
     /// Returns, for each asset, the sum of all balances, stakes and undistributed fees. It reads every account.
     pub fn compute_supplies(&self) -> Vec<Amount> {
         let mut supplies = self.state.fee_pools.clone();
-        supplies[usize::from(STAKING_ASSET.0)].0 += self.state.staking.sum_slashable_stake().0;
+        supplies[usize::from(STAKING_ASSET.0)].0 +=
+            self.state.staking.iterate_slashable_stakes().map(|(_, stake)| stake.0).sum::<u64>();
         for (asset, balance) in self.state.accounts.iterate_accounts().flat_map(|account| account.to_record().balances)
         {
             supplies[usize::from(asset.0)].0 += balance.0;

@@ -3,17 +3,15 @@
 use std::sync::Arc;
 
 use tilbury_types::merkle::MerkleFrontier;
-use tilbury_types::{
-    Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, LagState, STAKING_ASSET,
-    to_version_2_allocations_hash,
-};
+use tilbury_types::{Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, LagState, STAKING_ASSET};
 
 use crate::accounts::AccountStore;
+use crate::allocations::compute_version_2_hash;
 use crate::governance::Governance;
 use crate::replay::ReplayWindow;
 use crate::staking::Staking;
 use crate::state::{Chain, State, StateCache};
-use crate::{AllocationsError, LedgerError};
+use crate::{AllocationsError, CarriedState, LedgerError};
 
 /// Number of allocations that are committed together.
 const ALLOCATION_CHUNK_LENGTH: usize = 1 << 18;
@@ -23,6 +21,7 @@ const MAX_RESERVED_ACCOUNT_COUNT: u32 = 1 << 25;
 /// Builds the genesis state from the `allocation_count` items of `allocations`.
 pub(crate) fn build_genesis_state(
     genesis: &Genesis,
+    carried: Option<&CarriedState>,
     allocation_count: u32,
     allocations: impl Iterator<Item = Result<Allocation, AllocationsError>>,
 ) -> Result<(State, AccountStore), LedgerError> {
@@ -30,17 +29,19 @@ pub(crate) fn build_genesis_state(
     if genesis.assets.is_empty() {
         return Err(GenesisError::AssetCount(0).into());
     }
-    let (store, lag_state) = load_allocations(genesis, allocation_count, allocations)?;
+    let (store, lag_state) = load_allocations(genesis, carried, allocation_count, allocations)?;
     let (chain, header) = (Chain::from_genesis(genesis), genesis.build_header());
     let mut staking = Staking::from_genesis(Arc::clone(&chain), genesis, &header)?;
     staking.is_version_2 = lag_state.is_some();
+    let mut governance = Governance::from_genesis(genesis, lag_state.is_some());
+    carried.map_or(Ok(()), |carried| governance.load_carried_state(carried))?;
     let state = State {
         id: header.compute_id(),
         history: MerkleFrontier::default(),
         accounts: Arc::clone(store.get_newest()),
         fee_pools: vec![Amount(0); genesis.assets.len()],
         staking,
-        governance: Governance::from_genesis(genesis, lag_state.is_some()),
+        governance,
         replay: ReplayWindow::default(),
         lag_state,
         cache: StateCache::default(),
@@ -55,6 +56,7 @@ pub(crate) fn build_genesis_state(
 /// It also returns the initial lag state, which depends on the protocol version that the hash commits to.
 fn load_allocations(
     genesis: &Genesis,
+    carried: Option<&CarriedState>,
     allocation_count: u32,
     mut allocations: impl Iterator<Item = Result<Allocation, AllocationsError>>,
 ) -> Result<(AccountStore, Option<LagState>), LedgerError> {
@@ -75,8 +77,8 @@ fn load_allocations(
         credit_result = credit_result.and_then(|()| credit_allocations(&mut store, &chunk));
     }
     let (expected, actual) = (genesis.allocations_hash, hasher.finalize());
-    let lag_state = (to_version_2_allocations_hash(&actual) == expected).then_some(LagState::NEW_CHAIN);
-    if lag_state.is_none() && actual != expected {
+    let lag_state = (compute_version_2_hash(&actual, carried) == expected).then_some(LagState::NEW_CHAIN);
+    if lag_state.is_none() && (actual != expected || carried.is_some()) {
         return Err(LedgerError::AllocationsHashMismatch { expected, actual });
     }
     for ((asset, record), total) in (0..=u16::MAX).map(AssetId).zip(&genesis.assets).zip(totals) {

@@ -20,8 +20,8 @@ use crate::snapshot::read_snapshot;
 use crate::state::State;
 use crate::validation::{check_block, check_derived_fields, check_operation_keys, derive_header, needs_version_2};
 use crate::{
-    AllocationReader, ExecutedBlock, FinalizedState, LedgerError, MAX_OPERATION_KEY_COUNT, MAX_UNFINALIZED_BLOCK_COUNT,
-    OperationRejection, Snapshot, SnapshotError, StakingView,
+    AllocationReader, ExecutedBlock, FinalizedState, InitialState, LedgerError, MAX_OPERATION_KEY_COUNT,
+    MAX_UNFINALIZED_BLOCK_COUNT, OperationRejection, Snapshot, SnapshotError, StakingView,
 };
 
 /// The finalized state and the executed descendants of the finalized block.
@@ -53,17 +53,27 @@ impl Ledger {
     /// # Errors
     /// Returns [`LedgerError`] if `allocations` do not match the hash and the supplies of `genesis`.
     pub fn from_genesis(genesis: &Genesis, allocations: &[Allocation]) -> Result<Self, LedgerError> {
-        let state = build_genesis_state(genesis, allocations.len() as u32, allocations.iter().copied().map(Ok))?;
+        let state = build_genesis_state(genesis, None, allocations.len() as u32, allocations.iter().copied().map(Ok))?;
         Ok(Self::new(state, None))
     }
 
-    /// As [`Ledger::from_genesis`], but streams the allocations file from `reader`, which need not be buffered.
+    /// As [`Ledger::from_genesis`], for a chain that may start from an exported state.
+    ///
+    /// # Errors
+    /// As [`Ledger::from_genesis`].
+    pub fn from_initial_state(genesis: &Genesis, state: &InitialState) -> Result<Self, LedgerError> {
+        let (count, allocations) = (state.allocations.len() as u32, state.allocations.iter().copied().map(Ok));
+        Ok(Self::new(build_genesis_state(genesis, state.carried.as_ref(), count, allocations)?, None))
+    }
+
+    /// As [`Ledger::from_initial_state`], but streams the allocations file from `reader`, which need not be buffered.
     ///
     /// # Errors
     /// As [`Ledger::from_genesis`], or [`LedgerError::Allocations`] if the file is malformed.
     pub fn from_genesis_file(genesis: &Genesis, reader: impl Read) -> Result<Self, LedgerError> {
-        let allocations = AllocationReader::new(reader)?;
-        let state = build_genesis_state(genesis, allocations.get_allocation_count(), allocations)?;
+        let mut allocations = AllocationReader::new(reader)?;
+        let carried = allocations.carried.take();
+        let state = build_genesis_state(genesis, carried.as_ref(), allocations.get_allocation_count(), allocations)?;
         Ok(Self::new(state, None))
     }
 

@@ -19,6 +19,7 @@ use tilbury_types::{
 pub(crate) use self::charges::FeeTerms;
 use crate::accounts::PathPrefix;
 use crate::tree::{Leaf, Tree};
+use crate::{CarriedState, LedgerError};
 
 /// The account price of a chain that starts with protocol version 2, in fees.
 const DEFAULT_ACCOUNT_PRICE_FACTOR: u64 = 10;
@@ -88,6 +89,15 @@ impl Governance {
                 .collect(),
         };
         Self { state: Arc::new(state), controls: Tree::default(), signalling_keys: Vec::new() }
+    }
+
+    pub(crate) fn load_carried_state(&mut self, carried: &CarriedState) -> Result<(), LedgerError> {
+        if carried.account_prices.len() != self.state.assets.len() {
+            return Err(LedgerError::AccountPriceCount(carried.account_prices.len()));
+        }
+        self.modify_state().account_prices.clone_from(&carried.account_prices);
+        carried.controls.iter().for_each(|controls| self.controls.insert(Arc::new(controls.clone())));
+        Ok(())
     }
 
     pub(crate) fn get_controls(&self, address: &Address) -> Option<&AccountControls> {

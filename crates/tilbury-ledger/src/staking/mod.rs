@@ -154,9 +154,9 @@ impl Staking {
         owners.iter().filter_map(|owner| Some(self.get_candidate(owner).node.as_ref()?.endpoint.clone())).collect()
     }
 
-    /// Returns the bonded and unbonding stake of all candidates.
-    pub(crate) fn sum_slashable_stake(&self) -> Stake {
-        Stake(self.candidates.iter().map(|candidate| candidate.sum_slashable_stake().0).sum())
+    /// Iterates over the owners with their bonded plus unbonding stake.
+    pub(crate) fn iterate_slashable_stakes(&self) -> impl Iterator<Item = (Address, Stake)> {
+        self.candidates.iter().map(|candidate| (candidate.owner, candidate.sum_slashable_stake()))
     }
 
     pub(crate) fn build_view(&self, governance: &Governance) -> StakingView {

@@ -1,7 +1,7 @@
 //! The genesis state and the allocations file.
 
 use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_keyless_address};
-use tilbury_ledger::{AllocationsError, Ledger, LedgerError, read_allocations, write_allocations};
+use tilbury_ledger::{AllocationsError, InitialState, Ledger, LedgerError, write_allocations};
 use tilbury_types::{Allocation, Amount, AssetId, STAKING_ASSET, compute_allocations_hash};
 
 use crate::test_chain::{TestChain, describe_network, get_address, get_owner};
@@ -20,14 +20,14 @@ fn allocations_file_round_trips_and_rejects_damage() {
     let mut bytes = Vec::new();
     write_allocations(&allocations, &mut bytes).unwrap();
     assert_eq!(bytes.len(), 6 + 42 * allocations.len());
-    assert_eq!(read_allocations(&bytes[..]), Ok(allocations));
+    assert_eq!(InitialState::read_from(&bytes[..]), Ok(InitialState { allocations, carried: None }));
     for length in 0..bytes.len() {
-        assert!(matches!(read_allocations(&bytes[..length]), Err(AllocationsError::Read(_))), "length {length}");
+        assert!(matches!(InitialState::read_from(&bytes[..length]), Err(AllocationsError::Read(_))), "length {length}");
     }
     bytes.push(0);
-    assert_eq!(read_allocations(&bytes[..]), Err(AllocationsError::TrailingBytes));
-    bytes[0] = 2;
-    assert_eq!(read_allocations(&bytes[..]), Err(AllocationsError::FormatVersion(2)));
+    assert_eq!(InitialState::read_from(&bytes[..]), Err(AllocationsError::TrailingBytes));
+    bytes[0] = 3;
+    assert_eq!(InitialState::read_from(&bytes[..]), Err(AllocationsError::FormatVersion(3)));
 }
 
 #[test]

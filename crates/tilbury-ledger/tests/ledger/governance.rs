@@ -1,15 +1,16 @@
 //! The governance rules of protocol version 2.
 
-use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key};
+use tilbury_ledger::fixture::{PAYMENT_ASSET, SEATED_STAKE, derive_account_key};
 use tilbury_ledger::{Ledger, LedgerError};
 use tilbury_types::GovernanceAction::{self, *};
+use tilbury_types::StakingAction::Unbond;
 use tilbury_types::{
-    Action, Amount, AssetFees, AssetId, BatchEntry, Hash, MAX_OFFLINE_VALIDITY_MS, PROTOCOL_VERSION_2, ResultCode,
-    SignerSet, SkipReason, Term, Transaction, TransactionBody, Transfer, VersionSchedule, compute_version_signal,
-    to_single_use_salt,
+    Action, Amount, AssetFees, AssetId, BatchEntry, Genesis, Hash, MAX_OFFLINE_VALIDITY_MS, PROTOCOL_VERSION_2,
+    ResultCode, SignerSet, SkipReason, Stake, Term, Transaction, TransactionBody, Transfer, VersionSchedule,
+    compute_version_signal, to_single_use_salt,
 };
 
-use crate::test_chain::{ACCOUNT_BALANCE, FEE, TestChain, build_transfer, get_address, get_owner};
+use crate::test_chain::{ACCOUNT_BALANCE, FEE, OWNER_BALANCE, TestChain, build_transfer, get_address, get_owner};
 
 /// The first asset that a test adds.
 pub(crate) const EURO: AssetId = AssetId(2);
@@ -217,4 +218,35 @@ fn scheduled_version_waits_for_its_term_and_for_a_quorum_of_signals() {
         assert!(errors.by_ref().take(first_height as usize - 1).all(|error| error.is_none()));
         assert_eq!(errors.next(), Some(Some(LedgerError::UnsupportedVersion { version: 3, max_version: 2 })));
     }
+}
+
+#[test]
+fn exported_state_keeps_supplies_signers_freezes_and_prices() {
+    let mut chain = TestChain::with_version_2_genesis();
+    let fees = AssetFees { fee: Amount(3), account_price: Amount(4) };
+    let signers = SignerSet::new(1, vec![get_address(20)]).unwrap();
+    let actions = [add_asset("EUR", 9), SetFees(PAYMENT_ASSET, fees), Freeze(PAYMENT_ASSET, get_address(1))];
+    execute_as_authority(&mut chain, actions.into_iter().chain([RemoveCandidate(get_owner(0)), SetSigners(signers)]));
+    assert_eq!(chain.execute_action(0, Unbond(Stake(5))), SUCCESS);
+    let exported = chain.ledger.get_finalized_state().export_state();
+
+    let mut genesis = Genesis { assets: exported.assets.clone(), ..chain.genesis.clone() };
+    genesis.assets[0].supply.0 += genesis.validators.iter().map(|validator| validator.stake.0).sum::<u64>();
+    genesis.allocations_hash = exported.initial_state.compute_hash();
+    let mut file = Vec::new();
+    exported.initial_state.write_to(&mut file).unwrap();
+    let state = Ledger::from_genesis_file(&genesis, &file[..]).unwrap().get_finalized_state();
+    let old_state = chain.ledger.get_finalized_state();
+    for address in [exported.authority, get_address(1)] {
+        assert_eq!(state.get_account_controls(&address), old_state.get_account_controls(&address));
+    }
+    assert!(!state.get_account_controls(&get_owner(0)).is_removed);
+    assert_eq!(state.get_governance().account_prices, old_state.get_governance().account_prices);
+    let balance = state.get_account(&get_owner(0)).unwrap().get_balance(AssetId(0));
+    assert_eq!(balance.0, OWNER_BALANCE - FEE + SEATED_STAKE.0);
+
+    let mut without_controls = exported.initial_state;
+    without_controls.carried.as_mut().unwrap().controls.clear();
+    let result = Ledger::from_initial_state(&genesis, &without_controls);
+    assert!(matches!(result, Err(LedgerError::AllocationsHashMismatch { .. })));
 }

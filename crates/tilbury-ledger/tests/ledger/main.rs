@@ -5,6 +5,7 @@ mod election;
 mod forks;
 mod genesis;
 mod governance;
+mod governance_properties;
 mod operations;
 mod properties;
 mod snapshot;

@@ -6,16 +6,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tilbury_api::format_amount;
-use tilbury_ceremony::{Ceremony, verify_genesis};
+use tilbury_ceremony::{Ceremony, encode_exported_state, verify_genesis};
 use tilbury_client::{read_small_file, write_file_atomically};
-use tilbury_types::{Amount, AssetRecord, Genesis, GenesisValidator, Stake};
+use tilbury_ledger::InitialState;
+use tilbury_node::{NodeConfig, export_state};
+use tilbury_types::{Amount, AssetRecord, Domain, Genesis, GenesisValidator, Height, Stake, hash_bytes};
 
 use super::client_arguments::GenesisArguments;
 use super::operator_arguments::{EndpointArguments, parse_stake};
-use super::output_file::write_output_file;
+use super::output_file::{check_output_path, write_output_file};
 use crate::output::Output;
 
-/// Sign a registration for a new chain, assemble the genesis document, or verify one.
+/// Sign a registration for a new chain, assemble the genesis document, verify one, or export a state for one.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tilbury genesis assemble --ceremony ceremony.toml --output-directory . registrations/*.json"
@@ -74,6 +76,19 @@ enum Action {
         #[arg(long, value_name = "FILE")]
         allocations: PathBuf,
     },
+    /// Write the final state of a stopped node, from which a ceremony can start a new chain.
+    #[command(after_help = "Example:\n  tilbury genesis export --config node.toml --output exported-state.bin")]
+    Export {
+        /// The node's configuration file.
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The last block whose transactions count. The default is the node's last final block.
+        #[arg(long)]
+        height: Option<u64>,
+        /// The file to write, which a ceremony file names as `exported_state_file`.
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
@@ -96,7 +111,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
                 |path: &PathBuf| read_registration(path, &ceremony).with_context(|| path.display().to_string());
             let genesis = ceremony.assemble_genesis(registrations.iter().map(read_file).collect::<Result<_, _>>()?)?;
             let mut allocation_bytes = Vec::new();
-            tilbury_ledger::write_allocations(&ceremony.allocations, &mut allocation_bytes)?;
+            ceremony.initial_state.write_to(&mut allocation_bytes)?;
             std::fs::create_dir_all(&output_directory).with_context(|| output_directory.display().to_string())?;
             write_file_atomically(&output_directory.join("allocations.bin"), &allocation_bytes)?;
             write_file_atomically(&output_directory.join("genesis.json"), &serde_json::to_vec_pretty(&genesis)?)?;
@@ -104,11 +119,30 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         }
         Action::Verify { genesis, allocations: path } => {
             let genesis = genesis.read_genesis()?;
-            let read_file = || anyhow::Ok(tilbury_ledger::read_allocations(File::open(&path)?)?);
+            let read_file = || anyhow::Ok(InitialState::read_from(File::open(&path)?)?);
             verify_genesis(&genesis, &read_file().with_context(|| path.display().to_string())?)?;
             print_summary(&genesis, output)
         }
+        Action::Export { config, height, output: path } => write_export(&config, height.map(Height), &path, output),
     }
+}
+
+fn write_export(config_path: &Path, height: Option<Height>, path: &Path, output: Output) -> anyhow::Result<()> {
+    check_output_path("--output", path, &[("--config", Some(config_path))])?;
+    let state = export_state(&NodeConfig::read_file(config_path)?, height)?;
+    let bytes = encode_exported_state(&state);
+    write_output_file("--output", path, &bytes)?;
+    let (block, balance_count) = (state.block, state.initial_state.allocations.len());
+    let state_hash = hash_bytes(Domain::Ceremony, &[&bytes]);
+    let text = format!(
+        "Wrote {} with {balance_count} balances after block {} ({}). Compare its hash with other operators: {state_hash}",
+        path.display(),
+        block.height,
+        block.hash
+    );
+    let result =
+        json!({ "chain_id": state.chain_id, "block": block, "balance_count": balance_count, "state_hash": state_hash });
+    output.print_result(&result, text)
 }
 
 fn read_registration(path: &Path, ceremony: &Ceremony) -> anyhow::Result<GenesisValidator> {

@@ -1,10 +1,12 @@
 //! From key generation to a payout, on a production genesis.
 
 use std::fmt::Write;
+use std::time::SystemTime;
 
 use serde_json::json;
 
 use crate::network::{Network, generate_account};
+use crate::node::Node;
 use crate::workspace::{Workspace, wait_until};
 
 const TERMINAL_ROW_COUNT: usize = 49_000;
@@ -93,4 +95,38 @@ fn ceremony_refuses_unworkable_parameters_and_edits_after_signing() {
     assert!(error.starts_with("ceremony.toml: switch_delay is 13, but must be from 2 to 12: "), "{error}");
     edit_file("ceremony.toml", summary["network_name"].as_str().unwrap(), "");
     assert_eq!(workspace.run_failing_command(&reversed), "ceremony.toml: network_name is empty");
+}
+
+#[test]
+fn operators_start_a_new_chain_from_the_exported_state() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "storage.snapshot_interval_blocks = 8");
+    network.pay_merchant("12.50");
+    let height = network.gateway.wait_for_blocks(12).finalized.height;
+    let format_export = |name: &str, height: u64| {
+        format!("genesis export --config {name}/node.toml --height {height} --output {name}.bin")
+    };
+    assert!(workspace.run_failing_command(&format_export("gateway", height.0)).contains("lock"));
+    network.validators[0].wait_for_status("has the block", |status| status.finalized.height > height);
+    network.validators.iter_mut().chain([&mut network.gateway]).for_each(Node::stop_process);
+    let error = workspace.run_failing_command(&format_export("gateway", 1_000_000));
+    assert!(error.contains("block 1000000 is needed"), "{error}");
+    let exports = ["gateway", "validator-0"].map(|name| workspace.run_command(&format_export(name, height.0)));
+    assert_eq!(exports[0], exports[1]);
+
+    let genesis_time = humantime::format_rfc3339_seconds(SystemTime::now());
+    let ceremony = format!(
+        "network_name = 'second'\nis_test_network = true\ngenesis_time = {genesis_time}\nexported_state_file = 'gateway.bin'\n\
+         parameters = {{ seat_count = 4, slot_duration_ms = 250 }}"
+    );
+    workspace.write_file("ceremony.toml", ceremony);
+    for node in network.validators.iter().chain([&network.gateway]) {
+        std::fs::remove_dir_all(node.get_path("data")).unwrap();
+    }
+    let assembled = network.assemble_genesis();
+    assert_ne!(assembled["chain_id"], exports[0][0]["chain_id"]);
+    assert_eq!(assembled["assets"][1]["supply"], "1000000.00");
+    network.start_nodes();
+    network.pay_merchant("1.00");
+    network.wait_for_balance(&network.merchant, "USD", "13.50", "");
 }

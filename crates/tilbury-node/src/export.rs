@@ -1,0 +1,54 @@
+//! Reads the state after a final block from the data directory of a stopped node.
+
+use std::fs::File;
+
+use tilbury_ledger::{ExportedState, Ledger};
+use tilbury_replica::LedgerJobError;
+use tilbury_storage::StoredBlock;
+use tilbury_types::Height;
+
+use crate::{ChainWriter, NodeConfig, NodeError, read_genesis_file};
+
+/// Returns the state after the final block at `height`, or after the last one. It executes the blocks from the newest
+/// snapshot at or below that height, or from genesis.
+///
+/// # Errors
+/// Returns [`NodeError`] if the node is running, or its data directory lacks a snapshot or a block that is needed.
+pub fn export_state(config: &NodeConfig, height: Option<Height>) -> Result<ExportedState, NodeError> {
+    let (genesis, directory) = (read_genesis_file(&config.genesis_file)?, &config.data_directory);
+    if !directory.join("blocks").is_dir() {
+        return Err(NodeError::from_file(directory, "the directory holds no chain"));
+    }
+    let (writer, _) = ChainWriter::open(directory, &genesis, config.storage.segment_bytes)?;
+    let (blocks, snapshots) = (&writer.stores.blocks, &writer.stores.snapshots);
+    let retained_range = blocks.get_retained_range().unwrap_or(Height(1)..=Height(0));
+    let last_height = height.unwrap_or(*retained_range.end());
+    let read_block = |height: Height| {
+        let (first, last) = (retained_range.start(), retained_range.end());
+        let reason = || format!("block {height} is needed, but the directory has the final blocks {first} to {last}");
+        blocks.read_stored_block(height)?.ok_or_else(|| NodeError::from_file(directory, reason()))
+    };
+    read_block(last_height)?;
+    let is_usable = |height: &Height| (*retained_range.start()..=last_height).contains(height);
+    let snapshot_height = snapshots.list_heights()?.into_iter().filter(is_usable).max();
+    let snapshot = snapshot_height.map(|height| snapshots.open_reader(height)).transpose()?.flatten();
+    let (mut ledger, first_height) = match (snapshot_height.zip(snapshot), &config.allocations_file) {
+        (Some((height, reader)), _) => {
+            let loaded = Ledger::from_snapshot(&genesis, reader, &read_block(height)?.block.header);
+            (loaded.map_err(|error| NodeError::from_file(directory, error))?, height)
+        }
+        (None, Some(path)) => {
+            let file = File::open(path).map_err(|error| NodeError::from_file(path, error))?;
+            (Ledger::from_genesis_file(&genesis, file).map_err(|error| NodeError::from_file(path, error))?, Height(1))
+        }
+        (None, None) => {
+            return Err(NodeError::from_file(directory, format!("no snapshot is at or below block {last_height}")));
+        }
+    };
+    for height in (first_height.0..=last_height.0).map(Height) {
+        let StoredBlock { block, batches } = read_block(height)?;
+        let result = ledger.execute_block(&block, &batches).and_then(|executed| ledger.finalize(&executed.id.hash));
+        result.map_err(|cause| LedgerJobError { height, cause })?;
+    }
+    Ok(ledger.get_finalized_state().export_state())
+}
