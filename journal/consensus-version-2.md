@@ -72,3 +72,12 @@ No early vote for a root halves the stall of seats that are chosen against two s
 - **The 3 s limit does not hold for every network.** Applying `3 s + 2 × vote delay` to all seeds failed for 7 seats with a delay of 110 ms and votes 200 ms late. After split
   votes, six delayed steps precede finality, not two. The bound for other sets is derived from `Δ` instead, and stands in `tilbury-promises` only.
 - **A fault lasts until its last write completes.** A slow disk's fault of 181 ms started a write of 3 s, and the check counted the node as up meanwhile.
+
+The first sweep of 200,000 seeds had 46 failures, and no fork or lag above 3:
+
+- **One halt.** A seat that has sent an invalid signature was ignored until the next term. When such seats became honest and the quorum needed them, that term never came. A
+  fixed expiry would let 14 seats force a bisection every few seconds for ever. Ending the exclusions when too little stake is reachable fails if other faulty seats send statuses. They
+  now end after 1.5 s without a final block, so they cost nothing while the chain runs.
+- **One pair of conflicting decisions** was the simulator's fault. With short slots an upgraded chain held an election before the adversary's first turn to give up keys, and the cap on
+  weights raised its share to 36%.
+- About 20 were syncs that waited for one silent or slow peer. The rest were faults whose effects outlast them: a job that started on a slow processor, and a slot clock that needs up to 60 s.

@@ -1,15 +1,15 @@
 //! Signature checks, the types that prove them, and the bound on the pairings that a peer can cause.
 //!
 //! An honest peer never sends an invalid signature, so a seated peer is excluded at its first one, until the next term.
-//! Peers without a seat share one budget of failures per status interval.
+//! A stall of finality ends that earlier, because a quorum may need a seat that its operator has repaired. Peers without a seat share one budget of failures per status interval.
 
 use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 
 use tilbury_types::{
-    BlsPublicKey, BlsSignature, ChainId, NetworkKey, QuorumError, QuorumSignature, SeatIndex, SignerBitmap, Statement,
-    ValidatorSet,
+    BlsPublicKey, BlsSignature, ChainId, Height, NetworkKey, QuorumError, QuorumSignature, SeatIndex, SignerBitmap,
+    Statement, ValidatorSet,
 };
 
 use crate::message::Proposal;
@@ -75,12 +75,14 @@ pub(crate) struct Verifier {
     chain_id: ChainId,
     scheme: Arc<dyn SignatureScheme>,
     excluded_keys: BTreeSet<BlsPublicKey>,
+    /// The finalized height at the last status interval, and since when it has had exclusions.
+    excluded_since: Option<(Height, u64)>,
     unseated_failure_count: usize,
 }
 
 impl Verifier {
     pub(crate) fn new(chain_id: ChainId, scheme: Arc<dyn SignatureScheme>) -> Self {
-        Self { chain_id, scheme, excluded_keys: BTreeSet::new(), unseated_failure_count: 0 }
+        Self { chain_id, scheme, excluded_keys: BTreeSet::new(), excluded_since: None, unseated_failure_count: 0 }
     }
 
     pub(crate) fn is_excluded(&self, vote_key: Option<BlsPublicKey>) -> bool {
@@ -96,8 +98,15 @@ impl Verifier {
         self.excluded_keys.clear();
     }
 
-    pub(crate) fn reset_budget(&mut self) {
+    /// Starts a status interval. The exclusions end once they have lasted for `stall_us` at one `finalized_height`.
+    pub(crate) fn start_interval(&mut self, now_us: u64, finalized_height: Height, stall_us: u64) {
         self.unseated_failure_count = 0;
+        self.excluded_since.take_if(|(height, _)| *height != finalized_height || self.excluded_keys.is_empty());
+        let (_, since_us) = *self.excluded_since.get_or_insert((finalized_height, now_us));
+        if now_us >= since_us + stall_us {
+            self.excluded_keys.clear();
+            self.excluded_since = None;
+        }
     }
 
     /// Runs `verify` on data from `sender` if its budget allows that, and penalizes a failure.

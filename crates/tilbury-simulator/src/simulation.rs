@@ -8,7 +8,7 @@ use tilbury_consensus::Status;
 use tilbury_ledger::Ledger;
 use tilbury_mempool::Gossip;
 use tilbury_replica::ChainUpdate;
-use tilbury_types::{Genesis, PROTOCOL_VERSION_2, Statement, fixtures, to_version_2_allocations_hash};
+use tilbury_types::{Genesis, PROTOCOL_VERSION_2, Slot, Statement, fixtures, to_version_2_allocations_hash};
 
 use crate::adversary::{Adversary, Colluders, Stimulus};
 use crate::checks::{CheckResult, Liveness, Safety, StatementNews};
@@ -100,7 +100,10 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
 
     /// Runs until all faults have ended, every honest node has recovered and enough handoffs are final.
     pub(crate) fn run_to_completion(&mut self) -> CheckResult<Report> {
-        let (mut check_us, mut slot_us) = (self.cluster.get_now_us(), 1000 * self.scenario.get_first_slot_ms());
+        // Upgraded nodes with short slots end their wait, and can hold an election, before the workload's first slot.
+        let first_slot = Slot(self.scenario.version_1_slot_count.map_or(0, |count| count + 1));
+        let first_slot_ms = self.scenario.parameters.get_slot_start_ms(first_slot).max(self.cluster.get_now_ms());
+        let (mut check_us, mut slot_us) = (self.cluster.get_now_us(), 1000 * first_slot_ms);
         let mut observations = Vec::new();
         loop {
             let fault_us = self.faults.get_next_time_us().unwrap_or(u64::MAX);

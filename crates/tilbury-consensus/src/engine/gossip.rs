@@ -23,7 +23,8 @@ impl Consensus {
         }
         if is_interval_over {
             self.effects.extend(self.build_retransmission().map(Effect::Broadcast));
-            self.verifier.reset_budget();
+            let finalized_height = self.tree.get_finalized().height;
+            self.verifier.start_interval(self.time.monotonic_us, finalized_height, self.timeouts.get_stall_us());
             self.peers.reset_response_counts();
         }
         if is_interval_over || self.status.is_none_or(|status| status.round != self.rounds.get_id()) {

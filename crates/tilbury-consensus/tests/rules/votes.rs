@@ -155,3 +155,16 @@ fn an_invalid_signature_excludes_its_sender_and_the_quorum_forms_without_it() {
     node.send_signatures(&SIGNERS[4..], vote);
     assert_eq!(node.get_status().finalized, chain[1].get_id());
 }
+
+#[test]
+fn an_excluded_seat_is_heard_again_once_finality_has_stalled() {
+    let chain = build_chain(2);
+    let (mut node, vote) = (start_second_round(&chain), Statement::Vote(chain[2].to_vote()));
+    node.send_message(4, Message::Signature(StatementSignature { statement: vote, ..sign_statement(3, vote) }));
+    node.send_signatures(&SIGNERS[..4], vote);
+    for (delay_ms, expected_height) in [(1000, 0), (750, 1)] {
+        node.wait_until(node.get_now_ms() + delay_ms);
+        node.send_signatures(&[4], vote);
+        assert_eq!(node.get_status().finalized.height, Height(expected_height));
+    }
+}

@@ -19,6 +19,8 @@ use crate::{Direction, FaultKind, GENESIS_TIME_MS, Scenario};
 const DEADLOCK_TIMEOUT_MS: u64 = 60_000;
 /// Number of terms after the last fault in which every fence must end.
 const MAX_FENCE_TERM_COUNT: u64 = 4;
+/// The longest time for which the effects of a fault outlast it: the slot clock needs 60 s to follow a correction.
+const MAX_LINGERING_MS: u64 = 61_000;
 /// Time for which every honest node must have been up at the end of a run.
 const FINAL_UPTIME_MS: u64 = 3000;
 /// Clock error, beyond the scenario's skew, at which a node counts as affected by a fault.
@@ -27,8 +29,10 @@ const MAX_CLOCK_ERROR_MS: u64 = 2;
 #[derive(Clone, Default)]
 struct NodeRecord {
     process: Option<ProcessId>,
-    /// The time until which a write or a message that a fault has delayed can block later ones.
+    /// The time until which a write, a job or a message that a fault has delayed can block later ones.
     impaired_until_ms: u64,
+    /// Whether a fault that has ended still delays the node, or its slot clock still shows the fault's offset.
+    is_fault_lingering: bool,
     /// Since when the node is honest, running, unaffected by faults and not fenced.
     connected_since_ms: Option<u64>,
     /// Time that it needs to execute the blocks that it lacked at `connected_since_ms`.
@@ -57,6 +61,8 @@ pub(crate) struct Liveness<'a> {
     outage_ms: u64,
     /// The last time at which a fault was in progress, and the final height at that time.
     last_fault: (u64, Height),
+    /// The same time, without the effects that outlast a fault.
+    last_scheduled_fault_ms: u64,
     last_check_ms: u64,
     pub(crate) checked_ms: u64,
     pub(crate) max_stall_ms: u64,
@@ -69,6 +75,7 @@ impl<'a> Liveness<'a> {
             nodes: vec![NodeRecord::default(); node_count],
             outage_ms: GENESIS_TIME_MS,
             last_fault: (GENESIS_TIME_MS, Height(0)),
+            last_scheduled_fault_ms: 0,
             last_check_ms: 0,
             checked_ms: 0,
             max_stall_ms: 0,
@@ -118,6 +125,11 @@ impl<'a> Liveness<'a> {
             self.check_progress(cluster, chain)?;
         }
         if !are_faults_settled {
+            self.last_scheduled_fault_ms = now_ms;
+        }
+        let is_lingering = now_ms < self.last_scheduled_fault_ms + MAX_LINGERING_MS
+            && self.nodes.iter().any(|record| record.is_fault_lingering);
+        if !are_faults_settled || is_lingering {
             self.last_fault = (now_ms, chain.get_tip().height);
         }
         self.check_startup(now_ms, chain)?;
@@ -133,6 +145,10 @@ impl<'a> Liveness<'a> {
             && machine.hardware.max_slot_clock_ms <= now_ms + max_error_ms + self.scenario.parameters.slot_duration_ms;
         let blocked_ms: u64 = faults.iterate_kinds(node).map(get_blocking_delay_ms).sum();
         record.impaired_until_ms = record.impaired_until_ms.max(now_ms + blocked_ms);
+        record.impaired_until_ms =
+            record.impaired_until_ms.max(process.map_or(0, |process| process.get_slowed_until_ms()));
+        record.is_fault_lingering =
+            !faults.is_affected(node) && process.is_some() && (!is_clock_correct || record.impaired_until_ms > now_ms);
         let status = process.map(|process| &process.status).filter(|status| {
             faulty.is_honest(machine.validator)
                 && is_clock_correct

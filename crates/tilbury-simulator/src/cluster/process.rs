@@ -62,6 +62,11 @@ fn read_time(clock: &mut SlotClock, now_us: u64, offset_ms: i64) -> Time {
 }
 
 impl Process {
+    /// Returns the end of the last job that a fault has slowed down. It can be long after the end of that fault.
+    pub(crate) fn get_slowed_until_ms(&self) -> u64 {
+        self.workers.slowed_until_us / 1000
+    }
+
     /// Starts a process from the disk of `hardware`, with the vote key of `validator`.
     pub(super) fn start(
         id: ProcessId,

@@ -22,6 +22,8 @@ pub(super) struct Workers {
     ledger_idle_us: u64,
     /// The same for each verifier thread.
     verifier_idle_times_us: [u64; VERIFIER_COUNT],
+    /// The end of the last ledger job that a fault has slowed down.
+    pub(super) slowed_until_us: u64,
     queued_storage_jobs: Vec<StorageJob>,
     /// The group whose fsync is in progress.
     running_storage_jobs: Vec<StorageJob>,
@@ -34,7 +36,15 @@ fn count_transactions(batches: &[Arc<Batch>]) -> u64 {
 impl Workers {
     pub(super) fn new(id: ProcessId, ledger: Ledger) -> Self {
         let (ledger_idle_us, verifier_idle_times_us, queued_storage_jobs, running_storage_jobs) = Default::default();
-        Self { id, ledger, ledger_idle_us, verifier_idle_times_us, queued_storage_jobs, running_storage_jobs }
+        Self {
+            id,
+            ledger,
+            slowed_until_us: 0,
+            ledger_idle_us,
+            verifier_idle_times_us,
+            queued_storage_jobs,
+            running_storage_jobs,
+        }
     }
 
     /// Starts `job`, which the replica emitted at `start_us`, and schedules its result.
@@ -50,6 +60,9 @@ impl Workers {
             Job::Ledger(job) => {
                 let duration_us = cpu_factor * self.draw_ledger_us(&job, environment);
                 self.ledger_idle_us = self.ledger_idle_us.max(start_us) + duration_us;
+                if cpu_factor > 1 {
+                    self.slowed_until_us = self.ledger_idle_us;
+                }
                 let result = self.run_ledger_job(job, environment);
                 (result.map(|result| JobResult::Ledger { result, duration_us }), self.ledger_idle_us)
             }
