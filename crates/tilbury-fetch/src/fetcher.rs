@@ -121,9 +121,9 @@ impl Fetcher {
         self.open_requests.values().filter(|request| request.target == target).count()
     }
 
+    /// Ends the request to `peer`, which had no more. The next attempt need not wait for the more distant peers.
     fn close_request(&mut self, peer: &NetworkKey) {
         if let Some(OpenRequest { target, .. }) = self.open_requests.remove(peer)
-            && self.count_open_requests(target) == 0
             && let Some(fetch) = self.fetches.get_mut(&target)
         {
             fetch.due_us = fetch.due_range_us.0;

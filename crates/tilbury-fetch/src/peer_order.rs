@@ -17,12 +17,10 @@ pub(crate) struct PeerOrder {
 }
 
 impl PeerOrder {
+    /// Puts `holders` before the known ones.
     pub(crate) fn add_holders(&mut self, holders: Vec<NetworkKey>) {
-        for holder in holders {
-            if !self.holders.contains(&holder) {
-                self.holders.push(holder);
-            }
-        }
+        self.holders.retain(|holder| !holders.contains(holder));
+        self.holders.splice(..0, holders);
     }
 
     /// Forgets the peers that are not among `peers`.
@@ -32,24 +30,22 @@ impl PeerOrder {
         self.request_counts.retain(|key, _| is_connected(key));
     }
 
-    /// Returns up to `max_count` of the `candidates`: a holder and then another peer, or two of one kind if the other
-    /// kind is absent. `tie_breaker` orders equally near peers.
+    /// Returns up to `max_count` of the `candidates`: the preferred holder and the nearest other peer, which may be a
+    /// holder too. Without a holder they are the two nearest. `tie_breaker` orders equally near peers.
     pub(crate) fn take_peers(&mut self, candidates: &[PeerInfo], max_count: usize, tie_breaker: u8) -> Vec<PeerInfo> {
+        let get_request_count = |peer: &PeerInfo| self.request_counts.get(&peer.key).copied().unwrap_or(0);
         let get_rank = |peer: &PeerInfo| {
-            let holder_index = self.holders.iter().position(|holder| *holder == peer.key);
             let distance = peer.round_trip_us.unwrap_or(u64::MAX) / ROUND_TRIP_RESOLUTION_US;
-            let request_count = self.request_counts.get(&peer.key).copied().unwrap_or(0);
-            (request_count, holder_index, !peer.is_seated(), distance, peer.key.0[0] ^ tie_breaker)
+            (get_request_count(peer), !peer.is_seated(), distance, peer.key.0[0] ^ tie_breaker)
         };
-        let mut ranked = candidates.to_vec();
-        ranked.sort_by_cached_key(get_rank);
-        let (holders, others): (Vec<_>, Vec<_>) = ranked.into_iter().partition(|peer| self.holders.contains(&peer.key));
-        let mut chosen: Vec<_> =
-            [holders.first(), others.first(), holders.get(1), others.get(1)].into_iter().flatten().copied().collect();
-        chosen.truncate(2);
-        // With room for one request only, the kind that has had fewer gets it.
+        let holders = self.holders.iter().filter_map(|holder| candidates.iter().find(|peer| peer.key == *holder));
+        let holder = holders.min_by_key(|peer| get_request_count(peer)).copied();
+        let mut others: Vec<_> = candidates.iter().copied().filter(|peer| Some(*peer) != holder).collect();
+        others.sort_by_cached_key(get_rank);
+        let mut chosen: Vec<_> = holder.into_iter().chain(others).take(2).collect();
+        // With room for one request only, the peer that has had fewer gets it, or else the nearer.
         if max_count == 1 {
-            chosen.sort_by_key(|peer| self.request_counts.get(&peer.key).copied());
+            chosen.sort_by_key(get_rank);
         }
         chosen.truncate(max_count);
         chosen.iter().for_each(|peer| *self.request_counts.entry(peer.key).or_default() += 1);

@@ -100,9 +100,19 @@ fn end_markers_start_the_next_attempt_for_the_remaining_digests() {
     harness.submit_input(build_batch_input(BLOCK_HASH, &[1, 2], 1));
     harness.now_us = 10_000;
     harness.submit_input(FetchInput::Received(Item::Batch(Hash([1; 32]))));
-    assert_eq!(harness.end_response(0), []);
-    let expected = [1, 0].map(|index| FetchEffect::RequestBatches(NetworkKey([index; 32]), vec![Hash([2; 32])]));
-    assert_eq!(harness.collect_effects(FetchInput::ResponseEnded(NetworkKey([1; 32]))), expected);
+    let expected = [FetchEffect::RequestBatches(NetworkKey([0; 32]), vec![Hash([2; 32])])];
+    assert_eq!(harness.collect_effects(FetchInput::ResponseEnded(NetworkKey([0; 32]))), expected);
+}
+
+#[test]
+fn nearest_peers_are_asked_in_turn_while_a_distant_holder_answers_although_all_are_listed_as_holders() {
+    let mut harness = Harness::new(40);
+    let holders = (0..40).rev().map(|index| NetworkKey([index; 32])).collect();
+    let input = FetchInput::BatchesNeeded { hash: BLOCK_HASH, digests: vec![Hash::ZERO], holders };
+    assert_eq!(harness.submit_input(input), [39, 0]);
+    assert_eq!((harness.end_response(0), harness.run_timer()), (vec![], vec![38, 1]));
+    assert_eq!((harness.end_response(1), harness.run_timer()), (vec![], vec![2]));
+    assert_eq!(harness.now_us, 30_000);
 }
 
 #[test]

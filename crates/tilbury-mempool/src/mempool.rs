@@ -177,7 +177,7 @@ impl Mempool {
                 pins.receive_batch(environment, pool, &batch);
             }
             Gossip::Batch(batch) | Gossip::RelayRequest(batch) if !is_penalized => {
-                origin.record_echo(&peer, &batch.get_digest());
+                origin.record_echo(environment.time.monotonic_us, &peer, &batch.get_digest());
                 pool.add_pending(&batch, peer, environment.time.monotonic_us, |_| {});
                 pins.receive_batch(environment, pool, &batch);
             }

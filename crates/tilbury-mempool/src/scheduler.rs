@@ -20,6 +20,8 @@ const GROUP_SIZE: usize = 512;
 const MAX_URGENT_GROUP_SIZE: usize = 2048;
 /// Number of signatures from which a larger group is no cheaper per signature.
 const MAX_GROUP_SIZE: usize = 8192;
+/// Longest time of a group. A proposal waits for the groups that are under way.
+const MAX_GROUP_DURATION_US: u64 = 35_000;
 /// Number of groups per block under a high load. What the last group leaves over is verified while the block executes.
 const GROUPS_PER_BLOCK: usize = 32;
 /// Number of blocks whose signatures a validator verifies ahead in one slot of a recovery. Verifying the whole backlog
@@ -63,7 +65,13 @@ impl Scheduler {
                 digests.find(|digest| pool.get_batch(digest).is_some_and(|pooled| !pooled.is_verifying))
             };
             while self.running_jobs.values().filter(|purpose| **purpose == Purpose::Block).count() < verifier_count
-                && self.start_job(environment, pool, Purpose::Block, GROUP_SIZE, &mut find_next) > 0
+                && self.start_job(
+                    environment,
+                    pool,
+                    Purpose::Block,
+                    GROUP_SIZE.min(count_timely_signatures(capacity)),
+                    &mut find_next,
+                ) > 0
             {}
         }
         self.deadline_us = None;
@@ -73,13 +81,15 @@ impl Scheduler {
     fn start_job_ahead(&mut self, environment: &mut Environment, pool: &mut BatchPool, capacity: &Capacity) -> bool {
         let Some((_, has_relay_request)) = pool.find_unchecked() else { return false };
         let is_urgent = has_relay_request || is_next_proposer(environment);
-        let group_size = (capacity.get_last_block_count() / GROUPS_PER_BLOCK).clamp(GROUP_SIZE, MAX_GROUP_SIZE);
+        let timely_size = count_timely_signatures(capacity);
+        let group_size =
+            (capacity.get_last_block_count() / GROUPS_PER_BLOCK).clamp(GROUP_SIZE, MAX_GROUP_SIZE).min(timely_size);
         if !is_urgent && pool.count_unchecked() < group_size {
             return false;
         }
         if !capacity.is_recovering() {
             let max_size = if is_urgent { MAX_URGENT_GROUP_SIZE } else { group_size.max(MAX_URGENT_GROUP_SIZE) };
-            return self.start_job(environment, pool, Purpose::Ahead, max_size, find_unchecked) > 0;
+            return self.start_job(environment, pool, Purpose::Ahead, max_size.min(timely_size), find_unchecked) > 0;
         }
         let (now_us, slot_duration_ms) = (environment.time.monotonic_us, environment.get_parameters().slot_duration_ms);
         let tokens_per_second =
@@ -172,6 +182,10 @@ impl Scheduler {
         let is_ready = |(_, end_id): &mut (BlockTemplate, u64)| oldest_job.is_none_or(|(job_id, _)| job_id >= end_id);
         self.proposals.extract_if(.., is_ready).map(|(template, _)| template).collect()
     }
+}
+
+fn count_timely_signatures(capacity: &Capacity) -> usize {
+    capacity.count_signatures(MAX_GROUP_DURATION_US).unwrap_or(usize::MAX).max(1)
 }
 
 fn find_unchecked(pool: &BatchPool) -> Option<Hash> {

@@ -145,7 +145,7 @@ impl Capacity {
     }
 
     fn compute_own_count(&self) -> usize {
-        let signature_count = self.verifier_budget_us.and_then(|it| self.signature_cost.count_signatures(it));
+        let signature_count = self.verifier_budget_us.and_then(|it| self.count_signatures(it));
         signature_count.map_or(self.ledger_count, |count| count.min(self.ledger_count))
     }
 
@@ -156,6 +156,11 @@ impl Capacity {
             (quorum_count, _) => self.compute_own_count().min(quorum_count.unwrap_or(usize::MAX)),
         };
         count.max(MIN_BLOCK_LIMIT).min(self.chain_limit)
+    }
+
+    /// Returns the number of signatures that one thread verifies in `duration_us`, or `None` until that is measured.
+    pub(crate) fn count_signatures(&self, duration_us: u64) -> Option<usize> {
+        self.signature_cost.count_signatures(duration_us)
     }
 
     pub(crate) fn get_last_block_count(&self) -> usize {

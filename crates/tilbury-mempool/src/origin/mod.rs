@@ -23,9 +23,9 @@ use crate::pool::BatchPool;
 use crate::rate_limit::RateLimit;
 use crate::verification::{SubmissionId, Task};
 
-/// The backlog, in percent of the capacity of a block, from which transactions are refused: the block that forms during
-/// the current slot, and 0.85 blocks that wait for the next.
-const MAX_BACKLOG_PERCENT: usize = 185;
+/// The backlog, in percent of the capacity of a block, from which transactions are refused. At full capacity, that is
+/// what arrives in one slot and until the proposer has executed the block and this node has received it.
+const MAX_BACKLOG_PERCENT: usize = 160;
 /// A sender is refused once it has this many times as many unsettled transactions as the backlog has room for. The
 /// largest senders are thus refused first, and a single one can still fill the blocks.
 const SENDER_SHARE_FACTOR: usize = 8;
@@ -187,8 +187,8 @@ impl Origin {
     }
 
     /// Records that `peer` sent the batch `digest`.
-    pub(crate) fn record_echo(&mut self, peer: &NetworkKey, digest: &Hash) {
-        self.unsettled.relays.record_echo(peer, digest);
+    pub(crate) fn record_echo(&mut self, now_us: u64, peer: &NetworkKey, digest: &Hash) {
+        self.unsettled.relays.record_echo(now_us, peer, digest);
     }
 
     /// Forgets what is now settled, queues what is now funded, and repeats what was lost.

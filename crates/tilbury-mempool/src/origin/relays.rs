@@ -1,21 +1,31 @@
-//! Sends large batches through a nearby validator, which spreads the upload of a busy gateway.
+//! Sends large batches through nearby validators, which spreads the upload of a busy gateway.
 //!
 //! No batch depends on one peer. The relay's broadcast includes the origin, and if that echo is late, the origin uses
 //! another relay. Only a timely echo of a probe readmits the first. A probe is a batch that another relay gets too.
+//!
+//! Under a high load every echo takes long, and second copies would only add to it. So "late" is relative to the usual
+//! time of an echo, and a batch goes to the relay that should finish it first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
+use tilbury_fetch::PeerInfo;
 use tilbury_types::{Batch, Hash, NetworkKey};
 
 use crate::environment::Environment;
 use crate::gossip::Gossip;
 
-/// Round trip by which a relay may be more distant than the nearest eighth of the validators.
-const ROUND_TRIP_TOLERANCE_US: u64 = 20_000;
-/// Time beyond the round trip within which the echo must arrive.
-const ECHO_TIMEOUT_US: u64 = 100_000;
+/// Time by which a relay may be expected to take longer than the best one.
+const TOLERANCE_US: u64 = 20_000;
+/// Lowest time beyond the round trip within which the echo must arrive.
+const MIN_ECHO_TIMEOUT_US: u64 = 100_000;
+/// Multiple of the usual time of an echo at which one is late.
+const ECHO_TIMEOUT_FACTOR: u64 = 4;
+/// Time beyond the round trip after which an echo is no longer awaited.
+const MAX_ECHO_DELAY_US: u64 = 2_000_000;
+/// The usual time of an echo moves by one part in this many towards each new one.
+const SMOOTHING_DIVISOR: u64 = 8;
 /// Time between probes of an excluded relay.
 const PROBE_INTERVAL_US: u64 = 5_000_000;
 
@@ -23,9 +33,11 @@ const PROBE_INTERVAL_US: u64 = 5_000_000;
 struct AwaitedEcho {
     batch: Arc<Batch>,
     relay: NetworkKey,
-    deadline_us: u64,
+    /// The time of the request plus the round trip.
+    earliest_us: u64,
     /// Whether no other peer has been given the batch.
     is_only_path: bool,
+    is_overdue: bool,
 }
 
 #[derive(Debug, Default)]
@@ -33,11 +45,18 @@ pub(super) struct Relays {
     awaited: Vec<AwaitedEcho>,
     /// The relays whose last echo was late, each with the time of its next probe.
     excluded: BTreeMap<NetworkKey, u64>,
+    /// The smoothed time that an echo takes beyond the round trip.
+    usual_delay_us: u64,
 }
 
 impl Relays {
+    fn get_timeout_us(&self) -> u64 {
+        (ECHO_TIMEOUT_FACTOR * self.usual_delay_us).clamp(MIN_ECHO_TIMEOUT_US, MAX_ECHO_DELAY_US)
+    }
+
     pub(super) fn get_next_deadline_us(&self) -> Option<u64> {
-        self.awaited.iter().map(|echo| echo.deadline_us).min()
+        let timely = self.awaited.iter().filter(|echo| !echo.is_overdue);
+        timely.map(|echo| echo.earliest_us + self.get_timeout_us()).min()
     }
 
     pub(super) fn send_batch(&mut self, environment: &mut Environment, batch: &Arc<Batch>) {
@@ -50,14 +69,17 @@ impl Relays {
         }
     }
 
-    /// Sends `batch` to a random one of the nearest seats that are not excluded, or to all peers if there is none.
+    /// Sends `batch` to a random one of the best seats that are not excluded, or to all peers if there is none.
     fn send_through_relay(&mut self, environment: &mut Environment, batch: &Arc<Batch>, is_only_path: bool) {
+        let estimate_delay_us = |peer: &PeerInfo| {
+            let awaited_count = self.awaited.iter().filter(|echo| echo.relay == peer.key).count() as u64;
+            Some((peer.round_trip_us? / 2 + awaited_count * self.usual_delay_us, peer.key))
+        };
         let admitted =
             environment.peers.iter().filter(|peer| peer.is_seated() && !self.excluded.contains_key(&peer.key));
-        let mut relays: Vec<_> = admitted.filter_map(|peer| Some((peer.round_trip_us?, peer.key))).collect();
-        relays.sort_unstable();
-        let max_round_trip_us = relays.get(relays.len() / 8).map_or(0, |relay| relay.0 + ROUND_TRIP_TOLERANCE_US);
-        relays.retain(|relay| relay.0 <= max_round_trip_us);
+        let mut relays: Vec<_> = admitted.filter_map(estimate_delay_us).collect();
+        let max_delay_us = relays.iter().min().map_or(0, |(delay_us, _)| delay_us + TOLERANCE_US);
+        relays.retain(|(delay_us, _)| *delay_us <= max_delay_us);
         match relays.choose(&mut environment.random) {
             Some((_, relay)) => self.request_relay(environment, batch, *relay, is_only_path),
             None => environment.broadcast_batch(batch),
@@ -72,26 +94,34 @@ impl Relays {
         is_only_path: bool,
     ) {
         let round_trip_us = environment.find_peer(&relay).and_then(|peer| peer.round_trip_us).unwrap_or(0);
-        let deadline_us = environment.time.monotonic_us + round_trip_us + ECHO_TIMEOUT_US;
-        self.awaited.push(AwaitedEcho { batch: batch.clone(), relay, deadline_us, is_only_path });
+        let earliest_us = environment.time.monotonic_us + round_trip_us;
+        self.awaited.push(AwaitedEcho { batch: batch.clone(), relay, earliest_us, is_only_path, is_overdue: false });
         environment.send_message(vec![relay], &Gossip::RelayRequest(batch.clone()));
     }
 
     /// Records that `peer` sent the batch `digest`.
-    pub(super) fn record_echo(&mut self, peer: &NetworkKey, digest: &Hash) {
+    pub(super) fn record_echo(&mut self, now_us: u64, peer: &NetworkKey, digest: &Hash) {
         let is_match = |echo: &mut AwaitedEcho| echo.relay == *peer && echo.batch.get_digest() == *digest;
-        if self.awaited.extract_if(.., is_match).count() > 0 {
+        let Some(echo) = self.awaited.extract_if(.., is_match).last() else { return };
+        let delay_us = now_us.saturating_sub(echo.earliest_us);
+        // The bound keeps one slow relay from raising the timeout for all.
+        let sample_us = delay_us.min(self.get_timeout_us());
+        self.usual_delay_us = (self.usual_delay_us * (SMOOTHING_DIVISOR - 1) + sample_us) / SMOOTHING_DIVISOR;
+        if delay_us <= self.get_timeout_us() {
             self.excluded.remove(peer);
         }
     }
 
     /// Excludes the relays whose echo is overdue, and gives each of their batches one more path.
     pub(super) fn handle_timeouts(&mut self, environment: &mut Environment) {
-        let now_us = environment.time.monotonic_us;
-        let overdue: Vec<_> = self.awaited.extract_if(.., |echo| echo.deadline_us <= now_us).collect();
-        self.excluded.extend(overdue.iter().map(|echo| (echo.relay, now_us + PROBE_INTERVAL_US)));
-        for echo in overdue.into_iter().filter(|echo| echo.is_only_path) {
-            self.send_through_relay(environment, &echo.batch, false);
-        }
+        let (now_us, timeout_us, mut repeated) = (environment.time.monotonic_us, self.get_timeout_us(), Vec::new());
+        self.awaited.retain_mut(|echo| {
+            if echo.earliest_us + timeout_us <= now_us && !std::mem::replace(&mut echo.is_overdue, true) {
+                self.excluded.insert(echo.relay, now_us + PROBE_INTERVAL_US);
+                repeated.extend(echo.is_only_path.then(|| echo.batch.clone()));
+            }
+            now_us < echo.earliest_us + MAX_ECHO_DELAY_US
+        });
+        repeated.iter().for_each(|batch| self.send_through_relay(environment, batch, false));
     }
 }

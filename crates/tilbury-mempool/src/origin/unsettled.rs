@@ -14,6 +14,10 @@ use crate::environment::{Environment, MIN_RELAYED_COUNT};
 use crate::pool::{BatchPool, FeeStatus};
 use crate::rate_limit::{RateLimit, TokenBucket};
 
+/// Length above which transactions are split into batches for several relays, which broadcast them in parallel.
+const MAX_NEW_BATCH_LENGTH: usize = 512;
+/// The load above which small batches go through relays too. They precede each proposal, in quick succession.
+const BROADCAST_LIMIT: RateLimit = RateLimit { tokens_per_second: 4000, burst_count: 4 * MIN_RELAYED_COUNT };
 /// Number of slots from a batch's transmission to the final block whose lack of it causes another transmission.
 const REPEAT_SLOT_COUNT: u64 = 2;
 /// The rate of repeated broadcasts. Under overload a batch waits without being lost, and repeating all would add load.
@@ -35,6 +39,7 @@ struct UnsettledBatch {
 pub(super) struct UnsettledBatches {
     /// In the order of their last transmission.
     batches: VecDeque<UnsettledBatch>,
+    broadcast_bucket: TokenBucket,
     repeat_bucket: TokenBucket,
     pub(super) relays: Relays,
 }
@@ -55,8 +60,13 @@ impl UnsettledBatches {
     ) {
         let (copies, originals): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|entry| pool.contains_transaction(entry.get_id()));
-        for chunk in Batch::split_entries(&originals) {
-            self.send_batch(environment, pool, build_batch(chunk.to_vec()), chunk.len() >= MIN_RELAYED_COUNT);
+        let part_length = originals.len().div_ceil(originals.len().div_ceil(MAX_NEW_BATCH_LENGTH).max(1));
+        for chunk in originals.chunks(part_length.max(1)).flat_map(Batch::split_entries) {
+            let now_us = environment.time.monotonic_us;
+            let available_count = self.broadcast_bucket.count_available(BROADCAST_LIMIT, now_us);
+            let uses_relay = chunk.len() >= MIN_RELAYED_COUNT || chunk.len() > available_count;
+            self.broadcast_bucket.take_tokens(BROADCAST_LIMIT, now_us, chunk.len());
+            self.send_batch(environment, pool, build_batch(chunk.to_vec()), uses_relay);
         }
         for chunk in Batch::split_entries(&copies) {
             let (batch, sent_ms) = (build_batch(chunk.to_vec()), environment.time.slot_clock_ms);

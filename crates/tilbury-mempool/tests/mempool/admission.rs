@@ -94,11 +94,11 @@ fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes
     let mut node = Node::start_gateway();
     let entries: Vec<_> = (0..4).flat_map(|sender_index| build_entries(sender_index, 0..1000)).collect();
     let accepted_count = node.submit_entries(&entries).iter().flatten().count();
-    assert_eq!(accepted_count, BLOCK_LIMIT * 185 / 100);
+    assert_eq!(accepted_count, BLOCK_LIMIT * 160 / 100);
     assert_eq!((node.submit_entries(&entries[3999..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 1));
-    let first_block = node.take_sent_entries();
-    assert_eq!(first_block.len(), BLOCK_LIMIT);
-    node.extend_head(&[to_batch(&first_block)]);
+    let first_block = node.take_sent_batches();
+    assert_eq!(Vec::from_iter(first_block.iter().map(|batch| batch.get_entries().len())), [BLOCK_LIMIT / 4; 4]);
+    node.extend_head(&first_block);
     assert_eq!(node.submit_entries(&entries[3999..]), [Ok(*entries[3999].get_id())]);
 }
 
@@ -107,7 +107,7 @@ fn largest_sender_is_refused_first() {
     let mut node = Node::start_gateway();
     let flood = build_entries(1, 0..4000);
     flood[..2000].chunks(100).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
-    node.submit_entries(&build_entries(2, 0..1600));
+    node.submit_entries(&build_entries(2, 0..1100));
     assert_eq!(node.submit_entries(&flood[2000..2001]), [Err(SubmitError::Overloaded)]);
     assert!(node.submit_entries(&build_entries(3, 0..100)).iter().all(Result::is_ok));
 }

@@ -66,13 +66,13 @@ fn repetitions_above_the_rate_limit_go_to_a_relay_or_wait() {
     ];
     for entries in &submissions {
         node.submit_entries(entries);
-        node.receive_batch(0, &to_batch(entries));
-        node.advance_time(100);
+        node.take_sent_batches().iter().for_each(|batch| node.receive_batch(0, batch));
+        node.advance_time(600);
     }
-    node.sent.clear();
-    node.advance_time(3 * SLOT_MS);
+    node.advance_time(2 * SLOT_MS);
     node.import_block(&[]);
-    let expected = [Gossip::Batch(to_batch(&submissions[0])), Gossip::RelayRequest(to_batch(&submissions[1]))];
+    let broadcasts = submissions[0].chunks(512).map(|chunk| Gossip::Batch(to_batch(chunk)));
+    let expected = broadcasts.chain([Gossip::RelayRequest(to_batch(&submissions[1]))]);
     assert!(node.sent.drain(..).map(|(_, message)| message).eq(expected));
     node.receive_batch(0, &to_batch(&submissions[1]));
     node.import_block(&[]);

@@ -174,13 +174,17 @@ impl Node {
         results
     }
 
-    /// Removes the sent messages, and returns the transactions of their batches.
-    pub(crate) fn take_sent_entries(&mut self) -> Vec<BatchEntry> {
-        let list_entries = |(_, message)| match message {
-            Gossip::Batch(batch) | Gossip::RelayRequest(batch) => batch.get_entries().to_vec(),
-            _ => Vec::new(),
+    /// Removes the sent messages, and returns their batches.
+    pub(crate) fn take_sent_batches(&mut self) -> Vec<Arc<Batch>> {
+        let find_batch = |(_, message)| match message {
+            Gossip::Batch(batch) | Gossip::RelayRequest(batch) => Some(batch),
+            _ => None,
         };
-        self.sent.drain(..).flat_map(list_entries).collect()
+        self.sent.drain(..).filter_map(find_batch).collect()
+    }
+
+    pub(crate) fn take_sent_entries(&mut self) -> Vec<BatchEntry> {
+        self.take_sent_batches().iter().flat_map(|batch| batch.get_entries().to_vec()).collect()
     }
 
     pub(crate) fn is_serving(&mut self, batch: &Arc<Batch>) -> bool {

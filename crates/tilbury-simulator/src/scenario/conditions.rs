@@ -71,6 +71,13 @@ pub(super) const CONDITIONS: &[NamedScenario] = &[
         set_usual_load(scenario);
         scenario.clients.burst = Some(Burst { start_ms: 6000, duration_ms: 10_000, factor: 10 });
     }),
+    // With 45 seats, 90,000 transfers/s from three regions, whose relays' uploads are nearly full.
+    NamedScenario::new("narrow-links", |scenario| {
+        set_usual_load(scenario);
+        scenario.set_rate(scale_count(scenario, 90_000));
+        scenario.timing.link_mbit_per_second = scale_count(scenario, 450);
+        (scenario.clients.empty_region_count, scenario.parameters.epoch_length) = (2, 16);
+    }),
     // Execution is so slow that the chain carries about 7,500 transfers/s, and twice that is offered.
     NamedScenario::new("overload", |scenario| {
         set_usual_load(scenario);

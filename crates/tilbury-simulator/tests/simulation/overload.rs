@@ -43,3 +43,14 @@ fn excess_over_the_verifiers_capacity_is_refused() {
     });
     assert_p99_within(&report, 3500);
 }
+
+#[test]
+fn relays_with_nearly_full_uploads_send_no_second_copies() {
+    let mut scenario = build_small_scenario("narrow-links");
+    scenario.set_rate(10_000);
+    (scenario.timing.link_mbit_per_second, scenario.clients.empty_region_count) = (100, 4);
+    let report = run_passing_scenario(&scenario);
+    // Each transfer has about 160 bytes, and 24 recipients besides its relay.
+    assert!(report.gossip_bytes < report.transfer_count * 5000 && report.block_count == report.slot_count, "{report}");
+    assert_p99_within(&report, 2200);
+}
