@@ -131,12 +131,12 @@ pub enum Effect {
     },
     /// Send the message to every connected peer, gateways included, and not to this node.
     Broadcast(Message),
-    /// Send [`Message::BlockRequest`] to `peers` in turn, with retries, until [`Effect::CancelBlockFetch`]. The responses
+    /// Send [`Message::BlockRequest`] to `peers` and to other peers, with retries, until [`Effect::CancelBlockFetch`]. The responses
     /// are ordinary messages. It is repeated only when `peers` changes.
     FetchBlock {
         /// The block's hash.
         hash: Hash,
-        /// Peers that may hold the block, in order of preference.
+        /// The peers that name the block: its sender, and then those that have acked it.
         peers: Vec<NetworkKey>,
     },
     /// The block of an [`Effect::FetchBlock`] has arrived, or is no longer needed.
@@ -148,7 +148,7 @@ pub enum Effect {
         hash: Hash,
         /// The block. A seat has proposed it, or a quorum names it or a descendant.
         block: Arc<Block>,
-        /// Peers that may hold the batches, in order of preference.
+        /// The peers that name the block: its sender, and then those that have acked it.
         peers: Vec<NetworkKey>,
     },
     /// Verify the transactions and operations of `block`, and execute it. Its parent is executed and its batches are

@@ -253,12 +253,12 @@ impl Consensus {
             plan.missing_blocks.retain(|id, _| id.height.0 <= self.tree.get_finalized().height.0 + MAX_FETCH_DEPTH);
         }
         let round = self.rounds.get_id();
+        // The fetcher also asks the nearest other peers, which it can tell only from those that are not listed here.
         let list_holders = |block: BlockId, holder: Option<NetworkKey>| {
             let (set, claim) = (self.terms.get_set(round.term), Claim::Certificate(round.with_block(block)));
-            self.peers.sort_peers(self.seed, |key, peer| {
-                let seat = set.find_seat(peer.vote_key);
-                (Some(key) != holder, !seat.is_some_and(|seat| self.pool.has_signed(seat, &claim)), seat.is_none())
-            })
+            let has_acked = |vote_key| set.find_seat(vote_key).is_some_and(|seat| self.pool.has_signed(seat, &claim));
+            let ackers = self.peers.iter().filter(|(key, peer)| Some(*key) != holder && has_acked(peer.vote_key));
+            holder.into_iter().chain(ackers.map(|(key, _)| key)).collect()
         };
         let acked_blocks = self.pool.iterate_acked_blocks(round).filter(|_| self.base_round.is_none());
         let is_unknown =

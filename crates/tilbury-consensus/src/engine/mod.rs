@@ -28,8 +28,6 @@ use crate::writer::Writer;
 pub struct Consensus {
     chain_id: ChainId,
     timeouts: Timeouts,
-    /// Selects the order in which this node asks equal peers.
-    seed: u8,
     time: Time,
     deadline_us: u64,
     effects: Vec<Effect>,
@@ -82,7 +80,6 @@ impl Consensus {
         let mut consensus = Self {
             chain_id,
             timeouts,
-            seed: random_seed[0],
             time,
             deadline_us: time.monotonic_us,
             effects: Vec::new(),

@@ -47,11 +47,13 @@ fn the_lag_is_at_most_three_from_the_blocks_alone() {
 }
 
 #[test]
-fn an_ack_for_an_unknown_proposal_fetches_it_from_the_signer_first() {
+fn an_ack_for_an_unknown_proposal_names_only_its_signer_as_a_holder() {
     let (mut node, chain) = (TestNode::new(0), build_chain(1));
     let block_hash = chain[1].get_id().hash;
     node.send_signatures(&[5], Statement::RoundAck(chain[1].in_round(1)));
-    assert!(node.has_effect(|effect| matches!(effect, Effect::FetchBlock { hash, peers } if (*hash, peers[0], peers.len()) == (block_hash, get_peer(5), 6))));
+    assert!(node.has_effect(
+        |effect| matches!(effect, Effect::FetchBlock { hash, peers } if *hash == block_hash && *peers == [get_peer(5)])
+    ));
     node.send_message(5, Message::Proposal(Box::new(chain[1].to_proposal(1, None))));
     assert!(node.has_effect(|effect| matches!(effect, Effect::CancelBlockFetch(hash) if *hash == block_hash)));
 }

@@ -136,7 +136,7 @@ impl TestNode {
                 Input::Persisted(id)
             }
             Effect::FetchBlock { hash, peers } => Input::Message {
-                from: *peers.first()?,
+                from: peers.first().copied().unwrap_or(get_peer(1)),
                 message: Message::Block(self.served_blocks.get(&hash)?.0.clone()),
             },
             Effect::Send { to, message: Message::Signer(SignerMessage::SignatureRequest { request_id }) } => {
