@@ -1,14 +1,16 @@
-//! A terminal that releases goods exactly once for the invoice `INV-1` of 12.50 USD on lane 0 of an account.
+//! A terminal on lane 0 of an account, which runs one sale of 12.50 USD.
 //!
 //! `cargo run -p tilbury-client --example terminal -- GENESIS_FILE DATABASE_FILE ADDRESS GATEWAY_URL...`
 
 use std::path::Path;
+use std::time::Duration;
 
 use tilbury_client::{
-    Consumer, ConsumerDatabase, ConsumerSetup, GatewayPool, Invoice, Outcome, SubscriptionConfig, Terminal, find_asset,
+    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, GatewayPool, Invoice, SubscriptionConfig, Terminal,
+    find_asset, generate_reference,
 };
 use tilbury_light::{LightClient, Settings};
-use tilbury_types::{Amount, Genesis, Lane, ShortBytes};
+use tilbury_types::{Amount, Genesis, Lane};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -26,18 +28,20 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let database = ConsumerDatabase::open_or_create::<Terminal>(Path::new(database_path), &setup)?;
 
     let asset = find_asset(&genesis.assets, "USD").ok_or("the chain has no asset USD")?;
-    let invoice = Invoice { reference: ShortBytes::new(b"INV-1")?, asset, amount: Amount(1250) };
-    Terminal::add_invoices(Path::new(database_path), &[invoice])?;
+    let invoice = Invoice { reference: generate_reference(), asset, amount: Amount(1250) };
+    let mut checkout = Checkout::open(Path::new(database_path))?;
+    let request = checkout.open_invoice(&invoice, Some(Duration::from_secs(120)))?;
+    println!("{}", request.format_uri(&genesis));
 
     let config = SubscriptionConfig::for_consumer(Default::default());
     let mut consumer = Consumer::new(database, Terminal::default(), GatewayPool::new(gateway_urls)?, config)?;
     loop {
-        // Each record is verified and durable. A failed or lying gateway is replaced by the next one.
-        let (_event, records) = consumer.process_event().await?;
-        for record in records {
-            match record.outcome {
-                Outcome::Fulfilled => println!("released the goods for payment {}", record.payment.sequence),
-                Outcome::Parked(reason) => println!("parked payment {}: {reason}", record.payment.sequence),
+        tokio::select! {
+            // Each payment is verified and durable. A failed or lying gateway is replaced by the next one.
+            result = consumer.process_event() => drop(result?),
+            state = checkout.wait_until(&invoice.reference, |state| state.status.is_outcome()) => {
+                println!("{}", state?.status.get_name());
+                return Ok(());
             }
         }
     }

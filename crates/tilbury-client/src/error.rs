@@ -8,6 +8,8 @@ use tilbury_light::{CheckpointFileError, Recovery, StateError, VerifyError};
 use tilbury_types::{Address, BlockId, ChainId, DecodeError, Height, TransactionId};
 use tokio_tungstenite::tungstenite;
 
+use crate::terminal::InvoiceError;
+
 /// Maximum number of characters of a gateway's message that an error repeats.
 const MAX_QUOTED_MESSAGE_LENGTH: usize = 300;
 
@@ -200,14 +202,21 @@ pub enum StorageError {
     /// An invoice's reference is already in use.
     #[error("invoice \"{0}\" already exists with another asset or amount")]
     InvoiceConflict(String),
-    /// An invoice's reference belongs to one that has been paid.
-    #[error("invoice \"{reference}\" is already paid, by payment #{sequence}; a new sale needs a new reference")]
-    InvoicePaid {
-        /// The reference.
-        reference: String,
-        /// The payment that released the goods.
-        sequence: u64,
+    /// An operation on an invoice is refused.
+    #[error(transparent)]
+    Invoice(#[from] InvoiceError),
+    /// Records of the requested period are pruned, or were stored without their time.
+    #[error(
+        "the period must start at Unix time {listed_since_ms} ms or later: earlier payments are pruned, or version 0.1.0 \
+         stored them without their time"
+    )]
+    UnlistedPeriod {
+        /// The time from which the records are complete.
+        listed_since_ms: u64,
     },
+    /// A sum of payments exceeds the largest amount.
+    #[error("a total exceeds the largest amount; select a shorter period")]
+    TotalOverflow,
     /// A consumer cannot tell which payment is its next.
     #[error(transparent)]
     Position(#[from] PositionError),

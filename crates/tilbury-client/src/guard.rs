@@ -42,6 +42,14 @@ pub(crate) enum Guard {
     Coverage,
     /// A consumer with a gap is not current.
     OpenGap,
+    /// A payment does not release the goods of a cancelled invoice.
+    Cancellation,
+    /// A payment in a block after an invoice's expiry is parked.
+    LatePayment,
+    /// An invoice expires by the time of an audited block, not by the local clock.
+    BlockTime,
+    /// An invoice does not expire while a payment since its opening is missing.
+    ExpiryAfterGap,
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | receive the verified payments of a lane, in order | [`Subscription`] |
 //! | act on each exactly once, across crashes | [`Consumer`], with a [`PaymentHandler`] such as [`Terminal`] |
+//! | open, cancel and await the invoices of a terminal | [`Checkout`] |
 //! | pay, and prove the fate of each transfer | [`payer::Payer`], with [`payment_file`] or a [`PaymentRequest`] |
 //! | submit signed transactions at a high rate | [`Submitter`] |
 //! | catch up, and prove an account or a receipt | [`QueryClient`] |
@@ -33,8 +34,9 @@ mod terminal;
 pub use bridge::{Bridge, PartnerBalance};
 pub use clock::get_unix_time_ms;
 pub use consumer::{
-    Consumer, ConsumerDatabase, ConsumerSetup, Outcome, Payment, PaymentHandler, PaymentRecord, read_consumer_role,
-    read_gaps, read_payment_records,
+    AssetTotals, Completeness, Consumer, ConsumerDatabase, ConsumerSetup, Demand, Outcome, Payment, PaymentFilter,
+    PaymentHandler, PaymentRecord, Refund, Total, prune_payment_records, read_consumer_role, read_gaps,
+    read_payment_records, read_pruned_ranges,
 };
 pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, StorageError, describe_failures};
 pub use gateway::{Gateway, GatewayPool, limit_response_time};
@@ -46,7 +48,7 @@ pub use state_path::{open_state_store, read_light_client};
 pub use storage::{StateFile, StateStore, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
 pub use subscription::{Event, EventKind, Subscription, SubscriptionConfig, to_finality_rule};
-pub use terminal::{Invoice, Terminal};
+pub use terminal::{Checkout, Invoice, InvoiceError, InvoiceState, InvoiceStatus, Terminal, generate_reference};
 use tilbury_types::{AssetId, AssetRecord};
 
 /// Returns the asset in `assets` whose code is `code` in any letter case.

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use crate::output::Output;
+use crate::output::{ExitError, Output};
 
 /// A validator network with fast, provable finality, and light clients that trust no node.
 #[derive(Parser)]
@@ -33,7 +33,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             output.print_error(&error);
-            ExitCode::FAILURE
+            error.downcast_ref::<ExitError>().map_or(ExitCode::FAILURE, |error| error.code.into())
         }
     }
 }

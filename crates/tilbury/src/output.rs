@@ -5,6 +5,21 @@ use std::io::Write;
 
 use serde::Serialize;
 
+/// An outcome that is no success, and that a script tells from others by the process's exit `code`.
+#[derive(Debug)]
+pub(crate) struct ExitError {
+    pub(crate) code: u8,
+    pub(crate) message: &'static str,
+}
+
+impl Display for ExitError {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.message)
+    }
+}
+
+impl std::error::Error for ExitError {}
+
 /// The output format that `--json` selects.
 #[derive(Clone, Copy)]
 pub(crate) struct Output {

@@ -173,7 +173,7 @@ impl ConsumerDatabase {
 
     /// Stores that another consumer has processed `range`, which starts at `next_sequence`, and every gap.
     pub(super) fn skip_to(&self, range: &Range) -> Result<(), StorageError> {
-        self.connection.execute("UPDATE gaps SET status = ?", [SKIPPED])?;
+        self.connection.execute("UPDATE gaps SET status = ? WHERE status = ?", [SKIPPED, MISSING])?;
         ranges::advance_past(&self.connection, range)?;
         ranges::insert_range(&self.connection, range, SKIPPED)?;
         Ok(self.mark_confirmed()?)

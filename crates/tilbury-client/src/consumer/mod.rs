@@ -1,5 +1,6 @@
 //! Exactly-once processing of a lane's payments.
 
+mod audit_record;
 mod database;
 mod marker;
 #[cfg(test)]
@@ -7,24 +8,31 @@ mod model;
 mod payment;
 mod ranges;
 mod recorder;
+mod records;
+mod refunds;
 mod schema;
+mod search;
 
 use std::time::Duration;
 
+pub(crate) use audit_record::AuditRecord;
 pub use database::{ConsumerDatabase, ConsumerSetup};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
-pub use payment::{Outcome, Payment, PaymentHandler, PaymentRecord};
+pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
 use ranges::Range;
+pub(crate) use ranges::read_first_complete_sequence;
 use recorder::Recorder;
-pub(crate) use schema::{open_shared_database, read_stored_client};
-pub use schema::{read_consumer_role, read_gaps, read_payment_records};
+pub(crate) use records::read_unrefunded_payments;
+pub use records::{AssetTotals, PaymentFilter, Total, prune_payment_records, read_payment_records};
+pub(crate) use schema::{open_shared_database, open_writable_database, read_stored_client};
+pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges};
+use search::{Finding, search_receipts};
 use tilbury_api::ReceiptStream;
-use tilbury_light::VerifiedReceipts;
+use tilbury_light::VerifiedAccount;
 use tokio::time::{Instant, sleep_until};
 
 use crate::gateway::GatewayPool;
-use crate::query::{QueryClient, ReceiptsResult};
 use crate::storage::StateStore;
 use crate::subscription::{Event, EventKind, Subscription, SubscriptionConfig};
 use crate::{ClientError, StorageError};
@@ -34,18 +42,15 @@ const MAX_GROUP_EVENT_COUNT: usize = 64;
 /// Time after which a consumer notices an invoice that another process has opened.
 const DEMAND_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The result of a search for missing payments, and the client that verified it.
-type Fill = (QueryClient, Result<Vec<VerifiedReceipts>, ClientError>);
-
 /// Applies each final payment of one lane to a [`PaymentHandler`] exactly once, across crashes.
 ///
 /// Payments that no reachable gateway retains are recorded as a gap, and later ones flow. After every audit the consumer
-/// asks all gateways for its gaps.
+/// asks all gateways for its gaps, or else for the refunds of its parked payments.
 pub struct Consumer<H> {
     recorder: Recorder<H>,
     subscription: Subscription,
     stream: ReceiptStream,
-    fill: Option<BoxFuture<'static, Fill>>,
+    search: Option<BoxFuture<'static, Finding>>,
     /// An error that followed the payments of the last returned event.
     deferred_error: Option<ClientError>,
     is_always_expecting: bool,
@@ -68,9 +73,16 @@ impl<H: PaymentHandler> Consumer<H> {
         let (recorder, next_sequence) = Recorder::new(database, handler)?;
         let config = SubscriptionConfig { skips_gaps: true, ..config };
         let subscription = Subscription::new(pool, light_client, stream, next_sequence, config);
-        let (fill, deferred_error, next_demand_time) = (None, None, Instant::now());
-        let mut consumer =
-            Self { recorder, subscription, stream, fill, deferred_error, is_always_expecting: false, next_demand_time };
+        let (search, deferred_error, next_demand_time) = (None, None, Instant::now());
+        let mut consumer = Self {
+            recorder,
+            subscription,
+            stream,
+            search,
+            deferred_error,
+            is_always_expecting: false,
+            next_demand_time,
+        };
         consumer.update_demand()?;
         Ok(consumer)
     }
@@ -93,6 +105,11 @@ impl<H: PaymentHandler> Consumer<H> {
         self.recorder.read_gaps()
     }
 
+    /// Returns whether the consumer is asking the gateways for missing payments or for refunds. An event ends each step.
+    pub fn is_searching(&self) -> bool {
+        self.search.is_some()
+    }
+
     /// Waits for the next event, and returns it with the new records, after they are durable. The thread blocks during
     /// the commit. Cancelling the call loses no event.
     ///
@@ -110,7 +127,7 @@ impl<H: PaymentHandler> Consumer<H> {
             tokio::select! {
                 biased;
                 () = sleep_until(self.next_demand_time) => self.update_demand()?,
-                Some(fill) = OptionFuture::from(self.fill.as_mut()) => return self.commit_fill(fill),
+                Some(finding) = OptionFuture::from(self.search.as_mut()) => return self.commit_finding(finding),
                 result = self.subscription.receive_event() => return self.commit_group(result),
             }
         }
@@ -119,7 +136,13 @@ impl<H: PaymentHandler> Consumer<H> {
     /// Follows the application's tables, which other processes can change.
     fn update_demand(&mut self) -> Result<(), StorageError> {
         self.next_demand_time = Instant::now() + DEMAND_INTERVAL;
-        self.subscription.set_expecting(self.is_always_expecting || self.recorder.is_expecting_payment()?);
+        let (demand, chain_time_ms) = self.recorder.read_demand()?;
+        self.subscription.set_expecting(self.is_always_expecting || demand.is_expecting);
+        // The first block after a deadline is final between one and three slots later. Audits get rarer if it is not.
+        let slot_duration_ms = self.subscription.get_light_client().get_parameters().slot_duration_ms;
+        if let Some(overdue_ms) = demand.deadline_ms.and_then(|it| chain_time_ms.checked_sub(it + slot_duration_ms)) {
+            self.subscription.request_audit(Duration::from_millis(overdue_ms / 8));
+        }
         Ok(())
     }
 
@@ -142,7 +165,9 @@ impl<H: PaymentHandler> Consumer<H> {
             return Err(error.expect("the first result is an event or an error"));
         };
         self.deferred_error = error;
-        if matches!(event.kind, EventKind::Audited(_)) && !self.confirm_audit()? {
+        if let EventKind::Audited(account) = &event.kind
+            && !self.confirm_audit(account)?
+        {
             event.kind = EventKind::Advanced;
         }
         Ok((event, records))
@@ -152,52 +177,60 @@ impl<H: PaymentHandler> Consumer<H> {
         self.recorder.commit_events(events, self.subscription.get_light_client(), self.subscription.get_next_sequence())
     }
 
-    /// Returns whether the last audit shows that no payment is missing. If not, starts the work that can change that.
-    fn confirm_audit(&mut self) -> Result<bool, StorageError> {
+    /// Returns whether the audit `account` shows that no payment is missing. If not, starts the work that can change that.
+    fn confirm_audit(&mut self, account: &VerifiedAccount) -> Result<bool, StorageError> {
         if !self.recorder.is_position_proven() {
             let slot_duration_ms = self.subscription.get_light_client().get_parameters().slot_duration_ms;
             self.subscription.request_audit(Duration::from_millis(slot_duration_ms));
             return Ok(false);
         }
         let is_complete = self.recorder.is_complete()?;
-        if !is_complete && self.fill.is_none() {
-            let client = self.subscription.create_query_client();
-            self.fill = Some(fetch_missing(client, self.stream, self.read_gaps()?).boxed());
+        if self.search.is_none() {
+            let (stream, ranges) = if is_complete {
+                let range = refunds::find_unexamined_range(&self.recorder.database.connection, account)?;
+                (ReceiptStream::Outgoing { address: self.stream.get_address() }, Vec::from_iter(range))
+            } else {
+                (self.stream, self.read_gaps()?)
+            };
+            if !ranges.is_empty() {
+                self.search = Some(search_receipts(self.subscription.create_query_client(), stream, ranges).boxed());
+            }
         }
         Ok(is_complete)
     }
 
-    fn commit_fill(&mut self, (client, result): Fill) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
-        self.fill = None;
+    fn commit_finding(&mut self, finding: Finding) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
+        let Finding { client, stream, last_sequence, is_pruned, page } = finding;
+        self.search = None;
         if let Err(error) = self.subscription.compare_copy(client.get_light_client()) {
             self.commit_events(&[])?;
             return Err(error);
         }
-        let (page, gateway_index) = (result?, client.get_gateway_index());
-        let Some(last_block) = page.last().cloned() else {
-            return Ok((Event::new(EventKind::Incomplete(self.read_gaps()?), gateway_index), Vec::new()));
+        let (page, gateway_index) = (page?, client.get_gateway_index());
+        let (mut records, mut ranges) = (Vec::new(), Vec::new());
+        let kind = match page.last() {
+            _ if stream != self.stream => {
+                let last_receipt = page.last().and_then(|block| block.get_receipts().last());
+                if let Some(sequence) =
+                    last_receipt.map(|it| it.outgoing_sequence).or(is_pruned.then_some(last_sequence))
+                {
+                    self.recorder.commit_refunds(&page, sequence + 1)?;
+                    ranges.extend((sequence < last_sequence).then_some(sequence + 1..=last_sequence));
+                }
+                EventKind::Advanced
+            }
+            None => EventKind::Incomplete(self.read_gaps()?),
+            Some(last_block) => {
+                (records, ranges) = (self.recorder.commit_filled_page(&page)?, self.read_gaps()?);
+                if ranges.is_empty() {
+                    self.subscription.request_audit(Duration::ZERO);
+                }
+                EventKind::Receipts(last_block.clone())
+            }
         };
-        let records = self.recorder.commit_filled_page(&page)?;
-        match self.read_gaps()? {
-            gaps if gaps.is_empty() => self.subscription.request_audit(Duration::ZERO),
-            gaps => self.fill = Some(fetch_missing(client, self.stream, gaps).boxed()),
+        if !ranges.is_empty() {
+            self.search = Some(search_receipts(client, stream, ranges).boxed());
         }
-        Ok((Event::new(EventKind::Receipts(last_block), gateway_index), records))
+        Ok((Event::new(kind, gateway_index), records))
     }
-}
-
-/// Returns the first page within `gaps` that any gateway has, or an empty one.
-async fn fetch_missing(mut client: QueryClient, stream: ReceiptStream, gaps: Vec<Range>) -> Fill {
-    for gap in gaps {
-        let mut from_sequence = *gap.start();
-        while gap.contains(&from_sequence) {
-            from_sequence = match client.fetch_receipts(stream, from_sequence, Some(*gap.end())).await {
-                Ok(ReceiptsResult::Page(page)) if !page.is_empty() => return (client, Ok(page)),
-                Ok(ReceiptsResult::Pruned { first_retained_sequence }) => first_retained_sequence,
-                Ok(ReceiptsResult::Page(_)) | Err(ClientError::Unavailable(_)) => break,
-                Err(error) => return (client, Err(error)),
-            };
-        }
-    }
-    (client, Ok(Vec::new()))
 }

@@ -1,7 +1,7 @@
 //! Payments, their outcomes, and the application that handles them.
 
 use rusqlite::Connection;
-use tilbury_types::{Address, BlockId, Receipt, TransactionId, Transfer};
+use tilbury_types::{Address, Amount, BlockId, Receipt, ShortBytes, TransactionId, Transfer};
 
 /// A final, successful transfer to the consumer's lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,12 +16,14 @@ pub struct Payment {
     pub transfer: Transfer,
     /// The block that executed it.
     pub block: BlockId,
+    /// The Unix time of that block. It is `None` only in a record that version 0.1.0 stored.
+    pub timestamp_ms: Option<u64>,
 }
 
 impl Payment {
-    pub(super) fn from_receipt(receipt: &Receipt, block: BlockId) -> Option<Self> {
+    pub(super) fn from_receipt(receipt: &Receipt, block: BlockId, timestamp_ms: Option<u64>) -> Option<Self> {
         let (transfer, sequence) = receipt.get_payment()?;
-        Some(Self { sequence, id: receipt.id, sender: receipt.sender, transfer: transfer.clone(), block })
+        Some(Self { sequence, id: receipt.id, sender: receipt.sender, transfer: transfer.clone(), block, timestamp_ms })
     }
 }
 
@@ -41,6 +43,38 @@ pub struct PaymentRecord {
     pub payment: Payment,
     /// What the consumer did with it.
     pub outcome: Outcome,
+    /// The invoice for which the merchant has accepted this parked payment.
+    pub accepted_reference: Option<ShortBytes>,
+    /// The proven refund of this parked payment.
+    pub refund: Option<Refund>,
+}
+
+/// A final transfer from the consumer's account to the sender of a payment, which names that payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refund {
+    /// The transaction's ID.
+    pub id: TransactionId,
+    /// The amount, in the payment's asset.
+    pub amount: Amount,
+}
+
+/// A proof that the consumer has processed every payment from `first_sequence` on whose block precedes `until_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Completeness {
+    /// The sequence number after the last gap.
+    pub first_sequence: u64,
+    /// The Unix time of the audited block.
+    pub until_ms: u64,
+}
+
+/// What an application waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Demand {
+    /// Whether someone waits for a payment. Otherwise the consumer saves traffic; see
+    /// [`crate::Subscription::set_expecting`].
+    pub is_expecting: bool,
+    /// A block time after which the consumer should prove the lane's [`Completeness`] at once.
+    pub deadline_ms: Option<u64>,
 }
 
 /// The effect of a payment on an application's own tables.
@@ -57,12 +91,19 @@ pub trait PaymentHandler {
     /// A database error rolls the transaction back and stops the consumer.
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome>;
 
-    /// Returns whether someone waits for a payment. It is called several times a second, and the consumer saves traffic
-    /// while it returns `false`; see [`crate::Subscription::set_expecting`].
+    /// Applies the result of an audit, as [`Self::handle_payment`] applies a payment.
+    ///
+    /// # Errors
+    /// As [`Self::handle_payment`].
+    fn handle_audit(&self, _database: &Connection, _completeness: Completeness) -> rusqlite::Result<()> {
+        Ok(())
+    }
+
+    /// Returns what the application waits for. It is called several times a second.
     ///
     /// # Errors
     /// A database error stops the consumer.
-    fn is_expecting_payment(&self, _database: &Connection) -> rusqlite::Result<bool> {
-        Ok(true)
+    fn read_demand(&self, _database: &Connection) -> rusqlite::Result<Demand> {
+        Ok(Demand { is_expecting: true, deadline_ms: None })
     }
 }

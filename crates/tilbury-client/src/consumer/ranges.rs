@@ -1,7 +1,8 @@
 //! Which sequence numbers a consumer's database accounts for.
 //!
 //! Every number below `next_sequence` is in exactly one of: a row of `payments`, a `missing` range, which
-//! the consumer still has to process, or a `skipped` range, which the operator has assigned to another consumer.
+//! the consumer still has to process, a `skipped` range, which the operator has assigned to another consumer, or a `pruned`
+//! range, which was processed.
 
 use std::ops::RangeInclusive;
 
@@ -13,6 +14,7 @@ pub(super) type Range = RangeInclusive<u64>;
 
 pub(super) const MISSING: &str = "missing";
 pub(super) const SKIPPED: &str = "skipped";
+pub(super) const PRUNED: &str = "pruned";
 
 pub(super) fn read_next_sequence(database: &Connection) -> rusqlite::Result<u64> {
     database.prepare_cached("SELECT next_sequence FROM consumer")?.query_row([], |row| row.get(0))
@@ -26,7 +28,8 @@ pub(super) fn read_ranges(database: &Connection, status: &str) -> rusqlite::Resu
 
 /// Checks the invariant of this module.
 pub(super) fn check_coverage(database: &Connection) -> Result<(), StorageError> {
-    let mut ranges = [read_ranges(database, MISSING)?, read_ranges(database, SKIPPED)?].concat();
+    let mut ranges =
+        [read_ranges(database, MISSING)?, read_ranges(database, SKIPPED)?, read_ranges(database, PRUNED)?].concat();
     ranges.sort_by_key(|range| *range.start());
     let next_sequence = read_next_sequence(database)?;
     let mut count_rows = database.prepare("SELECT count(*) FROM payments WHERE sequence >= ? AND sequence < ?")?;
@@ -73,8 +76,29 @@ pub(super) fn remove_missing(database: &Connection, range: &Range) -> Result<(),
 
 /// Marks the missing range that starts at `first_sequence` as skipped. It may be skipped already.
 pub(super) fn skip_missing(database: &Connection, first_sequence: u64) -> Result<(), StorageError> {
-    match database.execute("UPDATE gaps SET status = ? WHERE first_sequence = ?", params![SKIPPED, first_sequence])? {
+    match database.execute(
+        "UPDATE gaps SET status = ? WHERE first_sequence = ? AND status != 'pruned'",
+        params![SKIPPED, first_sequence],
+    )? {
         0 => Err(PositionError::UnknownGap(first_sequence).into()),
         _ => Ok(()),
     }
+}
+
+/// Stores `range` as pruned, joined with the pruned ranges beside it.
+pub(super) fn insert_pruned(database: &Connection, range: &Range) -> rusqlite::Result<()> {
+    let delete = "DELETE FROM gaps WHERE status = ? AND (last_sequence = ? - 1 OR first_sequence = ? + 1) \
+                  RETURNING first_sequence, last_sequence";
+    let (mut statement, (mut first, mut last)) = (database.prepare_cached(delete)?, (*range.start(), *range.end()));
+    for neighbor in statement.query_map(params![PRUNED, range.start(), range.end()], |row| row.try_into())? {
+        let (neighbor_first, neighbor_last): (u64, u64) = neighbor?;
+        (first, last) = (first.min(neighbor_first), last.max(neighbor_last));
+    }
+    insert_range(database, &(first..=last), PRUNED)
+}
+
+/// Returns the sequence number from which this database has processed every payment below `next_sequence`.
+pub(crate) fn read_first_complete_sequence(database: &Connection) -> rusqlite::Result<u64> {
+    let query = "SELECT coalesce(max(last_sequence), 0) + 1 FROM gaps WHERE status != ?";
+    database.prepare_cached(query)?.query_row([PRUNED], |row| row.get(0))
 }

@@ -8,9 +8,11 @@ use rusqlite::params;
 use tilbury_light::{LightClient, VerifiedAccount, VerifiedReceipts};
 use tilbury_types::{Height, Receipt, encode};
 
+use super::audit_record::AuditRecord;
 use super::database::{ConsumerDatabase, Origin};
-use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord};
+use super::payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord};
 use super::ranges::{self, MISSING, Range};
+use super::refunds;
 use super::schema::check_role;
 use crate::clock::get_monotonic_time_ms;
 use crate::database::begin_write;
@@ -18,6 +20,9 @@ use crate::guard::Guard;
 use crate::storage::StateStore;
 use crate::subscription::{Event, EventKind};
 use crate::{PositionError, StorageError, get_unix_time_ms};
+
+/// Time for which the refund of a parked payment is expected, so that frequent audits show it.
+const REFUND_WAIT_MS: u64 = 10 * 60 * 1000;
 
 /// The position at which a process started. The chain must show that the payments before it exist.
 #[derive(Clone, Copy)]
@@ -47,6 +52,8 @@ pub(super) struct Recorder<H> {
     handler: H,
     /// `None` once a proof has confirmed the position.
     unproven_start: Option<Start>,
+    /// The height of this process's previous audit.
+    audited_height: Option<Height>,
 }
 
 impl<H: PaymentHandler> Recorder<H> {
@@ -58,7 +65,7 @@ impl<H: PaymentHandler> Recorder<H> {
         let finalized_height = database.load_light_client()?.get_finalized_height();
         let (unix_time_ms, monotonic_time_ms) = (get_unix_time_ms(), get_monotonic_time_ms());
         let unproven_start = Some(Start { next_sequence, unix_time_ms, monotonic_time_ms, finalized_height });
-        Ok((Self { database, handler, unproven_start }, next_sequence))
+        Ok((Self { database, handler, unproven_start, audited_height: None }, next_sequence))
     }
 
     /// Returns whether a proof has shown that the position neither repeats nor skips a payment.
@@ -71,8 +78,14 @@ impl<H: PaymentHandler> Recorder<H> {
         Ok(self.is_position_proven() && (self.read_gaps()?.is_empty() || !Guard::OpenGap.is_enabled()))
     }
 
-    pub(super) fn is_expecting_payment(&self) -> Result<bool, StorageError> {
-        Ok(self.handler.is_expecting_payment(&self.database.connection)?)
+    /// Returns what the application waits for, and the chain's present time.
+    pub(super) fn read_demand(&self) -> Result<(Demand, u64), StorageError> {
+        let transaction = self.database.connection.unchecked_transaction()?;
+        let (mut demand, time_ms) =
+            (self.handler.read_demand(&transaction)?, AuditRecord::read(&transaction)?.estimate_chain_time_ms());
+        demand.is_expecting = demand.is_expecting
+            || refunds::has_recent_parked_payment(&transaction, time_ms.saturating_sub(REFUND_WAIT_MS))?;
+        Ok((demand, time_ms))
     }
 
     pub(super) fn read_gaps(&self) -> Result<Vec<Range>, StorageError> {
@@ -105,6 +118,14 @@ impl<H: PaymentHandler> Recorder<H> {
                 EventKind::Gap(range) => {
                     ranges::advance_past(database, range)?;
                     ranges::insert_range(database, range, MISSING)?;
+                }
+                EventKind::Audited(account) | EventKind::Stalled(_, Some(account)) => {
+                    let height = account.get_block().get_height();
+                    let has_advanced = self.audited_height.replace(height).is_some_and(|previous| height > previous);
+                    if unproven_start.is_none() {
+                        let is_old = matches!(event.kind, EventKind::Stalled(..));
+                        self.apply_audit(account, light_client, is_old, has_advanced)?;
+                    }
                 }
                 _ => {}
             }
@@ -156,6 +177,9 @@ impl<H: PaymentHandler> Recorder<H> {
                 self.database.record_creation_time(start_time_ms)?;
                 Ok(self.check_counter(start, start_time_ms, account)? && is_new(account.get_block().get_timestamp_ms()))
             }
+            EventKind::Stalled(_, Some(account)) => {
+                Ok(self.check_counter(start, start_time_ms, account)? && is_new(account.get_block().get_timestamp_ms()))
+            }
             _ => Ok(false),
         }
     }
@@ -177,19 +201,53 @@ impl<H: PaymentHandler> Recorder<H> {
         }
     }
 
+    /// Applies an audit inside the open transaction. Even one that `is_old` by the local clock proves its part of the lane,
+    /// and if the chain `has_advanced` since the previous one, it is that clock which is wrong.
+    fn apply_audit(
+        &self,
+        account: &VerifiedAccount,
+        light_client: &LightClient,
+        is_old: bool,
+        has_advanced: bool,
+    ) -> rusqlite::Result<()> {
+        let (database, block_time_ms) = (&self.database.connection, account.get_block().get_timestamp_ms());
+        let mut record = AuditRecord::read(database)?;
+        record.block_time_ms = record.block_time_ms.max(block_time_ms);
+        if has_advanced || !is_old {
+            record.record_progress(block_time_ms + 2 * light_client.get_parameters().slot_duration_ms, is_old);
+        }
+        record.write(database)?;
+        let until_ms = if Guard::BlockTime.is_enabled() { block_time_ms } else { get_unix_time_ms() };
+        let first_sequence = ranges::read_first_complete_sequence(database)?;
+        self.handler.handle_audit(database, Completeness { first_sequence, until_ms })
+    }
+
+    /// Stores the refunds in `page` of the account's outgoing receipts, after which `next_sequence` is examined next.
+    pub(super) fn commit_refunds(&self, page: &[VerifiedReceipts], next_sequence: u64) -> Result<(), StorageError> {
+        let transaction = begin_write(&self.database.connection)?;
+        let receipts: Vec<_> = page.iter().flat_map(VerifiedReceipts::get_receipts).collect();
+        refunds::record_refunds(&transaction, &receipts, next_sequence)?;
+        Ok(transaction.commit()?)
+    }
+
     /// Applies the payments of `verified` inside the open transaction.
     fn apply_payments(&self, verified: &VerifiedReceipts) -> Result<Vec<PaymentRecord>, StorageError> {
         let (database, block) = (&self.database.connection, verified.get_block().get_id());
+        let timestamp_ms = Some(verified.get_block().get_timestamp_ms());
         let apply_receipt = |receipt: &Receipt| {
-            let payment = Payment::from_receipt(receipt, block).expect("an incoming stream yields only payments");
+            let payment =
+                Payment::from_receipt(receipt, block, timestamp_ms).expect("an incoming stream yields only payments");
             let outcome = self.handler.handle_payment(database, &payment)?;
             let parked_reason = match &outcome {
                 Outcome::Fulfilled => None,
                 Outcome::Parked(reason) => Some(reason),
             };
-            let values = params![payment.sequence, block.height.0, block.hash.0, encode(receipt), parked_reason];
-            database.prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?)")?.execute(values)?;
-            Ok(PaymentRecord { payment, outcome })
+            let values =
+                params![payment.sequence, block.height.0, block.hash.0, encode(receipt), parked_reason, timestamp_ms];
+            database
+                .prepare_cached("INSERT INTO payments VALUES (?, ?, ?, ?, ?, ?, NULL, NULL, NULL)")?
+                .execute(values)?;
+            Ok(PaymentRecord { payment, outcome, accepted_reference: None, refund: None })
         };
         verified.get_receipts().iter().map(apply_receipt).collect()
     }

@@ -2,14 +2,14 @@
 
 use std::path::Path;
 
-use rusqlite::{Connection, params};
+use rusqlite::Connection;
 use tilbury_light::LightClient;
-use tilbury_types::{BlockId, Hash, Height, decode};
 
-use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord};
-use super::ranges::{self, MISSING, Range, SKIPPED};
+use super::payment::PaymentHandler;
+use super::ranges::{self, MISSING, PRUNED, Range, SKIPPED};
 use crate::StorageError;
 use crate::database::{Database, DatabaseFormat, check_field};
+use crate::storage::try_lock_file;
 
 pub(super) const FORMAT: DatabaseFormat =
     DatabaseFormat { application_id: 0x5449_4c43, migrations: &[create_version_1, migrate_to_version_2] };
@@ -27,17 +27,43 @@ fn create_version_1(database: &Connection) -> Result<(), StorageError> {
     )?)
 }
 
-/// `file_id` reveals a copy. Until `is_confirmed` is set, only payments after `creation_time_ms` are processed.
+/// `file_id` reveals a copy. Until `is_confirmed` is set, only payments after `creation_time_ms` are processed. Every
+/// payment of a block from `listed_since_ms` on has a record with its time.
 fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
     database.execute_batch(
         "ALTER TABLE consumer ADD COLUMN file_id TEXT;
         ALTER TABLE consumer ADD COLUMN is_confirmed INTEGER NOT NULL DEFAULT TRUE;
         ALTER TABLE consumer ADD COLUMN creation_time_ms INTEGER;
+        ALTER TABLE consumer ADD COLUMN audit_block_time_ms INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE consumer ADD COLUMN audit_local_time_ms INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE consumer ADD COLUMN clock_offset_ms INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE consumer ADD COLUMN next_outgoing_sequence INTEGER NOT NULL DEFAULT 1;
+        ALTER TABLE consumer ADD COLUMN listed_since_ms INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE payments ADD COLUMN timestamp_ms INTEGER;
+        ALTER TABLE payments ADD COLUMN accepted_reference BLOB;
+        ALTER TABLE payments ADD COLUMN refund_id BLOB;
+        ALTER TABLE payments ADD COLUMN refund_amount TEXT;
+        CREATE INDEX unrefunded_payments ON payments (timestamp_ms) WHERE parked_reason IS NOT NULL AND refund_id IS NULL;
         CREATE TABLE gaps (
             first_sequence INTEGER PRIMARY KEY, last_sequence INTEGER NOT NULL,
-            status TEXT NOT NULL CHECK (status IN ('missing', 'skipped'))
+            status TEXT NOT NULL CHECK (status IN ('missing', 'skipped', 'pruned'))
         ) STRICT;",
     )?;
+    if database.prepare("SELECT 1 FROM pragma_table_info('invoices') WHERE name = 'paid_by_sequence'")?.exists([])? {
+        database.execute_batch(
+            "ALTER TABLE invoices ADD COLUMN status TEXT NOT NULL DEFAULT 'paid';
+            ALTER TABLE invoices ADD COLUMN expiry_ms INTEGER;
+            ALTER TABLE invoices ADD COLUMN first_sequence INTEGER NOT NULL DEFAULT 1;
+            ALTER TABLE invoices ADD COLUMN opening_time_ms INTEGER NOT NULL DEFAULT 0;
+            UPDATE invoices SET status = 'open', first_sequence = (SELECT next_sequence FROM consumer)
+                WHERE paid_by_sequence IS NULL;
+            CREATE INDEX open_invoices ON invoices (expiry_ms) WHERE status = 'open';",
+        )?;
+    }
+    if database.prepare("SELECT 1 FROM payments")?.exists([])? {
+        let last_time_ms = read_light_client(database)?.get_finalized().get_timestamp_ms();
+        database.execute("UPDATE consumer SET listed_since_ms = ?", [last_time_ms + 1])?;
+    }
     // Version 1 did not store its first sequence number.
     let query = "SELECT coalesce((SELECT min(sequence) FROM payments), (SELECT next_sequence FROM consumer), 1)";
     let first_sequence: u64 = database.query_row(query, [], |row| row.get(0))?;
@@ -76,34 +102,38 @@ pub(crate) fn open_shared_database<H: PaymentHandler>(path: &Path) -> Result<Dat
     Ok(database)
 }
 
+/// As [`open_shared_database`], and migrates an older format, whose consumer must then be stopped.
+pub(crate) fn open_writable_database<H: PaymentHandler>(path: &Path) -> Result<Database, StorageError> {
+    let database = open_shared_database::<H>(path)?;
+    if is_migrated(&database)? {
+        return Ok(database);
+    }
+    drop(database);
+    let _lock = try_lock_file(path)?;
+    Database::open_or_create(path, &FORMAT, |_| Err(StorageError::Corrupt("it has no tables")))
+}
+
+pub(super) fn is_migrated(database: &Connection) -> rusqlite::Result<bool> {
+    database.table_exists(None, "gaps")
+}
+
 /// Returns the sequence numbers of the payments that the consumer at `path` has passed and still has to process.
 ///
 /// # Errors
 /// Returns [`StorageError`] if `path` is not a readable database of a consumer.
 pub fn read_gaps(path: &Path) -> Result<Vec<Range>, StorageError> {
-    let database = Database::open_existing(path, &FORMAT)?;
-    Ok(if database.table_exists(None, "gaps")? { ranges::read_ranges(&database, MISSING)? } else { Vec::new() })
+    read_stored_ranges(path, MISSING)
 }
 
-/// Returns at most `max_count` durable records of the application `H` at `path`, from the sequence number
-/// `first_sequence` on. The consumer can be running.
+/// Returns the sequence numbers of the payments whose records [`crate::prune_payment_records`] has deleted at `path`.
 ///
 /// # Errors
-/// Returns [`StorageError`] if `path` is not a readable database of `H`.
-pub fn read_payment_records<H: PaymentHandler>(
-    path: &Path,
-    first_sequence: u64,
-    max_count: u32,
-) -> Result<Vec<PaymentRecord>, StorageError> {
-    let database = open_shared_database::<H>(path)?;
-    let query = "SELECT height, block_hash, receipt, parked_reason FROM payments \
-                 WHERE sequence >= ? ORDER BY sequence LIMIT ?";
-    let mut statement = database.prepare(query)?;
-    let records = statement.query_and_then(params![first_sequence, max_count], |row| {
-        let block = BlockId { height: Height(row.get(0)?), hash: Hash(row.get(1)?) };
-        let payment = Payment::from_receipt(&decode(&row.get::<_, Vec<u8>>(2)?)?, block);
-        let outcome = row.get::<_, Option<String>>(3)?.map_or(Outcome::Fulfilled, Outcome::Parked);
-        Ok(PaymentRecord { payment: payment.ok_or(StorageError::Corrupt("a receipt is not a payment"))?, outcome })
-    })?;
-    records.collect()
+/// As [`read_gaps`].
+pub fn read_pruned_ranges(path: &Path) -> Result<Vec<Range>, StorageError> {
+    read_stored_ranges(path, PRUNED)
+}
+
+fn read_stored_ranges(path: &Path, status: &str) -> Result<Vec<Range>, StorageError> {
+    let database = Database::open_existing(path, &FORMAT)?;
+    Ok(if is_migrated(&database)? { ranges::read_ranges(&database, status)? } else { Vec::new() })
 }

@@ -9,6 +9,8 @@ use tilbury_types::ChainParameters;
 use crate::gateway::DEFAULT_MAX_STALENESS;
 use crate::query::QueryConfig;
 
+/// With its jitter, it lets an invoice count as unknown within 10 s of the last audit.
+const CONSUMER_AUDIT_INTERVAL: Duration = Duration::from_secs(6);
 /// It makes the gateway send a heartbeat every 58 s, which keeps a mapping of a NAT alive.
 const STANDING_SILENCE_TIMEOUT: Duration = Duration::from_secs(87);
 /// With its jitter, the time between two audits is below an hour.
@@ -62,7 +64,8 @@ impl Default for SubscriptionConfig {
 impl SubscriptionConfig {
     /// Returns the settings of a terminal or a bridge that accepts the certificates of `finality`.
     pub fn for_consumer(finality: FinalityMode) -> Self {
-        Self { finality, skips_gaps: true, has_standing_connection: true, ..Self::default() }
+        let audit_interval = Some(CONSUMER_AUDIT_INTERVAL);
+        Self { finality, audit_interval, skips_gaps: true, has_standing_connection: true, ..Self::default() }
     }
 
     /// Returns the settings of the standing connection on a chain with `parameters`.

@@ -56,8 +56,9 @@ pub enum EventKind {
     /// is in a [`EventKind::Gap`]. A [`crate::Consumer`] yields it only if no payment is missing.
     Audited(VerifiedAccount),
     /// The gateway's finalized block is old. The connection stays open until another gateway is ahead, and the next
-    /// [`EventKind::Audited`] shows that the stall has ended.
-    Stalled(GatewayError),
+    /// [`EventKind::Audited`] shows that the stall has ended. If an audit showed it, the account proves what
+    /// [`EventKind::Audited`] does, up to its old block.
+    Stalled(GatewayError, Option<VerifiedAccount>),
     /// The receipts with these sequence numbers exist, and no reachable gateway retains them. The stream continues after
     /// them. It occurs only with [`crate::SubscriptionConfig::skips_gaps`].
     Gap(RangeInclusive<u64>),

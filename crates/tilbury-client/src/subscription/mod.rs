@@ -153,7 +153,7 @@ impl Subscription {
         let Some(standing) = &mut self.standing else { return Poll::Pending };
         poll_source(standing, context, &mut self.cursor).map_ok(|event| match event.kind {
             // The active source reports a stall of the chain, and its end, sooner.
-            EventKind::Stalled(_) if self.active.is_some() => Event { kind: EventKind::Advanced, ..event },
+            EventKind::Stalled(..) if self.active.is_some() => Event { kind: EventKind::Advanced, ..event },
             _ => event,
         })
     }

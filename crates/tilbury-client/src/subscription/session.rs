@@ -214,7 +214,7 @@ impl Session {
         let error = check_age(parameters, claim_time.elapsed().as_millis() as u64, self.config.max_staleness).err()?;
         self.stall_monitor.is_none().then(|| {
             self.stall_monitor = Some(self.create_stall_monitor(height));
-            EventKind::Stalled(error)
+            EventKind::Stalled(error, None)
         })
     }
 
@@ -235,7 +235,7 @@ impl Session {
         let mut monitor = self.stall_monitor.take().unwrap_or_else(|| self.create_stall_monitor(block.get_height()));
         self.successor_index = monitor.record_stale_audit(block.get_height());
         self.stall_monitor = Some(monitor);
-        if self.successor_index.is_some() { Err(error) } else { Ok(EventKind::Stalled(error)) }
+        if self.successor_index.is_some() { Err(error) } else { Ok(EventKind::Stalled(error, Some(account))) }
     }
 
     fn create_stall_monitor(&self, stale_height: Height) -> Box<StallMonitor> {

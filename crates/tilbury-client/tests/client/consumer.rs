@@ -2,9 +2,9 @@ use std::path::Path;
 
 use tilbury_client::rusqlite::{self, Connection};
 use tilbury_client::{
-    Bridge, ClientError, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, GatewayPool, Invoice, Outcome,
-    PartnerBalance, Payment, PaymentHandler, PaymentRecord, StateStore, StorageError, SubscriptionConfig, Terminal,
-    get_unix_time_ms, open_state_store, read_payment_records,
+    Bridge, Checkout, ClientError, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, GatewayPool, Invoice,
+    InvoiceStatus, Outcome, PartnerBalance, Payment, PaymentFilter, PaymentHandler, PaymentRecord, StateStore,
+    StorageError, SubscriptionConfig, Terminal, get_unix_time_ms, open_state_store, read_payment_records,
 };
 use tilbury_light::{Settings, VerifyError};
 use tilbury_types::fixtures::derive_authority_key;
@@ -224,6 +224,14 @@ fn opens_the_terminal_state_of_format_version_1() {
     let transfers: Vec<_> = records.into_iter().map(|record| record.payment.transfer).collect();
     assert_eq!(transfers, [build_transfer(100, "A"), build_transfer(199, "B")]);
     assert!(matches!(Terminal::add_invoices(&path, &[build_invoice("B", 199)]), Err(StorageError::InvoiceConflict(_))));
+
+    let checkout = Checkout::open(&path).unwrap();
+    let get_status = |reference| checkout.read_invoice(&build_invoice(reference, 0).reference).unwrap().status;
+    assert_eq!(["A", "B"].map(get_status), [InvoiceStatus::Paid { sequence: 1 }, InvoiceStatus::Unknown]);
+    // Only an invoice that is still open can be repeated.
+    assert_eq!(checkout.open_invoice(&build_invoice("B", 200), None).unwrap().expiry_ms, None);
+    let filter = PaymentFilter { first_sequence: 1, period_ms: Some(0..u64::MAX) };
+    assert!(matches!(filter.compute_totals::<Terminal>(&path), Err(StorageError::UnlistedPeriod { .. })));
 
     let setup = ConsumerSetup { light_client, address: get_address(1), lane: Lane(0), first_sequence: Some(1) };
     let database = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap();

@@ -26,7 +26,7 @@ async fn connection_stays_open_while_every_gateway_is_equally_old() {
     let mut stalled_count = 0;
     while stalled_count < 20 {
         match limit_time(subscription.receive_event()).await.unwrap().kind {
-            EventKind::Stalled(_) => stalled_count += 1,
+            EventKind::Stalled(..) => stalled_count += 1,
             kind => assert!(matches!(kind, EventKind::Subscribed | EventKind::Advanced), "{kind:?}"),
         }
     }

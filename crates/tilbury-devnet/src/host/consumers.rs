@@ -143,7 +143,7 @@ impl ConsumerMonitor {
         // The commands have no injected delay, so the delay of the link to the nearest gateway is added here.
         let link_delay_us =
             plan.cluster.regions.get_injected_delay_ms(name.get_index(), rank_gateways(plan, name)[0]) * 1000.0;
-        for (sequence, PaymentRecord { payment, outcome }) in (1..).zip(&records) {
+        for (sequence, PaymentRecord { payment, outcome, .. }) in (1..).zip(&records) {
             let label = TransferLabel::from_reference(&payment.transfer.reference);
             let Some(label) = label.filter(|_| payment.sequence == sequence && *outcome == Outcome::Fulfilled) else {
                 let message =
@@ -181,7 +181,7 @@ impl ConsumerMonitor {
     }
 }
 
-fn describe_record(PaymentRecord { payment, outcome }: &PaymentRecord) -> serde_json::Value {
+fn describe_record(PaymentRecord { payment, outcome, .. }: &PaymentRecord) -> serde_json::Value {
     serde_json::json!({
         "sequence": payment.sequence,
         "id": payment.id,

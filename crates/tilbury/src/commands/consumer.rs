@@ -1,25 +1,24 @@
 //! The arguments, the main loop and the output that `terminal` and `bridge` share.
 
-use std::fmt;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use serde::Serialize;
 use serde_json::json;
-use tilbury_api::{AmountView, FinalityMode, ReferenceView};
+use tilbury_api::FinalityMode;
 use tilbury_client::{
-    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, GatewayPool, Outcome, PaymentHandler, PaymentRecord,
-    SubscriptionConfig, Terminal, read_light_client,
+    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, GatewayPool, PaymentHandler, SubscriptionConfig,
+    read_light_client,
 };
 use tilbury_light::{LightClient, Settings, VerifiedAccount};
-use tilbury_types::{Address, AssetRecord, Genesis, Hash, Height, Lane, TransactionId};
+use tilbury_types::{Address, AssetRecord, Genesis, Lane};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::client_arguments::{
     GatewayArguments, GenesisArguments, create_finality_parser, create_lane_parser, create_runtime, explain_error,
     parse_operator,
 };
+use super::record_view::{RecordView, print_gap};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -140,7 +139,7 @@ impl ConsumerArguments {
                     let line = json!({ "event": "disconnected", "gateway": gateway, "reason": error.to_string() });
                     output.print_result(&line, format_args!("disconnected from {gateway}: {error}"))?;
                 }
-                EventKind::Stalled(error) if !is_stalled => {
+                EventKind::Stalled(error, _) if !is_stalled => {
                     (is_current, is_stalled) = (false, true);
                     let line = json!({ "event": "stalled", "gateway": gateway, "reason": error.to_string() });
                     output.print_result(&line, format_args!("stalled at {gateway}: {error}"))?;
@@ -162,11 +161,11 @@ impl ConsumerArguments {
                             format_args!("current: no payment to lane {lane} before height {height} is missing"),
                         )?;
                     }
-                    if self.until_current {
-                        break;
-                    }
                 }
                 _ => {}
+            }
+            if self.until_current && is_current && !consumer.is_searching() {
+                break;
             }
         }
         Ok(())
@@ -207,65 +206,5 @@ impl ConsumerArguments {
         }
         *reported_lanes = lanes;
         Ok(())
-    }
-}
-
-pub(super) fn print_gap(gap: &RangeInclusive<u64>, output: Output) -> anyhow::Result<()> {
-    let (first, last) = (gap.start(), gap.end());
-    output.print_result(
-        &json!({ "event": "gap", "first_sequence": first, "last_sequence": last }),
-        format_args!("gap: payments #{first} to #{last} are not processed, because no gateway has served them"),
-    )
-}
-
-/// The printed form of a [`PaymentRecord`].
-#[derive(Serialize)]
-pub(super) struct RecordView<'a> {
-    event: &'static str,
-    sequence: u64,
-    id: TransactionId,
-    sender: Address,
-    asset: String,
-    amount: String,
-    reference: Option<String>,
-    height: Height,
-    block_hash: Hash,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    reason: Option<&'a str>,
-}
-
-impl<'a> RecordView<'a> {
-    pub(super) fn new(role: &str, assets: &[AssetRecord], record: &'a PaymentRecord) -> Self {
-        let PaymentRecord { payment, outcome } = record;
-        let (event, reason) = match outcome {
-            Outcome::Fulfilled if role == Terminal::ROLE => ("released", None),
-            Outcome::Fulfilled => ("paid", None),
-            Outcome::Parked(reason) => ("parked", Some(reason.as_str())),
-        };
-        let AmountView { asset, value } = AmountView::new(assets, payment.transfer.asset, payment.transfer.amount);
-        Self {
-            event,
-            sequence: payment.sequence,
-            id: payment.id,
-            sender: payment.sender,
-            asset,
-            amount: value,
-            reference: ReferenceView::new(&payment.transfer.reference).map(|view| view.text.unwrap_or(view.hex)),
-            height: payment.block.height,
-            block_hash: payment.block.hash,
-            reason,
-        }
-    }
-}
-
-impl fmt::Display for RecordView<'_> {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { event, sequence, sender, asset, amount, height, .. } = self;
-        write!(formatter, "{event} #{sequence}: {amount} {asset} from {sender} at height {height}")?;
-        if let Some(reference) = &self.reference {
-            // The payer chooses the reference, so its control characters are escaped.
-            write!(formatter, ", reference {reference:?}")?;
-        }
-        self.reason.map_or(Ok(()), |reason| write!(formatter, " ({reason})"))
     }
 }

@@ -1,47 +1,173 @@
 //! `tilbury invoice`
 
+use std::io::IsTerminal;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use serde_json::json;
+use anyhow::{Context, ensure};
+use qrcode::render::unicode::Dense1x2;
+use qrcode::{EcLevel, QrCode};
+use serde_json::{Value, json};
 use tilbury_api::AmountView;
-use tilbury_client::{Invoice, Terminal, parse_reference_text};
-use tilbury_types::ShortBytes;
+use tilbury_client::{
+    Checkout, Invoice, InvoiceState, InvoiceStatus, PaymentHandler, PaymentRequest, Terminal, generate_reference,
+    parse_reference_text,
+};
+use tilbury_types::{Genesis, ShortBytes};
 
-use super::client_arguments::{GenesisArguments, check_chain, parse_price};
-use crate::output::Output;
+use super::client_arguments::{GenesisArguments, check_chain, create_runtime, parse_price};
+use super::record_view::RecordView;
+use super::time_arguments::format_time;
+use crate::output::{ExitError, Output};
 
-/// Add an invoice to a terminal, which can be running.
+const MAX_VALIDITY_S: u64 = 10 * 366 * 24 * 60 * 60;
+
+/// Open, follow or end an invoice of a terminal, which can be running.
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  tilbury invoice --genesis genesis.json --state till.db --reference INV-1 --amount 12.50 --asset USD")]
+#[command(
+    group(clap::ArgGroup::new("action").args(["amount", "status", "cancel", "accept"])),
+    after_help = "Examples:
+  tilbury invoice --genesis genesis.json --state till.db --amount 12.50 --asset USD --expires-in-s 120 --wait
+  tilbury invoice --genesis genesis.json --state till.db --reference INV-1 --status
+
+With --wait, the exit code is 0 if the invoice is paid, 3 if it is cancelled, 4 if it has expired, and 5 after --timeout-s."
+)]
 pub(crate) struct Arguments {
     #[command(flatten)]
     genesis: GenesisArguments,
     /// The terminal's database.
     #[arg(long, value_name = "FILE")]
     state: PathBuf,
-    /// The identifier that the payer passes to `transfer --reference`.
-    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text)]
-    reference: ShortBytes,
-    /// The price, such as 12.50.
-    #[arg(long)]
-    amount: String,
+    /// The identifier that the payer passes to `transfer --reference`. A new invoice without it gets a unique one.
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, required_unless_present = "amount")]
+    reference: Option<ShortBytes>,
+    /// Open an invoice with this price, such as 12.50, and print its payment request.
+    #[arg(long, required_unless_present_any = ["action", "wait"])]
+    amount: Option<String>,
     /// The asset's code. It is optional if the chain has one asset.
-    #[arg(long, value_name = "CODE")]
+    #[arg(long, value_name = "CODE", requires = "amount")]
     asset: Option<String>,
+    /// The time after which no block can pay the new invoice. The default is never.
+    #[arg(long, value_name = "SECONDS", requires = "amount", value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_S))]
+    expires_in_s: Option<u64>,
+    /// Print the status: open, paid, cancelled, expired or unknown.
+    #[arg(long, conflicts_with = "wait")]
+    status: bool,
+    /// Cancel the invoice. It fails if a payment came first.
+    #[arg(long, conflicts_with = "wait")]
+    cancel: bool,
+    /// Settle the invoice with parked payments that cover its price: those with these sequence numbers, or else all with
+    /// its reference.
+    #[arg(long, value_name = "N", num_args = 0.., value_delimiter = ',', conflicts_with = "wait")]
+    accept: Option<Vec<u64>>,
+    /// Wait until the invoice is paid, cancelled or expired, and print each change of its status.
+    #[arg(long)]
+    wait: bool,
+    /// The time after which --wait ends without an outcome. The invoice stays open.
+    #[arg(long, value_name = "SECONDS", requires = "wait")]
+    timeout_s: Option<u32>,
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let genesis = arguments.genesis.read_genesis()?;
-    let state = arguments.state.display();
-    anyhow::ensure!(arguments.state.exists(), "--state {state} does not exist; the first run of `terminal` creates it");
+    let (genesis, state) = (arguments.genesis.read_genesis()?, arguments.state.display());
+    ensure!(arguments.state.exists(), "--state {state} does not exist; the first run of `terminal` creates it");
     check_chain(&arguments.state, &genesis)?;
-    let (asset, amount) = parse_price(&genesis, arguments.asset.as_deref(), &arguments.amount)?;
-    let reference = String::from_utf8_lossy(arguments.reference.as_slice());
-    Terminal::open_invoice(&arguments.state, &Invoice { reference: arguments.reference.clone(), asset, amount })?;
-    let AmountView { asset, value } = AmountView::new(&genesis.assets, asset, amount);
-    output.print_result(
-        &json!({ "reference": reference, "asset": asset, "amount": value }),
-        format_args!("invoice {reference:?}: {value} {asset}"),
-    )
+    let (mut checkout, printer) = (Checkout::open(&arguments.state)?, Printer { genesis: &genesis, output });
+    let reference = arguments.reference.unwrap_or_else(generate_reference);
+    if let Some(amount) = &arguments.amount {
+        ensure!(!reference.as_slice().is_empty(), "--reference is empty");
+        let (asset, amount) = parse_price(&genesis, arguments.asset.as_deref(), amount)?;
+        let invoice = Invoice { reference: reference.clone(), asset, amount };
+        printer.print_request(&checkout.open_invoice(&invoice, arguments.expires_in_s.map(Duration::from_secs))?)?;
+    }
+    if arguments.cancel {
+        printer.print_state(&checkout.cancel_invoice(&reference)?)
+    } else if let Some(sequences) = &arguments.accept {
+        printer.print_state(&checkout.accept_payments(&reference, sequences)?)
+    } else if arguments.status {
+        printer.print_state(&create_runtime()?.block_on(checkout.wait_for_first_audit(&reference))?)
+    } else if arguments.wait {
+        let timeout = arguments.timeout_s.map_or(Duration::MAX, |seconds| Duration::from_secs(seconds.into()));
+        let wait = async { tokio::time::timeout(timeout, wait_for_outcome(&mut checkout, &reference, &printer)).await };
+        let (code, message) = match create_runtime()?.block_on(wait).ok().transpose()? {
+            Some(InvoiceStatus::Paid { .. }) => return Ok(()),
+            Some(InvoiceStatus::Cancelled) => (3, "the invoice is cancelled"),
+            Some(_) => (4, "the invoice has expired unpaid"),
+            None => (5, "the invoice has no outcome after --timeout-s, and can still be paid"),
+        };
+        Err(ExitError { code, message }.into())
+    } else {
+        Ok(())
+    }
+}
+
+async fn wait_for_outcome(
+    checkout: &mut Checkout,
+    reference: &ShortBytes,
+    printer: &Printer<'_>,
+) -> anyhow::Result<InvoiceStatus> {
+    let mut state = checkout.wait_for_first_audit(reference).await?;
+    loop {
+        printer.print_state(&state)?;
+        if state.status.is_outcome() {
+            return Ok(state.status);
+        }
+        let (name, parked_count) = (state.status.get_name(), state.parked_payments.len());
+        let has_changed =
+            |state: &InvoiceState| (state.status.get_name(), state.parked_payments.len()) != (name, parked_count);
+        state = checkout.wait_until(reference, has_changed).await?;
+    }
+}
+
+struct Printer<'a> {
+    genesis: &'a Genesis,
+    output: Output,
+}
+
+impl Printer<'_> {
+    /// Returns the JSON fields and the text of an invoice's terms.
+    fn describe_request(&self, request: &PaymentRequest) -> (Value, String) {
+        let reference = String::from_utf8_lossy(request.reference.as_slice());
+        let AmountView { asset, value } = AmountView::new(&self.genesis.assets, request.asset, request.amount);
+        let expiry = request.expiry_ms.map(|time_ms| format!(", until {}", format_time(time_ms))).unwrap_or_default();
+        let text = format!("invoice {reference:?}: {value} {asset}{expiry}");
+        let uri = request.format_uri(self.genesis);
+        (
+            json!({ "reference": reference, "asset": asset, "amount": value, "expires_ms": request.expiry_ms, "request": uri }),
+            text,
+        )
+    }
+
+    fn print_request(&self, request: &PaymentRequest) -> anyhow::Result<()> {
+        let ((mut fields, text), uri) = (self.describe_request(request), request.format_uri(self.genesis));
+        let code =
+            QrCode::with_error_correction_level(&uri, EcLevel::L).context("the request does not fit in a QR code")?;
+        // The characters are the light modules, as on a dark screen. On a terminal, the colors make it one.
+        let image = code.render::<Dense1x2>().dark_color(Dense1x2::Light).light_color(Dense1x2::Dark).build();
+        let [start, end] = if std::io::stdout().is_terminal() { ["\x1b[97;40m", "\x1b[0m"] } else { [""; 2] };
+        let lines: String = image.lines().flat_map(|line| ["\n", start, line, end]).collect();
+        fields["qr_code"] = image.into();
+        self.output.print_result(&fields, format_args!("{text}\n{uri}{lines}"))
+    }
+
+    fn print_state(&self, state: &InvoiceState) -> anyhow::Result<()> {
+        let (mut fields, terms) = self.describe_request(&state.request);
+        let detail = match state.status {
+            InvoiceStatus::Open { unpaid_until_ms } => {
+                fields["unpaid_until_ms"] = unpaid_until_ms.into();
+                format!("; no payment before {}", format_time(unpaid_until_ms))
+            }
+            InvoiceStatus::Paid { sequence } => {
+                fields["sequence"] = sequence.into();
+                format!("; by payment #{sequence}")
+            }
+            InvoiceStatus::Unknown => "; it may be paid, because the terminal has no current proof".into(),
+            InvoiceStatus::Cancelled | InvoiceStatus::Expired => String::new(),
+        };
+        let to_view = |record| RecordView::new(Terminal::ROLE, &self.genesis.assets, record);
+        let views: Vec<_> = state.parked_payments.iter().map(to_view).collect();
+        let parked_lines = views.iter().map(|view| format!("\n  {view}")).collect::<Vec<_>>().concat();
+        (fields["status"], fields["parked_payments"]) = (state.status.get_name().into(), json!(views));
+        self.output.print_result(&fields, format_args!("{}: {terms}{detail}{parked_lines}", state.status.get_name()))
+    }
 }

@@ -20,6 +20,7 @@ mod node;
 mod operator_arguments;
 mod output_file;
 mod payments;
+mod record_view;
 mod relay;
 mod seats;
 mod sender_arguments;
@@ -28,6 +29,7 @@ mod signer;
 mod simulate;
 mod staking;
 mod terminal;
+mod time_arguments;
 mod transfer;
 mod trust_arguments;
 

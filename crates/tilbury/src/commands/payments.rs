@@ -4,19 +4,22 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use tilbury_api::AmountView;
-use tilbury_client::{Bridge, PaymentHandler, Terminal, read_consumer_role, read_gaps, read_payment_records};
-use tilbury_types::AssetRecord;
+use tilbury_client::{
+    AssetTotals, Bridge, PaymentFilter, PaymentHandler, Terminal, Total, prune_payment_records, read_consumer_role,
+    read_gaps, read_pruned_ranges,
+};
+use tilbury_types::{AssetId, AssetRecord};
 
 use super::client_arguments::{GenesisArguments, check_chain};
-use super::consumer::{RecordView, print_gap};
+use super::record_view::{RecordView, print_gap};
+use super::time_arguments::{PeriodArguments, parse_time_ms};
 use crate::output::Output;
-
-/// Number of records in memory at a time.
-const PAGE_LENGTH: u32 = 10_000;
 
 /// List what a terminal or the bridge has released, paid or parked, after any gaps. It can be running.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tilbury payments --genesis genesis.json --state till.db")]
+#[command(after_help = "Examples:
+  tilbury payments --genesis genesis.json --state till.db
+  tilbury payments --genesis genesis.json --state till.db --since 2027-01-31 --until 2027-02-01 --totals")]
 pub(crate) struct Arguments {
     #[command(flatten)]
     genesis: GenesisArguments,
@@ -26,9 +29,18 @@ pub(crate) struct Arguments {
     /// The first sequence number to list.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(..1 << 62))]
     from_sequence: u64,
+    #[command(flatten)]
+    period: PeriodArguments,
+    /// Print the totals of the selected payments in each asset instead.
+    #[arg(long)]
+    totals: bool,
     /// List the balances of the bridge's partner ledger instead.
-    #[arg(long, conflicts_with = "from_sequence")]
+    #[arg(long, conflicts_with_all = ["from_sequence", "since", "until", "totals"])]
     partner_balances: bool,
+    /// Delete the records of blocks before this time instead, except unresolved parked payments. Nothing is processed again.
+    #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
+    #[arg(conflicts_with_all = ["from_sequence", "since", "until", "totals", "partner_balances"])]
+    prune_before: Option<u64>,
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
@@ -49,16 +61,51 @@ fn print_records<H: PaymentHandler>(
     assets: &[AssetRecord],
     output: Output,
 ) -> anyhow::Result<()> {
-    read_gaps(&arguments.state)?.iter().try_for_each(|gap| print_gap(gap, output))?;
-    let mut next_sequence = arguments.from_sequence;
-    loop {
-        let records = read_payment_records::<H>(&arguments.state, next_sequence, PAGE_LENGTH)?;
-        let Some(last_record) = records.last() else { return Ok(()) };
-        next_sequence = last_record.payment.sequence + 1;
-        for view in records.iter().map(|record| RecordView::new(H::ROLE, assets, record)) {
-            output.print_result(&view, &view)?;
-        }
+    let path = &arguments.state;
+    if let Some(before_ms) = arguments.prune_before {
+        let count = prune_payment_records::<H>(path, before_ms)?;
+        return output.print_result(&json!({ "pruned_count": count }), format_args!("{count} records are deleted"));
     }
+    let filter =
+        PaymentFilter { first_sequence: arguments.from_sequence, period_ms: arguments.period.get_period_ms()? };
+    read_gaps(path)?.iter().try_for_each(|gap| print_gap(gap, output))?;
+    // A period that has pruned payments is refused.
+    for range in
+        read_pruned_ranges(path)?.iter().filter(|it| filter.period_ms.is_none() && *it.end() >= filter.first_sequence)
+    {
+        let (first, last) = (range.start(), range.end());
+        output.print_result(
+            &json!({ "event": "pruned", "first_sequence": first, "last_sequence": last }),
+            format_args!("pruned: payments #{first} to #{last} were processed, and are not listed or counted"),
+        )?;
+    }
+    if arguments.totals {
+        let mut all_totals = filter.compute_totals::<H>(path)?.into_iter();
+        return all_totals.try_for_each(|(asset, totals)| print_totals::<H>(assets, asset, totals, output));
+    }
+    filter.visit_records::<H, _>(path, |record| {
+        let view = RecordView::new(H::ROLE, assets, &record);
+        output.print_result(&view, &view)
+    })
+}
+
+fn print_totals<H: PaymentHandler>(
+    assets: &[AssetRecord],
+    asset: AssetId,
+    totals: AssetTotals,
+    output: Output,
+) -> anyhow::Result<()> {
+    let code = AmountView::new(assets, asset, totals.parked.amount).asset;
+    let (mut fields, mut parts) = (json!({ "event": "total", "asset": code }), Vec::new());
+    let fulfilled_name = if H::ROLE == Terminal::ROLE { "released" } else { "paid" };
+    for (name, Total { count, amount }) in
+        [(fulfilled_name, totals.fulfilled), ("parked", totals.parked), ("refunded", totals.refunded)]
+    {
+        let value = AmountView::new(assets, asset, amount).value;
+        parts.push(format!("{name} {value} in {count} payments"));
+        (fields[format!("{name}_count")], fields[format!("{name}_amount")]) = (count.into(), value.into());
+    }
+    output.print_result(&fields, format_args!("{code}: {}", parts.join(", ")))
 }
 
 fn print_balances(path: &Path, assets: &[AssetRecord], output: Output) -> anyhow::Result<()> {

@@ -1,6 +1,7 @@
 //! The commands of payers and verifiers, run as processes.
 
 mod acting_once;
+mod checkout;
 mod cluster;
 mod crashes;
 #[path = "../../../tilbury-relay/tests/evm/node.rs"]

@@ -36,6 +36,12 @@ impl Chain {
         self.payment_heights.len() as u64
     }
 
+    /// Returns the time of the block of the payment `sequence`.
+    pub(super) fn get_payment_time_ms(&self, sequence: u64) -> u64 {
+        let header = self.blocks.get_header(self.payment_heights[sequence as usize - 1]);
+        self.blocks.get_genesis().parameters.get_slot_start_ms(header.slot)
+    }
+
     pub(super) fn get_finalized_height(&self) -> Height {
         Height(self.blocks.get_head().height.0 - 1)
     }

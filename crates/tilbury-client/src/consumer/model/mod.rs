@@ -6,6 +6,7 @@
 mod chain;
 mod operator;
 mod process;
+mod till;
 
 use operator::Operator;
 use rayon::prelude::*;
@@ -14,6 +15,15 @@ use crate::clock::SIMULATED_TIMES_MS;
 use crate::guard::{Guard, assert_guards_are_needed};
 
 const DEFAULT_SEED_COUNT: u64 = 100;
+
+fn get_seed_count() -> u64 {
+    std::env::var("CONSUMER_SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap())
+}
+
+/// The models interrupt writes themselves, so they need no disk.
+fn create_directory() -> tempfile::TempDir {
+    tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
+}
 
 /// Returns the first violation of `seed`, with the events that led to it.
 fn find_violation(seed: u64) -> Option<String> {
@@ -25,8 +35,7 @@ fn find_violation(seed: u64) -> Option<String> {
 
 #[test]
 fn nothing_is_processed_twice_or_skipped_silently() {
-    let seed_count = std::env::var("CONSUMER_SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
-    if let Some(violation) = (0..seed_count).into_par_iter().find_map_first(find_violation) {
+    if let Some(violation) = (0..get_seed_count()).into_par_iter().find_map_first(find_violation) {
         panic!("{violation}");
     }
 }

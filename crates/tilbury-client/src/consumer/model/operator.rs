@@ -41,8 +41,7 @@ pub(super) struct Operator {
 
 impl Operator {
     pub(super) fn new(seed: u64) -> Self {
-        // The model interrupts writes itself, so it needs no disk.
-        let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let directory = super::create_directory();
         let (process, backups, settled_sequences, log) = Default::default();
         Self {
             random: StdRng::seed_from_u64(seed),

@@ -12,8 +12,8 @@ use crate::consumer::recorder::Recorder;
 use crate::gateway::{DEFAULT_MAX_STALENESS, check_age};
 use crate::subscription::{AcceptedMessage, Cursor};
 use crate::{
-    ConsumerDatabase, ConsumerSetup, Event, EventKind, Outcome, Payment, PaymentHandler, PaymentRecord, StateStore,
-    StorageError, Terminal, get_unix_time_ms,
+    Completeness, ConsumerDatabase, ConsumerSetup, Event, EventKind, Outcome, Payment, PaymentHandler, PaymentRecord,
+    StateStore, StorageError, Terminal, get_unix_time_ms,
 };
 
 /// A terminal whose write fails after it has applied a payment, while `is_failing` is set.
@@ -28,6 +28,10 @@ impl PaymentHandler for FallibleTerminal {
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
         let outcome = Terminal::default().handle_payment(database, payment)?;
         if self.is_failing.get() { Err(rusqlite::Error::InvalidQuery) } else { Ok(outcome) }
+    }
+
+    fn handle_audit(&self, database: &Connection, completeness: Completeness) -> rusqlite::Result<()> {
+        Terminal::default().handle_audit(database, completeness)
     }
 }
 
@@ -56,7 +60,10 @@ impl Process {
             AcceptedMessage::Account(account) => {
                 let age_ms = get_unix_time_ms().saturating_sub(account.get_block().get_timestamp_ms());
                 let result = check_age(self.cursor.light_client.get_parameters(), age_ms, DEFAULT_MAX_STALENESS);
-                Some(result.map_or_else(EventKind::Stalled, |()| EventKind::Audited(account)))
+                Some(match result {
+                    Ok(()) => EventKind::Audited(account),
+                    Err(error) => EventKind::Stalled(error, Some(account)),
+                })
             }
             AcceptedMessage::Heartbeat(_) | AcceptedMessage::Header { .. } => None,
         }

@@ -1,0 +1,240 @@
+//! The sales of a terminal, from any process that can open its database.
+
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::{Connection, params};
+use tilbury_types::{Address, Lane, Reference, ShortBytes};
+
+use super::invoices::{Invoice, Phase, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
+use super::{InvoiceError, Terminal};
+use crate::consumer::{AuditRecord, open_writable_database, read_first_complete_sequence, read_unrefunded_payments};
+use crate::database::{Database, begin_write};
+use crate::{PaymentRecord, PaymentRequest, StorageError, get_unix_time_ms};
+
+/// Age of the latest audit above which an open invoice is unknown. It exceeds the longest time between two audits.
+const MAX_AUDIT_AGE_MS: u64 = 9_500;
+/// Time in which a terminal that was idle notices a new invoice, connects and audits.
+const FIRST_AUDIT_TIMEOUT_MS: u64 = 3_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// What is known of an invoice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InvoiceStatus {
+    /// No block before this Unix time has paid it, and the terminal is following the chain.
+    Open {
+        /// The time of the latest audited block.
+        unpaid_until_ms: u64,
+    },
+    /// The goods are released.
+    Paid {
+        /// The payment that released them, or the last of those that were accepted.
+        sequence: u64,
+    },
+    /// It was cancelled before the terminal processed a payment for it.
+    Cancelled,
+    /// The lane is proven complete up to a block after the expiry, and no payment settled it.
+    Expired,
+    /// It may be paid: the terminal is not running, has no current proof, or lacks payments since the invoice was opened.
+    Unknown,
+}
+
+impl InvoiceStatus {
+    /// Returns `open`, `paid`, `cancelled`, `expired` or `unknown`.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Open { .. } => "open",
+            Self::Paid { .. } => "paid",
+            Self::Cancelled => "cancelled",
+            Self::Expired => "expired",
+            Self::Unknown => "unknown",
+        }
+    }
+
+    /// Returns whether the status never changes again.
+    pub fn is_outcome(self) -> bool {
+        !matches!(self, Self::Open { .. } | Self::Unknown)
+    }
+}
+
+/// An invoice with its status.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InvoiceState {
+    /// Its price, reference and expiry, and where to pay.
+    pub request: PaymentRequest,
+    /// What is known of it.
+    pub status: InvoiceStatus,
+    /// The parked payments with its reference that are neither accepted nor refunded.
+    pub parked_payments: Vec<PaymentRecord>,
+}
+
+/// Returns a reference of 80 random bits, which a spreadsheet does not take for a number.
+pub fn generate_reference() -> ShortBytes {
+    let text = format!("INV-{:020X}", rand::random::<u128>() >> 48);
+    ShortBytes::new(text.as_bytes()).expect("24 bytes fit in a reference")
+}
+
+/// Opens, follows and ends the invoices of a [`Terminal`], which can be running in this process or in another.
+pub struct Checkout {
+    database: Database,
+}
+
+impl Checkout {
+    /// Opens the database at `path`, which a terminal has created.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if `path` is not a writable database of a terminal.
+    pub fn open(path: &Path) -> Result<Self, StorageError> {
+        Ok(Self { database: open_writable_database::<Terminal>(path)? })
+    }
+
+    /// Opens `invoice` for a new sale, and returns the request that pays it. With a `validity`, it expires that long
+    /// after the chain's present time. Repeating an open invoice returns its first request.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if the reference belongs to an invoice that has ended, or that has other terms.
+    pub fn open_invoice(&self, invoice: &Invoice, validity: Option<Duration>) -> Result<PaymentRequest, StorageError> {
+        let transaction = begin_write(&self.database)?;
+        if let Some(stored) = read_invoice(&transaction, &invoice.reference)? {
+            check_open(&stored)?;
+            if stored.expiry_ms.is_some() != validity.is_some() {
+                return Err(InvoiceError::ExpiryConflict(describe_reference(&invoice.reference)).into());
+            }
+        }
+        let time_ms = AuditRecord::read(&transaction)?.estimate_chain_time_ms();
+        // A payer's transfer is valid until a whole second.
+        let expiry_ms = validity.map(|validity| (time_ms + validity.as_millis() as u64).next_multiple_of(1000));
+        insert_invoice(&transaction, invoice, expiry_ms)?;
+        let request = read_state(&transaction, &invoice.reference)?.request;
+        transaction.commit()?;
+        Ok(request)
+    }
+
+    /// Returns the state of the invoice `reference`.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if it does not exist.
+    pub fn read_invoice(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
+        read_state(&*self.database.unchecked_transaction()?, reference)
+    }
+
+    /// As [`Self::read_invoice`], but gives a terminal that was idle the time to audit an invoice that has just been opened.
+    ///
+    /// # Errors
+    /// As [`Self::read_invoice`].
+    pub async fn wait_for_first_audit(&mut self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
+        let opening_time_ms = find_invoice(&self.database, reference)?.opening_time_ms;
+        let is_overdue = || get_unix_time_ms().abs_diff(opening_time_ms) > FIRST_AUDIT_TIMEOUT_MS;
+        self.wait_until(reference, |state| state.status != InvoiceStatus::Unknown || is_overdue()).await
+    }
+
+    /// Waits until `condition` holds for the invoice `reference`, for example until [`InvoiceStatus::is_outcome`].
+    ///
+    /// # Errors
+    /// As [`Self::read_invoice`].
+    pub async fn wait_until(
+        &mut self,
+        reference: &ShortBytes,
+        mut condition: impl FnMut(&InvoiceState) -> bool,
+    ) -> Result<InvoiceState, StorageError> {
+        loop {
+            let state = self.read_invoice(reference)?;
+            if condition(&state) {
+                return Ok(state);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Cancels the invoice `reference` unless it has ended, and returns its state. A later payment for it is parked.
+    ///
+    /// # Errors
+    /// Returns [`InvoiceError::Paid`] if a payment came first.
+    pub fn cancel_invoice(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
+        let transaction = begin_write(&self.database)?;
+        match check_open(&find_invoice(&transaction, reference)?) {
+            Ok(()) => set_phase(&transaction, reference, Phase::Cancelled)?,
+            Err(InvoiceError::Ended { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let state = read_state(&transaction, reference)?;
+        transaction.commit()?;
+        Ok(state)
+    }
+
+    /// Settles the open invoice `reference` with the parked payments `sequences`, whatever their references are, or with
+    /// all that have its reference if `sequences` is empty. The caller releases the goods if it succeeds.
+    ///
+    /// # Errors
+    /// Returns [`InvoiceError`] if the invoice is not open, or the payments are unusable or below its price.
+    pub fn accept_payments(&self, reference: &ShortBytes, sequences: &[u64]) -> Result<InvoiceState, StorageError> {
+        let transaction = begin_write(&self.database)?;
+        let stored = find_invoice(&transaction, reference)?;
+        check_open(&stored)?;
+        let mut records = read_unrefunded_payments(&transaction)?;
+        records.retain(|PaymentRecord { payment, accepted_reference, .. }| {
+            let is_selected = sequences.contains(&payment.sequence)
+                || (sequences.is_empty() && payment.transfer.reference == Reference::Invoice(reference.clone()));
+            is_selected && accepted_reference.is_none() && payment.transfer.asset == stored.invoice.asset
+        });
+        let accepted_sequences: Vec<_> = records.iter().map(|record| record.payment.sequence).collect();
+        if let Some(sequence) = sequences.iter().find(|sequence| !accepted_sequences.contains(sequence)) {
+            return Err(InvoiceError::Unacceptable(*sequence).into());
+        }
+        let parked_amount = records.iter().map(|record| record.payment.transfer.amount.0).fold(0, u64::saturating_add);
+        let last_sequence = accepted_sequences.last().filter(|_| parked_amount >= stored.invoice.amount.0);
+        let last_sequence =
+            last_sequence.ok_or(InvoiceError::Underpaid { parked_amount, amount: stored.invoice.amount.0 })?;
+        for sequence in &accepted_sequences {
+            let update = "UPDATE payments SET accepted_reference = ? WHERE sequence = ?";
+            transaction.prepare_cached(update)?.execute(params![reference.as_slice(), sequence])?;
+        }
+        set_phase(&transaction, reference, Phase::Paid(*last_sequence))?;
+        let state = read_state(&transaction, reference)?;
+        transaction.commit()?;
+        Ok(state)
+    }
+}
+
+fn find_invoice(database: &Connection, reference: &ShortBytes) -> Result<StoredInvoice, StorageError> {
+    Ok(read_invoice(database, reference)?.ok_or_else(|| InvoiceError::NotFound(describe_reference(reference)))?)
+}
+
+fn check_open(stored: &StoredInvoice) -> Result<(), InvoiceError> {
+    let reference = describe_reference(&stored.invoice.reference);
+    match stored.phase {
+        Phase::Open => Ok(()),
+        Phase::Paid(sequence) => Err(InvoiceError::Paid { reference, sequence }),
+        phase => Err(InvoiceError::Ended { reference, status: phase.get_name() }),
+    }
+}
+
+fn read_status(database: &Connection, stored: &StoredInvoice) -> Result<InvoiceStatus, StorageError> {
+    Ok(match stored.phase {
+        Phase::Paid(sequence) => InvoiceStatus::Paid { sequence },
+        Phase::Cancelled => InvoiceStatus::Cancelled,
+        Phase::Expired => InvoiceStatus::Expired,
+        Phase::Open => {
+            let audit = AuditRecord::read(database)?;
+            let is_current = get_unix_time_ms().abs_diff(audit.local_time_ms) <= MAX_AUDIT_AGE_MS;
+            match is_current && read_first_complete_sequence(database)? <= stored.first_sequence {
+                true => InvoiceStatus::Open { unpaid_until_ms: audit.block_time_ms },
+                false => InvoiceStatus::Unknown,
+            }
+        }
+    })
+}
+
+fn read_state(database: &Connection, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
+    let stored = find_invoice(database, reference)?;
+    let (status, Invoice { reference, asset, amount }) = (read_status(database, &stored)?, stored.invoice);
+    let (recipient, lane) = database
+        .query_row("SELECT address, lane FROM consumer", [], |row| Ok((Address(row.get(0)?), Lane(row.get(1)?))))?;
+    let mut parked_payments = read_unrefunded_payments(database)?;
+    parked_payments.retain(|record| {
+        record.accepted_reference.is_none()
+            && record.payment.transfer.reference == Reference::Invoice(reference.clone())
+    });
+    let request = PaymentRequest { recipient, lane, asset, amount, reference, expiry_ms: stored.expiry_ms };
+    Ok(InvoiceState { request, status, parked_payments })
+}

@@ -1,0 +1,39 @@
+//! Why an invoice cannot be opened or changed.
+
+/// An operation on an invoice is refused, and has changed nothing. Each reference is escaped text.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvoiceError {
+    /// No invoice has the reference.
+    #[error("no invoice has the reference \"{0}\"")]
+    NotFound(String),
+    /// The invoice has been paid.
+    #[error("invoice \"{reference}\" is already paid, by payment #{sequence}; a new sale needs a new reference")]
+    Paid {
+        /// The reference.
+        reference: String,
+        /// The payment that released the goods.
+        sequence: u64,
+    },
+    /// The invoice has ended without a payment.
+    #[error("invoice \"{reference}\" is {status}; a new sale needs a new reference")]
+    Ended {
+        /// The reference.
+        reference: String,
+        /// `cancelled` or `expired`.
+        status: &'static str,
+    },
+    /// The invoice is open, and only one of it and the request has an expiry.
+    #[error("invoice \"{0}\" is already open with another expiry")]
+    ExpiryConflict(String),
+    /// A payment cannot settle the invoice.
+    #[error("payment #{0} is not parked in the invoice's asset, or is already accepted or refunded")]
+    Unacceptable(u64),
+    /// The payments do not cover the price.
+    #[error("the parked payments amount to {parked_amount} base units, below the price of {amount}")]
+    Underpaid {
+        /// Their sum.
+        parked_amount: u64,
+        /// The price.
+        amount: u64,
+    },
+}

@@ -1,0 +1,84 @@
+//! The simulated merchant terminal. It releases the goods of an invoice for the first payment that matches it.
+//!
+//! An invoice has one stored status, which leaves `open` once, in a transaction of the database. So a payment, a
+//! cancellation and the expiry can race, and the invoice still has exactly one outcome.
+
+mod checkout;
+mod error;
+mod invoices;
+
+use std::path::Path;
+
+pub use checkout::{Checkout, InvoiceState, InvoiceStatus, generate_reference};
+pub use error::InvoiceError;
+pub use invoices::Invoice;
+use invoices::{Phase, insert_invoice, read_invoice};
+use rusqlite::{Connection, params};
+use tilbury_types::Reference;
+
+use crate::consumer::open_writable_database;
+use crate::database::begin_write;
+use crate::guard::Guard;
+use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, StorageError};
+
+/// The [`PaymentHandler`] of a merchant terminal. A release is the payment's record with [`Outcome::Fulfilled`].
+/// [`Checkout`] runs its sales.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Terminal {
+    /// Whether a payment that names no stored invoice releases goods too. This is for load tests.
+    pub accepts_any_invoice: bool,
+}
+
+impl Terminal {
+    /// Stores `invoices`, which never expire, in the database at `path`, whose terminal can be running. Repeating an
+    /// invoice has no effect, also if it has ended.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`], and stores nothing, if a reference is already stored with another price.
+    pub fn add_invoices(path: &Path, invoices: &[Invoice]) -> Result<(), StorageError> {
+        let database = open_writable_database::<Self>(path)?;
+        let transaction = begin_write(&database)?;
+        invoices.iter().try_for_each(|invoice| insert_invoice(&transaction, invoice, None))?;
+        Ok(transaction.commit()?)
+    }
+}
+
+impl PaymentHandler for Terminal {
+    const ROLE: &str = "terminal";
+    const SCHEMA: &str = invoices::SCHEMA;
+
+    fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
+        let park_payment = |reason: &str| Ok(Outcome::Parked(reason.into()));
+        let handle_unknown =
+            |reason| if self.accepts_any_invoice { Ok(Outcome::Fulfilled) } else { park_payment(reason) };
+        let Reference::Invoice(reference) = &payment.transfer.reference else {
+            return handle_unknown("no_invoice_reference");
+        };
+        let Some(stored) = read_invoice(database, reference)? else { return handle_unknown("unknown_invoice") };
+        let is_late = stored.expiry_ms.is_some_and(|expiry_ms| payment.timestamp_ms > Some(expiry_ms));
+        match stored.phase {
+            Phase::Paid(_) => park_payment("invoice_already_paid"),
+            Phase::Cancelled if Guard::Cancellation.is_enabled() => park_payment("invoice_cancelled"),
+            Phase::Expired => park_payment("invoice_expired"),
+            _ if is_late && Guard::LatePayment.is_enabled() => park_payment("invoice_expired"),
+            _ if stored.invoice.asset != payment.transfer.asset => park_payment("wrong_asset"),
+            _ if stored.invoice.amount != payment.transfer.amount => park_payment("wrong_amount"),
+            _ => invoices::set_phase(database, reference, Phase::Paid(payment.sequence)).map(|()| Outcome::Fulfilled),
+        }
+    }
+
+    fn handle_audit(&self, database: &Connection, completeness: Completeness) -> rusqlite::Result<()> {
+        let first_sequence = if Guard::ExpiryAfterGap.is_enabled() { completeness.first_sequence } else { 0 };
+        let update =
+            "UPDATE invoices SET status = 'expired' WHERE status = 'open' AND expiry_ms < ? AND first_sequence >= ?";
+        database.prepare_cached(update)?.execute(params![completeness.until_ms, first_sequence]).map(drop)
+    }
+
+    fn read_demand(&self, database: &Connection) -> rusqlite::Result<Demand> {
+        let query = "SELECT EXISTS (SELECT 1 FROM invoices WHERE status = 'open'), \
+                     (SELECT min(expiry_ms) FROM invoices WHERE status = 'open')";
+        let (has_invoice, deadline_ms): (bool, _) =
+            database.prepare_cached(query)?.query_row([], |row| row.try_into())?;
+        Ok(Demand { is_expecting: has_invoice || self.accepts_any_invoice, deadline_ms })
+    }
+}

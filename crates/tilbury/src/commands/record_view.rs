@@ -1,0 +1,90 @@
+//! The printed form of a consumer's payments and gaps.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+
+use serde::Serialize;
+use serde_json::json;
+use tilbury_api::{AmountView, ReferenceView};
+use tilbury_client::{Outcome, PaymentHandler, PaymentRecord, Terminal};
+use tilbury_types::{Address, AssetRecord, Hash, Height, TransactionId};
+
+use super::time_arguments::format_time;
+use crate::output::Output;
+
+pub(super) fn print_gap(gap: &RangeInclusive<u64>, output: Output) -> anyhow::Result<()> {
+    let (first, last) = (gap.start(), gap.end());
+    output.print_result(
+        &json!({ "event": "gap", "first_sequence": first, "last_sequence": last }),
+        format_args!("gap: payments #{first} to #{last} are not processed, because no gateway has served them"),
+    )
+}
+
+/// The printed form of a [`PaymentRecord`].
+#[derive(Serialize)]
+pub(super) struct RecordView<'a> {
+    event: &'static str,
+    sequence: u64,
+    id: TransactionId,
+    sender: Address,
+    asset: String,
+    amount: String,
+    reference: Option<String>,
+    height: Height,
+    block_hash: Hash,
+    timestamp_ms: Option<u64>,
+    time: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    accepted_for: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refund_id: Option<TransactionId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refund_amount: Option<String>,
+}
+
+impl<'a> RecordView<'a> {
+    pub(super) fn new(role: &str, assets: &[AssetRecord], record: &'a PaymentRecord) -> Self {
+        let PaymentRecord { payment, outcome, accepted_reference, refund } = record;
+        let (event, reason) = match outcome {
+            Outcome::Fulfilled if role == Terminal::ROLE => ("released", None),
+            Outcome::Fulfilled => ("paid", None),
+            Outcome::Parked(reason) if accepted_reference.is_some() => ("accepted", Some(reason.as_str())),
+            Outcome::Parked(reason) => ("parked", Some(reason.as_str())),
+        };
+        let AmountView { asset, value } = AmountView::new(assets, payment.transfer.asset, payment.transfer.amount);
+        Self {
+            event,
+            sequence: payment.sequence,
+            id: payment.id,
+            sender: payment.sender,
+            asset,
+            amount: value,
+            reference: ReferenceView::new(&payment.transfer.reference).map(|view| view.text.unwrap_or(view.hex)),
+            height: payment.block.height,
+            block_hash: payment.block.hash,
+            timestamp_ms: payment.timestamp_ms,
+            time: payment.timestamp_ms.map(format_time),
+            reason,
+            accepted_for: accepted_reference.as_ref().map(|bytes| String::from_utf8_lossy(bytes.as_slice()).into()),
+            refund_id: refund.map(|refund| refund.id),
+            refund_amount: refund.map(|refund| AmountView::new(assets, payment.transfer.asset, refund.amount).value),
+        }
+    }
+}
+
+impl fmt::Display for RecordView<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { event, sequence, sender, asset, amount, height, .. } = self;
+        write!(formatter, "{event} #{sequence}: {amount} {asset} from {sender} at height {height}")?;
+        self.time.iter().try_for_each(|time| write!(formatter, ", {time}"))?;
+        if let Some(reference) = &self.reference {
+            // The payer chooses the reference, so its control characters are escaped.
+            write!(formatter, ", reference {reference:?}")?;
+        }
+        self.reason.map_or(Ok(()), |reason| write!(formatter, " ({reason}), transaction {}", self.id))?;
+        self.accepted_for.iter().try_for_each(|reference| write!(formatter, ", accepted for {reference:?}"))?;
+        self.refund_amount.iter().try_for_each(|amount| write!(formatter, ", refunded {amount} {asset}"))
+    }
+}
