@@ -154,7 +154,7 @@ mod tests {
     use crate::GatewayConfig;
     use crate::receipt_store::{BlockReceipts, ReceiptStore};
 
-    /// Executes six blocks in which account 0 pays accounts 1, 2 and 1.
+    /// Executes ten blocks in which account 0 pays accounts 1, 2 and 1.
     fn execute_blocks() -> Vec<Arc<IndexedBlock>> {
         let (genesis, allocations) = GenesisBuilder::new(4, 0, 3).build();
         let (mut ledger, chain_id) =
@@ -177,7 +177,7 @@ mod tests {
             parent = executed.id;
             IndexedBlock::new(executed)
         };
-        (1..=6).map(execute_block).collect()
+        (1..=10).map(execute_block).collect()
     }
 
     #[test]
@@ -205,6 +205,6 @@ mod tests {
             archive.recent.prune_blocks();
             assert_eq!(read_answers(), expected);
         }
-        assert_eq!(archive.recent.list_blocks(Height(6)).len(), 4);
+        assert_eq!(archive.recent.list_blocks(Height(10)).len(), 8);
     }
 }

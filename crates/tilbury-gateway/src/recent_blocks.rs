@@ -15,7 +15,7 @@ use tilbury_types::{Height, Receipt, ReceiptProof, TransactionId};
 use crate::receipt_store::BlockReceiptProofs;
 
 /// Number of final blocks that stay in memory although they are stored. Payers look up their transfers within them.
-const CACHED_BLOCK_COUNT: usize = 4;
+const CACHED_BLOCK_COUNT: usize = 8;
 
 /// An executed block with indexes of its receipts. The first reader builds each one, so that no push waits for it.
 pub(crate) struct IndexedBlock {
@@ -56,8 +56,8 @@ impl IndexedBlock {
         let compute_hash = |index: &u32| self.hasher.hash_one(self.get_receipt(*index).id);
         let build_table = || {
             let mut table = HashTable::with_capacity(self.executed.receipts.len());
-            for index in 0..self.executed.receipts.len() as u32 {
-                table.insert_unique(compute_hash(&index), index, compute_hash);
+            for (index, id) in (0..).zip(self.executed.receipts.iterate_ids()) {
+                table.insert_unique(self.hasher.hash_one(id), index, compute_hash);
             }
             table
         };

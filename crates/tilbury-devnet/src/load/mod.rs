@@ -3,6 +3,7 @@
 //! One thread signs transfers ahead of time, and another hands each to the SDK at its intended send time, whatever
 //! happened to earlier ones.
 
+mod bulk_signer;
 mod payers;
 mod schedule;
 mod signing;

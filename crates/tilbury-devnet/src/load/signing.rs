@@ -5,8 +5,11 @@ use std::sync::mpsc::SyncSender;
 
 use rayon::prelude::*;
 use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key};
-use tilbury_types::{Action, Address, Amount, Ed25519SecretKey, Lane, Transaction, TransactionId, Transfer};
+use tilbury_types::{
+    Action, Address, Amount, Authorization, ChainId, Lane, Transaction, TransactionBody, TransactionId, Transfer,
+};
 
+use super::bulk_signer::{ExpandedKey, sign_messages};
 use super::schedule::PlannedTransfer;
 use crate::plan::{BRIDGE_ACCOUNT, Plan};
 use crate::results::compute_fingerprint;
@@ -15,8 +18,10 @@ use crate::results::compute_fingerprint;
 pub(super) const CHUNK_LENGTH: usize = 1024;
 /// Time from a transfer's intended send time to its `valid_until_ms`.
 const VALIDITY_MS: u64 = 120_000;
-/// Number of the most popular senders whose keys are derived only once. A derivation costs as much as a signature.
+/// Number of the most popular senders whose keys are derived only once. A derivation costs as much as six signatures.
 const CACHED_KEY_COUNT: u32 = 1 << 16;
+/// Number of transfers that one thread signs together.
+const GROUP_LENGTH: usize = 256;
 
 /// A planned transfer with its signed transaction.
 pub(super) struct SignedTransfer {
@@ -30,8 +35,12 @@ pub(super) struct SignedTransfer {
 
 /// The keys and addresses that most transfers need.
 pub(super) struct KeyCache {
-    sender_keys: Vec<Ed25519SecretKey>,
+    sender_keys: Vec<ExpandedKey>,
     recipients: HashMap<u32, Address>,
+}
+
+fn derive_key(account: usize) -> ExpandedKey {
+    ExpandedKey::new(&derive_account_key(account))
 }
 
 impl KeyCache {
@@ -41,7 +50,7 @@ impl KeyCache {
             (0..plan.workload.terminals).into_par_iter().map(|index| plan.get_terminal_account(index));
         let derive_entry = |account: u32| (account, derive_account_key(account as usize).get_address());
         Self {
-            sender_keys: senders.map(derive_account_key).collect(),
+            sender_keys: senders.map(derive_key).collect(),
             recipients: terminal_accounts.chain([BRIDGE_ACCOUNT]).map(derive_entry).collect(),
         }
     }
@@ -55,9 +64,26 @@ impl KeyCache {
         output: &SyncSender<Vec<SignedTransfer>>,
     ) {
         let chain_id = plan.cluster.genesis.compute_chain_id();
-        let sign_transfer = |(tag, planned): (u64, PlannedTransfer)| {
-            let cached_key = self.sender_keys.get(planned.sender as usize).cloned();
-            let key = cached_key.unwrap_or_else(|| derive_account_key(planned.sender as usize));
+        let mut transfers = transfers.peekable();
+        while transfers.peek().is_some() {
+            let chunk: Vec<_> = transfers.by_ref().take(CHUNK_LENGTH).collect();
+            let groups = chunk.into_par_iter().chunks(GROUP_LENGTH);
+            let signed = groups.flat_map_iter(|group| self.sign_group(&chain_id, start_time_ms, group));
+            if output.send(signed.collect()).is_err() {
+                return;
+            }
+        }
+    }
+
+    fn sign_group(
+        &self,
+        chain_id: &ChainId,
+        start_time_ms: u64,
+        group: Vec<(u64, PlannedTransfer)>,
+    ) -> Vec<SignedTransfer> {
+        let build_transfer = |(tag, planned): (u64, PlannedTransfer)| {
+            let cached_key = self.sender_keys.get(planned.sender as usize).copied();
+            let key = cached_key.unwrap_or_else(|| derive_key(planned.sender as usize));
             let transfer = Transfer {
                 recipient: self.recipients[&planned.recipient],
                 lane: Lane(0),
@@ -66,18 +92,17 @@ impl KeyCache {
                 reference: planned.label.to_reference(planned.recipient == BRIDGE_ACCOUNT),
             };
             let valid_until_ms = start_time_ms + planned.label.at_us / 1000 + VALIDITY_MS;
-            let transaction =
-                Transaction::sign(&chain_id, &key, tag, valid_until_ms, Action::Transfer(transfer.clone()));
-            let id = transaction.body.compute_id(&chain_id);
-            let fingerprint = compute_fingerprint(&id, &transaction.body.sender, &transfer);
-            SignedTransfer { planned, tag, transaction, id, fingerprint }
+            let body =
+                TransactionBody::new(chain_id, key.address, tag, valid_until_ms, Action::Transfer(transfer.clone()));
+            let id = body.compute_id(chain_id);
+            ((key, id.to_message()), (planned, body, id, compute_fingerprint(&id, &key.address, &transfer)))
         };
-        let mut transfers = transfers.peekable();
-        while transfers.peek().is_some() {
-            let chunk: Vec<_> = transfers.by_ref().take(CHUNK_LENGTH).collect();
-            if output.send(chunk.into_par_iter().with_min_len(128).map(sign_transfer).collect()).is_err() {
-                return;
-            }
-        }
+        let (messages, transfers): (Vec<_>, Vec<_>) = group.into_iter().map(build_transfer).unzip();
+        let signed =
+            transfers.into_iter().zip(sign_messages(&messages)).map(|((planned, body, id, fingerprint), signature)| {
+                let transaction = Transaction { body, authorization: Authorization::Ed25519(signature) };
+                SignedTransfer { planned, tag: transaction.body.salt, transaction, id, fingerprint }
+            });
+        signed.collect()
     }
 }

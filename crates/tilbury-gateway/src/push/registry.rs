@@ -181,7 +181,8 @@ fn encode_part(block: &ExecutedBlock, indices: impl ExactSizeIterator<Item = u32
     let mut bytes = Vec::with_capacity(indices.len() * ESTIMATED_RECEIPT_PROOF_SIZE);
     encode_into(&(block.receipts.len() as u32, indices.len() as u32), &mut bytes);
     for index in indices {
-        encode_into(&(&block.receipts[index as usize], index, block.receipt_tree.build_path(index.into())), &mut bytes);
+        block.receipts.encode_receipt(index as usize, &mut bytes);
+        encode_into(&(index, block.receipt_tree.build_path(index.into())), &mut bytes);
     }
     bytes
 }

@@ -290,6 +290,10 @@ impl Subscription {
             };
             self.send_frames(frames).await?;
             self.next_sequence = end_sequence;
+            if end_sequence <= delivery.last_sequence {
+                // The first part of every other delivery holds older transfers than this one's next part.
+                tokio::task::yield_now().await;
+            }
         }
         Ok(())
     }
