@@ -1,4 +1,4 @@
-//! Measures loading, parsing, execution, state hashing, proofs, a fork and snapshots. It reads CPU time and memory from Linux's `/proc`.
+//! Measures loading, parsing, execution, state hashing, proofs, a fork and snapshots. It reads its memory use from Linux's `/proc`.
 //!
 //! ```text
 //! taskset -c 0-3 cargo run --release -p tilbury-ledger --example ledger_benchmark -- --transfers 375000
@@ -15,6 +15,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use cpu_time::ProcessTime;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_keyless_address};
@@ -56,38 +57,29 @@ struct Arguments {
     skip_snapshot: bool,
 }
 
-/// The wall times and the total CPU time of each stage, in milliseconds.
+/// The wall time and the CPU time of each run of each stage, in milliseconds.
 #[derive(Default)]
-struct Timings(BTreeMap<&'static str, (Vec<f64>, f64)>);
+struct Timings(BTreeMap<&'static str, Vec<[f64; 2]>>);
 
 impl Timings {
     fn measure_stage<T>(&mut self, stage_name: &'static str, run_stage: impl FnOnce() -> T) -> Result<T> {
-        let (initial_cpu_ms, start) = (read_cpu_ms()?, Instant::now());
+        let (initial_cpu_time, start) = (ProcessTime::try_now()?, Instant::now());
         let output = run_stage();
-        let (wall_times_ms, cpu_ms) = self.0.entry(stage_name).or_default();
-        wall_times_ms.push(start.elapsed().as_secs_f64() * 1e3);
-        *cpu_ms += read_cpu_ms()? - initial_cpu_ms;
+        let durations = [start.elapsed(), initial_cpu_time.try_elapsed()?];
+        self.0.entry(stage_name).or_default().push(durations.map(|duration| duration.as_secs_f64() * 1e3));
         Ok(output)
     }
 
     fn print(self) {
-        for (stage_name, (mut wall_times_ms, cpu_ms)) in self.0 {
-            wall_times_ms.sort_by(f64::total_cmp);
-            let count = wall_times_ms.len();
-            let (median_ms, max_ms, mean_cpu_ms) =
-                (wall_times_ms[count / 2], wall_times_ms[count - 1], cpu_ms / count as f64);
-            println!("{stage_name:<15} median {median_ms:9.3} ms, max {max_ms:9.3} ms, mean CPU {mean_cpu_ms:7.1} ms");
+        for (stage_name, runs) in self.0 {
+            let [wall_text, cpu_text] = [0, 1].map(|index| {
+                let mut times_ms: Vec<_> = runs.iter().map(|run| run[index]).collect();
+                times_ms.sort_by(f64::total_cmp);
+                format!("median {:9.2} ms, max {:9.2} ms", times_ms[times_ms.len() / 2], times_ms[times_ms.len() - 1])
+            });
+            println!("{stage_name:<15} wall: {wall_text}; CPU: {cpu_text}");
         }
     }
-}
-
-/// Returns the CPU time of all threads. The kernel updates a running thread's value once per tick.
-fn read_cpu_ms() -> Result<f64> {
-    let read_thread_ns = |task: std::io::Result<fs::DirEntry>| -> Result<f64> {
-        let statistics = fs::read_to_string(task?.path().join("schedstat"))?;
-        Ok(statistics.split(' ').next().context("schedstat is empty")?.parse()?)
-    };
-    Ok(fs::read_dir("/proc/self/task")?.map(read_thread_ns).sum::<Result<f64>>()? / 1e6)
 }
 
 /// Prints the peak resident memory since the last call.

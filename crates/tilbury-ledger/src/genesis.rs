@@ -7,10 +7,11 @@ use tilbury_types::{Allocation, Amount, AssetId, Domain, Genesis, GenesisError, 
 
 use crate::accounts::AccountStore;
 use crate::allocations::compute_version_2_hash;
+use crate::chain::Chain;
 use crate::governance::Governance;
 use crate::replay::ReplayWindow;
 use crate::staking::Staking;
-use crate::state::{Chain, State, StateCache};
+use crate::state::{State, StateCache};
 use crate::{AllocationsError, CarriedState, LedgerError};
 
 /// Number of allocations that are committed together.

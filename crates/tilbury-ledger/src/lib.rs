@@ -10,9 +10,11 @@
 #![forbid(unsafe_code)]
 
 mod account;
+mod account_controls;
 mod accounts;
 mod allocations;
 mod branches;
+mod chain;
 mod error;
 mod execution;
 mod export;
@@ -26,20 +28,22 @@ mod parallel;
 mod receipts;
 mod replay;
 mod snapshot;
+mod snapshot_sections;
 mod staking;
 mod state;
 mod tree;
 mod validation;
 mod view;
 
+pub use account_controls::AccountControls;
 pub use allocations::{AllocationReader, AllocationsError, CarriedState, InitialState, write_allocations};
 pub use error::{LedgerError, MAX_OPERATION_KEY_COUNT, MAX_UNFINALIZED_BLOCK_COUNT};
 pub use execution::ExecutedBlock;
 pub use export::ExportedState;
 pub use finalized_state::FinalizedState;
-pub use governance::AccountControls;
 pub use ledger::Ledger;
 pub use receipts::Receipts;
-pub use snapshot::{Snapshot, SnapshotError};
+pub use snapshot::Snapshot;
+pub use snapshot_sections::SnapshotError;
 pub use staking::OperationRejection;
 pub use view::{CandidateView, StakingView, UnbondingView};

@@ -6,29 +6,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::hash_state_root;
 use tilbury_types::{
-    Amount, BlockId, BlsPublicKey, ChainId, ChainParameters, Domain, Genesis, GovernanceState, Hash, Header, LagState,
-    hash_value,
+    Amount, BlockId, BlsPublicKey, ChainId, Domain, GovernanceState, Hash, Header, LagState, hash_value,
 };
 
 use crate::StakingView;
 use crate::accounts::AccountsVersion;
+use crate::chain::Chain;
 use crate::governance::Governance;
 use crate::replay::{BucketDigest, ReplayWindow};
 use crate::staking::{Staking, StakingSummary};
 use crate::tree::TreeDigest;
-
-/// The part of the genesis document that execution reads.
-#[derive(Debug)]
-pub(crate) struct Chain {
-    pub(crate) id: ChainId,
-    pub(crate) parameters: ChainParameters,
-}
-
-impl Chain {
-    pub(crate) fn from_genesis(genesis: &Genesis) -> Arc<Self> {
-        Arc::new(Self { id: genesis.compute_chain_id(), parameters: genesis.parameters })
-    }
-}
 
 /// The input of `system_hash`. Its size does not grow with the chain's history.
 #[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

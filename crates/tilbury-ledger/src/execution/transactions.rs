@@ -143,7 +143,10 @@ impl Executor<'_> {
                 self.staking.execute_action(action, context).map(|()| 0)
             }
             Action::Governance(ref request) => {
-                let restricted_address = governance.execute_action(&request.action, sender, &self.staking)?;
+                let (open_term, has_candidate) =
+                    (self.staking.get_open_term(), |owner: &_| self.staking.has_candidate(owner));
+                let restricted_address =
+                    governance.execute_action(&request.action, sender, open_term, has_candidate)?;
                 self.fee_pools.resize(governance.state.assets.len(), Amount(0));
                 restricted_address.inspect(|address| self.accounts.load_account(address).is_controlled = true);
                 Ok(0)

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use tilbury_types::state::MAX_ASSET_COUNT;
-use tilbury_types::{Address, Amount, AssetId, AssetRecord, GovernanceAction, GovernanceState, ResultCode};
+use tilbury_types::{Address, Amount, AssetId, AssetRecord, GovernanceAction, GovernanceState, ResultCode, Term};
 
 use super::Governance;
 use crate::account::Account;
 use crate::error::check_condition;
-use crate::staking::Staking;
 
 impl Governance {
     /// Executes `action` of the account `sender`, and returns the account whose transactions it restricts, if any.
@@ -16,7 +15,8 @@ impl Governance {
         &mut self,
         action: &GovernanceAction,
         sender: &mut Account,
-        staking: &Staking,
+        open_term: Term,
+        has_candidate: impl Fn(&Address) -> bool,
     ) -> Result<Option<Address>, ResultCode> {
         self.check_role(action, &sender.address)?;
         match *action {
@@ -42,10 +42,10 @@ impl Governance {
                 state.account_prices.push(fees.account_price);
             }
             GovernanceAction::RemoveCandidate(owner) => {
-                check_condition(staking.has_candidate(&owner) && !self.is_removed(&owner), ResultCode::NOT_ADMITTED)?;
+                check_condition(has_candidate(&owner) && !self.is_removed(&owner), ResultCode::NOT_ADMITTED)?;
                 self.update_controls(owner, |controls| controls.is_removed = true);
             }
-            GovernanceAction::ScheduleVersion(schedule) => self.schedule_version(schedule, staking.get_open_term())?,
+            GovernanceAction::ScheduleVersion(schedule) => self.schedule_version(schedule, open_term)?,
             GovernanceAction::Mint(asset, amount) => {
                 check_condition(amount.0 > 0, ResultCode::ZERO_AMOUNT)?;
                 let supply = &mut self.modify_asset(asset).supply;

@@ -24,8 +24,8 @@ pub use self::operations::OperationRejection;
 use self::records::{Candidate, FenceNonceRecord, NetworkKeyRecord, Table, TermRecord, VoteKeyRecord};
 pub(crate) use self::summary::StakingSummary;
 use self::terms::OpenTerm;
+use crate::chain::Chain;
 use crate::governance::Governance;
-use crate::state::Chain;
 use crate::{CandidateView, StakingView, UnbondingView};
 
 /// The staking state after a block. Cloning copies no record.

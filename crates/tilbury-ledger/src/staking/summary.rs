@@ -10,9 +10,8 @@ use super::checkpoint_duty::find_duty_keys;
 use super::records::{Candidate, Table};
 use super::terms::OpenTerm;
 use super::{Staking, is_electable};
-use crate::SnapshotError;
-use crate::snapshot::{check_section, read_tree, read_value, write_tree};
-use crate::state::Chain;
+use crate::chain::Chain;
+use crate::snapshot_sections::{SnapshotError, check_section, read_tree, read_value, write_tree};
 use crate::tree::TreeDigest;
 
 /// The fields of [`Staking`], with each set and table replaced by its hash.

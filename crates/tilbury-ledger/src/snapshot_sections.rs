@@ -1,24 +1,61 @@
-//! The leaves of a tree in a snapshot: in ascending order of path, with a proof after every chunk but the last.
+//! The sections of a snapshot. A tree's leaves are in ascending order of path, with a proof after every chunk but the last.
 
 use std::borrow::Borrow;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::Hash;
 use tilbury_types::state::{compute_tree_root, is_right_branch};
+use tilbury_types::{Hash, Height};
 
-use super::{SnapshotError, check_section, read_value};
 use crate::account::Account;
 use crate::accounts::AccountStore;
 use crate::tree::{Leaf, Located, Tree, TreeDigest};
 
+/// Format 2 adds a second summary and the account controls. A version 1 state is written in format 1.
+pub(crate) const MAX_SNAPSHOT_FORMAT_VERSION: u16 = 2;
+/// Maximum encoded size of a summary, a validator set or a proof.
+const MAX_VALUE_SIZE: u64 = 1 << 17;
 /// Maximum encoded size of a leaf. An account with 256 assets and 256 lanes has 5,169 bytes.
 const MAX_LEAF_SIZE: u64 = 6000;
 /// Number of leaves between two proofs.
 const LEAF_CHUNK_LENGTH: u64 = 1 << 14;
 
+/// A stream is not the snapshot for a trusted header.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SnapshotError {
+    /// The snapshot has another format version.
+    #[error("snapshot has format version {0}, expected 1 to {MAX_SNAPSHOT_FORMAT_VERSION}")]
+    FormatVersion(u16),
+    /// Reading failed, or the stream is truncated or malformed.
+    #[error("snapshot is truncated, malformed or unreadable: {0}")]
+    Read(String),
+    /// The snapshot is for another block.
+    #[error("snapshot is for another block, at height {0}, than the trusted header")]
+    OtherBlock(Height),
+    /// A section differs from what the trusted header commits to.
+    #[error("snapshot section \"{0}\" does not match the trusted header")]
+    Mismatch(&'static str),
+    /// The stream continues after the snapshot.
+    #[error("snapshot has bytes after its last section")]
+    TrailingBytes,
+}
+
+impl From<io::Error> for SnapshotError {
+    fn from(error: io::Error) -> Self {
+        Self::Read(error.to_string())
+    }
+}
+
+pub(crate) fn check_section(section_name: &'static str, is_valid: bool) -> Result<(), SnapshotError> {
+    is_valid.then_some(()).ok_or(SnapshotError::Mismatch(section_name))
+}
+
+pub(crate) fn read_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+    T::deserialize_reader(&mut reader.take(MAX_VALUE_SIZE))
+}
+
 /// A tree that is being loaded.
-pub(super) trait LeafSink<L: Leaf> {
+pub(crate) trait LeafSink<L: Leaf> {
     /// Adds `leaves`, which follow all earlier ones in strictly ascending order of path, and returns the new digest.
     fn append_leaves(&mut self, leaves: Vec<Located<L>>) -> TreeDigest;
 
@@ -50,7 +87,7 @@ impl LeafSink<Account> for AccountStore {
 }
 
 /// Writes the `leaf_count` items of `leaves`. Every chunk but the last ends with its last leaf's siblings.
-pub(super) fn write_leaves<L: BorshSerialize>(
+pub(crate) fn write_leaves<L: BorshSerialize>(
     leaves: impl Iterator<Item = impl Borrow<L>>,
     leaf_count: u64,
     list_siblings: impl Fn(&L) -> Vec<Hash>,
@@ -66,7 +103,7 @@ pub(super) fn write_leaves<L: BorshSerialize>(
 }
 
 /// Reads what [`write_leaves`] wrote into the empty `sink`, and checks it against `digest`.
-pub(super) fn read_leaves<L: Leaf + BorshDeserialize>(
+pub(crate) fn read_leaves<L: Leaf + BorshDeserialize>(
     section_name: &'static str,
     digest: TreeDigest,
     sink: &mut impl LeafSink<L>,

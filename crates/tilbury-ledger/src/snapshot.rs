@@ -3,58 +3,29 @@
 //! The stream starts with the system summary, which the header authenticates and which holds the length of every
 //! later list. Each chunk of a tree is followed by its proof, so a reader holds at most one chunk of forged data.
 
-mod leaves;
-
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
 use tilbury_types::state::hash_state_root;
-use tilbury_types::{Genesis, Hash, Header, Height};
+use tilbury_types::{Genesis, Hash, Header};
 
-use self::leaves::{read_leaves, write_leaves};
-pub(crate) use self::leaves::{read_tree, write_tree};
 use crate::account::Account;
 use crate::accounts::AccountStore;
+use crate::chain::Chain;
 use crate::finalized_state::ProvableState;
 use crate::governance::Governance;
 use crate::replay::{IdPrefix, ReplayWindow};
+use crate::snapshot_sections::{
+    MAX_SNAPSHOT_FORMAT_VERSION, SnapshotError, check_section, read_leaves, read_tree, read_value, write_leaves,
+    write_tree,
+};
 use crate::staking::Staking;
-use crate::state::{Chain, State, StateCache, SystemSummary, Version2Summary};
+use crate::state::{State, StateCache, SystemSummary, Version2Summary};
 use crate::tree::TreeDigest;
 
-/// Format 2 adds a second summary and the account controls. A version 1 state is written in format 1.
-const MAX_SNAPSHOT_FORMAT_VERSION: u16 = 2;
 const BUFFER_SIZE: usize = 1 << 16;
-/// Maximum encoded size of a summary, a validator set or a proof.
-const MAX_VALUE_SIZE: u64 = 1 << 17;
-
-/// A stream is not the snapshot for a trusted header.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SnapshotError {
-    /// The snapshot has another format version.
-    #[error("snapshot has format version {0}, expected 1 to {MAX_SNAPSHOT_FORMAT_VERSION}")]
-    FormatVersion(u16),
-    /// Reading failed, or the stream is truncated or malformed.
-    #[error("snapshot is truncated, malformed or unreadable: {0}")]
-    Read(String),
-    /// The snapshot is for another block.
-    #[error("snapshot is for another block, at height {0}, than the trusted header")]
-    OtherBlock(Height),
-    /// A section differs from what the trusted header commits to.
-    #[error("snapshot section \"{0}\" does not match the trusted header")]
-    Mismatch(&'static str),
-    /// The stream continues after the snapshot.
-    #[error("snapshot has bytes after its last section")]
-    TrailingBytes,
-}
-
-impl From<io::Error> for SnapshotError {
-    fn from(error: io::Error) -> Self {
-        Self::Read(error.to_string())
-    }
-}
 
 /// The state that a final header commits to. It shares its data with the ledger, which retains undo logs
 /// until it is dropped.
@@ -164,12 +135,4 @@ pub(crate) fn read_snapshot(
     let state =
         State { chain, id, header, history, accounts, fee_pools, staking, governance, replay, lag_state, cache };
     Ok((state, store))
-}
-
-pub(crate) fn check_section(section_name: &'static str, is_valid: bool) -> Result<(), SnapshotError> {
-    is_valid.then_some(()).ok_or(SnapshotError::Mismatch(section_name))
-}
-
-pub(crate) fn read_value<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
-    T::deserialize_reader(&mut reader.take(MAX_VALUE_SIZE))
 }
