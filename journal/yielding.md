@@ -35,3 +35,14 @@ with fallback rounds. Options:
   lists nobody. A false claim affects only the liar's own turns.
 
 It lowered the p99 from 2786 (4 seeds) to 1879 (2 seeds).
+
+## What separate machines showed
+
+45 validators with kernel delays, 3,000 transfers/s.
+
+- **400 ms of delay.** The first slow turn, 1 s after the onset, still raced with the backup and split the votes: the parent was final after 1.4 s instead of 0.3 s. The lists took up
+  to 250 ms to leave, and the slow seat's announcement crossed its slow link again. A longer list now leaves at once, and every node counts the lists itself.
+- **Links of 5 Mbit/s.** Statuses arrived in bursts, so a capped seat was late for some nodes and silent for others. Lists omitted silent seats, so no quorum listed it, and two backups
+  with different counts proposed together. A seat whose status is overdue is now late too. Listing every silent seat was rejected: validators that start last would yield.
+- **14 seats killed.** A backup that still fetched the first proposal's batches proposed its own block at `T`, in 4 of 60 rounds. With every seat needed, such a round decided nothing, which cost
+  400 ms. Waiting `2 T` for a held proposal would double the price of a withheld batch. The backup now refrains once a third has acked that proposal, which needs no timer.

@@ -131,7 +131,7 @@ impl Peers {
             status_delay_ms: peer.status_delay_ms,
             execution_ms: status.execution_ms,
             finalized_height: status.progress.finalized_height,
-            is_late: self.is_recent(now_us, peer.late_at_us),
+            is_late: self.is_late(now_us, peer),
         })
     }
 
@@ -157,10 +157,22 @@ impl Peers {
         set.sum_stake(self.select_seats(now_us, set, |_| true).chain(own_seat))
     }
 
-    /// Returns the late seats that are not silent. If they hold a third of the stake, the fault is this node's or the
+    /// Returns whether `peer` said last that it signs, and a recent status was late or the next one is overdue.
+    ///
+    /// A seat whose link is congested is late for some nodes and silent for others, and only together are they a quorum.
+    fn is_late(&self, now_us: u64, peer: &Peer) -> bool {
+        let Timeouts { status_interval_us, rank_us } = self.timeouts;
+        peer.status.as_ref().is_some_and(|(received_at_us, status)| {
+            let is_overdue = now_us > received_at_us + status_interval_us + rank_us;
+            status.is_signing && status.is_caught_up && (is_overdue || self.is_recent(now_us, peer.late_at_us))
+        })
+    }
+
+    /// Returns the late seats. If they hold a third of the stake, the fault is this node's or the
     /// network's, and the list is empty. So the honest seats never all yield.
     pub(crate) fn build_late_list(&self, now_us: u64, set: &TermSet) -> SignerBitmap {
-        let seats: Vec<_> = self.select_seats(now_us, set, |peer| self.is_recent(now_us, peer.late_at_us)).collect();
+        let late_peers = self.peers.values().filter(|peer| self.is_late(now_us, peer));
+        let seats: Vec<_> = late_peers.filter_map(|peer| set.find_seat(peer.vote_key)).collect();
         let is_plausible = !set.is_third(set.sum_stake(seats.iter().copied()));
         SignerBitmap::from_signers(set.get_seat_count(), seats.into_iter().filter(|_| is_plausible))
     }

@@ -162,7 +162,7 @@ impl Planner<'_> {
     fn add_ranked_ack(&mut self, block: BlockId, rank: usize, earlier_count: u64) {
         let is_reversal = !self.rounds.is_fallback() && self.rounds.get_acks().iter().any(|ack| ack.rank > Some(rank));
         let delay = earlier_count.min(MAX_ACK_DELAY).max(if is_reversal { REVERSAL_DELAY } else { 0 });
-        let is_timely = earlier_count == 0 && self.view.time.monotonic_us < self.start_us + self.timeouts.rank_us;
+        let is_timely = self.view.time.monotonic_us < self.start_us + self.timeouts.rank_us;
         self.add_ack(delay, OwnAck { block, rank: Some(rank), is_timely });
     }
 

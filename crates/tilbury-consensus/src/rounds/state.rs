@@ -26,7 +26,7 @@ pub(crate) struct OwnAck {
     pub(crate) block: BlockId,
     /// The rank of the proposal's seat. `None` for the ack of a certified block.
     pub(crate) rank: Option<usize>,
-    /// Whether it was sent by rank, before `T`, and with no earlier seat counted.
+    /// Whether it was sent by rank and before `T`, so with no earlier seat counted.
     pub(crate) is_timely: bool,
 }
 

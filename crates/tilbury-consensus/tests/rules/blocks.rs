@@ -124,3 +124,12 @@ fn a_parent_that_conflicts_with_the_final_block_is_neither_extended_nor_acked() 
     assert_eq!((node.find_proposal_time_ms(3), node.find_ack_time_ms(&rival_child, 3)), (None, None));
     assert_eq!(node.get_status().head, chain[1].get_id());
 }
+
+#[test]
+fn only_the_lowest_and_the_highest_quorums_wait_for_their_blocks() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(10));
+    (1..=10).for_each(|height| node.send_quorum(chain[height].to_certificate(height as u64)));
+    let cancelled_hashes =
+        node.select_effects(|effect| if let Effect::CancelBlockFetch(hash) = effect { Some(*hash) } else { None });
+    assert_eq!(cancelled_hashes, [5, 6].map(|height| chain[height].get_id().hash));
+}

@@ -133,3 +133,47 @@ fn after_a_sync_the_attestation_of_the_root_is_requested_and_recorded_first() {
     let attestations = &node.find_proposal(14).unwrap().1.block.as_ref().unwrap().attestations;
     assert!(attestations.iter().map(|attestation| attestation.vote).eq([11, 12].map(|height| chain[height].to_vote())));
 }
+
+#[test]
+fn the_old_set_acks_no_child_of_the_root() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(ROOT_HEIGHT + 1));
+    node.follow_chain(&chain[..ROOT_HEIGHT]);
+    node.serve_blocks(&chain);
+    node.send_quorum(chain[10].to_certificate(10));
+    let content = RoundBlock { term: Term(0), ..chain[11].in_round(11) };
+    let signature = sign_statement(4, Statement::RoundProposal(content)).signature;
+    node.send_proposal(Proposal {
+        content,
+        signature,
+        ..chain[11].to_proposal(11, Some(chain[10].to_certificate(10)))
+    });
+    node.wait_until(12 * SLOT_MS);
+    assert!(!node.has_signed(Statement::RoundAck(content)));
+}
+
+#[test]
+fn the_attestation_of_the_root_stays_in_the_record_for_the_whole_term() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(ROOT_HEIGHT + 6));
+    node.follow_chain(&chain);
+    assert!(node.engine.iterate_record().any(|quorum| quorum.claim == Claim::Attestation(chain[11].to_vote())));
+}
+
+#[test]
+fn a_proposer_that_lacks_the_attestation_of_the_root_records_none_of_the_new_term() {
+    let (mut node, chain) = (TestNode::new(4), build_chain(ROOT_HEIGHT + 2));
+    node.submit_input(Input::Synced(Box::new(build_tip(&chain, 11, build_proof(&chain, 11), LagState::NEW_CHAIN))));
+    node.send_quorum(chain[11].to_certificate(17));
+    node.wait_until(12 * SLOT_MS);
+    assert_eq!(node.find_proposal(18).unwrap().1.block.as_ref().unwrap().attestations, []);
+}
+
+#[test]
+fn a_proposer_records_no_attestation_whose_source_is_above_its_parent() {
+    let chain = build_chain(ROOT_HEIGHT + 2);
+    let mut node = decide_root(4, &chain);
+    node.serve_blocks(&chain);
+    node.send_quorum(sign_attestation(Vote { term: Term(0), ..chain[12].to_vote() }));
+    node.wait_until(11 * SLOT_MS);
+    let attestations = &node.find_proposal(11).unwrap().1.block.as_ref().unwrap().attestations;
+    assert!(attestations.iter().map(|attestation| attestation.vote).eq([chain[10].to_vote()]));
+}

@@ -217,3 +217,30 @@ fn claims_of_a_third_start_a_sync_at_once() {
     node.wait_until(500);
     assert!(list_syncs(&node).len() == 1 && !node.get_status().is_caught_up && !node.get_last_status().is_caught_up);
 }
+
+#[test]
+fn a_seat_whose_status_is_overdue_is_late() {
+    let mut node = TestNode::new(0);
+    node.silent_seats.insert(2);
+    for (time_ms, expected_seats) in [(500, vec![]), (750, vec![SeatIndex(2)]), (3000, vec![SeatIndex(2)])] {
+        node.wait_until(time_ms);
+        assert_eq!(Vec::from_iter(node.get_last_status().late_seats.iter()), expected_seats);
+    }
+}
+
+#[test]
+fn peers_without_a_seat_share_two_failed_verifications_per_interval() {
+    let (mut node, genesis, guest) = (TestNode::new(0), TestBlock::from_genesis(), NetworkKey([99; 32]));
+    node.submit_input(Input::PeerConnected { peer: guest, vote_key: None });
+    let send_quorum = |node: &mut TestNode, quorum| {
+        node.submit_input(Input::Message { from: guest, message: Message::Quorum(quorum) });
+        node.get_status().round.round
+    };
+    for round in 2..5 {
+        send_quorum(&mut node, Quorum { claim: genesis.to_certificate(round).claim, ..genesis.to_certificate(1) });
+    }
+    assert_eq!(node.get_status().counters.invalid_message_count, 2);
+    assert_eq!(send_quorum(&mut node, genesis.to_certificate(1)), Round(1));
+    node.wait_until(250);
+    assert_eq!(send_quorum(&mut node, genesis.to_certificate(1)), Round(2));
+}

@@ -39,6 +39,7 @@ fn a_restarted_validator_times_out_at_once_and_neither_proposes_nor_locks_in_its
     let (mut node, chain) = (TestNode::new(4), build_chain(3));
     node.follow_chain(&chain);
     node.restart_node(&chain);
+    assert!(!node.has_effect(|effect| matches!(effect, Effect::BuildBlock { .. })));
     assert_eq!((node.get_status().round.round, node.get_status().decided), (Round(4), chain[3].get_id()));
     assert!(node.find_ack_time_ms(&chain[3], 4).is_some() && node.find_proposal(4).is_none());
     assert!(node.has_signed(Statement::Commit(chain[3].to_commit())), "the lost commit vote is not repeated");
@@ -91,4 +92,18 @@ fn after_a_sync_no_record_is_written_until_its_blocks_are_stored_again() {
     assert!(!node.has_effect(|effect| matches!(effect, Effect::Persist { state: Some(_), .. })));
     node.submit_input(Input::BatchesAvailable(chain[3].get_id().hash));
     assert!(node.has_signed(Statement::Commit(chain[2].to_commit())));
+}
+
+#[test]
+fn a_vote_that_the_watermark_covers_still_waits_for_the_state_record() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(2));
+    node.decide_block(&chain[1]);
+    node.wait_until(2 * SLOT_MS);
+    node.send_proposal(chain[2].to_proposal(2, Some(chain[1].to_certificate(1))));
+    node.restart_node(&chain);
+    node.serve_blocks(&chain);
+    node.effects.clear();
+    node.send_quorum(chain[2].to_decision(2));
+    assert!(node.has_signed(Statement::Vote(chain[2].to_vote())));
+    assert!(node.disk.state.quorums.contains(&chain[2].to_decision(2)));
 }

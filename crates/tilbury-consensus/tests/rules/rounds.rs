@@ -339,3 +339,64 @@ fn the_next_proposers_follow_the_round_and_skip_silent_and_yielding_seats() {
         node.select_effects(|effect| if let Effect::NextProposers(list) = effect { Some(list.clone()) } else { None });
     assert_eq!(forecasts.pop().unwrap(), [(1, 5), (2, 2), (3, 3)].map(|(slot, seat)| (Slot(slot), get_peer(seat))));
 }
+
+/// Returns a node with the seat of `rank` in the fallback round 3, at that round's start, and the seats by rank.
+fn start_fallback_round(rank: usize) -> (TestNode, Vec<usize>) {
+    let order = build_fallback_order(&CHAIN_ID, Term(0), SEAT_COUNT);
+    let seats: Vec<usize> =
+        rank_seats(Round(3), SEAT_COUNT).map(|index| order[usize::from(index.0)].0.into()).collect();
+    let mut node = TestNode::new(seats[rank]);
+    node.edit_status = Box::new(|_, status| {
+        status.late_seats = SignerBitmap::from_signers(SEAT_COUNT, (0..).map(SeatIndex).take(SEAT_COUNT));
+    });
+    let signers: Vec<usize> = (0..SEAT_COUNT).filter(|signer| *signer != seats[rank]).collect();
+    for round in [1, 2] {
+        node.send_signatures(&signers, Statement::RoundAck(TestBlock::from_genesis().in_round(round)));
+    }
+    node.wait_until(SLOT_MS);
+    (node, seats)
+}
+
+#[test]
+fn a_yielding_seat_proposes_in_a_fallback_round() {
+    let (node, _) = start_fallback_round(0);
+    assert_eq!((node.get_status().is_yielding, node.find_proposal_time_ms(3)), (true, Some(SLOT_MS)));
+}
+
+#[test]
+fn a_late_proposal_is_acked_at_once_in_a_fallback_round() {
+    let (mut node, seats) = start_fallback_round(1);
+    node.wait_until(SLOT_MS + T_MS + 10);
+    let (block, certificate) = (build_first_block(seats[0]), TestBlock::from_genesis().to_certificate(2));
+    node.send_proposal(block.to_proposal(3, Some(certificate)));
+    assert_eq!(
+        (node.find_proposal_time_ms(3), node.find_ack_time_ms(&block, 3)),
+        (Some(SLOT_MS + T_MS), Some(SLOT_MS + T_MS + 10))
+    );
+}
+
+#[test]
+fn a_first_round_without_a_certificate_is_the_one_after_the_slot_of_its_root() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(ROOT_HEIGHT + 1));
+    node.follow_chain(&chain[..ROOT_HEIGHT]);
+    node.serve_blocks(&chain);
+    node.send_quorum(chain[ROOT_HEIGHT].to_certificate(10));
+    // A proposal for any other round of the next term would escape the limit of two per seat.
+    for (round, is_held) in [(12, false), (11, true)] {
+        node.send_proposal(chain[11].to_proposal(round, None));
+        node.send_message(6, Message::BlockRequest(chain[11].get_id().hash));
+        assert_eq!(node.list_messages_to(6).iter().any(|message| matches!(message, Message::Proposal(_))), is_held);
+    }
+}
+
+#[test]
+fn the_parent_is_repeated_if_the_slot_clock_has_stepped_back_to_its_slot() {
+    let mut node = TestNode::new(5);
+    node.decide_block(&build_first_block(1));
+    node.wait_until(2 * SLOT_MS + T_MS - 1);
+    let time =
+        Time { monotonic_us: 1000 * (GENESIS_TIME_MS + 2 * SLOT_MS + T_MS), slot_clock_ms: GENESIS_TIME_MS + SLOT_MS };
+    let is_repeat =
+        |effect: &Effect| matches!(effect, Effect::Broadcast(Message::Proposal(proposal)) if proposal.block.is_none());
+    assert!(node.engine.handle(time, Input::Timer).iter().any(is_repeat));
+}

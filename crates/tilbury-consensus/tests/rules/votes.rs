@@ -168,3 +168,41 @@ fn an_excluded_seat_is_heard_again_once_finality_has_stalled() {
         assert_eq!(node.get_status().finalized.height, Height(expected_height));
     }
 }
+
+#[test]
+fn a_validator_that_missed_its_early_vote_votes_for_the_source_from_its_parent() {
+    let chain = build_chain(2);
+    let mut node = TestNode::new(0);
+    node.decide_block(&chain[1]);
+    node.send_quorum(sign_quorum(Claim::Commit(chain[1].to_commit())));
+    node.serve_blocks(&chain);
+    node.is_held = |input| matches!(input, Input::BlockExecuted { .. });
+    node.send_quorum(sign_quorum(Claim::Commit(chain[2].to_commit())));
+    node.release_held_inputs();
+    assert!(
+        node.has_signed(Statement::Vote(chain[2].to_vote()))
+            && node.has_signed(Statement::Commit(chain[2].to_commit()))
+    );
+}
+
+#[test]
+fn a_final_source_gets_no_commit_vote() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(2));
+    node.serve_blocks(&chain);
+    node.send_quorum(chain[2].to_attestation());
+    assert_eq!(node.get_status().finalized, chain[1].get_id());
+    assert!(!node.has_signed(Statement::Commit(chain[1].to_commit())));
+}
+
+#[test]
+fn no_early_vote_is_for_a_block_beside_the_decided_chain() {
+    let chain = build_chain(1);
+    let (rival, mut node) = (chain[1].build_rival(), TestNode::new(0));
+    let rival_child = rival.build_child(2, &[]);
+    node.serve_blocks(&[chain[1].clone(), rival, rival_child.clone()]);
+    // The node's parent is from a round before the decision's, whose certificate it lacks.
+    node.send_quorum(rival_child.to_certificate(2));
+    node.send_quorum(chain[1].to_decision(5));
+    assert_eq!(node.get_status().justified, chain[1].get_id());
+    assert!(!node.has_signed(Statement::Vote(rival_child.to_vote())));
+}
