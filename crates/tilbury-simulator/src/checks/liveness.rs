@@ -161,10 +161,11 @@ impl<'a> Liveness<'a> {
             (record.connected_since_ms, record.up_since_ms) = (None, None);
         }
         if let Some(status) = status {
-            // A node that was cut off says that it is caught up until it hears its peers.
+            // A node that was cut off says that it is caught up until it hears its peers. During an upgrade, Byzantine
+            // keys can prove a height that is any distance above that of every honest node.
             let missing_count = chain.get_tip().height.0 - status.finalized.height.0;
             let is_up = status.is_caught_up
-                && missing_count <= MAX_LAG
+                && (missing_count <= MAX_LAG || !status.is_lag_rule_active)
                 && matches!(status.signing, SigningStatus::Active | SigningStatus::NoVoteKey);
             if record.connected_since_ms.is_none() {
                 record.catch_up_ms = missing_count * self.scenario.timing.execution_ms.end();
