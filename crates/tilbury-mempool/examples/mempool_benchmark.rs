@@ -21,8 +21,8 @@ use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, derive_keyless_addr
 use tilbury_mempool::{Gossip, Mempool, MempoolConfig, MempoolEffect, MempoolInput, SubmissionId, Verifier};
 use tilbury_types::{
     Action, Amount, Authorization, Batch, BatchEntry, BlockTemplate, ChainId, Ed25519Signature, Lane, MAX_BLOCK_LIMIT,
-    NetworkKey, Operation, OperationError, PROTOCOL_VERSION_1, Reference, SeatIndex, Slot, Stake, Time, Transaction,
-    TransactionBody, Transfer,
+    NetworkKey, Operation, OperationError, Outbound, PROTOCOL_VERSION_1, Reference, SeatIndex, Slot, Stake, Time,
+    Transaction, TransactionBody, Transfer,
 };
 
 #[global_allocator]
@@ -48,6 +48,7 @@ impl Verifier for NoVerifier {
 struct Node {
     mempool: Mempool,
     time: Time,
+    sent: Vec<Outbound>,
     /// The total and the longest CPU time of each stage.
     cpu_times: BTreeMap<&'static str, (Duration, Duration)>,
 }
@@ -64,13 +65,20 @@ impl Node {
         let effects = self.mempool.handle(self.time, input);
         self.record_time(stage_name, start);
         for effect in effects {
-            let MempoolEffect::Verify(job) = effect else {
-                other_effects.push(effect);
-                continue;
+            let job = match effect {
+                MempoolEffect::Verify(job) => job,
+                MempoolEffect::Send(outbound) => {
+                    self.sent.push(outbound);
+                    continue;
+                }
+                other => {
+                    other_effects.push(other);
+                    continue;
+                }
             };
             let (start, result) = (ThreadTime::now(), job.run(&NoVerifier));
             self.record_time("jobs, on other threads", start);
-            other_effects.extend(self.submit_input("job results", MempoolInput::Verified { result, duration_us: 0 }));
+            other_effects.extend(self.submit_input("job results", MempoolInput::Verified { result, duration_us: 1 }));
         }
         other_effects
     }
@@ -99,7 +107,7 @@ fn main() -> Result<()> {
         let (genesis, own_key, is_validator) = (genesis.clone(), NetworkKey([0xff; 32]), !is_gateway);
         let config = MempoolConfig { genesis, own_key, is_validator, is_gateway, verifier_count: 4, random_seed: 0 };
         let mempool = Mempool::new(config, ledger.get_finalized_state());
-        let mut node = Node { mempool, time: Time::default(), cpu_times: BTreeMap::new() };
+        let mut node = Node { mempool, time: Time::default(), sent: Vec::new(), cpu_times: BTreeMap::new() };
         let build_peer = |index| PeerInfo { key: NetworkKey([index; 32]), stake: Stake(1), round_trip_us: Some(1000) };
         node.submit_input("other", MempoolInput::Peers((0..PEER_COUNT).map(build_peer).collect()));
         node.submit_input("other", MempoolInput::CaughtUp(true));
@@ -115,16 +123,17 @@ fn main() -> Result<()> {
             let entries = (0..BATCH_LENGTH).map(|_| generate_entry(&chain_id, account_count, time_ms, random));
             let (entries, mut messages) = (entries.collect::<Result<Vec<_>>>()?, Vec::new());
             if step % 5 == 0 {
-                for effect in nodes[0].submit_input("submission", MempoolInput::Submit(SubmissionId(0), entries)) {
-                    let MempoolEffect::Send(outbound) = effect else { continue };
-                    if let Gossip::Batch(batch) | Gossip::RelayRequest(batch) =
-                        Gossip::decode(&chain_id, &outbound.payload)?
-                    {
-                        messages.push((outbound.to[0], batch));
-                    }
-                }
+                nodes[0].submit_input("submission", MempoolInput::Submit(SubmissionId(step), entries));
             } else {
                 messages.push((NetworkKey([random.random_range(0..PEER_COUNT); 32]), Arc::new(Batch::new(entries)?)));
+            }
+            nodes[0].submit_input("timers", MempoolInput::Timer);
+            for outbound in nodes[0].sent.drain(..) {
+                if let Gossip::Batch(batch) | Gossip::RelayRequest(batch) =
+                    Gossip::decode(&chain_id, &outbound.payload)?
+                {
+                    messages.push((outbound.to[0], batch));
+                }
             }
             for (peer, batch) in messages {
                 for node in &mut nodes {

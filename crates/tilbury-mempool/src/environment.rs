@@ -79,7 +79,7 @@ impl Environment {
 
     pub(crate) fn build_fee_check(&self) -> FeeCheck {
         let (latest, earlier) = (self.views[0].clone(), self.views[self.views.len() - 1].clone());
-        FeeCheck { latest, earlier, now_ms: self.time.slot_clock_ms }
+        FeeCheck { latest, earlier, now_ms: self.time.slot_clock_ms, random_seed: self.config.random_seed }
     }
 
     pub(crate) fn is_stalled(&self) -> bool {

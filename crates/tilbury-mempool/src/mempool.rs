@@ -72,7 +72,7 @@ impl Mempool {
     /// Returns the [`Time::monotonic_us`] at which [`MempoolInput::Timer`] is due, or `None` if nothing waits for one.
     pub fn get_next_deadline_us(&self) -> Option<u64> {
         let deadlines_us = [
-            self.origin.get_next_deadline_us(),
+            self.origin.get_next_deadline_us(&self.environment),
             self.environment.config.is_gateway.then(|| self.probes.get_next_deadline_us()),
             self.scheduler.get_next_deadline_us(),
             self.operations.get_next_deadline_us(),
@@ -146,7 +146,7 @@ impl Mempool {
                 pool.settle_batches(environment.get_view(), environment.time.monotonic_us);
                 capacity.set_stalled(environment.is_stalled());
                 capacity.record_finalization(pool.count_backlog());
-                origin.record_finalization(environment, pool, capacity);
+                origin.record_finalization(environment.time.monotonic_us);
             }
         }
     }
@@ -198,7 +198,7 @@ impl Mempool {
                 capacity.record_verification(signature_count, duration_us);
                 scheduler.finish_job(environment, pool, job_id, verdicts);
             }
-            Outcome::Submission(id, verified) => origin.finish_submission(environment, capacity, id, verified),
+            Outcome::Submissions(height, checked) => origin.finish_submissions(environment, capacity, height, checked),
             Outcome::Operations(OperationSource::Peer(peer), result) => {
                 operations.record_peer_result(environment, peer, result);
             }

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use tilbury_types::{Batch, BatchEntry, ChainId, Hash, NetworkKey, Operation, OperationError};
+use tilbury_types::{
+    Batch, BatchEntry, ChainId, Hash, Height, NetworkKey, Operation, OperationError, TransactionError,
+};
 
-use crate::fees::FeeCheck;
+use crate::fees::{FeeCheck, FinalView, Quote};
 use crate::signatures::are_signatures_valid;
 
 /// Checks signatures. The simulator replaces it, to charge its cost in virtual time.
@@ -63,10 +65,13 @@ pub(crate) struct BatchVerdict {
     pub(crate) has_valid_signatures: Option<bool>,
 }
 
+/// A submitted transaction, with the result of [`FinalView::check_entry`] or the fault of its signature.
+pub(crate) type CheckedEntry = (BatchEntry, Result<Option<Quote>, TransactionError>);
+
 #[derive(Debug)]
 pub(crate) enum Task {
     Batches { job_id: u64, tasks: Vec<BatchTask>, fee_check: Box<FeeCheck> },
-    Submission(SubmissionId, Vec<BatchEntry>),
+    Submissions(Box<FinalView>, Vec<(SubmissionId, Vec<BatchEntry>)>),
     Operations(OperationSource, Vec<Operation>),
 }
 
@@ -78,8 +83,8 @@ pub(crate) enum Outcome {
         signature_count: usize,
         verdicts: Vec<BatchVerdict>,
     },
-    /// The transactions, each with the validity of its signature.
-    Submission(SubmissionId, Vec<(BatchEntry, bool)>),
+    /// The height of the final state that the job has read, and the transactions of each submission.
+    Submissions(Height, Vec<(SubmissionId, Vec<CheckedEntry>)>),
     Operations(OperationSource, Result<Vec<Operation>, OperationError>),
 }
 
@@ -105,7 +110,7 @@ impl VerificationJob {
                 let unverified = tasks.iter().filter(|task| task.has_valid_signatures.is_none());
                 unverified.map(|task| task.batch.get_entries().len()).sum()
             }
-            Task::Submission(_, entries) => entries.len(),
+            Task::Submissions(_, submissions) => submissions.iter().map(|(_, entries)| entries.len()).sum(),
             Task::Operations(..) => 0,
         }
     }
@@ -122,9 +127,8 @@ impl VerificationJob {
                 let (signature_count, verdicts) = verify_batches(verifier, &tasks, &fee_check);
                 Outcome::Batches { job_id, signature_count, verdicts }
             }
-            Task::Submission(id, entries) => {
-                let validities = verify_groups(verifier, &Vec::from_iter(entries.chunks(1)));
-                Outcome::Submission(id, entries.into_iter().zip(validities).collect())
+            Task::Submissions(view, submissions) => {
+                Outcome::Submissions(view.state.get_header().height, check_submissions(verifier, &view, submissions))
             }
             Task::Operations(source, operations) => {
                 let result = operations.iter().try_for_each(|operation| verifier.verify_operation(operation));
@@ -132,6 +136,37 @@ impl VerificationJob {
             }
         })
     }
+}
+
+/// Reads the state for each transaction, and verifies the signatures of those that it does not refuse.
+fn check_submissions(
+    verifier: &dyn Verifier,
+    view: &FinalView,
+    submissions: Vec<(SubmissionId, Vec<BatchEntry>)>,
+) -> Vec<(SubmissionId, Vec<CheckedEntry>)> {
+    let check_entry = |entry: BatchEntry| {
+        let result = view.check_entry(&entry);
+        (entry, result)
+    };
+    let check_submission = |(id, entries): (_, Vec<_>)| (id, Vec::from_iter(entries.into_iter().map(check_entry)));
+    let mut checked: Vec<_> = submissions.into_iter().map(check_submission).collect();
+    let are_valid = |submissions: &[(SubmissionId, Vec<CheckedEntry>)]| {
+        let unrefused = submissions.iter().flat_map(|(_, entries)| entries).filter(|(_, result)| result.is_ok());
+        let entries = Vec::from_iter(unrefused.map(|(entry, _)| entry));
+        entries.is_empty() || verifier.are_signatures_valid(&entries)
+    };
+    if are_valid(&checked) {
+        return checked;
+    }
+    let is_alone = checked.len() == 1;
+    for submission in checked.chunks_mut(1).filter(|submission| is_alone || !are_valid(submission)) {
+        for (entry, result) in &mut submission[0].1 {
+            if result.is_ok() && !verifier.are_signatures_valid(&[entry]) {
+                *result = Err(TransactionError::InvalidSignature);
+            }
+        }
+    }
+    checked
 }
 
 /// Returns the number of signatures that were checked, and the verdicts.

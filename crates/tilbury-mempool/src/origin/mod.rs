@@ -1,27 +1,29 @@
 //! The part of the mempool that only a gateway uses: it admits clients' transactions, and is the origin of their batches.
 //!
 //! Every check that needs no signature comes first, so a refused or known transaction costs a few look-ups.
+//! Accounts are read in the verification job, because a cache miss would delay consensus.
 
 mod accepted;
 mod flush_schedule;
 mod relays;
 mod send_queue;
+mod submissions;
 mod unsettled;
 
-use std::collections::BTreeMap;
-
-use tilbury_types::{BatchEntry, Hash, NetworkKey, Slot, TransactionError};
+use tilbury_types::{BatchEntry, Hash, Height, NetworkKey, Slot};
 
 use self::accepted::AcceptedTransactions;
 use self::flush_schedule::FlushSchedule;
 use self::send_queue::SendQueue;
+use self::submissions::Submissions;
 use self::unsettled::UnsettledBatches;
 use crate::capacity::Capacity;
 use crate::environment::Environment;
-use crate::interface::{MempoolEffect, SubmitError, SubmitResult};
+use crate::fees::FinalView;
+use crate::interface::{MempoolEffect, SubmitError};
 use crate::pool::BatchPool;
 use crate::rate_limit::RateLimit;
-use crate::verification::{SubmissionId, Task};
+use crate::verification::{CheckedEntry, SubmissionId};
 
 /// The backlog, in percent of the capacity of a block, from which transactions are refused. At full capacity, that is
 /// what arrives in one slot and until the proposer has executed the block and this node has received it.
@@ -41,9 +43,7 @@ pub(crate) struct Origin {
     unsettled: UnsettledBatches,
     schedule: FlushSchedule,
     next_flush_us: u64,
-    /// The results of each submission that is being verified. Those of the transactions in its job are `None`.
-    submissions: BTreeMap<SubmissionId, Vec<Option<SubmitResult>>>,
-    verifying_count: usize,
+    submissions: Submissions,
     /// The backlog ahead of this gateway's newest batch, or `None` if it must be counted again.
     batched_backlog_count: Option<usize>,
 }
@@ -78,9 +78,17 @@ fn find_departure_ms(environment: &Environment) -> Option<u64> {
 }
 
 impl Origin {
-    pub(crate) fn get_next_deadline_us(&self) -> Option<u64> {
+    pub(crate) fn get_next_deadline_us(&self, environment: &Environment) -> Option<u64> {
         let flush_us = (!self.queue.is_empty()).then_some(self.next_flush_us);
-        flush_us.into_iter().chain(self.unsettled.relays.get_next_deadline_us()).min()
+        [
+            flush_us,
+            self.unsettled.get_settlement_deadline_us(),
+            self.submissions.get_next_deadline_us(environment),
+            self.unsettled.relays.get_next_deadline_us(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Must be called after the pins change.
@@ -91,20 +99,13 @@ impl Origin {
     fn count_backlog(&mut self, environment: &Environment, pool: &BatchPool) -> usize {
         let count_batched =
             || pool.count_backlog_of(&environment.config.own_key).max(self.unsettled.count_backlog(pool));
-        *self.batched_backlog_count.get_or_insert_with(count_batched) + self.queue.count_ready() + self.verifying_count
+        *self.batched_backlog_count.get_or_insert_with(count_batched)
+            + self.queue.count_ready()
+            + self.submissions.unverified_count
     }
 
-    /// Returns the result for `entry` if it is known or refused or there is no room for it, and `None` otherwise.
-    fn find_early_result(&self, environment: &Environment, entry: &BatchEntry) -> Option<SubmitResult> {
-        let (view, id) = (environment.get_view(), entry.get_id());
-        if self.accepted.contains(id) || view.state.is_executed(entry) {
-            return Some(Ok(*id));
-        }
-        if let Some(reason) = view.find_refusal(entry) {
-            return Some(Err(TransactionError::from(reason).into()));
-        }
-        let has_capacity = self.queue.has_capacity(&entry.get_sender()) && self.accepted.has_capacity(view, entry);
-        (!has_capacity).then_some(Err(SubmitError::Overloaded))
+    fn has_capacity(&self, view: &FinalView, entry: &BatchEntry) -> bool {
+        self.queue.has_capacity(&entry.get_sender()) && self.accepted.has_capacity(view, entry)
     }
 
     /// See [`crate::MempoolInput::Submit`].
@@ -123,13 +124,20 @@ impl Origin {
             if !environment.is_caught_up {
                 return Some(Err(SubmitError::NotCaughtUp));
             }
-            let error = entry.check_window(environment.time.slot_clock_ms).and_then(|()| entry.check_keys()).err();
-            let result = (error.map(|error| Err(error.into())))
-                .or_else(|| self.find_early_result(environment, &entry))
-                .or_else(|| {
-                    let max_sibling_count = SENDER_SHARE_FACTOR * (free_count - unverified.len());
-                    (self.accepted.count_siblings(&entry) >= max_sibling_count).then_some(Err(SubmitError::Overloaded))
-                });
+            let (view, max_sibling_count) =
+                (environment.get_view(), SENDER_SHARE_FACTOR * (free_count - unverified.len()));
+            let result = match entry.check_window(environment.time.slot_clock_ms).and_then(|()| entry.check_keys()) {
+                Err(error) => Some(Err(error.into())),
+                Ok(()) if self.accepted.contains(entry.get_id()) || view.state.is_executed(&entry) => {
+                    Some(Ok(*entry.get_id()))
+                }
+                Ok(())
+                    if self.accepted.count_siblings(&entry) < max_sibling_count && self.has_capacity(view, &entry) =>
+                {
+                    None
+                }
+                Ok(()) => Some(Err(SubmitError::Overloaded)),
+            };
             unverified.extend(result.is_none().then_some(entry));
             result
         };
@@ -137,38 +145,48 @@ impl Origin {
         if unverified.is_empty() {
             return environment.effects.push(MempoolEffect::Reply(id, results.into_iter().flatten().collect()));
         }
-        self.verifying_count += unverified.len();
-        self.submissions.insert(id, results);
-        environment.start_task(Task::Submission(id, unverified));
+        self.submissions.add_submission(id, results, unverified);
     }
 
-    /// Accepts the transactions of the submission `id` whose signatures are valid, and replies.
-    pub(crate) fn finish_submission(
+    /// Accepts the valid transactions of a job that read the final state at `checked_height`, and replies.
+    pub(crate) fn finish_submissions(
         &mut self,
         environment: &mut Environment,
         capacity: &Capacity,
-        id: SubmissionId,
-        verified: Vec<(BatchEntry, bool)>,
+        checked_height: Height,
+        submissions: Vec<(SubmissionId, Vec<CheckedEntry>)>,
     ) {
-        self.verifying_count -= verified.len();
-        let mut results = self.submissions.remove(&id).expect("submission IDs are unique");
+        self.submissions.finish_job();
         let (limit, now_us) = (compute_total_limit(environment, capacity), environment.time.monotonic_us);
-        for (result, (entry, is_valid)) in results.iter_mut().filter(|result| result.is_none()).zip(verified) {
-            *result = match is_valid {
-                true => self.find_early_result(environment, &entry),
-                false => Some(Err(TransactionError::InvalidSignature.into())),
+        for (id, checked) in submissions {
+            let (view, results) = (environment.get_view(), self.submissions.take_results(id, checked.len()));
+            let is_current = view.state.get_header().height == checked_height;
+            let accept_entry = |(entry, result): CheckedEntry| {
+                let (id, checked_quote) = (*entry.get_id(), result?);
+                if self.accepted.contains(&id) {
+                    return Ok(id);
+                }
+                // A finalization has released the reservations of what the older balance had not yet paid.
+                let quote = if is_current { checked_quote } else { view.check_entry(&entry)? };
+                if !self.has_capacity(view, &entry) {
+                    return Err(SubmitError::Overloaded);
+                }
+                self.accepted
+                    .reserve_funds(entry, quote)
+                    .into_iter()
+                    .for_each(|it| self.queue.push_entry(it, limit, now_us));
+                Ok(id)
             };
-            if result.is_none() {
-                *result = Some(Ok(*entry.get_id()));
-                let funded = self.accepted.reserve_funds(environment.get_view(), entry);
-                funded.into_iter().for_each(|entry| self.queue.push_entry(entry, limit, now_us));
-            }
+            let mut new_results = checked.into_iter().map(accept_entry);
+            let results = results.into_iter().filter_map(|result| result.or_else(|| new_results.next())).collect();
+            environment.effects.push(MempoolEffect::Reply(id, results));
         }
-        environment.effects.push(MempoolEffect::Reply(id, results.into_iter().flatten().collect()));
     }
 
-    /// Sends the batches that are due.
+    /// Performs the settling, the verification and the transmissions that are due.
     pub(crate) fn send_due(&mut self, environment: &mut Environment, pool: &mut BatchPool, capacity: &Capacity) {
+        self.settle_due(environment, pool, capacity);
+        self.submissions.start_due_job(environment);
         self.unsettled.relays.handle_timeouts(environment);
         let (now_us, now_ms) = (environment.time.monotonic_us, environment.time.slot_clock_ms);
         if self.queue.is_empty() || now_us < self.next_flush_us {
@@ -191,14 +209,15 @@ impl Origin {
         self.unsettled.relays.record_echo(now_us, peer, digest);
     }
 
+    pub(crate) fn record_finalization(&mut self, now_us: u64) {
+        self.unsettled.start_settling(now_us);
+    }
+
     /// Forgets what is now settled, queues what is now funded, and repeats what was lost.
-    pub(crate) fn record_finalization(
-        &mut self,
-        environment: &mut Environment,
-        pool: &mut BatchPool,
-        capacity: &Capacity,
-    ) {
-        self.unsettled.settle_batches(environment, &mut self.accepted);
+    fn settle_due(&mut self, environment: &mut Environment, pool: &mut BatchPool, capacity: &Capacity) {
+        if !self.unsettled.settle_batches(environment, &mut self.accepted) {
+            return;
+        }
         self.unsettled.repeat_batches(environment, pool, &mut self.accepted);
         let (limit, now_us) = (compute_total_limit(environment, capacity), environment.time.monotonic_us);
         let funded = self.accepted.take_funded(environment.get_view());

@@ -22,6 +22,10 @@ const BROADCAST_LIMIT: RateLimit = RateLimit { tokens_per_second: 4000, burst_co
 const REPEAT_SLOT_COUNT: u64 = 2;
 /// The rate of repeated broadcasts. Under overload a batch waits without being lost, and repeating all would add load.
 const REPEAT_LIMIT: RateLimit = RateLimit { tokens_per_second: 2000, burst_count: MAX_BATCH_TRANSACTION_COUNT };
+/// Number of transactions that are settled in one step of about 3 ms. A whole block's would delay consensus.
+const SETTLEMENT_STEP_COUNT: usize = 4096;
+/// Time from the start of one such step to the next.
+const SETTLEMENT_INTERVAL_US: u64 = 5000;
 
 #[derive(Debug)]
 struct UnsettledBatch {
@@ -41,6 +45,8 @@ pub(super) struct UnsettledBatches {
     batches: VecDeque<UnsettledBatch>,
     broadcast_bucket: TokenBucket,
     repeat_bucket: TokenBucket,
+    /// The index of the batch at which the settling continues, and the time for that.
+    next_settlement: Option<(usize, u64)>,
     pub(super) relays: Relays,
 }
 
@@ -90,18 +96,41 @@ impl UnsettledBatches {
 
     /// Returns the number of sent transactions that no block names.
     pub(super) fn count_backlog(&self, pool: &BatchPool) -> usize {
-        let waiting = self.batches.iter().filter(|it| !it.is_reserve && !pool.is_pinned(&it.batch.get_digest()));
+        let waiting = self.batches.iter().filter(|it| !it.is_reserve && !pool.is_named(&it.batch.get_digest()));
         waiting.map(|unsettled| unsettled.batch.get_entries().len() - unsettled.settled_count).sum()
     }
 
-    /// Forgets the settled transactions at the start of each batch, and the batches that have no others.
-    pub(super) fn settle_batches(&mut self, environment: &Environment, accepted: &mut AcceptedTransactions) {
-        self.batches.retain_mut(|UnsettledBatch { batch, settled_count, .. }| {
+    /// Starts a pass of [`Self::settle_batches`] over all batches, for a new final state.
+    pub(super) fn start_settling(&mut self, now_us: u64) {
+        self.next_settlement = Some((0, now_us));
+    }
+
+    pub(super) fn get_settlement_deadline_us(&self) -> Option<u64> {
+        self.next_settlement.map(|(_, time_us)| time_us)
+    }
+
+    /// Forgets the settled transactions at the start of the next batches, if that is due. Returns whether that
+    /// completes the pass, which forgets the batches that have no others.
+    pub(super) fn settle_batches(&mut self, environment: &Environment, accepted: &mut AcceptedTransactions) -> bool {
+        let now_us = environment.time.monotonic_us;
+        let Some((start_index, _)) = self.next_settlement.take_if(|(_, time_us)| *time_us <= now_us) else {
+            return false;
+        };
+        let mut step_count = 0;
+        for (index, UnsettledBatch { batch, settled_count, .. }) in
+            self.batches.iter_mut().enumerate().skip(start_index)
+        {
+            if step_count >= SETTLEMENT_STEP_COUNT {
+                self.next_settlement = Some((index, now_us + SETTLEMENT_INTERVAL_US));
+                return false;
+            }
             let previous_count = *settled_count;
             *settled_count = environment.get_view().skip_settled(batch, previous_count);
             batch.get_entries()[previous_count..*settled_count].iter().for_each(|entry| accepted.remove_entry(entry));
-            *settled_count < batch.get_entries().len()
-        });
+            step_count += *settled_count - previous_count;
+        }
+        self.batches.retain(|unsettled| unsettled.settled_count < unsettled.batch.get_entries().len());
+        true
     }
 
     /// Sends again what is unsettled and funded of the batches that no block names although later blocks are final.

@@ -5,6 +5,7 @@
 
 mod entry;
 mod queues;
+mod recent_ids;
 mod selection;
 
 use std::collections::hash_map::Entry;
@@ -16,6 +17,7 @@ use tilbury_types::{Batch, Hash, MAX_BLOCK_BATCH_COUNT, MAX_VALIDITY_MS, Network
 
 pub(crate) use self::entry::{FeeStatus, Pending, PooledBatch, RelayStatus};
 use self::queues::OriginQueues;
+use self::recent_ids::RecentIds;
 use crate::fees::FinalView;
 use crate::interface::MempoolConfig;
 
@@ -40,16 +42,12 @@ pub(crate) struct BatchPool {
     queues: OriginQueues,
     /// The transaction count and the digests of each recent final block.
     recent_blocks: VecDeque<(usize, Vec<Hash>)>,
-    /// By the start of a transaction's ID: the number of held batches that contain it. Only a gateway keeps it, and a
-    /// collision only delays a transaction.
-    copy_counts: Option<hashbrown::HashMap<u64, u32>>,
+    /// Only a gateway keeps them.
+    recent_ids: Option<RecentIds>,
+    own_key: NetworkKey,
     max_backlog_count: usize,
     next_sequence: u64,
     evicted_count: u64,
-}
-
-fn to_short_id(id: &TransactionId) -> u64 {
-    u64::from_le_bytes(*id.0.first_chunk().expect("an ID has 32 bytes"))
 }
 
 impl BatchPool {
@@ -58,7 +56,8 @@ impl BatchPool {
             batches: HashMap::new(),
             queues: OriginQueues::default(),
             recent_blocks: VecDeque::new(),
-            copy_counts: config.is_gateway.then(Default::default),
+            recent_ids: config.is_gateway.then(RecentIds::new),
+            own_key: config.own_key,
             max_backlog_count: 0,
             next_sequence: 0,
             evicted_count: 0,
@@ -82,9 +81,14 @@ impl BatchPool {
         self.get_batch(digest).is_some_and(|pooled| pooled.pin_count > 0)
     }
 
-    /// Returns whether a held batch contains the transaction `id`. It is always false unless the node is a gateway.
+    /// Returns whether a pinned or a recent final block names the batch `digest`.
+    pub(crate) fn is_named(&self, digest: &Hash) -> bool {
+        self.get_batch(digest).is_some_and(|pooled| pooled.pin_count + pooled.final_count > 0)
+    }
+
+    /// Returns whether a peer's recent batch contains the transaction `id`. Only a gateway knows that.
     pub(crate) fn contains_transaction(&self, id: &TransactionId) -> bool {
-        self.copy_counts.as_ref().is_some_and(|counts| counts.contains_key(&to_short_id(id)))
+        self.recent_ids.as_ref().is_some_and(|ids| ids.contains(id))
     }
 
     /// Applies `change` to the batch `digest`, if it is held, and drops the batch if nothing refers to it afterwards.
@@ -93,29 +97,14 @@ impl BatchPool {
         self.queues.remove_batch(entry.get());
         change(entry.get_mut());
         self.queues.add_batch(entry.get());
-        if !entry.get().is_referenced()
-            && let (removed, Some(counts)) = (entry.remove(), &mut self.copy_counts)
-        {
-            for id in removed.batch.get_entries().iter().map(|entry| to_short_id(entry.get_id())) {
-                match counts.get_mut(&id) {
-                    Some(count @ 2..) => *count -= 1,
-                    _ => drop(counts.remove(&id)),
-                }
-            }
+        if !entry.get().is_referenced() {
+            entry.remove();
         }
     }
 
     /// As [`Self::update_batch`], but first adds `batch` if it is not held.
     pub(crate) fn insert_batch(&mut self, batch: &Arc<Batch>, change: impl FnOnce(&mut PooledBatch)) {
-        self.batches.entry(batch.get_digest()).or_insert_with(|| {
-            if let Some(counts) = &mut self.copy_counts {
-                batch
-                    .get_entries()
-                    .iter()
-                    .for_each(|entry| *counts.entry(to_short_id(entry.get_id())).or_default() += 1);
-            }
-            PooledBatch::new(batch.clone())
-        });
+        self.batches.entry(batch.get_digest()).or_insert_with(|| PooledBatch::new(batch.clone()));
         self.update_batch(&batch.get_digest(), change);
     }
 
@@ -128,6 +117,12 @@ impl BatchPool {
         now_us: u64,
         change: impl FnOnce(&mut PooledBatch),
     ) {
+        if let Some(ids) = &mut self.recent_ids
+            && origin != self.own_key
+            && !self.batches.contains_key(&batch.get_digest())
+        {
+            ids.insert_batch(batch, self.max_backlog_count);
+        }
         self.next_sequence += 1;
         let pending = Pending {
             origin,
@@ -174,6 +169,7 @@ impl BatchPool {
 
     /// Drops the pending batches that `view` shows to be settled, and queues the fee checks that may now differ.
     pub(crate) fn settle_batches(&mut self, view: &FinalView, now_us: u64) {
+        self.recent_ids.iter_mut().for_each(RecentIds::start_generation);
         let digests: Vec<Hash> = self.queues.iter().flat_map(|queue| queue.pending.values().copied()).collect();
         for digest in &digests {
             self.update_batch(digest, |PooledBatch { batch, pending, .. }| {

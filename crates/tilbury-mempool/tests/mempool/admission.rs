@@ -1,7 +1,7 @@
 //! What a gateway accepts, and which of it enters batches.
 
 use tilbury_ledger::fixture::derive_account_key;
-use tilbury_mempool::{MempoolInput, SubmitError};
+use tilbury_mempool::{MempoolEffect, MempoolInput, SubmissionId, SubmitError};
 use tilbury_types::{Address, BatchEntry, Transaction, TransactionError};
 
 use crate::node::*;
@@ -129,4 +129,21 @@ fn stall_limits_the_rate_of_batches() {
     node.submit_entries(&[build_entries(1, 0..1000), build_entries(2, 0..1000)].concat());
     node.advance_time(1000);
     assert!((1000..=1100).contains(&node.take_sent_entries().len()));
+}
+
+#[test]
+fn submissions_share_a_job_under_load_and_a_forgery_fails_only_itself() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..20));
+    node.submit_entries(&entries[..16]);
+    let submissions = [entries[16..18].to_vec(), vec![entries[18].clone(), forge_entry(&entries[0], 99)]];
+    (1..).zip(submissions).for_each(|(id, entries)| node.submit_input(MempoolInput::Submit(SubmissionId(id), entries)));
+    assert!(node.effects.is_empty());
+    node.advance_time(3);
+    let list_verdicts = |effect| match effect {
+        MempoolEffect::Reply(id, results) => (id.0, Vec::from_iter(results.iter().map(Result::is_ok))),
+        other => panic!("expected a reply, got {other:?}"),
+    };
+    assert_eq!(Vec::from_iter(node.effects.drain(..).map(list_verdicts)), [(1, vec![true; 2]), (2, vec![true, false])]);
+    node.submit_entries(&entries[19..]);
+    assert_eq!((node.job_count, node.now_ms), (3, 3));
 }

@@ -170,6 +170,9 @@ impl Node {
 
     pub(crate) fn submit_entries(&mut self, entries: &[BatchEntry]) -> Vec<SubmitResult> {
         self.submit_input(MempoolInput::Submit(SubmissionId(0), entries.to_vec()));
+        if !matches!(self.effects.last(), Some(MempoolEffect::Reply(..))) {
+            self.advance_time(3);
+        }
         let Some(MempoolEffect::Reply(_, results)) = self.effects.pop() else { panic!("expected a reply") };
         results
     }

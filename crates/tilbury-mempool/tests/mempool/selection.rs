@@ -3,7 +3,7 @@
 use std::slice::from_ref;
 
 use tilbury_mempool::{Gossip, MempoolEffect, MempoolInput};
-use tilbury_types::{Address, Slot};
+use tilbury_types::{Address, BatchEntry, Slot};
 
 use crate::node::*;
 
@@ -130,4 +130,17 @@ fn batch_above_its_origins_share_is_not_starved_by_newer_ones() {
     let newer: Vec<_> = (6..14).map(|index| build_batch(index * 256..(index + 1) * 256)).collect();
     (0..).zip(&newer).for_each(|(index, batch)| node.receive_batch(index % 2, batch));
     assert_eq!(node.select_batches(), [&[large], &newer[..2]].concat());
+}
+
+#[test]
+fn large_batch_is_proposed_only_if_half_of_it_pays() {
+    let (funded, unfunded) = (build_entries(1, 0..100), build_entries(FUNDED_COUNT, 0..200));
+    let is_proposed = |parts: [&[BatchEntry]; 2]| {
+        let mut node = Node::start_validator();
+        node.receive_batch(4, &to_batch(&parts.concat()));
+        !node.select_batches().is_empty()
+    };
+    assert!(is_proposed([&funded, &[]]) && is_proposed([&unfunded[..100], &funded]));
+    assert!(!is_proposed([&funded[..50], &unfunded]));
+    assert!(!is_proposed([&funded[..20], &vec![funded[0].clone(); 200]]));
 }
