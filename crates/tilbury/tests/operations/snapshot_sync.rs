@@ -7,6 +7,7 @@ use tilbury_types::decode;
 
 use crate::network::{EPOCH_LENGTH, Network, SHORT_RETENTION};
 use crate::node::{Node, parse_file_number, send_request};
+use crate::stored_formats::copy_files;
 use crate::workspace::{Workspace, wait_until};
 
 /// Waits until every node of `peers` has deleted the segments that it holds now.
@@ -208,5 +209,29 @@ fn validator_with_a_corrupt_log_keeps_its_signer_file_and_is_not_fenced() {
     node.start_process();
     node.wait_for_vote();
     assert_eq!(node.find_log_entries("fenced").len(), 0);
+    network.assert_nobody_is_slashed();
+}
+
+#[test]
+fn node_starts_from_stores_of_different_ages() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", SHORT_RETENTION);
+    let (node, old_directory) = (&mut network.validators[0], workspace.get_path("old-data"));
+    node.wait_for_blocks(EPOCH_LENGTH);
+    node.stop_process();
+    copy_files(&node.get_path("data"), &old_directory, |_| true);
+    node.start_process();
+    node.wait_for_blocks(2 * EPOCH_LENGTH);
+    for directory_name in ["history", "terms", "snapshots", "blocks"] {
+        let (node, peer) = (&mut network.validators[0], &network.gateway);
+        node.kill_process();
+        let directory = node.get_path("data").join(directory_name);
+        std::fs::remove_dir_all(&directory).unwrap();
+        copy_files(&old_directory.join(directory_name), &directory, |_| true);
+        node.start_process();
+        let height = peer.wait_for_blocks(2).finalized.height;
+        node.wait_for_status("has caught up", |status| status.is_caught_up && status.finalized.height >= height);
+        node.wait_for_vote();
+    }
     network.assert_nobody_is_slashed();
 }

@@ -18,7 +18,7 @@ const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixt
 const STORAGE_CONFIG: &str = "storage = { snapshot_interval_blocks = 32, segment_bytes = 32768 }";
 
 /// Copies the files for which `is_included` holds. The copies are private, as key files must be.
-fn copy_files(source: &Path, destination: &Path, is_included: impl Fn(&str) -> bool) {
+pub(crate) fn copy_files(source: &Path, destination: &Path, is_included: impl Fn(&str) -> bool) {
     for entry in WalkDir::new(source).into_iter().map(Result::unwrap).filter(|entry| entry.file_type().is_file()) {
         let name = entry.path().strip_prefix(source).unwrap();
         if is_included(name.to_str().unwrap()) {
