@@ -53,3 +53,7 @@ measure the silence between them, and a slow peer is overtaken by a hedged reque
 - **A gateway planned with a snapshot that no longer existed.** It waits 2 s for a peer that retains more, and then takes the
   oldest snapshot, which loses the fewest receipts and is also the next to be pruned. With a snapshot every 2 s it failed for
   ever. The in-memory tests had peers that never change; real processes found it. The node now asks again after the wait.
+- **Four ways to take more than 6 s for 40 blocks**, in about 20 of 200,000 simulated seeds. The sources of a sync were fixed at
+  its start, when a restarted node has one peer. Any byte from a peer postponed the hedge from 0.5 to 2 s, to spare a slow link,
+  so a peer that withheld one small answer cost 2 s per range; now only 16 KiB do. An overtaken peer stayed among the first four.
+  And a node waited 4 s for one silent peer after all others had said that the blocks were pruned.

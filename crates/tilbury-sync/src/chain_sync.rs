@@ -100,12 +100,16 @@ impl ChainSync {
             SyncInput::Timer => {}
             SyncInput::PeerConnected(peer) if session.connected_peers.contains(&peer) => {}
             SyncInput::PeerConnected(peer) => {
+                if session.connected_peers.is_empty() {
+                    session.connected_since_us = session.time.monotonic_us;
+                }
                 session.connected_peers.push(peer);
+                session.requests.add_source(peer);
                 self.next_backfill_us = 0;
             }
             SyncInput::PeerDisconnected(peer) => {
                 session.connected_peers.retain(|other| *other != peer);
-                session.requests.abandon_peer(peer, "the peer has disconnected");
+                session.requests.remove_peer(peer);
                 self.server.remove_peer(peer);
             }
             SyncInput::Start { peers, target_height } => self.waiting_start = Some((peers, target_height)),

@@ -39,12 +39,13 @@ pub(super) struct BlockDownload {
     /// The last header of the outstanding import.
     importing: Option<Header>,
     block_count: u64,
+    has_headers: bool,
 }
 
 impl BlockDownload {
     pub(super) fn start(session: &mut Session, sources: Vec<NetworkKey>) -> Self {
         session.change_stage(sources);
-        Self { step: Step::Idle, importing: None, block_count: FIRST_BLOCK_COUNT }
+        Self { step: Step::Idle, importing: None, block_count: FIRST_BLOCK_COUNT, has_headers: false }
     }
 
     pub(super) fn handle_event(&mut self, session: &mut Session, event: Event) {
@@ -52,6 +53,7 @@ impl BlockDownload {
             (Step::Headers, Event::Response(query, peer, Response::Range { headers, proof })) => {
                 let proven_height = proof.get_proven_header().height;
                 let is_short = matches!(query, Query::Range { last_height, .. } if proven_height < last_height);
+                self.has_headers = true;
                 let bodies = Bodies::start(&mut session.requests, headers);
                 self.step = Step::Bodies { bodies, proof, last_peer: is_short.then_some(peer) };
             }
@@ -66,6 +68,11 @@ impl BlockDownload {
             (_, Event::Loss(..)) => self.step = Step::Exhausted,
             _ => {}
         }
+    }
+
+    /// Returns whether a peer has sent the headers of a range.
+    pub(super) fn has_headers(&self) -> bool {
+        self.has_headers
     }
 
     pub(super) fn advance(&mut self, session: &mut Session, target_height: Height) -> Option<Ending> {
@@ -88,7 +95,7 @@ impl BlockDownload {
         let batches = blocks.iter().flat_map(|stored| &stored.batches);
         let transaction_count: u64 = batches.map(|batch| batch.get_entries().len() as u64).sum();
         let target_count = IMPORT_TRANSACTION_TARGET * blocks.len() as u64 / transaction_count.max(1);
-        self.block_count = target_count.clamp(1, (4 * self.block_count).min(MAX_BLOCK_COUNT));
+        self.block_count = target_count.clamp(1, (16 * self.block_count).min(MAX_BLOCK_COUNT));
         self.importing = Some(proof.get_proven_header().clone());
         session.start_import(Import::Blocks { blocks, proof });
     }

@@ -11,6 +11,7 @@ use super::session::{Ending, Event, Session};
 use super::snapshot::SnapshotDownload;
 use super::survey::Survey;
 use crate::jobs::Write;
+use crate::requests::HEDGE_DELAY_US;
 use crate::retention::HistoryRetention;
 
 /// Maximum number of peers that one stage asks for blocks or headers.
@@ -31,6 +32,7 @@ pub(crate) struct Run {
     claimants: Vec<NetworkKey>,
     target_height: Height,
     start_height: Height,
+    start_us: u64,
     /// The plans that have not been tried. `None` before the survey has ended.
     plans: Option<VecDeque<Plan>>,
     stage: Stage,
@@ -47,14 +49,21 @@ impl Run {
             let sources = select_sources(session, claimants.iter().copied());
             Stage::Blocks(Box::new(BlockDownload::start(session, sources)))
         };
-        Self { claimants, target_height, start_height, plans: None, stage }
+        Self { claimants, target_height, start_height, start_us: session.time.monotonic_us, plans: None, stage }
     }
 
     /// Starts to download the headers and terms that the store lacks below the finalized block, the recent ones first.
     pub(crate) fn start_backfill(session: &mut Session) -> Self {
         let height = session.finalized.height;
         let stage = start_backfill(session, HistoryRetention::Recent);
-        Self { claimants: Vec::new(), target_height: height, start_height: height, plans: None, stage }
+        Self {
+            claimants: Vec::new(),
+            target_height: height,
+            start_height: height,
+            start_us: session.time.monotonic_us,
+            plans: None,
+            stage,
+        }
     }
 
     /// Returns whether this is a backfill, which any other sync may interrupt.
@@ -86,6 +95,14 @@ impl Run {
                     self.follow_snapshot(session, peer, ending)
                 }
                 Stage::Blocks(download) => match download.advance(session, self.target_height) {
+                    // If one peer has pruned the blocks, the others probably have too, and some may never say so.
+                    None if self.plans.is_none()
+                        && !download.has_headers()
+                        && session.requests.has_lacking_source()
+                        && session.wait_until(self.start_us + HEDGE_DELAY_US) =>
+                    {
+                        Some(Stage::Survey(Survey::start(session, &self.claimants)))
+                    }
                     None => return false,
                     Some(Ending::Abandoned) if session.finalized.height == self.start_height => match self.plans {
                         None => Some(Stage::Survey(Survey::start(session, &self.claimants))),

@@ -37,6 +37,8 @@ pub(crate) struct Session {
     pub(crate) min_snapshot_height: Option<Height>,
     /// Those that have failed a sync come last.
     pub(crate) connected_peers: Vec<NetworkKey>,
+    /// When the node last went from no peer to one.
+    pub(crate) connected_since_us: u64,
     pub(crate) requests: Requests,
     pub(crate) is_importing: bool,
     /// Whether peers show a chain that [`Trust::get_height_limit`] forbids.
@@ -63,6 +65,7 @@ impl Session {
             finalized,
             min_snapshot_height: None,
             connected_peers: Vec::new(),
+            connected_since_us: time.monotonic_us,
             requests: Requests::new(time.slot_clock_ms << 16),
             is_importing: false,
             is_beyond_trust: false,

@@ -78,7 +78,10 @@ impl Survey {
         let answers = self.peers.iter().filter_map(|peer| Some((*peer, self.inventories.get(peer)?.clone())));
         let (trusted, untrusted): (Vec<_>, Vec<_>) = answers.partition(|(_, it)| it.finalized_height <= limit);
         let plans = rank_plans(&needs, &trusted);
-        if !plans.first().map_or(is_complete, |plan| plan.skipped_count == 0 || !is_open || self.is_repeated) {
+        let is_settled = !is_open
+            || self.is_repeated
+            || (is_complete && session.wait_until(session.connected_since_us + PEER_CONNECTION_TIME_US));
+        if !plans.first().map_or(is_complete, |plan| plan.skipped_count == 0 || is_settled) {
             return None;
         }
         // The plan that skips the fewest blocks has the oldest snapshot, which its peer may have pruned during the wait.

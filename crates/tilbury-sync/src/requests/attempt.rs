@@ -11,6 +11,8 @@ pub(super) struct Attempt {
     pub(super) query_id: u64,
     pub(super) peer: NetworkKey,
     pub(super) sent_us: u64,
+    /// The number of bytes that its peer had sent before.
+    pub(super) initial_size: u64,
     /// Whether its peer has timed out since. A late response is still accepted.
     pub(super) is_overdue: bool,
     max_fragment_count: u16,
@@ -19,9 +21,24 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub(super) fn new(query_id: u64, peer: NetworkKey, sent_us: u64, max_fragment_count: u16) -> Self {
+    pub(super) fn new(
+        query_id: u64,
+        peer: NetworkKey,
+        sent_us: u64,
+        initial_size: u64,
+        max_fragment_count: u16,
+    ) -> Self {
         let fragments = BTreeMap::new();
-        Self { query_id, peer, sent_us, is_overdue: false, max_fragment_count, fragment_count: None, fragments }
+        Self {
+            query_id,
+            peer,
+            sent_us,
+            initial_size,
+            is_overdue: false,
+            max_fragment_count,
+            fragment_count: None,
+            fragments,
+        }
     }
 
     /// Returns whether the fragment is new and well-formed. Only such a fragment counts as progress.
@@ -48,7 +65,7 @@ mod tests {
 
     #[test]
     fn accepts_only_new_full_fragments_within_the_limit() {
-        let mut attempt = Attempt::new(0, NetworkKey::ZERO, 0, 2);
+        let mut attempt = Attempt::new(0, NetworkKey::ZERO, 0, 0, 2);
         let full = FRAGMENT_SIZE;
         let cases = [(0, 3, full), (2, 2, 1), (0, 2, 1), (1, 2, full + 1), (1, 2, 1), (1, 2, 1), (0, 1, 1)];
         let results = cases.map(|(index, count, size)| attempt.add_fragment(index, count, vec![0; size]));

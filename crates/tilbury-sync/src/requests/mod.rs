@@ -1,8 +1,8 @@
 //! Assigns queries to peers, hedges them, and reassembles the responses.
 //!
 //! A *direct* query goes to one named peer. A *shared* query goes to the least busy of the first sources, and also to an
-//! idle source once it is late. An attempt occupies its peer until it is answered, even if another attempt has won, so a
-//! slow peer receives little work without being judged. The only timeout is a peer's silence.
+//! idle source once it is late. An attempt occupies its peer until it is answered, even if another attempt has won, and a
+//! peer that a later attempt has overtaken is asked last. The only timeout is a peer's silence.
 
 mod attempt;
 
@@ -20,6 +20,8 @@ pub(crate) const SILENCE_TIMEOUT_US: u64 = 4_000_000;
 pub(crate) const HEDGE_DELAY_US: u64 = 500_000;
 /// Number of sources that share the queries. The others only hedge.
 const MAX_ACTIVE_SOURCE_COUNT: usize = 4;
+/// Number of bytes from one peer during an attempt, from which this node's own link may be what delays it.
+const MIN_LINK_LOAD_SIZE: u64 = 16 << 10;
 
 /// Who may answer a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,13 +57,13 @@ struct PeerRecord {
     attempt_count: usize,
     /// When it last sent a fragment, or was last asked while idle.
     active_us: u64,
-    /// When it last sent a fragment.
-    received_us: Option<u64>,
     received_size: u64,
     /// The time that its latest response took.
     duration_us: u64,
     /// When it last lacked the data of a shared query. Until it has answered one again, it only hedges.
     lacked_us: Option<u64>,
+    /// Whether it has failed only by not answering in time, which this node's own link may have caused.
+    is_late: bool,
 }
 
 /// A complete response, which must be followed by [`Requests::accept_response`] or [`Requests::reject_response`].
@@ -82,6 +84,8 @@ pub(crate) struct Requests {
     sources: Vec<NetworkKey>,
     peers: BTreeMap<NetworkKey, PeerRecord>,
     failed_peers: BTreeSet<NetworkKey>,
+    /// The peers that were overtaken since they last answered first. They outlast a sync.
+    slow_peers: BTreeSet<NetworkKey>,
     losses: Vec<Target>,
 }
 
@@ -93,7 +97,8 @@ impl Requests {
 
     /// Forgets everything about the sync that has ended, and returns its failed peers.
     pub(crate) fn reset(&mut self) -> BTreeSet<NetworkKey> {
-        std::mem::replace(self, Self::new(self.last_id)).failed_peers
+        let slow_peers = std::mem::take(&mut self.slow_peers);
+        std::mem::replace(self, Self { slow_peers, ..Self::new(self.last_id) }).failed_peers
     }
 
     /// Cancels all queries, and names the sources of the next ones.
@@ -102,6 +107,22 @@ impl Requests {
         self.losses.clear();
         self.peers.values_mut().for_each(|record| record.lacked_us = None);
         self.sources = sources;
+    }
+
+    /// Lets a peer that has just connected take the shared queries that the other sources leave.
+    pub(crate) fn add_source(&mut self, peer: NetworkKey) {
+        self.sources.extend((!self.sources.contains(&peer)).then_some(peer));
+    }
+
+    pub(crate) fn remove_peer(&mut self, peer: NetworkKey) {
+        self.slow_peers.remove(&peer);
+        self.sources.retain(|source| *source != peer);
+        self.abandon_peer(peer, "the peer has disconnected");
+    }
+
+    /// Returns whether a source has lacked the data of a shared query.
+    pub(crate) fn has_lacking_source(&self) -> bool {
+        self.iterate_sources().any(|(_, record)| record.lacked_us.is_some())
     }
 
     pub(crate) fn add_query(&mut self, query: Query, target: Target) {
@@ -115,6 +136,7 @@ impl Requests {
 
     /// Excludes `peer` from shared queries for the rest of this sync.
     pub(crate) fn fail_peer(&mut self, peer: NetworkKey, reason: &dyn std::fmt::Display) {
+        self.peers.entry(peer).or_default().is_late = false;
         if self.failed_peers.insert(peer) {
             tracing::info!(%peer, %reason, "sync from a peer failed");
         }
@@ -142,9 +164,12 @@ impl Requests {
         if let SyncMessage::Fragment { index, count, bytes, .. } = message {
             let size = bytes.len() as u64;
             attempt.add_fragment(index, count, bytes).then_some(())?;
-            (record.active_us, record.received_us) = (now_us, Some(now_us));
+            record.active_us = now_us;
             record.received_size += size;
             attempt.is_complete().then_some(())?;
+            if std::mem::take(&mut record.is_late) {
+                self.failed_peers.remove(&peer);
+            }
             record.duration_us = now_us - attempt.sent_us;
         }
         let attempt = self.attempts.remove(&id)?;
@@ -153,6 +178,9 @@ impl Requests {
         let open = self.queries.get_mut(&query_id).filter(|open| !open.is_answered)?;
         if attempt.is_complete() {
             (open.is_answered, record.lacked_us) = (true, None);
+            let is_overtaken = |other: &&Attempt| other.query_id == query_id && other.sent_us < attempt.sent_us;
+            self.slow_peers.extend(self.attempts.values().filter(is_overtaken).map(|other| other.peer));
+            self.slow_peers.remove(&peer);
             return Some(Answer { query_id, query: open.query.clone(), fragments: attempt.into_fragments() });
         }
         match open.target.get_peer() {
@@ -184,14 +212,15 @@ impl Requests {
         (!self.losses.is_empty()).then(|| self.losses.remove(0))
     }
 
-    /// Stops waiting for `peer`.
-    pub(crate) fn abandon_peer(&mut self, peer: NetworkKey, reason: &str) {
-        self.sources.retain(|source| *source != peer);
+    /// Stops waiting for `peer`. A late response makes it a source again.
+    fn abandon_peer(&mut self, peer: NetworkKey, reason: &str) {
         if self.get_record(&peer).attempt_count == 0 {
             return;
         }
+        let is_late = !self.has_failed(&peer);
         self.fail_peer(peer, &reason);
-        self.peers.entry(peer).or_default().attempt_count = 0;
+        let record = self.peers.entry(peer).or_default();
+        (record.attempt_count, record.is_late) = (0, is_late);
         self.attempts.retain(|_, attempt| attempt.peer != peer || !std::mem::replace(&mut attempt.is_overdue, true));
         let is_lost = |open: &OpenQuery| open.target == Target::Peer(peer) && !open.is_answered;
         let lost_ids: Vec<u64> = self.queries.iter().filter(|(_, open)| is_lost(open)).map(|(id, _)| *id).collect();
@@ -232,7 +261,9 @@ impl Requests {
     }
 
     fn iterate_sources(&self) -> impl Iterator<Item = (NetworkKey, PeerRecord)> {
-        self.sources.iter().filter(|peer| !self.has_failed(peer)).map(|peer| (*peer, self.get_record(peer)))
+        let select_peers = |is_slow| self.sources.iter().filter(move |peer| self.slow_peers.contains(peer) == is_slow);
+        let peers = select_peers(false).chain(select_peers(true));
+        peers.filter(|peer| !self.has_failed(peer)).map(|peer| (*peer, self.get_record(peer)))
     }
 
     /// Iterates over the sources that may hold the data.
@@ -248,7 +279,10 @@ impl Requests {
             return (last_sent_us.is_none() && has_room(&self.get_record(&peer))).then_some((peer, 0));
         }
         let Some(last_sent_us) = last_sent_us else {
-            let active_sources = self.iterate_holders().take(MAX_ACTIVE_SOURCE_COUNT);
+            let is_slow = |peer: &NetworkKey| self.slow_peers.contains(peer);
+            let are_all_slow = self.iterate_holders().all(|(peer, _)| is_slow(&peer));
+            let active_sources =
+                self.iterate_holders().filter(|(peer, _)| is_slow(peer) == are_all_slow).take(MAX_ACTIVE_SOURCE_COUNT);
             let choice = (active_sources.filter(|(_, record)| has_room(record)))
                 .min_by_key(|(_, record)| (record.attempt_count, record.duration_us / HEDGE_DELAY_US));
             // If the first sources are all occupied, an idle one takes the query: they may be occupied for long.
@@ -256,7 +290,8 @@ impl Requests {
             return choice.map(|(peer, _)| (peer, 0));
         };
         // Peers that are sending may be limited by this node's own link, which further attempts would only load.
-        let is_sending = |attempt: &&Attempt| self.get_record(&attempt.peer).received_us > Some(attempt.sent_us);
+        let is_sending =
+            |attempt: &&Attempt| self.get_received_size(&attempt.peer) >= attempt.initial_size + MIN_LINK_LOAD_SIZE;
         let sending_count = self.iterate_attempts(query_id).filter(is_sending).count().min(8);
         let late_us = last_sent_us + (HEDGE_DELAY_US << (2 * sending_count));
         let get_time_us = |record: PeerRecord| {
@@ -282,7 +317,10 @@ impl Requests {
         }
         record.attempt_count += 1;
         self.last_id += 1;
-        self.attempts.insert(self.last_id, Attempt::new(query_id, peer, now_us, request.get_max_fragment_count()));
+        self.attempts.insert(
+            self.last_id,
+            Attempt::new(query_id, peer, now_us, record.received_size, request.get_max_fragment_count()),
+        );
         SyncMessage::Request { id: self.last_id, request }.to_outbound(peer)
     }
 }

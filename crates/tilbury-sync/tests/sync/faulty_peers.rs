@@ -126,3 +126,42 @@ fn no_changed_byte_of_any_response_reaches_the_store() {
         check_changed_responses(&node, &chain.prune_blocks(12), kind);
     }
 }
+
+#[test]
+fn peer_that_connects_during_a_sync_overtakes_a_slow_one() {
+    let (node, chain) = build_chains(&[40]);
+    let mut cluster = Cluster::new(&node, &[&chain, &chain]);
+    cluster.peers[0].bytes_per_second = 1000;
+    cluster.push_input(SyncInput::PeerDisconnected(get_key(1)));
+    cluster.push_input(SyncInput::Start { peers: vec![get_key(0)], target_height: Height(40) });
+    cluster.run_for(100);
+    cluster.push_input(SyncInput::PeerConnected(get_key(1)));
+    cluster.wait_for_end();
+    assert_eq!(cluster.node.get_tip(), chain.get_tip());
+    assert!(cluster.get_elapsed_ms() < 2000, "{} ms", cluster.get_elapsed_ms());
+}
+
+#[test]
+fn peer_that_withholds_some_blocks_costs_one_hedge_delay() {
+    let (node, chain) = build_chains(&[40]);
+    let [honest_ms, faulty_ms] = [false, true].map(|is_withholding| {
+        let mut cluster = Cluster::new(&node, &[&chain, &chain]);
+        cluster.peers[0].tamper = Box::new(move |request, _| {
+            !(is_withholding && matches!(request, Request::Batches { height, .. } if height.0 % 4 == 0))
+        });
+        cluster.run_sync();
+        assert_eq!(cluster.node.get_tip(), chain.get_tip());
+        cluster.get_elapsed_ms()
+    });
+    assert!((honest_ms + 400..honest_ms + 800).contains(&faulty_ms), "{honest_ms} and {faulty_ms} ms");
+}
+
+#[test]
+fn silent_peer_does_not_delay_a_snapshot_that_the_others_offer() {
+    let (node, chain) = build_chains(&[30]);
+    let mut cluster = Cluster::new(&node, &[&chain.prune_blocks(30); 3]);
+    cluster.peers[0].tamper = Box::new(|_, _| false);
+    cluster.start_sync();
+    cluster.run_until(|cluster| cluster.snapshot_heights == [30]);
+    assert!(cluster.get_elapsed_ms() < 2000, "{} ms", cluster.get_elapsed_ms());
+}
