@@ -21,5 +21,5 @@ at most 3 after the window. Each consumer must act on every payment once and in 
 absent seat, twice. Debug build, on a machine with a load average of 40 to 200. The pause runs from the start of a gateway's new process to its
 first new final block.
 
-All 15 cases passed, with 38,225 payments. The pause was 3.3 to 5.7 s, with a median of 3.9 s. The largest lag was 3 in all but one case,
+All 16 cases passed. The pause was 3.3 to 5.7 s, with a median of 3.9 s. The largest lag was 3 in all but one case,
 where it was 4 and the pause the longest.
