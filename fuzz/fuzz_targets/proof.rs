@@ -20,6 +20,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             let executed = LEDGERS[height].get_executed_block(&proven.get_block().get_id().hash).unwrap();
             assert!(proven.get_receipts().iter().all(|receipt| executed.receipts.contains(receipt)));
         }
+        Verified::Governance(governance) => {
+            assert_eq!(governance.get_state(), &**LEDGERS[height - 1].get_finalized_state().get_governance());
+        }
         Verified::Account(account) => {
             assert_eq!(account.get_record(), LEDGERS[height - 1].get_account(&account.get_address()).as_ref());
         }

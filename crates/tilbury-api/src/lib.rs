@@ -8,6 +8,7 @@
 
 mod amount;
 mod error;
+mod governance;
 mod limits;
 pub mod paths;
 mod queries;
@@ -19,6 +20,7 @@ mod views;
 
 pub use amount::*;
 pub use error::*;
+pub use governance::*;
 pub use limits::*;
 pub use queries::*;
 pub use retention::*;

@@ -14,6 +14,10 @@ pub const SEATS: &str = "/v1/seats";
 pub const VALIDATOR_SET: &str = "/v1/validator-sets/{term}";
 /// `GET`: JSON [`crate::AccountView`].
 pub const ACCOUNT: &str = "/v1/accounts/{address}";
+/// `GET`: JSON [`crate::ControlsView`].
+pub const ACCOUNT_CONTROLS: &str = "/v1/accounts/{address}/controls";
+/// `GET`: JSON [`crate::GovernanceView`].
+pub const GOVERNANCE: &str = "/v1/governance";
 /// `GET`: JSON [`crate::BlockView`] of a finalized block.
 pub const BLOCK: &str = "/v1/blocks/{height}";
 /// `GET`: binary [`crate::BlockContents`] of a finalized block.
@@ -47,6 +51,8 @@ pub const PAYMENT_PROOF: &str = "/v1/proofs/payment/{id}";
 pub const RECEIPT_PROOFS: &str = "/v1/proofs/receipts";
 /// `GET`: binary `Proof::Account` at the latest finalized header.
 pub const ACCOUNT_PROOF: &str = "/v1/proofs/account/{address}";
+/// `GET`: binary `Proof::Governance` at the latest finalized header.
+pub const GOVERNANCE_PROOF: &str = "/v1/proofs/governance";
 
 /// `GET` with a [`crate::StreamQuery`]: JSON [`crate::StreamRange`].
 pub const STREAM_RANGE: &str = "/v1/stream-range";

@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use tilbury_types::{
-    Address, Amount, AssetId, AssetRecord, BlsPublicKey, ChainId, Hash, Height, Lane, NetworkKey, Receipt,
+    Action, Address, Amount, AssetId, AssetRecord, BlsPublicKey, ChainId, Hash, Height, Lane, NetworkKey, Receipt,
     ReceiptDetail, Reference, STAKING_ASSET, SeatIndex, Slot, Term, TransactionId,
 };
 use utoipa::ToSchema;
 
-use crate::{HeightRange, format_amount};
+use crate::{HeightRange, describe_action, format_amount};
 
 /// The state of a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -162,8 +162,11 @@ pub struct ReceiptView {
     pub fee: AmountView,
     /// `success`, or the name of a failure. Every other value means "not paid".
     pub result: String,
-    /// The transfer, unless the transaction is a staking action.
+    /// The transfer, unless the transaction is a staking or a governance action.
     pub transfer: Option<TransferView>,
+    /// The governance action in plain words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub governance: Option<String>,
 }
 
 /// An executed transfer.
@@ -231,6 +234,12 @@ impl ReceiptView {
             fee: AmountView::new(assets, fee_asset, receipt.fee),
             result: receipt.code.to_string(),
             transfer,
+            governance: match &receipt.detail {
+                ReceiptDetail::Governance(request) => {
+                    Some(describe_action(assets, &Action::Governance(request.clone())))
+                }
+                _ => None,
+            },
         }
     }
 }

@@ -31,7 +31,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let invoice = Invoice { reference: generate_reference(), asset, amount: Amount(1250) };
     let mut checkout = Checkout::open(Path::new(database_path))?;
     let request = checkout.open_invoice(&invoice, Some(Duration::from_secs(120)))?;
-    println!("{}", request.format_uri(&genesis));
+    println!("{}", request.format_uri(genesis.compute_chain_id(), &genesis.assets));
 
     let config = SubscriptionConfig::for_consumer(Default::default());
     let mut consumer = Consumer::new(database, Terminal::default(), GatewayPool::new(gateway_urls)?, config)?;

@@ -13,7 +13,7 @@ use std::fmt::Display;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use tilbury_api::{AmountView, parse_amount};
 use tilbury_types::{
-    Address, Amount, AssetId, ChainId, Genesis, Lane, MAX_LANE_COUNT, Reference, ShortBytes, Transfer,
+    Address, Amount, AssetId, AssetRecord, ChainId, Lane, MAX_LANE_COUNT, Reference, ShortBytes, Transfer,
     is_small_order_key,
 };
 
@@ -117,10 +117,10 @@ impl Fields<'_> {
 }
 
 impl PaymentRequest {
-    /// Returns the request's URI on the chain of `genesis`.
-    pub fn format_uri(&self, genesis: &Genesis) -> String {
-        let (Self { recipient, lane, .. }, chain_id) = (self, genesis.compute_chain_id());
-        let AmountView { asset, value } = AmountView::new(&genesis.assets, self.asset, self.amount);
+    /// Returns the request's URI on the chain `chain_id`, which has `assets`.
+    pub fn format_uri(&self, chain_id: ChainId, assets: &[AssetRecord]) -> String {
+        let Self { recipient, lane, .. } = self;
+        let AmountView { asset, value } = AmountView::new(assets, self.asset, self.amount);
         let reference = percent_encode(self.reference.as_slice(), ESCAPED_CHARACTERS);
         let expiry = self.expiry_ms.map(|expiry_ms| format!("&expires_ms={expiry_ms}")).unwrap_or_default();
         format!(
@@ -128,11 +128,16 @@ impl PaymentRequest {
         )
     }
 
-    /// Parses `uri`, which must be a request on the chain of `genesis`. It does not compare the expiry with a clock.
+    /// Parses `uri`, which must be a request in one of `assets` on `expected_chain_id`. It does not compare the expiry
+    /// with a clock.
     ///
     /// # Errors
     /// Returns [`PaymentRequestError`], which names the field.
-    pub fn parse_uri(uri: &str, genesis: &Genesis) -> Result<Self, PaymentRequestError> {
+    pub fn parse_uri(
+        uri: &str,
+        expected_chain_id: ChainId,
+        assets: &[AssetRecord],
+    ) -> Result<Self, PaymentRequestError> {
         if uri.len() > MAX_URI_LENGTH {
             return Err(PaymentRequestError::TooLong(uri.len()));
         }
@@ -152,7 +157,7 @@ impl PaymentRequest {
             Ok(address) if is_small_order_key(&address.0) => Err("anyone can sign for a small-order key".into()),
             result => result.map_err(|error| error.to_string()),
         })?;
-        let (chain_id, expected_chain_id) = (fields.parse_required("chain", str::parse)?, genesis.compute_chain_id());
+        let chain_id = fields.parse_required("chain", str::parse)?;
         if chain_id != expected_chain_id {
             return Err(PaymentRequestError::ForeignChain { chain_id, expected_chain_id });
         }
@@ -161,9 +166,9 @@ impl PaymentRequest {
             lane.map(Lane).ok_or_else(|| format!("{text:?} is not an integer below {MAX_LANE_COUNT}"))
         })?;
         let asset = fields.parse_required("asset", |code| {
-            find_asset(&genesis.assets, code).ok_or_else(|| format!("{code:?} is not an asset of this chain"))
+            find_asset(assets, code).ok_or_else(|| format!("{code:?} is not an asset of this chain"))
         })?;
-        let decimals = genesis.assets[usize::from(asset.0)].decimals;
+        let decimals = assets[usize::from(asset.0)].decimals;
         let amount = fields.parse_required("amount", |text| match parse_amount(text, decimals) {
             Ok(Amount(0)) => Err("it is zero".into()),
             // `1.000` could be a thousand.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
 use tilbury_api::SeatHealth;
-use tilbury_ledger::StakingView;
+use tilbury_ledger::{FinalizedState, StakingView};
 use tilbury_node::{ChainStores, NodeHandle, SubmitError};
 use tilbury_types::state::StatePath;
 use tilbury_types::{Address, AssetRecord, Evidence, FinalityProof, Height, Transaction, TransactionId};
@@ -32,6 +32,8 @@ pub trait ChainNode: Send + Sync {
     fn get_stores(&self) -> &ChainStores;
     /// Returns the staking state, once the node has a ledger.
     fn get_staking_view(&self) -> Option<Arc<StakingView>>;
+    /// Returns the finalized state once the node has a ledger, with the proof of its block unless that is genesis.
+    fn get_proven_state(&self) -> Option<(FinalizedState, Option<Arc<FinalityProof>>)>;
     /// Returns the assets of the finalized state, which governance can extend.
     fn list_assets(&self) -> Vec<AssetRecord>;
     /// Returns what the node observes of each seat.
@@ -64,6 +66,10 @@ impl ChainNode for NodeHandle {
 
     fn get_staking_view(&self) -> Option<Arc<StakingView>> {
         NodeHandle::get_staking_view(self)
+    }
+
+    fn get_proven_state(&self) -> Option<(FinalizedState, Option<Arc<FinalityProof>>)> {
+        NodeHandle::get_proven_state(self)
     }
 
     fn list_assets(&self) -> Vec<AssetRecord> {

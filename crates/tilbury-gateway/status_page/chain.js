@@ -101,6 +101,14 @@ function renderSeats(seats) {
   renderRows("seats", seats.toSorted((first, second) => second.problems.length - first.problems.length).map(toCells));
 }
 
+function renderGovernance(view) {
+  const toCells = (asset) => [asset.code, asset.supply, asset.fee, asset.account_price, abbreviate(asset.issuer)];
+  renderRows("assets", view.assets.map(toCells));
+  setText("authority", view.authority);
+  const schedule = view.scheduled_version && `Version ${view.scheduled_version} is scheduled for term ${view.scheduled_term}.`;
+  setText("protocol-version", `Protocol version ${view.protocol_version}. ${schedule ?? ""}`);
+}
+
 async function refreshPage() {
   const { body: status, headers } = await fetchResponse("v1/status", (response) => response.json());
   if (chain?.id !== status.chain_id) {
@@ -113,10 +121,12 @@ async function refreshPage() {
     const length = Math.min(SHOWN_BLOCK_COUNT, status.finalized_height + 1);
     const heights = Array.from({ length }, (_, index) => status.finalized_height - index);
     const getBlock = (height) => chain.blocks.find((block) => block.height === height) ?? fetchJson(`v1/blocks/${height}`);
-    const [validators, ...blocks] = await Promise.all([fetchJson("v1/validators"), ...heights.map(getBlock)]);
+    const views = ["v1/validators", "v1/governance"].map(fetchJson);
+    const [validators, governance, ...blocks] = await Promise.all([...views, ...heights.map(getBlock)]);
     chain.blocks = blocks;
     renderBlocks(blocks);
     renderValidators(validators);
+    renderGovernance(governance);
   }
   // In a stall no block arrives, and the seats matter most.
   if (performance.now() >= (chain.nextSeatsTimeMs ?? 0)) {

@@ -9,6 +9,8 @@ const FAILURE_CAUSES = {
   insufficient_funds: "The sender's balance was too low.",
   zero_amount: "The amount was zero.",
   salt_used: "It repeats another transfer, which was paid.",
+  recipient_frozen: "The asset's issuer has frozen the recipient's account.",
+  fee_above_maximum: "The fee was above the maximum that the sender signed.",
 };
 const REFERENCE_LABELS = { invoice: "Invoice", partner_address: "Partner account", refund: "Refund of" };
 
@@ -25,12 +27,13 @@ function renderVerdict(verdict) {
   renderRows("receipt", verdict?.rows ?? []);
 }
 
-function listReceiptRows({ transfer, sender, fee, result }, block) {
+function listReceiptRows({ transfer, governance, sender, fee, result }, block) {
   const formatAmount = (amount) => `${amount.value} ${amount.asset}`;
   const reference = transfer?.reference;
   const rows = [
     transfer && [result === "success" ? "Amount" : "Amount not paid", formatAmount(transfer.amount)],
     transfer && ["Recipient", `${transfer.recipient}, lane ${transfer.lane}`],
+    governance && ["Action", governance],
     ["Sender", sender],
     ["Time", `${formatTime(block.timestamp_ms)}, block ${formatInteger(block.height)}`],
     ["Fee", formatAmount(fee)],
@@ -43,7 +46,9 @@ function describeReceipt({ receipt, block }, isVerified) {
   const source = isVerified ? "This browser verified the proof." : "This is the gateway's word; the proof was not verified.";
   const [isSuccess, rows] = [receipt.result === "success", listReceiptRows(receipt, block)];
   if (!receipt.transfer) {
-    const detail = `It is a validator's staking action, which ${isSuccess ? "succeeded" : "failed"}. ${source}`;
+    const kind = receipt.governance ? "governance" : "validator's staking";
+    const outcome = isSuccess ? "succeeded" : `failed: ${receipt.result.replaceAll("_", " ")}`;
+    const detail = `It is a ${kind} action, which ${outcome}. ${source}`;
     return { level: "warning", title: "Final, not a payment", detail, rows };
   }
   if (isSuccess) return { level: isVerified ? "success" : "claim", title: "Final and paid", detail: source, rows };

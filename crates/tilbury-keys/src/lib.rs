@@ -4,6 +4,9 @@
 //! digits: an Ed25519 seed for account and network keys, and a big-endian scalar for vote keys. No error message
 //! contains any part of a file.
 
+#[cfg(feature = "pkcs11")]
+pub mod token;
+
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::PermissionsExt;

@@ -6,13 +6,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::bls::SignatureBatch;
 use tilbury_types::{
     AccountProof, Address, ChainId, ChainParameters, CheckpointCertificate, FinalityProof, GENESIS_FORMAT_VERSION,
-    Genesis, GenesisError, HandoffProof, Header, HeaderProof, Height, PaymentProof, Proof, Term, ValidatorSet,
+    Genesis, GenesisError, GovernanceProof, HandoffProof, Header, HeaderProof, Height, PaymentProof, Proof, Term,
+    ValidatorSet,
 };
 
 use crate::conflict::are_conflicting;
 use crate::rules::{Rules, check_ancestry, check_receipts};
 use crate::trusted_state::{TrustedState, Update};
-use crate::{Conflict, FinalityClaim, Verified, VerifiedAccount, VerifiedHeader, VerifiedReceipts, VerifyError};
+use crate::{
+    Conflict, FinalityClaim, Verified, VerifiedAccount, VerifiedGovernance, VerifiedHeader, VerifiedReceipts,
+    VerifyError,
+};
 
 /// Default of [`Settings::max_clock_drift_ms`].
 pub const DEFAULT_MAX_CLOCK_DRIFT_MS: u64 = 60_000;
@@ -211,6 +215,7 @@ impl LightClient {
             Proof::Checkpoint(certificate) => self.verify_checkpoint(certificate, now_ms).map(Verified::Header),
             Proof::Payment(proof) => self.verify_payment(proof, now_ms).map(Verified::Receipts),
             Proof::Account(proof) => self.verify_account(proof, &proof.address, now_ms).map(Verified::Account),
+            Proof::Governance(proof) => self.verify_governance(proof, now_ms).map(Verified::Governance),
         }
     }
 
@@ -291,6 +296,25 @@ impl LightClient {
         }
         let block = self.verify_header(&proof.header, now_ms)?;
         Ok(VerifiedAccount { block, address: *address, record: proof.path.get_record(address).cloned() })
+    }
+
+    /// Verifies the roles and the assets, with their supplies, before a final block.
+    ///
+    /// # Errors
+    /// As [`Self::verify_header`], and if the path does not lead to the header's state root.
+    pub fn verify_governance(
+        &mut self,
+        proof: &GovernanceProof,
+        now_ms: u64,
+    ) -> Result<VerifiedGovernance, VerifyError> {
+        self.check_usable(now_ms)?;
+        if proof.path.compute_state_root() != proof.header.get_proven_header().state_root {
+            return Err(VerifyError::StateRootMismatch);
+        }
+        Ok(VerifiedGovernance {
+            block: self.verify_header(&proof.header, now_ms)?,
+            state: proof.path.governance.clone(),
+        })
     }
 
     /// Verifies that a header is final, by a certificate or by its ancestry to the finalized header.

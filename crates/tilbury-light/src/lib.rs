@@ -33,4 +33,4 @@ pub use conflict::{Conflict, FinalityClaim};
 pub use error::{Recovery, VerifyError};
 pub use planner::{CatchUpPlanner, PlanError, SignedRoot, TermSource};
 pub use state_encoding::{STATE_FORMAT_VERSION, StateError};
-pub use verified::{Verified, VerifiedAccount, VerifiedHeader, VerifiedReceipts};
+pub use verified::{Verified, VerifiedAccount, VerifiedGovernance, VerifiedHeader, VerifiedReceipts};

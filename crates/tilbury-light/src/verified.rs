@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use tilbury_types::{AccountRecord, Address, BlockId, ChainParameters, Header, Height, Receipt};
+use tilbury_types::{AccountRecord, Address, BlockId, ChainParameters, GovernanceState, Header, Height, Receipt};
 
 /// A final header.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,6 +94,25 @@ impl VerifiedAccount {
     }
 }
 
+/// The roles and the assets, with their supplies, before a final block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedGovernance {
+    pub(crate) block: VerifiedHeader,
+    pub(crate) state: GovernanceState,
+}
+
+impl VerifiedGovernance {
+    /// Returns the block whose `state_root` holds the state. The state excludes that block's own transactions.
+    pub fn get_block(&self) -> &VerifiedHeader {
+        &self.block
+    }
+
+    /// Returns the state.
+    pub fn get_state(&self) -> &GovernanceState {
+        &self.state
+    }
+}
+
 /// The result of verifying a [`tilbury_types::Proof`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Verified {
@@ -103,6 +122,8 @@ pub enum Verified {
     Receipts(VerifiedReceipts),
     /// The account of an account proof.
     Account(VerifiedAccount),
+    /// The state of a governance proof.
+    Governance(VerifiedGovernance),
 }
 
 impl Verified {
@@ -112,6 +133,7 @@ impl Verified {
             Self::Header(block) => block,
             Self::Receipts(receipts) => &receipts.block,
             Self::Account(account) => &account.block,
+            Self::Governance(governance) => &governance.block,
         }
     }
 }

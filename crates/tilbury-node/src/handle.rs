@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
-use tilbury_ledger::StakingView;
+use tilbury_ledger::{FinalizedState, StakingView};
 use tilbury_network::Network;
 use tilbury_types::state::StatePath;
 use tilbury_types::{Address, AssetRecord, ChainId, Evidence, FinalityProof, Genesis, Transaction, TransactionId};
@@ -85,6 +85,11 @@ impl NodeHandle {
     pub async fn submit_evidence(&self, evidence: Evidence) -> Result<(), SubmitError> {
         self.view.get_finalized_state().ok_or(SubmitError::NotCaughtUp)?;
         self.submitter.submit_evidence(evidence).await
+    }
+
+    /// Returns the finalized state once the ledger is loaded, with the proof of its block unless that is genesis.
+    pub fn get_proven_state(&self) -> Option<(FinalizedState, Option<Arc<FinalityProof>>)> {
+        self.view.proven_state.read().clone().map(|proven| (proven.state, proven.proof))
     }
 
     /// Returns the finality proof of a recent header, and the path of `address` to that header's state root.

@@ -82,7 +82,7 @@ pub fn get_signature(proof: &Proof) -> Option<(Term, &QuorumSignature)> {
         Proof::Finality(proof) => get_certificate(proof),
         Proof::Handoff(proof) => get_certificate(&proof.finality),
         Proof::Checkpoint(certificate) => Some((certificate.signer_term, &certificate.signature)),
-        Proof::Payment(_) | Proof::Account(_) => None,
+        Proof::Payment(_) | Proof::Account(_) | Proof::Governance(_) => None,
     }
 }
 

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::state::StatePath;
 use crate::{
-    Address, Attestation, BlockId, ChainParameters, CommitVote, Hash, Header, Height, QuorumSignature, Receipt,
-    SetDifference, Statement, Term, Vote,
+    Address, Attestation, BlockId, ChainParameters, CommitVote, GovernancePath, Hash, Header, Height, QuorumSignature,
+    Receipt, SetDifference, Statement, Term, Vote,
 };
 
 /// A quorum signature that makes a header final. The header supplies the other fields of the signed statement.
@@ -164,6 +164,15 @@ pub struct AccountProof {
     pub path: StatePath,
 }
 
+/// Proof of the governance state after the parent of a final header.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GovernanceProof {
+    /// Proves the header.
+    pub header: HeaderProof,
+    /// The path to the header's `state_root`.
+    pub path: GovernancePath,
+}
+
 /// Any proof, with its kind tag. This is the encoding of proof files and of proofs in the gateway API.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Proof {
@@ -177,4 +186,6 @@ pub enum Proof {
     Payment(PaymentProof),
     /// An account proof.
     Account(AccountProof),
+    /// A governance proof.
+    Governance(GovernanceProof),
 }

@@ -15,7 +15,7 @@ use crate::{Address, Amount, AssetId, Domain, Hash, Lane, hash_bytes, hash_value
 pub const MAX_ASSET_COUNT: usize = 256;
 
 /// Returns whether an asset can have `code` and `decimals`.
-pub(crate) fn is_valid_asset_definition(code: &str, decimals: u8) -> bool {
+pub fn is_valid_asset_definition(code: &str, decimals: u8) -> bool {
     let is_alphanumeric = code.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit());
     (1..=12).contains(&code.len()) && is_alphanumeric && decimals <= 18
 }

@@ -133,6 +133,12 @@ impl Session {
                 let views = verified.get_receipts().iter().map(|receipt| ReceiptView::new(&self.assets, receipt));
                 output["receipts"] = json!(views.collect::<Vec<_>>());
             }
+            Verified::Governance(governance) => {
+                let (height, state) = (block.get_height().previous().unwrap_or_default(), governance.get_state());
+                // Assets are never removed, and their codes and precisions never change.
+                self.assets.extend(state.assets.iter().skip(self.assets.len()).cloned());
+                output["governance"] = json!(tilbury_api::GovernanceView::new(height, state));
+            }
             Verified::Account(account) => {
                 let record = account.get_record().cloned().unwrap_or_default();
                 let balances =

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use rayon::prelude::*;
-use tilbury_types::{Action, ReceiptDetail, TransactionId, encode};
+use tilbury_types::{Action, Authorization, Ed25519Signature, ReceiptDetail, Transaction, TransactionId, encode};
 
 use super::identity::{BatchSigner, Recognition};
 use super::journal::{Attempt, ForeignReceipt, ReceiptSummary};
@@ -29,12 +29,14 @@ pub(super) fn find_own_receipts(
     let recipients: HashSet<_> = transfers().map(|transfer| transfer.recipient).collect();
     let amounts: HashSet<_> = transfers().map(|transfer| transfer.amount).collect();
     // A staking receipt does not say what its action was.
-    let staking_action = rows.iter().map(|row| &row.action).find(|action| get_transfer(action).is_none());
+    let staking_action = rows.iter().map(|row| &row.action).find(|action| matches!(action, Action::Staking(_)));
+    let has_governance_row = rows.iter().any(|row| matches!(row.action, Action::Governance(_)));
     let mut groups = BTreeMap::new();
     for ForeignReceipt { summary, detail } in receipts {
         let action = match detail {
             ReceiptDetail::Transfer { transfer, .. } => Some(Action::Transfer(transfer.clone())),
-            _ => staking_action.cloned(),
+            ReceiptDetail::Staking => staking_action.cloned(),
+            ReceiptDetail::Governance(request) => has_governance_row.then(|| Action::Governance(request.clone())),
         };
         let Some(action) = action else { continue };
         let key = encode(&action);
@@ -70,9 +72,10 @@ struct Group {
 impl Group {
     fn build_attempts(&self, signer: &BatchSigner, round: u64) -> Vec<Attempt> {
         let timestamps_ms = self.receipts.values().map(|receipt| (receipt.id, receipt.timestamp_ms)).collect();
-        let build_attempt = |Recognition { id, occurrence, valid_until_ms }| {
+        let build_attempt = |Recognition { id, occurrence, body }| {
             let ReceiptSummary { sequence, height, code, .. } = self.receipts[&id];
-            let transaction = signer.sign_row(&self.action, occurrence, valid_until_ms);
+            // An attempt with a fate is never sent, so it needs no signature.
+            let transaction = Transaction { body, authorization: Authorization::Ed25519(Ed25519Signature::ZERO) };
             Attempt {
                 id,
                 transaction,

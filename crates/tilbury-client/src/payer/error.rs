@@ -2,6 +2,7 @@
 
 use tilbury_types::{Address, TransactionId};
 
+use super::signer::SignError;
 use crate::{ClientError, StorageError};
 
 /// A run stopped. The journal holds everything that was sent.
@@ -107,6 +108,15 @@ pub enum PayError {
         /// The missing amount, limited to the largest amount.
         shortfall: String,
     },
+    /// A device or a program made no signature.
+    #[error("cannot sign: {0}")]
+    Signer(SignError),
+    /// The fee of the row with this line number has no known bound.
+    #[error("line {0}: its asset does not exist, or its fee is above 10^19 base units")]
+    UnknownFee(u64),
+    /// The rows have failed with each expiry within this number of days, so each of their IDs is used up.
+    #[error("these transactions have already failed with each expiry of the next {0} days; raise --valid-days")]
+    ExpiriesUsed(u64),
     /// The client cannot continue.
     #[error(transparent)]
     Client(#[from] ClientError),

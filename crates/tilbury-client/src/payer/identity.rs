@@ -1,61 +1,129 @@
 //! Transactions that their sender can recognize on the chain without a journal.
 //!
-//! A receipt has the transaction's ID and transfer, but not its salt or expiry. So the salt is derived from the batch
-//! and the row, and the expiry is a whole second. A row then has 301 possible IDs in a block, and the payer tries each.
+//! A receipt has the transaction's ID and action, but not its salt, expiry or maximum fee. So the salt is derived from
+//! the batch and the row, and the expiry is a whole second. A row then has 301 possible IDs in a block, and the payer
+//! tries each. An offline transaction expires at midnight UTC and its maximum fee is a power of ten, which adds 160.
 
 use std::collections::{BTreeSet, HashMap};
 
 use sha2::{Digest, Sha256};
 use tilbury_types::{
-    Action, Address, ChainId, Ed25519SecretKey, MAX_VALIDITY_MS, Transaction, TransactionBody, TransactionId, encode,
-    to_single_use_salt,
+    Action, Address, Amount, Authorization, ChainId, MAX_OFFLINE_VALIDITY_MS, MAX_VALIDITY_MS, Transaction,
+    TransactionBody, TransactionId, encode, to_single_use_salt,
 };
 
+use super::error::PayError;
 use super::row::get_refunded_id;
+use super::signer::Signer;
+use super::transaction_file::FileRow;
 use crate::guard::Guard;
 
 /// Every `valid_until_ms` of a payer is a multiple of this.
 pub(super) const EXPIRY_STEP_MS: u64 = 1000;
+/// The same for offline transactions.
+pub(super) const OFFLINE_EXPIRY_STEP_MS: u64 = 24 * 60 * 60 * 1000;
 /// Number of occurrences after the last known one that the search tries. It finds a paid row of which earlier equal
 /// rows expired and were removed.
 const OCCURRENCE_LOOKAHEAD: usize = 2;
 
+/// Iterates over the maximum fees that an offline transaction can have, in ascending order.
+pub(super) fn iterate_max_fees() -> impl Iterator<Item = Amount> {
+    std::iter::successors(Some(1u64), |fee| fee.checked_mul(10)).map(Amount)
+}
+
+/// Returns the multiples of `step_ms` at which a transaction of a block with one of `timestamps_ms` can expire.
+fn list_expiries(timestamps_ms: &BTreeSet<u64>, step_ms: u64, max_validity_ms: u64) -> Vec<u64> {
+    let mut steps = Vec::new();
+    for timestamp_ms in timestamps_ms {
+        let first_step = timestamp_ms.div_ceil(step_ms).max(steps.last().map_or(0, |step| step + 1));
+        steps.extend(first_step..=(timestamp_ms + max_validity_ms) / step_ms);
+    }
+    steps.into_iter().map(|step| step * step_ms).collect()
+}
+
 /// Signs and recognizes the transactions of one batch.
 pub(super) struct BatchSigner<'a> {
     chain_id: &'a ChainId,
-    key: &'a Ed25519SecretKey,
+    signer: &'a Signer,
     sender: Address,
     batch_name: String,
+    /// The signed rows of [`Signer::Offline`], by salt.
+    signed_rows: HashMap<u64, &'a FileRow>,
 }
 
 /// A receipt that belongs to the batch.
 pub(super) struct Recognition {
     pub(super) id: TransactionId,
     pub(super) occurrence: usize,
-    pub(super) valid_until_ms: u64,
+    pub(super) body: TransactionBody,
 }
 
 impl<'a> BatchSigner<'a> {
-    pub(super) fn new(chain_id: &'a ChainId, key: &'a Ed25519SecretKey, batch_name: &str) -> Self {
-        Self { chain_id, key, sender: key.get_address(), batch_name: batch_name.into() }
+    pub(super) fn new(chain_id: &'a ChainId, signer: &'a Signer, batch_name: &str) -> Self {
+        let rows = if let Signer::Offline(file) = signer { &file.rows[..] } else { &[] };
+        let signed_rows =
+            rows.iter().filter(|row| !row.signatures.is_empty()).map(|row| (row.body.salt, row)).collect();
+        Self { chain_id, signer, sender: signer.get_address(), batch_name: batch_name.into(), signed_rows }
     }
 
-    /// Returns the salt of the row with `action` that has `occurrence` equal rows before it. The secret key keeps
-    /// others from testing guesses of the batch's name.
-    fn derive_salt(&self, action: &Action, occurrence: usize) -> u64 {
+    /// Returns the salt of the row with `action` that has `occurrence` equal rows before it.
+    ///
+    /// The secret key keeps others from testing guesses of the batch's name. The signers of a shared account, and the
+    /// builder of an offline transaction, have no common secret.
+    fn derive_salt(&self, action: &Action, occurrence: usize, is_offline: bool) -> u64 {
         let input = match get_refunded_id(action) {
             // All refunds of one payment share a salt, so the chain stops the second of two simultaneous ones.
             Some(id) => encode(&("refund", id)),
             None => encode(&("row", &self.batch_name, action, occurrence as u64)),
         };
-        let digest =
-            Sha256::new_with_prefix(b"tilbury payer salt").chain_update(self.key.to_seed()).chain_update(input);
+        let prefix = match self.signer {
+            Signer::Key(key) if !is_offline => key.to_seed(),
+            _ => self.sender.0,
+        };
+        let digest = Sha256::new_with_prefix(b"tilbury payer salt").chain_update(prefix).chain_update(input);
         let value = u64::from_le_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes"));
         if Guard::SingleUseSalt.is_enabled() { to_single_use_salt(value) } else { value }
     }
 
-    pub(super) fn sign_row(&self, action: &Action, occurrence: usize, valid_until_ms: u64) -> Transaction {
-        Transaction::sign(self.chain_id, self.key, self.derive_salt(action, occurrence), valid_until_ms, action.clone())
+    pub(super) fn build_body(
+        &self,
+        action: &Action,
+        occurrence: usize,
+        valid_until_ms: u64,
+        offline_max_fee: Option<Amount>,
+    ) -> TransactionBody {
+        let salt = self.derive_salt(action, occurrence, offline_max_fee.is_some());
+        TransactionBody {
+            offline_max_fee,
+            ..TransactionBody::new(self.chain_id, self.sender, salt, valid_until_ms, action.clone())
+        }
+    }
+
+    /// Returns the row's transaction, or `None` if an offline file lacks it. An offline one keeps its own expiry.
+    pub(super) fn sign_row(
+        &self,
+        action: &Action,
+        occurrence: usize,
+        valid_until_ms: u64,
+    ) -> Result<Option<Transaction>, PayError> {
+        let body = self.build_body(action, occurrence, valid_until_ms, None);
+        let id = body.compute_id(self.chain_id);
+        let authorization = match self.signer {
+            Signer::Key(key) => Authorization::Ed25519(key.sign(&id.to_message())),
+            Signer::External { sign_id, .. } => sign_id(&id).map_err(PayError::Signer)?,
+            Signer::Offline(_) => {
+                let row = self.signed_rows.get(&body.salt).filter(|row| row.body.action == *action);
+                return Ok(row.map(|row| row.to_transaction()));
+            }
+        };
+        Ok(Some(Transaction { body, authorization }))
+    }
+
+    /// Returns the journal's `transaction`, with the signatures of the offline file if that has it too. The earlier
+    /// ones can be too few, or from keys that have been replaced since.
+    pub(super) fn renew_signatures(&self, transaction: &Transaction) -> Transaction {
+        let row = self.signed_rows.get(&transaction.body.salt).filter(|row| row.body == transaction.body);
+        row.map_or_else(|| transaction.clone(), |row| row.to_transaction())
     }
 
     /// Returns those of `receipts` that are transactions of this batch with `action`, which `row_count` rows have.
@@ -67,29 +135,19 @@ impl<'a> BatchSigner<'a> {
         mut receipts: HashMap<TransactionId, u64>,
     ) -> Vec<Recognition> {
         let timestamps_ms: BTreeSet<_> = receipts.values().copied().collect();
-        let mut steps = Vec::new();
-        for timestamp_ms in timestamps_ms {
-            let first_step = timestamp_ms.div_ceil(EXPIRY_STEP_MS).max(steps.last().map_or(0, |step| step + 1));
-            steps.extend(first_step..=(timestamp_ms + MAX_VALIDITY_MS) / EXPIRY_STEP_MS);
-        }
-        let (chain_prefix, sender) = (self.chain_id.get_prefix(), self.sender);
-        let mut body = TransactionBody {
-            chain_prefix,
-            sender,
-            salt: 0,
-            valid_until_ms: 0,
-            offline_max_fee: None,
-            action: action.clone(),
-        };
+        let online_expiries_ms = list_expiries(&timestamps_ms, EXPIRY_STEP_MS, MAX_VALIDITY_MS);
+        let offline_expiries_ms = list_expiries(&timestamps_ms, OFFLINE_EXPIRY_STEP_MS, MAX_OFFLINE_VALIDITY_MS);
         let (mut recognitions, mut occurrence, mut known_count) = (Vec::new(), 0, row_count);
         while !receipts.is_empty() && occurrence < known_count + OCCURRENCE_LOOKAHEAD {
-            body.salt = self.derive_salt(action, occurrence);
-            for step in &steps {
-                body.valid_until_ms = step * EXPIRY_STEP_MS;
-                let id = body.compute_id(self.chain_id);
-                if receipts.remove(&id).is_some() {
-                    recognitions.push(Recognition { id, occurrence, valid_until_ms: body.valid_until_ms });
-                    known_count = known_count.max(occurrence + 1);
+            for max_fee in std::iter::once(None).chain(iterate_max_fees().map(Some)) {
+                let mut body = self.build_body(action, occurrence, 0, max_fee);
+                for expiry_ms in if max_fee.is_some() { &offline_expiries_ms } else { &online_expiries_ms } {
+                    body.valid_until_ms = *expiry_ms;
+                    let id = body.compute_id(self.chain_id);
+                    if receipts.remove(&id).is_some() {
+                        recognitions.push(Recognition { id, occurrence, body: body.clone() });
+                        known_count = known_count.max(occurrence + 1);
+                    }
                 }
             }
             occurrence += 1;

@@ -1,4 +1,4 @@
-//! Execution of payments and staking actions, each at most once across crashes, timeouts, reruns and lost journals.
+//! Execution of payments and other actions, each at most once across crashes, timeouts, reruns and lost journals.
 //!
 //! - Every transaction is in the [`Journal`] before it is sent. A rerun sends the same bytes again while they are valid,
 //!   and signs a row anew only after a proof that its previous transaction did not pay and never will.
@@ -20,6 +20,7 @@ mod identity;
 mod journal;
 #[cfg(test)]
 mod model;
+mod offline;
 mod outcome;
 mod plan;
 mod refund;
@@ -30,19 +31,24 @@ mod row;
 mod run;
 mod sender;
 mod settlement;
+mod signer;
+mod transaction_file;
 
 pub use config::PayerConfig;
 pub use error::{PayError, RefundProblem};
 use gateway_chain::GatewayChain;
 pub use journal::Journal;
+pub use offline::{MAX_OFFLINE_DAY_COUNT, OfflineTerms};
 pub use outcome::{Fate, Progress, RowResult};
 pub use result_file::format_results;
 pub use row::BatchName;
 use row::Row;
 use run::Run;
 use sender::Sender;
+pub use signer::{SignError, SignFunction, Signer};
 use tilbury_light::LightClient;
-use tilbury_types::{Action, AssetRecord, Ed25519SecretKey};
+use tilbury_types::{Action, AssetRecord};
+pub use transaction_file::{FileRow, TransactionFile, TransactionFileError};
 
 use crate::GatewayPool;
 use crate::payment_file::PaymentRow;
@@ -60,18 +66,18 @@ fn convert_rows(rows: &[PaymentRow]) -> Vec<Row> {
 }
 
 impl Payer {
-    /// Creates a payer for the account of `key` on a chain with `assets`.
+    /// Creates a payer for the account of `signer` on a chain with `assets`.
     pub fn new(
         pool: GatewayPool,
         light_client: LightClient,
         assets: Vec<AssetRecord>,
-        key: Ed25519SecretKey,
+        signer: impl Into<Signer>,
         journal: Journal,
         config: PayerConfig,
     ) -> Self {
-        let chain_id = *light_client.get_chain_id();
-        let chain = GatewayChain::new(pool, light_client, key.get_address(), config);
-        Self { sender: Sender { chain_id, assets, key, journal, config }, chain }
+        let (chain_id, signer) = (*light_client.get_chain_id(), signer.into());
+        let chain = GatewayChain::new(pool, light_client, signer.get_address(), config);
+        Self { sender: Sender { chain_id, assets, signer, journal, config }, chain }
     }
 
     /// Returns the trusted state.
@@ -123,9 +129,41 @@ impl Payer {
             Err(PayError::Client(error)) => {
                 report_progress(Progress::Warning(format!("the rows were not compared with the chain: {error}")));
             }
-            result => result?,
+            result => drop(result?),
         }
         Ok(run.list_results())
+    }
+
+    /// Returns `rows`, each a line number and an action, as unsigned offline transactions of the batch `batch_name`. Rows
+    /// that the batch has sent are marked, and need no signature.
+    ///
+    /// # Errors
+    /// As [`Self::check_rows`], and if no gateway answers.
+    pub async fn build_file(
+        &mut self,
+        batch_name: BatchName,
+        rows: impl IntoIterator<Item = (u64, Action)>,
+        terms: &OfflineTerms,
+    ) -> Result<TransactionFile, PayError> {
+        let batch_name = match batch_name {
+            BatchName::Unnamed => BatchName::Explicit(format!("offline-{:016x}", rand::random::<u64>())),
+            name => name,
+        };
+        let rows: Vec<_> = rows.into_iter().map(|(line_number, action)| Row { line_number, action }).collect();
+        Run::start(&self.sender, &batch_name, &rows)?.build_file(&mut self.chain, batch_name.clone(), terms).await
+    }
+
+    /// Executes the rows of `file`, which is this payer's [`Signer::Offline`], and returns the result of each.
+    ///
+    /// # Errors
+    /// As [`Self::pay_rows`].
+    pub async fn execute_file(
+        &mut self,
+        file: &TransactionFile,
+        report_progress: impl FnMut(Progress),
+    ) -> Result<Vec<RowResult>, PayError> {
+        let to_row = |row: &FileRow| Row { line_number: row.line_number, action: row.body.action.clone() };
+        self.execute_rows(&file.batch, &file.rows.iter().map(to_row).collect::<Vec<_>>(), report_progress).await
     }
 
     async fn execute_rows(

@@ -49,7 +49,7 @@ impl Review<'_> {
         plan: &Plan,
         payable_rows: &[PayableRow<'_>],
     ) -> Result<(), PayError> {
-        let (Sender { assets, key, journal, config, .. }, attempts) = (self.sender, self.batch.get_attempts());
+        let (Sender { assets, signer, journal, config, .. }, attempts) = (self.sender, self.batch.get_attempts());
         if payable_rows.is_empty() {
             return Ok(());
         }
@@ -73,7 +73,7 @@ impl Review<'_> {
             }
             others.check_retries(payable_rows)?;
         }
-        check_refunds(chain, assets, key.get_address(), attempts, &others, payable_rows).await?;
+        check_refunds(chain, assets, signer.get_address(), attempts, &others, payable_rows).await?;
         match &self.history.gap {
             Some(gap) => Err(PayError::HistoryGap { first_sequence: *gap.start(), last_sequence: *gap.end() }),
             None => Ok(()),

@@ -4,7 +4,8 @@ use tilbury_api::AmountView;
 use tilbury_types::{Action, Address, Amount, AssetId, AssetRecord, Reference, TransactionId, Transfer};
 
 /// The identity of a list of rows across runs, journals and machines.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum BatchName {
     /// The user chose the name. The batch can repeat the payments of earlier batches.
     Explicit(String),
@@ -45,5 +46,6 @@ pub(super) fn describe_amount(assets: &[AssetRecord], transfer: &Transfer) -> St
 
 pub(super) fn describe_action(assets: &[AssetRecord], action: &Action) -> String {
     let describe_transfer = |transfer| format!("{} to {}", describe_amount(assets, transfer), transfer.recipient);
-    get_transfer(action).map_or_else(|| "a staking action".into(), describe_transfer)
+    get_transfer(action)
+        .map_or_else(|| format!("the action \"{}\"", tilbury_api::describe_action(assets, action)), describe_transfer)
 }

@@ -13,11 +13,14 @@ use super::funds::check_balances;
 use super::history::{History, reconcile_journal};
 use super::identity::BatchSigner;
 use super::journal::{Attempt, BatchLock, BatchRecord, Journal};
+use super::offline::OfflineTerms;
 use super::outcome::{Fate, Progress, RowResult};
 use super::plan::{PayableRow, Plan, RowState};
 use super::review::{Review, check_keys};
 use super::row::{BatchName, Row, get_refunded_id};
 use super::sender::Sender;
+use super::signer::Signer;
+use super::transaction_file::{FileRow, TransactionFile};
 use crate::guard::Guard;
 
 pub(super) struct Run<'a> {
@@ -67,7 +70,7 @@ impl<'a> Run<'a> {
         Ok(Self {
             sender,
             rows,
-            signer: BatchSigner::new(&sender.chain_id, &sender.key, &record.name),
+            signer: BatchSigner::new(&sender.chain_id, &sender.signer, &record.name),
             batch: Batch::load(journal, record)?,
             is_derived: matches!(batch_name, BatchName::Derived(_)),
             signed_attempts: HashSet::new(),
@@ -109,6 +112,10 @@ impl<'a> Run<'a> {
             self.signed_attempts.extend(first_index..first_index + attempts.len());
             self.batch.add_signed_attempts(attempts);
             self.batch.commit_changes()?;
+            if let Signer::Offline(_) = self.sender.signer {
+                // Another machine can have submitted the file, and the adoption finds only what has succeeded.
+                self.batch.resolve_attempts(&history.audit)?;
+            }
             report_progress(Progress::Signed(ids));
             let is_settled = self.settle_attempts(chain, &mut history, report_progress).await?;
             // On a slow link, the validity can end before the last transaction is sent. That is no reason to stop.
@@ -134,12 +141,30 @@ impl<'a> Run<'a> {
     }
 
     /// Does what [`Self::pay_rows`] does before it signs, except that it waits for nothing and checks no balance.
-    pub(super) async fn check_rows(&mut self, chain: &mut impl Chain) -> Result<(), PayError> {
+    pub(super) async fn check_rows(&mut self, chain: &mut impl Chain) -> Result<History, PayError> {
         let history = self.reconcile_batch(chain).await?;
         let plan = self.create_plan();
         self.create_review(&history)
             .check_rows(chain, &plan, &plan.list_payable_rows(self.rows, self.batch.get_attempts()))
-            .await
+            .await?;
+        Ok(history)
+    }
+
+    /// Checks the rows of the named batch `batch`, and returns them as unsigned offline transactions.
+    pub(super) async fn build_file(
+        &mut self,
+        chain: &mut impl Chain,
+        batch: BatchName,
+        terms: &OfflineTerms,
+    ) -> Result<TransactionFile, PayError> {
+        let (history, Sender { chain_id, signer, journal, .. }) = (self.check_rows(chain).await?, self.sender);
+        let used_ids: HashSet<_> = journal.list_receipts(1, u64::MAX)?.iter().map(|receipt| receipt.id).collect();
+        let is_used = |row: &FileRow| used_ids.contains(&row.body.compute_id(chain_id));
+        let mut file = TransactionFile::new(*chain_id, signer.get_address());
+        file.rows =
+            terms.build_rows(&self.signer, (self.rows, &self.create_plan()), history.audit.timestamp_ms, is_used)?;
+        (file.batch, file.first_sequence) = (batch, history.next_sequence);
+        Ok(file)
     }
 
     /// Returns the state of each row.
@@ -215,7 +240,7 @@ impl<'a> Run<'a> {
         let total_count = open_attempts.len();
         let sendable_attempts = open_attempts.iter().filter(|(_, has_row)| *has_row);
         let sendable_attempts = sendable_attempts.map(|(index, _)| &self.batch.get_attempts()[*index]);
-        let transactions = sendable_attempts.map(|attempt| (attempt.id, attempt.transaction.clone())).collect();
+        let transactions = sendable_attempts.map(|it| (it.id, self.signer.renew_signatures(&it.transaction))).collect();
         chain.start_settlement(history.next_sequence, transactions);
         loop {
             report_progress(Progress::Proven { count: total_count - open_attempts.len(), total_count });
@@ -272,13 +297,25 @@ impl<'a> Run<'a> {
         let (valid_until_ms, round) =
             (choose_expiry(config, attempts, chain.get_time_ms())?, self.batch.get_next_round());
         review.record_confirmation(&rows)?;
-        let signer = &self.signer;
-        let sign_row = |PayableRow { row, occurrence, .. }: PayableRow| {
-            let transaction = signer.sign_row(&row.action, occurrence, valid_until_ms);
-            let (id, first_sequence) = (transaction.body.compute_id(chain_id), history.next_sequence);
-            Attempt { id, transaction, occurrence, round, first_sequence, fate: None }
+        let first_sequence = match &self.sender.signer {
+            Signer::Offline(file) => file.first_sequence.clamp(1, history.next_sequence),
+            _ => history.next_sequence,
         };
-        Ok(rows.into_par_iter().map(sign_row).collect())
+        // An offline transaction cannot be signed anew, and its ID has only one fate.
+        let (signer, known_ids) = (&self.signer, attempts.iter().map(|attempt| attempt.id).collect::<HashSet<_>>());
+        let sign_row = |PayableRow { row, occurrence, .. }: PayableRow| {
+            let Some(transaction) = signer.sign_row(&row.action, occurrence, valid_until_ms)? else { return Ok(None) };
+            let id = transaction.body.compute_id(chain_id);
+            Ok((!known_ids.contains(&id)).then_some(Attempt {
+                id,
+                transaction,
+                occurrence,
+                round,
+                first_sequence,
+                fate: None,
+            }))
+        };
+        rows.into_par_iter().map(sign_row).filter_map(Result::transpose).collect()
     }
 }
 

@@ -15,7 +15,9 @@ pub use receipts::ReceiptsResult;
 pub(crate) use receipts::{check_sequences, format_receipts_path};
 use serde::de::DeserializeOwned;
 use tilbury_api::paths;
-use tilbury_light::{CatchUpPage, LightClient, Recovery, Verified, VerifiedAccount, VerifiedReceipts};
+use tilbury_light::{
+    CatchUpPage, LightClient, Recovery, Verified, VerifiedAccount, VerifiedGovernance, VerifiedReceipts,
+};
 use tilbury_types::{Address, Proof, TransactionId};
 use tokio::time::{Instant, sleep};
 
@@ -174,6 +176,25 @@ impl QueryClient {
                 return Ok((account, proof));
             }
         }
+    }
+
+    /// Returns the roles and the assets, with their supplies, before a current final block. With `is_settled`, that
+    /// includes every receipt that is final at the time of the call, as in [`QueryClient::fetch_settled_account`].
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn fetch_governance(&mut self, is_settled: bool) -> Result<(VerifiedGovernance, Proof), ClientError> {
+        let select_state = |verified, client: &Self| match verified {
+            Verified::Governance(state) => client.check_timestamp(state.get_block().get_timestamp_ms()).map(|()| state),
+            _ => Err(GatewayError::Malformed("the proof is not a governance proof".into())),
+        };
+        let mut result = self.fetch_proof(paths::GOVERNANCE_PROOF, select_state).await?;
+        let initial_height = self.light_client.get_finalized_height();
+        while is_settled && result.0.get_block().get_height() <= initial_height {
+            sleep(POLL_INTERVAL).await;
+            result = self.fetch_proof(paths::GOVERNANCE_PROOF, select_state).await?;
+        }
+        Ok(result)
     }
 
     /// Returns the final receipt of transaction `id`. A failure does not prove that the transaction has no receipt.

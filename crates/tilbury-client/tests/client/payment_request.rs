@@ -16,11 +16,16 @@ fn request_has_the_documented_form_and_is_read_back() {
     let start = format!("tilbury:{}?chain={}", request.recipient, genesis.compute_chain_id());
     let uri =
         format!("{start}&lane=7&asset=USD&amount=12.50&reference=M%C3%A4rz%201%2B1%26%23%25&expires_ms=1800000000000");
-    assert_eq!(request.format_uri(&genesis), uri);
-    assert_eq!(PaymentRequest::parse_uri(&uri, &genesis), Ok(request.clone()));
+    assert_eq!(request.format_uri(genesis.compute_chain_id(), &genesis.assets), uri);
+    assert_eq!(PaymentRequest::parse_uri(&uri, genesis.compute_chain_id(), &genesis.assets), Ok(request.clone()));
 
     let respelled_uri = format!(" {start}&reference=Ma\u{308}rz%201+1%26%23%25&amount=12.5&asset=usd&lane=7\n");
-    let respelled = PaymentRequest::parse_uri(&respelled_uri.replace("tilbury", "TILBURY"), &genesis).unwrap();
+    let respelled = PaymentRequest::parse_uri(
+        &respelled_uri.replace("tilbury", "TILBURY"),
+        genesis.compute_chain_id(),
+        &genesis.assets,
+    )
+    .unwrap();
     assert_eq!(respelled, PaymentRequest { expiry_ms: None, ..request.clone() });
     assert_eq!(respelled.derive_batch_name(), request.derive_batch_name());
 }
@@ -28,8 +33,11 @@ fn request_has_the_documented_form_and_is_read_back() {
 #[test]
 fn error_names_the_malformed_field() {
     let (genesis, request) = build_request();
-    let (uri, address, chain_id) =
-        (request.format_uri(&genesis), request.recipient.to_string(), genesis.compute_chain_id().to_string());
+    let (uri, address, chain_id) = (
+        request.format_uri(genesis.compute_chain_id(), &genesis.assets),
+        request.recipient.to_string(),
+        genesis.compute_chain_id().to_string(),
+    );
     for (old, new, expected_start) in [
         ("tilbury:", "bitcoin:", "the request does not start with the scheme"),
         (&address, "", "field address is missing"),
@@ -50,7 +58,9 @@ fn error_names_the_malformed_field() {
         ("=1800000000000", "=soon", "field expires_ms is invalid"),
         ("%25", &"a".repeat(1000), "the request has 1"),
     ] {
-        let error = PaymentRequest::parse_uri(&uri.replace(old, new), &genesis).unwrap_err().to_string();
+        let error = PaymentRequest::parse_uri(&uri.replace(old, new), genesis.compute_chain_id(), &genesis.assets)
+            .unwrap_err()
+            .to_string();
         assert!(error.starts_with(expected_start), "{new}: {error}");
     }
 }

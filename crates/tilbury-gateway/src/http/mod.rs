@@ -2,6 +2,7 @@
 
 mod chain;
 mod connection;
+mod governance;
 mod listener;
 mod openapi;
 mod proofs;

@@ -8,7 +8,7 @@ use tilbury_api::ApiError;
 use utoipa::OpenApi;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
-use super::{chain, proofs, retention, submission, subscription, transactions};
+use super::{chain, governance, proofs, retention, submission, subscription, transactions};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -27,6 +27,9 @@ use super::{chain, proofs, retention, submission, subscription, transactions};
         chain::get_account,
         chain::get_block,
         chain::get_block_contents,
+        governance::get_governance,
+        governance::get_controls,
+        governance::get_governance_proof,
         submission::submit_transactions,
         submission::open_submission_stream,
         submission::submit_evidence,

@@ -16,7 +16,7 @@ use tower_http::set_header::SetResponseHeaderLayer;
 use super::connection::Connection;
 use super::response::{NO_STORE, buffer_response};
 use super::state::{GatewayState, SharedState};
-use super::{chain, openapi, proofs, retention, status_page, submission, subscription, transactions};
+use super::{chain, governance, openapi, proofs, retention, status_page, submission, subscription, transactions};
 use crate::failure::{Failure, Result};
 
 pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
@@ -28,6 +28,9 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
     let chain_routes = Router::new()
         .route(paths::VALIDATORS, get(chain::get_validators))
         .route(paths::ACCOUNT, get(chain::get_account))
+        .route(paths::ACCOUNT_CONTROLS, get(governance::get_controls))
+        .route(paths::GOVERNANCE, get(governance::get_governance))
+        .route(paths::GOVERNANCE_PROOF, get(governance::get_governance_proof))
         .route(paths::BLOCK, get(chain::get_block))
         .route(paths::BLOCK_CONTENTS, get(chain::get_block_contents))
         .route(paths::TRANSACTION, get(transactions::get_transaction))

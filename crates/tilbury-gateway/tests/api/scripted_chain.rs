@@ -100,6 +100,10 @@ impl ChainNode for ScriptedNode {
         Box::pin(async { Err(SubmitError::InvalidEvidence("no offender".into())) })
     }
 
+    fn get_proven_state(&self) -> Option<(FinalizedState, Option<Arc<FinalityProof>>)> {
+        Some(self.state.lock().clone())
+    }
+
     fn prove_account(&self, address: Address) -> BoxFuture<'_, Result<(Arc<FinalityProof>, StatePath), SubmitError>> {
         let (state, proof) = self.state.lock().clone();
         let result = proof.zip(state.prove_account(&address)).map(|(proof, (_, path))| (proof, path));

@@ -33,7 +33,9 @@ impl Offer {
                 signature.aggregate = aggregate;
             }
             Proof::Checkpoint(certificate) => certificate.signature.aggregate = aggregate,
-            Proof::Payment(_) | Proof::Account(_) => unreachable!("the gateway serves no payment or account proofs"),
+            Proof::Payment(_) | Proof::Account(_) | Proof::Governance(_) => {
+                unreachable!("the gateway serves no proofs of receipts or state")
+            }
         }
         proof
     }

@@ -6,9 +6,9 @@ use tilbury_api::{AccountView, AmountView, LaneView};
 use tilbury_client::write_file_atomically;
 use tilbury_types::{Address, encode};
 
-use super::client_arguments::{GatewayArguments, GenesisArguments, create_runtime};
+use super::client_arguments::create_runtime;
+use super::governance::{ChainArguments, Demand};
 use super::output_file::check_output_path;
-use super::trust_arguments::TrustArguments;
 use crate::output::Output;
 
 /// Show an account's balances and counters, verified against a final block.
@@ -18,21 +18,18 @@ pub(crate) struct Arguments {
     /// The account.
     address: Address,
     #[command(flatten)]
-    genesis: GenesisArguments,
-    #[command(flatten)]
-    gateways: GatewayArguments,
-    #[command(flatten)]
-    trust: TrustArguments,
+    chain: ChainArguments,
     /// Write the account proof to this file, for `tilbury light verify`.
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let Arguments { address, genesis, gateways, trust, proof: proof_path } = arguments;
-    let (genesis, pool, runtime) = (genesis.read_genesis()?, gateways.create_pool()?, create_runtime()?);
+    let Arguments { address, chain, proof: proof_path } = arguments;
+    let ((genesis, mut assets), pool, runtime) =
+        (chain.genesis.read_chain()?, chain.gateways.create_pool()?, create_runtime()?);
     proof_path.iter().try_for_each(|path| check_output_path("--proof", path, &[]))?;
-    let state = trust.load_state(&genesis, &pool)?;
+    let state = chain.trust.load_state(&genesis, &pool)?;
     let mut client = state.create_client();
     let result = runtime.block_on(client.fetch_settled_account(&address));
     state.save_state(client.get_light_client(), output);
@@ -41,7 +38,10 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         write_file_atomically(&path, &encode(&proof))?;
     }
     let record = account.get_record().cloned().unwrap_or_default();
-    let balances = record.balances.iter().map(|(asset, amount)| AmountView::new(&genesis.assets, *asset, *amount));
+    if record.balances.iter().any(|(asset, _)| usize::from(asset.0) >= assets.records.len()) {
+        chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
+    }
+    let balances = record.balances.iter().map(|(asset, amount)| AmountView::new(&assets.records, *asset, *amount));
     let lanes = record.incoming_sequences.iter().map(|&(lane, incoming_sequence)| LaneView { lane, incoming_sequence });
     let view = AccountView {
         address,

@@ -6,19 +6,31 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tilbury_api::FinalityMode;
-use tilbury_client::payment_file::{PaymentRow, ReadOptions, parse_typed_amount, read_payment_file_ignoring};
-use tilbury_client::{ClientError, GatewayPool, find_asset, read_light_client, read_small_file};
+use tilbury_client::payment_file::{PaymentRow, ReadOptions, read_payment_file_ignoring};
+use tilbury_client::{ClientError, GatewayPool, read_light_client, read_small_file};
 use tilbury_light::VerifyError;
-use tilbury_types::{Address, Amount, AssetId, Genesis, Lane, MAX_LANE_COUNT, is_small_order_key};
+use tilbury_types::{Address, Genesis, Lane, MAX_LANE_COUNT, is_small_order_key};
+
+use super::assets::AssetList;
 
 #[derive(clap::Args)]
 pub(super) struct GenesisArguments {
     /// The chain's genesis document, from a source that you trust.
     #[arg(long, value_name = "FILE")]
     pub(super) genesis: PathBuf,
+    /// The list of assets from `tilbury governance --export-assets`. The default is the one that commands on this
+    /// machine have last verified.
+    #[arg(long, value_name = "FILE")]
+    pub(super) assets: Option<PathBuf>,
 }
 
 impl GenesisArguments {
+    /// Returns the genesis document, and the assets that are known without a gateway.
+    pub(super) fn read_chain(&self) -> anyhow::Result<(Genesis, AssetList)> {
+        let genesis = self.read_genesis()?;
+        AssetList::load(&genesis, self.assets.as_deref()).map(|assets| (genesis, assets))
+    }
+
     pub(super) fn read_genesis(&self) -> anyhow::Result<Genesis> {
         serde_json::from_slice(&read_small_file(&self.genesis)?)
             .with_context(|| format!("{} is not a genesis document", self.genesis.display()))
@@ -70,28 +82,6 @@ pub(super) fn create_lane_parser() -> impl TypedValueParser<Value = Lane> {
     clap::value_parser!(u16).range(..i64::from(MAX_LANE_COUNT)).map(Lane)
 }
 
-/// Returns the asset with `code` or, without a `code`, the chain's only asset. Returns `None` if it has several.
-pub(super) fn select_asset(genesis: &Genesis, code: Option<&str>) -> anyhow::Result<Option<AssetId>> {
-    let Some(code) = code else {
-        return Ok((genesis.assets.len() == 1).then_some(AssetId(0)));
-    };
-    let asset = find_asset(&genesis.assets, code);
-    asset.map(Some).ok_or_else(|| anyhow!("--asset {code:?} is not one of {}", list_asset_codes(genesis)))
-}
-
-/// Returns the asset of [`select_asset`] with the base units of the decimal `amount`.
-pub(super) fn parse_price(genesis: &Genesis, code: Option<&str>, amount: &str) -> anyhow::Result<(AssetId, Amount)> {
-    let asset = select_asset(genesis, code)?.with_context(|| {
-        format!("--asset is required, because the chain has the assets {}", list_asset_codes(genesis))
-    })?;
-    let base_units = parse_typed_amount(amount, &genesis.assets[usize::from(asset.0)]);
-    Ok((asset, base_units.map_err(|error| anyhow!("--amount {amount:?} {error}"))?))
-}
-
-fn list_asset_codes(genesis: &Genesis) -> String {
-    genesis.assets.iter().map(|asset| asset.code.as_str()).collect::<Vec<_>>().join(", ")
-}
-
 /// Adds the recovery commands to an `error` that reports the expired or frozen state at `state_path`.
 pub(super) fn explain_error(error: ClientError, state_path: Option<&Path>) -> anyhow::Error {
     let ClientError::Unusable(cause) = &error else {
@@ -124,10 +114,10 @@ impl ColumnArguments {
     pub(super) fn read_payment_rows(
         &self,
         path: &Path,
-        genesis: &Genesis,
+        assets: &AssetList,
         options: ReadOptions,
     ) -> anyhow::Result<Vec<PaymentRow>> {
-        let read_file = || read_payment_file_ignoring(File::open(path)?, &genesis.assets, options, &self.ignored_names);
+        let read_file = || read_payment_file_ignoring(File::open(path)?, &assets.records, options, &self.ignored_names);
         Ok(read_file().with_context(|| path.display().to_string())?.rows)
     }
 }

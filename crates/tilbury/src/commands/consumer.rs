@@ -7,13 +7,14 @@ use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tilbury_api::FinalityMode;
 use tilbury_client::{
-    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, GatewayPool, PaymentHandler, SubscriptionConfig,
-    read_light_client,
+    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, GatewayPool, PaymentHandler, QueryClient,
+    QueryConfig, SubscriptionConfig, read_light_client,
 };
 use tilbury_light::{LightClient, Settings, VerifiedAccount};
-use tilbury_types::{Address, AssetRecord, Genesis, Lane};
+use tilbury_types::{Address, Genesis, Lane};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::assets::AssetList;
 use super::client_arguments::{
     GatewayArguments, GenesisArguments, create_finality_parser, create_lane_parser, create_runtime, explain_error,
     parse_operator,
@@ -100,7 +101,7 @@ impl ConsumerArguments {
                 let [mut interrupt, mut terminate, mut hangup] =
                     signals.map(|signal| signal.expect("the signal can be caught"));
                 tokio::select! {
-                    result = self.process_events(consumer, &pool, &genesis.assets, output) => return result,
+                    result = self.process_events(consumer, &pool, genesis, output) => return result,
                     _ = interrupt.recv() => {}
                     _ = terminate.recv() => {}
                     _ = hangup.recv() => {}
@@ -115,17 +116,35 @@ impl ConsumerArguments {
         &self,
         mut consumer: Consumer<H>,
         pool: &GatewayPool,
-        assets: &[AssetRecord],
+        genesis: &Genesis,
         output: Output,
     ) -> anyhow::Result<()> {
+        let load_assets = || AssetList::load(genesis, self.genesis.assets.as_deref());
+        let mut assets = load_assets()?;
+        // The number of assets for which no proof is needed, or one has been requested.
+        let mut requested_count = assets.records.len();
         let (mut is_current, mut is_stalled, mut reported_lanes) = (false, false, Vec::new());
         consumer.read_gaps()?.iter().try_for_each(|gap| print_gap(gap, output))?;
         while !self.has_reached_sequence(&consumer)? {
             let (event, records) =
                 consumer.process_event().await.map_err(|error| explain_error(error, Some(&self.state)))?;
+            let needed_count = records.iter().map(|it| usize::from(it.payment.transfer.asset.0) + 1).max().unwrap_or(0);
+            if needed_count > assets.records.len() {
+                assets = load_assets().unwrap_or(assets);
+            }
             for record in &records {
-                let view = RecordView::new(H::ROLE, assets, record);
+                let view = RecordView::new(H::ROLE, &assets.records, record);
                 output.print_result(&view, &view)?;
+            }
+            // No outcome waits for this, so the first payment in an unknown asset is printed in base units.
+            if needed_count > assets.records.len().max(requested_count) {
+                requested_count = needed_count;
+                let light_client = consumer.get_subscription().get_light_client().clone();
+                match QueryClient::new(pool.clone(), light_client, QueryConfig::default()).fetch_governance(false).await
+                {
+                    Ok((governance, _)) => assets.update_records(&governance.get_state().assets, output),
+                    Err(error) => output.print_warning(format_args!("cannot verify the list of assets: {error}")),
+                }
             }
             let gateway = pool.get_gateway(event.gateway_index).to_string();
             let next_sequence = consumer.get_subscription().get_next_sequence();

@@ -13,9 +13,9 @@ use tilbury_client::{
     Checkout, Invoice, InvoiceState, InvoiceStatus, PaymentHandler, PaymentRequest, Terminal, generate_reference,
     parse_reference_text,
 };
-use tilbury_types::{Genesis, ShortBytes};
+use tilbury_types::{AssetRecord, ChainId, ShortBytes};
 
-use super::client_arguments::{GenesisArguments, check_chain, create_runtime, parse_price};
+use super::client_arguments::{GenesisArguments, check_chain, create_runtime};
 use super::record_view::RecordView;
 use super::time_arguments::format_time;
 use crate::output::{ExitError, Output};
@@ -44,7 +44,7 @@ pub(crate) struct Arguments {
     /// Open an invoice with this price, such as 12.50, and print its payment request.
     #[arg(long, required_unless_present_any = ["action", "wait"])]
     amount: Option<String>,
-    /// The asset's code. It is optional if the chain has one asset.
+    /// The asset's code. It is optional if the genesis document has one asset.
     #[arg(long, value_name = "CODE", requires = "amount")]
     asset: Option<String>,
     /// The time after which no block can pay the new invoice. The default is never.
@@ -69,14 +69,15 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let (genesis, state) = (arguments.genesis.read_genesis()?, arguments.state.display());
+    let ((genesis, assets), state) = (arguments.genesis.read_chain()?, arguments.state.display());
     ensure!(arguments.state.exists(), "--state {state} does not exist; the first run of `terminal` creates it");
     check_chain(&arguments.state, &genesis)?;
-    let (mut checkout, printer) = (Checkout::open(&arguments.state)?, Printer { genesis: &genesis, output });
+    let mut checkout = Checkout::open(&arguments.state)?;
+    let printer = Printer { chain_id: genesis.compute_chain_id(), assets: &assets.records, output };
     let reference = arguments.reference.unwrap_or_else(generate_reference);
     if let Some(amount) = &arguments.amount {
         ensure!(!reference.as_slice().is_empty(), "--reference is empty");
-        let (asset, amount) = parse_price(&genesis, arguments.asset.as_deref(), amount)?;
+        let (asset, amount) = assets.parse_price(arguments.asset.as_deref(), amount)?;
         let invoice = Invoice { reference: reference.clone(), asset, amount };
         printer.print_request(&checkout.open_invoice(&invoice, arguments.expires_in_s.map(Duration::from_secs))?)?;
     }
@@ -120,7 +121,8 @@ async fn wait_for_outcome(
 }
 
 struct Printer<'a> {
-    genesis: &'a Genesis,
+    chain_id: ChainId,
+    assets: &'a [AssetRecord],
     output: Output,
 }
 
@@ -128,10 +130,10 @@ impl Printer<'_> {
     /// Returns the JSON fields and the text of an invoice's terms.
     fn describe_request(&self, request: &PaymentRequest) -> (Value, String) {
         let reference = String::from_utf8_lossy(request.reference.as_slice());
-        let AmountView { asset, value } = AmountView::new(&self.genesis.assets, request.asset, request.amount);
+        let AmountView { asset, value } = AmountView::new(self.assets, request.asset, request.amount);
         let expiry = request.expiry_ms.map(|time_ms| format!(", until {}", format_time(time_ms))).unwrap_or_default();
         let text = format!("invoice {reference:?}: {value} {asset}{expiry}");
-        let uri = request.format_uri(self.genesis);
+        let uri = request.format_uri(self.chain_id, self.assets);
         (
             json!({ "reference": reference, "asset": asset, "amount": value, "expires_ms": request.expiry_ms, "request": uri }),
             text,
@@ -139,7 +141,8 @@ impl Printer<'_> {
     }
 
     fn print_request(&self, request: &PaymentRequest) -> anyhow::Result<()> {
-        let ((mut fields, text), uri) = (self.describe_request(request), request.format_uri(self.genesis));
+        let ((mut fields, text), uri) =
+            (self.describe_request(request), request.format_uri(self.chain_id, self.assets));
         let code =
             QrCode::with_error_correction_level(&uri, EcLevel::L).context("the request does not fit in a QR code")?;
         // The characters are the light modules, as on a dark screen. On a terminal, the colors make it one.
@@ -164,7 +167,7 @@ impl Printer<'_> {
             InvoiceStatus::Unknown => "; it may be paid, because the terminal has no current proof".into(),
             InvoiceStatus::Cancelled | InvoiceStatus::Expired => String::new(),
         };
-        let to_view = |record| RecordView::new(Terminal::ROLE, &self.genesis.assets, record);
+        let to_view = |record| RecordView::new(Terminal::ROLE, self.assets, record);
         let views: Vec<_> = state.parked_payments.iter().map(to_view).collect();
         let parked_lines = views.iter().map(|view| format!("\n  {view}")).collect::<Vec<_>>().concat();
         (fields["status"], fields["parked_payments"]) = (state.status.get_name().into(), json!(views));

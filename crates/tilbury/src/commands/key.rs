@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tilbury_keys::token::TokenKey;
 use tilbury_keys::{KeyKind, SecretKey};
 
+use super::account_key::get_token_uri;
 use crate::output::Output;
 
 /// Create a secret key file, or show its public key.
@@ -23,14 +25,14 @@ enum Action {
         /// `account` for payers, merchants and validator owners; `vote` and `network` for nodes.
         #[arg(long, value_parser = create_kind_parser())]
         kind: KeyKind,
-        /// The file to create. An existing file is never replaced.
+        /// The file to create, or the pkcs11: URI of an account key. An existing key is never replaced.
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
     /// Print the public key of a key file. For an account key, this is the address.
     #[command(after_help = "Example:\n  tilbury key show owner.key")]
     Show {
-        /// The key file.
+        /// The key file, or the pkcs11: URI of an account key.
         file: PathBuf,
     },
 }
@@ -40,6 +42,18 @@ fn create_kind_parser() -> impl TypedValueParser<Value = KeyKind> {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let print_key = |kind, public_key: String| {
+        output.print_result(&serde_json::json!({ "kind": kind, "public_key": public_key }), &public_key)
+    };
+    let (Action::Generate { output: name, .. } | Action::Show { file: name }) = &arguments.action;
+    if let Some(uri) = get_token_uri(name) {
+        let key = match arguments.action {
+            Action::Generate { kind: KeyKind::Account, .. } => TokenKey::generate(uri)?,
+            Action::Generate { .. } => anyhow::bail!("only --kind account can be in a PKCS#11 token"),
+            Action::Show { .. } => TokenKey::open(uri)?,
+        };
+        return print_key(KeyKind::Account, key.get_address().to_string());
+    }
     let key = match arguments.action {
         Action::Generate { kind, output: path } => {
             let key = SecretKey::generate(kind);
@@ -53,5 +67,5 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         SecretKey::Vote(key) => key.get_public_key().to_string(),
         SecretKey::Network(key) => key.get_network_key().to_string(),
     };
-    output.print_result(&serde_json::json!({ "kind": key.get_kind(), "public_key": public_key }), &public_key)
+    print_key(key.get_kind(), public_key)
 }

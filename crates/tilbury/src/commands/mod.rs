@@ -1,5 +1,9 @@
 //! The subcommands. Each module has an `Arguments` type and a `run_command` function.
 
+mod account;
+mod account_key;
+mod assets;
+mod authority;
 mod balance;
 #[cfg(feature = "test-tools")]
 mod bench;
@@ -13,12 +17,15 @@ mod demo;
 #[cfg(feature = "test-tools")]
 mod devnet;
 mod genesis;
+mod governance;
 mod invoice;
+mod issuer;
 mod key;
 mod light;
 mod node;
 mod operator_arguments;
 mod output_file;
+mod payer_arguments;
 mod payments;
 mod record_view;
 mod relay;
@@ -30,6 +37,7 @@ mod simulate;
 mod staking;
 mod terminal;
 mod time_arguments;
+mod transaction;
 mod transfer;
 mod trust_arguments;
 
@@ -55,6 +63,11 @@ pub(crate) enum Command {
     Bridge(bridge::Arguments),
     Payments(payments::Arguments),
     Relay(Box<relay::Arguments>),
+    Governance(governance::Arguments),
+    Authority(Box<authority::Arguments>),
+    Issuer(Box<issuer::Arguments>),
+    Account(account::Arguments),
+    Transaction(Box<transaction::Arguments>),
     Light(light::Arguments),
     Node(node::Arguments),
     Seats(seats::Arguments),
@@ -84,6 +97,11 @@ impl Command {
             Self::Bridge(arguments) => bridge::run_command(arguments, output),
             Self::Payments(arguments) => payments::run_command(arguments, output),
             Self::Relay(arguments) => relay::run_command(*arguments, output),
+            Self::Governance(arguments) => governance::run_command(arguments, output),
+            Self::Authority(arguments) => authority::run_command(*arguments, output),
+            Self::Issuer(arguments) => issuer::run_command(*arguments, output),
+            Self::Account(arguments) => account::run_command(arguments, output),
+            Self::Transaction(arguments) => transaction::run_command(*arguments, output),
             Self::Light(arguments) => light::run_command(arguments, output),
             Self::Node(arguments) => node::run_command(arguments, output),
             Self::Seats(arguments) => seats::run_command(arguments, output),

@@ -44,9 +44,9 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let genesis = arguments.genesis.read_genesis()?;
+    let (genesis, assets) = arguments.genesis.read_chain()?;
     check_chain(&arguments.state, &genesis)?;
-    let assets = genesis.assets;
+    let assets = assets.records;
     if arguments.partner_balances {
         print_balances(&arguments.state, &assets, output)
     } else if read_consumer_role(&arguments.state)? == Bridge::ROLE {

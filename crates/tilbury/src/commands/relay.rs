@@ -11,7 +11,7 @@ use tilbury_client::{read_light_client, read_small_file};
 use tilbury_relay::{BridgeConfig, Partner, PartnerConfig, Relayer, deploy_bridge, set_asset, trust_header};
 use tilbury_types::{Address, Lane};
 
-use super::client_arguments::{GatewayArguments, GenesisArguments, create_lane_parser, create_runtime, parse_price};
+use super::client_arguments::{GatewayArguments, GenesisArguments, create_lane_parser, create_runtime};
 use crate::logging::run_with_logging;
 use crate::output::Output;
 
@@ -167,14 +167,14 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
             (partner, contract)
         }
         Command::SetAsset { target, genesis, asset, token, limit } => {
-            let (mut partner, genesis) = (target.partner.create_partner()?, genesis.read_genesis()?);
+            let (mut partner, (genesis, assets)) = (target.partner.create_partner()?, genesis.read_chain()?);
             let chain_id = partner.fetch_state(target.contract).await?.chain_id;
             ensure!(chain_id == genesis.compute_chain_id(), "--genesis is not that of the contract's chain {chain_id}");
-            let (asset, limit) = parse_price(&genesis, Some(&asset), &limit).context("invalid --asset or --limit")?;
+            let (asset, limit) = assets.parse_price(Some(&asset), &limit).context("invalid --asset or --limit")?;
             set_asset(
                 &mut partner,
                 target.contract,
-                (asset, genesis.assets[usize::from(asset.0)].decimals),
+                (asset, assets.records[usize::from(asset.0)].decimals),
                 token,
                 limit,
             )

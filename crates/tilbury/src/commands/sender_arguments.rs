@@ -1,17 +1,23 @@
-//! The arguments and the steps of every command that signs a transaction.
+//! The arguments and the steps of every command that makes a transaction: signed at once, or for offline signers.
 
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use tilbury_client::payer::{BatchName, Journal, PayError, Payer, PayerConfig, Progress};
-use tilbury_types::{Ed25519SecretKey, Genesis};
-use tokio::signal::unix::{SignalKind, signal};
+use anyhow::{Context, bail, ensure};
+use serde_json::json;
+use tilbury_client::payer::{
+    BatchName, Fate, MAX_OFFLINE_DAY_COUNT, OfflineTerms, PayError, Payer, PayerConfig, RowResult, Signer,
+    TransactionFile,
+};
+use tilbury_types::{Action, Address, Genesis, ResultCode};
 
-use super::client_arguments::{GatewayArguments, GenesisArguments};
-use super::output_file::check_output_path;
-use super::trust_arguments::{TrustArguments, find_state_directory};
+use super::account_key::{AccountKey, build_signer, get_token_uri};
+use super::assets::AssetList;
+use super::client_arguments::create_runtime;
+use super::governance::Demand;
+use super::output_file::{check_output_path, write_output_file};
+use super::payer_arguments::{PayerArguments, PayerSetup, print_progress};
+use super::transaction::print_file;
 use crate::output::Output;
 
 /// Leaves a minute of the protocol's validity window for a local clock that is ahead.
@@ -20,40 +26,42 @@ const MAX_VALIDITY_S: u64 = tilbury_types::MAX_VALIDITY_MS / 1000 - 60;
 #[derive(clap::Args)]
 pub(super) struct SenderArguments {
     #[command(flatten)]
-    pub(super) genesis: GenesisArguments,
-    #[command(flatten)]
-    pub(super) gateways: GatewayArguments,
-    /// The sender's account key file.
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    pub(super) payer: PayerArguments,
+    /// An account key: a file, or a pkcs11: URI. Repeat it for each signer of a shared --account.
+    #[arg(long = "key", value_name = "FILE", required_unless_present = "unsigned")]
+    keys: Vec<PathBuf>,
+    /// The sender. The default is the address of the only --key.
+    #[arg(long, value_name = "ADDRESS")]
+    account: Option<Address>,
     /// An idempotency key: a run with the same name repeats nothing that an earlier one did, on any machine. Without
     /// a name, a run only continues the latest one if that is the same command and stopped without a result.
     #[arg(long, value_name = "NAME")]
     batch: Option<String>,
-    /// The sender's journal. The default is the key file's path with the suffix .journal.
-    #[arg(long, value_name = "FILE")]
-    journal: Option<PathBuf>,
-    #[command(flatten)]
-    trust: TrustArguments,
     /// The time for which a signed transaction can execute.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_S))]
     validity_s: u64,
-    /// The time without a new receipt after which unproven transactions are reported as unknown. The default is twice
-    /// --validity-s plus 30.
-    #[arg(long, value_name = "SECONDS")]
-    timeout_s: Option<u32>,
-    /// Confirm that rows are to be sent although another batch may have paid them.
-    #[arg(long)]
-    allow_repeat: bool,
-    /// Confirm that the sender's pruned receipts, which the journal lacks, need no comparison. The journal keeps this.
-    #[arg(long)]
-    accept_history_gap: bool,
+    /// Send nothing, and write the transactions to this file for `tilbury transaction sign`.
+    #[arg(long, value_name = "FILE", requires = "account", conflicts_with_all = ["keys", "validity_s"])]
+    pub(super) unsigned: Option<PathBuf>,
+    /// The transactions of --unsigned expire at the Nth midnight UTC from now.
+    #[arg(long, value_name = "N", default_value_t = 3, requires = "unsigned")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_OFFLINE_DAY_COUNT))]
+    valid_days: u64,
+}
+
+/// The sender of a command, on its chain.
+pub(super) struct Sender<'a> {
+    arguments: &'a SenderArguments,
+    pub(super) genesis: Genesis,
+    pub(super) assets: AssetList,
+    pub(super) output: Output,
 }
 
 impl SenderArguments {
-    pub(super) fn read_key(&self) -> anyhow::Result<Ed25519SecretKey> {
-        Ok(tilbury_keys::read_account_key(&self.key)?)
+    pub(super) fn load_sender(&self, output: Output) -> anyhow::Result<Sender<'_>> {
+        let (genesis, assets) = self.payer.chain.genesis.read_chain()?;
+        Ok(Sender { arguments: self, genesis, assets, output })
     }
 
     pub(super) fn get_explicit_batch(&self) -> Option<BatchName> {
@@ -61,18 +69,13 @@ impl SenderArguments {
     }
 
     pub(super) fn build_config(&self) -> PayerConfig {
-        PayerConfig {
-            validity: Duration::from_secs(self.validity_s),
-            timeout: Duration::from_secs(self.timeout_s.map_or(2 * self.validity_s + 30, u64::from)),
-            allows_repeats: self.allow_repeat,
-            accepts_history_gap: self.accept_history_gap,
-            ..PayerConfig::default()
-        }
+        self.payer.build_config(Duration::from_secs(self.validity_s))
     }
 
-    /// Resolving symbolic links gives every name of the key file the same journal.
-    fn get_journal_path(&self) -> Option<PathBuf> {
-        self.journal.clone().or_else(|| Some(self.key.canonicalize().ok()?.with_added_extension("journal")))
+    /// Returns the journal beside the only key file. Resolving symbolic links gives all its names the same journal.
+    fn get_key_journal_path(&self) -> Option<PathBuf> {
+        let [key] = &self.keys[..] else { return None };
+        Some(key.canonicalize().ok().filter(|_| get_token_uri(key).is_none())?.with_added_extension("journal"))
     }
 
     /// Checks that `path`, the value of `option`, is none of the command's inputs, of which `payment_file` is one.
@@ -82,84 +85,127 @@ impl SenderArguments {
         path: &Path,
         payment_file: Option<&Path>,
     ) -> anyhow::Result<()> {
-        let journal_path = self.get_journal_path();
+        let journal_path = self.payer.journal.clone().or_else(|| self.get_key_journal_path());
         let inputs = [
             ("--file", payment_file),
             ("--journal", journal_path.as_deref()),
-            ("--state", self.trust.get_explicit_path()),
+            ("--state", self.payer.chain.trust.get_explicit_path()),
         ];
         check_output_path(option, path, &inputs)
     }
 
-    /// Opens the journal. Without `is_created`, a journal that does not exist is held in memory.
-    fn open_journal(&self, genesis: &Genesis, key: &Ed25519SecretKey, is_created: bool) -> anyhow::Result<Journal> {
-        let (chain_id, sender) = (genesis.compute_chain_id(), key.get_address());
-        let fallback_path =
-            find_state_directory().map(|directory| directory.join(format!("{chain_id}.{sender}.journal")));
-        // A key can be in a pipe or on a read-only volume.
-        let is_read_only = |path: &PathBuf| {
-            let error =
-                path.parent().filter(|_| !path.exists()).and_then(|directory| tempfile::tempfile_in(directory).err());
-            error.is_some_and(|error| {
-                matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
-            })
-        };
-        let preferred_path = self.get_journal_path().filter(|path| self.journal.is_some() || !is_read_only(path));
-        let path = preferred_path.clone().or(fallback_path).context("--key needs --journal")?;
-        if !is_created && !path.exists() {
-            return Ok(Journal::open_in_memory(&chain_id)?);
-        }
-        if let (None, Some(directory)) = (preferred_path, path.parent()) {
-            tilbury_files::create_directory(directory)
-                .with_context(|| format!("cannot create {}", directory.display()))?;
-        }
-        Journal::open(&path, &chain_id, &sender).with_context(|| format!("cannot open --journal {}", path.display()))
-    }
-
-    /// Passes the payer for `key` to `use_payer`, and saves the trusted state afterwards. With `is_dry_run`, it creates
-    /// no journal.
-    ///
-    /// SIGINT and SIGTERM end the run between two commits of the journal, so that its one file is complete.
-    pub(super) async fn run_payer<T>(
+    /// Executes the action that `build_action` returns for the sender's account, and prints its result.
+    pub(super) fn execute_action(
         &self,
-        genesis: &Genesis,
-        key: Ed25519SecretKey,
-        (config, is_dry_run): (PayerConfig, bool),
         output: Output,
-        use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
-    ) -> anyhow::Result<T> {
-        let pool = self.gateways.create_pool()?;
-        let state = self.trust.load_state(genesis, &pool)?;
-        let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-        let journal = self.open_journal(genesis, &key, !is_dry_run)?;
-        let mut payer = Payer::new(pool, state.light_client.clone(), genesis.assets.clone(), key, journal, config);
-        let result = tokio::select! {
-            biased;
-            _ = interrupts.recv() => None,
-            _ = terminations.recv() => None,
-            result = use_payer(&mut payer) => Some(result),
-        };
-        state.save_state(payer.get_light_client(), output);
-        match result {
-            Some(Err(PayError::Client(error))) => Err(state.explain_error(error)),
-            Some(result) => Ok(result?),
-            None => bail!("interrupted; run the same command again, which repeats nothing that was sent"),
-        }
+        build_action: impl Fn(&Genesis, &AssetList, Address) -> anyhow::Result<Action>,
+    ) -> anyhow::Result<()> {
+        let mut sender = self.load_sender(output)?;
+        let signer = sender.open_signer()?;
+        let action = sender.parse_input(|genesis, assets| build_action(genesis, assets, signer.get_address()))?;
+        sender.complete_action(signer, self.get_explicit_batch().unwrap_or(BatchName::Unnamed), action)
     }
 }
 
-/// Prints what a user must know of `progress`, other than the counts.
-pub(super) fn print_progress(progress: Progress, output: Output) {
-    match progress {
-        Progress::Signed(ids) if ids.len() == 1 && !output.is_json => eprintln!("sending transaction {}", ids[0]),
-        Progress::Signed(_) | Progress::Proven { .. } => {}
-        Progress::Pruned(ids) => output.print_warning(format_args!(
-            "the fate of {} expired transactions, such as {}, cannot be proven, because every gateway has pruned the \
-             sender's receipts of that time. Add a --gateway that retains them, or ask the recipients, and pay what they \
-             lack as a new batch with --allow-repeat",
-            ids.len(),
-            ids[0]
-        )),
-        Progress::Warning(message) => output.print_warning(message),
+impl Sender<'_> {
+    /// Runs `parse_input` with the known assets, and with the chain's current ones if that fails.
+    pub(super) fn parse_input<T>(
+        &mut self,
+        parse_input: impl Fn(&Genesis, &AssetList) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let Self { arguments, genesis, assets, output } = self;
+        arguments.payer.chain.parse_with_assets(genesis, assets, *output, |assets| parse_input(genesis, assets))
+    }
+
+    /// Updates the assets and their fees if a gateway answers. Returns whether a fee has changed.
+    pub(super) fn refresh_assets(&mut self) -> bool {
+        let fees: Vec<_> = self.assets.records.iter().map(|asset| asset.fee).collect();
+        let _ =
+            self.arguments.payer.chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Optional, self.output);
+        self.assets.records.iter().zip(fees).any(|(asset, fee)| asset.fee != fee)
+    }
+
+    /// Opens the keys. With `--unsigned`, the signer has none.
+    pub(super) fn open_signer(&self) -> anyhow::Result<Signer> {
+        let SenderArguments { payer, keys: names, account, .. } = self.arguments;
+        let mut keys = names.iter().map(|name| AccountKey::open(name)).collect::<anyhow::Result<Vec<_>>>()?;
+        let addresses: Vec<_> = keys.iter().map(AccountKey::get_address).collect();
+        let account = account.or(addresses.first().copied().filter(|_| keys.len() == 1));
+        let account = account.context("several --key options need --account")?;
+        if keys.is_empty() {
+            return Ok(Signer::Offline(TransactionFile::new(self.genesis.compute_chain_id(), account)));
+        }
+        if addresses != [account] {
+            let signers = payer.select_signers(&self.genesis, account, &addresses)?;
+            keys.retain(|key| signers.contains(&key.get_address()));
+        }
+        Ok(build_signer(account, keys))
+    }
+
+    /// Passes the payer of `signer` to `use_payer`. With `is_dry_run`, it creates no journal.
+    pub(super) fn run_payer<T>(
+        &self,
+        signer: Signer,
+        (config, is_dry_run): (PayerConfig, bool),
+        use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
+    ) -> anyhow::Result<T> {
+        let journal_path = self.arguments.get_key_journal_path().filter(|_| matches!(signer, Signer::Key(_)));
+        let setup =
+            PayerSetup { genesis: &self.genesis, assets: &self.assets, signer, journal_path, config, is_dry_run };
+        create_runtime()?.block_on(self.arguments.payer.run_payer(setup, self.output, use_payer))
+    }
+
+    /// Writes `rows`, each a line number and an action, to the file `path` of `--unsigned`.
+    pub(super) fn write_unsigned_file(
+        &mut self,
+        path: &Path,
+        signer: Signer,
+        batch_name: BatchName,
+        rows: Vec<(u64, Action)>,
+    ) -> anyhow::Result<()> {
+        let SenderArguments { payer, valid_days, .. } = self.arguments;
+        let (governance, _) =
+            payer.chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Required, self.output)?;
+        let terms = OfflineTerms { day_count: *valid_days, governance: governance.get_state().clone() };
+        let build_file = async |payer: &mut Payer| payer.build_file(batch_name, rows, &terms).await;
+        let file = self.run_payer(signer, (self.arguments.build_config(), false), build_file)?;
+        ensure!(file.iterate_unsent_rows().next().is_some(), "nothing needs a signature: the batch has sent every row");
+        write_output_file("--unsigned", path, &file.to_bytes())?;
+        print_file(&file, &self.assets, self.output)
+    }
+
+    /// Executes `action` as the only row of `batch_name`, and prints its result. With `--unsigned`, it writes that file.
+    pub(super) fn complete_action(
+        &mut self,
+        signer: Signer,
+        batch_name: BatchName,
+        action: Action,
+    ) -> anyhow::Result<()> {
+        if let Some(path) = &self.arguments.unsigned {
+            self.arguments.check_output_path("--unsigned", path, None)?;
+            return self.write_unsigned_file(path, signer, batch_name, vec![(1, action)]);
+        }
+        let output = self.output;
+        let execute_action = async |payer: &mut Payer| {
+            payer.execute_action(&batch_name, action, |progress| print_progress(progress, output)).await
+        };
+        print_action_result(self.run_payer(signer, (self.arguments.build_config(), false), execute_action)?, output)
+    }
+}
+
+/// Prints the `result` of an action that has succeeded, and fails for any other.
+pub(super) fn print_action_result(result: RowResult, output: Output) -> anyhow::Result<()> {
+    let RowResult { id: Some(id), fate, is_from_earlier_run } = result else {
+        bail!("not sent: an earlier transaction of the batch has no proven fate yet");
+    };
+    let origin = if is_from_earlier_run { " (sent by an earlier run)" } else { "" };
+    match fate {
+        Some(Fate::Executed { height, code: ResultCode::SUCCESS }) => output.print_result(
+            &json!({ "id": id, "height": height, "is_from_earlier_run": is_from_earlier_run }),
+            format_args!("Final at height {height}: {id}{origin}"),
+        ),
+        Some(Fate::Executed { height, code }) => bail!("transaction {id} failed at height {height}: {code}"),
+        Some(Fate::NeverExecuted { .. }) => bail!("transaction {id} expired without executing"),
+        None => bail!("transaction {id} has no proven fate, and may have executed"),
     }
 }

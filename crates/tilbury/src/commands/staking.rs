@@ -2,18 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{bail, ensure};
-use serde_json::json;
+use anyhow::ensure;
 use tilbury_api::{ValidatorsView, format_amount, parse_amount, paths};
 use tilbury_client::QueryConfig;
-use tilbury_client::payer::{BatchName, Fate, Payer, RowResult};
-use tilbury_types::{
-    Action, Address, Amount, Genesis, Hash, ProvenVoteKey, Registration, ResultCode, Stake, StakingAction,
-};
+use tilbury_types::{Action, Address, Amount, Genesis, Hash, ProvenVoteKey, Registration, Stake, StakingAction};
 
 use super::client_arguments::{GatewayArguments, create_runtime};
 use super::operator_arguments::{EndpointArguments, parse_stake};
-use super::sender_arguments::{SenderArguments, print_progress};
+use super::sender_arguments::SenderArguments;
 use crate::output::Output;
 
 /// Admit a candidate, or change one's stake, keys or address. Each action waits for its verified final receipt.
@@ -106,29 +102,30 @@ fn format_example(arguments: &str) -> String {
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     match arguments.command {
         Command::Status(gateways) => print_candidates(&gateways, output),
-        Command::Admit { owner, sender } => sender.execute_action(output, |_, _| Ok(StakingAction::Admit(owner))),
-        Command::Register { key, endpoint } => key.sender.execute_action(output, |genesis, owner| {
+        Command::Admit { owner, sender } => sender.execute_staking(output, |_, _| Ok(StakingAction::Admit(owner))),
+        Command::Register { key, endpoint } => key.sender.execute_staking(output, |genesis, owner| {
             let (key, endpoint) = (prove_vote_key(&key.vote_key, genesis, owner)?, endpoint.read_endpoint()?);
             Ok(StakingAction::Register(Box::new(Registration { key, endpoint })))
         }),
         Command::Bond(AmountArguments { amount, sender }) => {
-            sender.execute_action(output, |genesis, _| parse_stake(genesis, &amount).map(StakingAction::Bond))
+            sender.execute_staking(output, |genesis, _| parse_stake(genesis, &amount).map(StakingAction::Bond))
         }
         Command::Unbond { arguments: AmountArguments { amount, sender }, allow_below_minimum } => sender
-            .execute_action(output, |genesis, owner| {
+            .execute_staking(output, |genesis, owner| {
                 let stake = parse_stake(genesis, &amount)?;
                 if !allow_below_minimum {
-                    check_remaining_stake(&sender.gateways, genesis, owner, stake)?;
+                    check_remaining_stake(&sender.payer.chain.gateways, genesis, owner, stake)?;
                 }
                 Ok(StakingAction::Unbond(stake))
             }),
-        Command::Withdraw(sender) => sender.execute_action(output, |_, _| Ok(StakingAction::Withdraw)),
-        Command::Unjail(sender) => sender.execute_action(output, |_, _| Ok(StakingAction::Unjail)),
-        Command::RotateKey(VoteKeyArguments { vote_key, sender }) => sender.execute_action(output, |genesis, owner| {
-            Ok(StakingAction::RotateVoteKey(Box::new(prove_vote_key(&vote_key, genesis, owner)?)))
-        }),
+        Command::Withdraw(sender) => sender.execute_staking(output, |_, _| Ok(StakingAction::Withdraw)),
+        Command::Unjail(sender) => sender.execute_staking(output, |_, _| Ok(StakingAction::Unjail)),
+        Command::RotateKey(VoteKeyArguments { vote_key, sender }) => sender
+            .execute_staking(output, |genesis, owner| {
+                Ok(StakingAction::RotateVoteKey(Box::new(prove_vote_key(&vote_key, genesis, owner)?)))
+            }),
         Command::SetEndpoint { endpoint, sender } => {
-            sender.execute_action(output, |_, _| Ok(StakingAction::SetEndpoint(Box::new(endpoint.read_endpoint()?))))
+            sender.execute_staking(output, |_, _| Ok(StakingAction::SetEndpoint(Box::new(endpoint.read_endpoint()?))))
         }
     }
 }
@@ -140,31 +137,12 @@ fn prove_vote_key(path: &Path, genesis: &Genesis, owner: &Address) -> anyhow::Re
 }
 
 impl SenderArguments {
-    fn execute_action(
+    fn execute_staking(
         &self,
         output: Output,
-        build_action: impl FnOnce(&Genesis, &Address) -> anyhow::Result<StakingAction>,
+        build_action: impl Fn(&Genesis, &Address) -> anyhow::Result<StakingAction>,
     ) -> anyhow::Result<()> {
-        let (genesis, key) = (self.genesis.read_genesis()?, self.read_key()?);
-        let action = Action::Staking(build_action(&genesis, &key.get_address())?);
-        let batch_name = self.get_explicit_batch().unwrap_or(BatchName::Unnamed);
-        let execute_action = async |payer: &mut Payer| {
-            payer.execute_action(&batch_name, action, |progress| print_progress(progress, output)).await
-        };
-        let run = self.run_payer(&genesis, key, (self.build_config(), false), output, execute_action);
-        let RowResult { id: Some(id), fate, is_from_earlier_run } = create_runtime()?.block_on(run)? else {
-            bail!("not sent: an earlier transaction of the batch has no proven fate yet");
-        };
-        let origin = if is_from_earlier_run { " (sent by an earlier run)" } else { "" };
-        match fate {
-            Some(Fate::Executed { height, code: ResultCode::SUCCESS }) => output.print_result(
-                &json!({ "id": id, "height": height, "is_from_earlier_run": is_from_earlier_run }),
-                format_args!("Final at height {height}: {id}{origin}"),
-            ),
-            Some(Fate::Executed { height, code }) => bail!("transaction {id} failed at height {height}: {code}"),
-            Some(Fate::NeverExecuted { .. }) => bail!("transaction {id} expired without executing"),
-            None => bail!("transaction {id} has no proven fate, and may have executed"),
-        }
+        self.execute_action(output, |genesis, _, owner| build_action(genesis, &owner).map(Action::Staking))
     }
 }
 

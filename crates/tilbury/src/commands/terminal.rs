@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 
 use tilbury_client::payment_file::ReadOptions;
 use tilbury_client::{Invoice, Terminal};
-use tilbury_types::{Genesis, Reference};
+use tilbury_types::Reference;
 
-use super::client_arguments::{ColumnArguments, select_asset};
+use super::assets::AssetList;
+use super::client_arguments::ColumnArguments;
 use super::consumer::ConsumerArguments;
 use crate::output::Output;
 
@@ -30,8 +31,8 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { consumer, invoices, columns, accept_any_invoice } = arguments;
-    let genesis = consumer.genesis.read_genesis()?;
-    let invoices = invoices.map(|path| read_invoices(&path, &genesis, &consumer, &columns)).transpose()?;
+    let (genesis, assets) = consumer.genesis.read_chain()?;
+    let invoices = invoices.map(|path| read_invoices(&path, &assets, &consumer, &columns)).transpose()?;
     let database = consumer.open_database::<Terminal>(&genesis)?;
     if let Some(invoices) = invoices {
         Terminal::add_invoices(&consumer.state, &invoices)?;
@@ -41,12 +42,12 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
 
 fn read_invoices(
     path: &Path,
-    genesis: &Genesis,
+    assets: &AssetList,
     consumer: &ConsumerArguments,
     columns: &ColumnArguments,
 ) -> anyhow::Result<Vec<Invoice>> {
-    let options = ReadOptions { default_asset: select_asset(genesis, None)?, decimal_separator: None };
-    let rows = columns.read_payment_rows(path, genesis, options)?.into_iter();
+    let options = ReadOptions { default_asset: assets.select_asset(None)?, decimal_separator: None };
+    let rows = columns.read_payment_rows(path, assets, options)?.into_iter();
     let invoices: Vec<_> = rows
         .filter(|row| (row.transfer.recipient, row.transfer.lane) == (consumer.address, consumer.lane))
         .map(|row| match row.transfer.reference {

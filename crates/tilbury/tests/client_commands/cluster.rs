@@ -63,6 +63,12 @@ impl Cluster {
         balance.unwrap()["value"].as_str().unwrap().to_owned()
     }
 
+    /// Generates the account key `name`, which is a file or a URI, and returns its address.
+    pub(crate) fn generate_key(&self, name: &str) -> String {
+        let key = self.workspace.run_command(&format!("key generate --kind account --output {name}")).remove(0);
+        key["public_key"].as_str().unwrap().into()
+    }
+
     pub(crate) fn inject_fault(&self, action: FaultAction, node_name: &str) {
         self.runtime.block_on(self.devnet.inject_fault(action, node_name.parse().unwrap())).unwrap();
     }

@@ -7,6 +7,7 @@ mod crashes;
 #[path = "../../../tilbury-relay/tests/evm/node.rs"]
 mod evm_node;
 mod faulty_proxy;
+mod governance;
 mod http_clients;
 mod offline;
 mod payer_links;
@@ -14,4 +15,5 @@ mod paying_once;
 mod payments;
 mod relay;
 mod sender;
+mod shared_accounts;
 mod workspace;

@@ -68,7 +68,7 @@ fn create_sender(journal: Journal) -> Sender {
     let (supply, fee, issuer) = (Amount(0), Amount(0), get_recipient(9));
     let assets = vec![AssetRecord { code: "USD".into(), decimals: 2, supply, fee, issuer }];
     let config = PayerConfig { validity: VALIDITY, ..PayerConfig::default() };
-    Sender { chain_id: CHAIN_ID, assets, key: Ed25519SecretKey::from_seed([1; 32]), journal, config }
+    Sender { chain_id: CHAIN_ID, assets, signer: Ed25519SecretKey::from_seed([1; 32]).into(), journal, config }
 }
 
 fn build_transfer(recipient: Address, amount: u64, reference: Reference) -> Transfer {
@@ -266,7 +266,7 @@ impl Operator {
     /// Adds a payment to the operator, and returns its refund.
     fn receive_payment(&mut self) -> Action {
         let (id, sender) = (TransactionId([self.month; 32]), get_recipient(8));
-        let transfer = build_transfer(self.senders[0].key.get_address(), 50, Reference::None);
+        let transfer = build_transfer(self.senders[0].signer.get_address(), 50, Reference::None);
         let (detail, code) = (ReceiptDetail::Transfer { transfer, incoming_sequence: 1 }, ResultCode::SUCCESS);
         self.ledger.incoming_receipts.push(Receipt { id, sender, outgoing_sequence: 1, fee: Amount(0), code, detail });
         Action::Transfer(build_transfer(sender, 50, Reference::Refund(id)))

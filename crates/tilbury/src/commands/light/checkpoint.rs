@@ -118,7 +118,11 @@ impl CreateArguments {
     }
 
     fn load_trusted_state(&self) -> anyhow::Result<LightClient> {
-        let genesis = self.genesis.clone().map(|genesis| GenesisArguments { genesis }.read_genesis()).transpose()?;
+        let genesis = self
+            .genesis
+            .clone()
+            .map(|genesis| GenesisArguments { genesis, assets: None }.read_genesis())
+            .transpose()?;
         if let (Some(genesis), Some(height), Some(hash)) = (&genesis, self.height, self.hash) {
             let mut client = create_client(&self.gateways, &LightClient::from_genesis(genesis)?)?;
             let block = BlockId { height: Height(height), hash };
@@ -164,7 +168,8 @@ pub(super) struct ImportArguments {
 
 impl ImportArguments {
     pub(super) fn recover_state(self, output: Output) -> anyhow::Result<()> {
-        let genesis = self.genesis.map(|genesis| GenesisArguments { genesis }.read_genesis()).transpose()?;
+        let genesis =
+            self.genesis.map(|genesis| GenesisArguments { genesis, assets: None }.read_genesis()).transpose()?;
         genesis.as_ref().map_or(Ok(()), |genesis| check_chain(&self.state, genesis))?;
         let store = open_state_store(&self.state)?;
         let stored_client = store.load_light_client()?;

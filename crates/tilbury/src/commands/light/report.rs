@@ -8,6 +8,7 @@ use tilbury_client::get_unix_time_ms;
 use tilbury_light::{LightClient, Verified, VerifiedHeader, VerifyError};
 use tilbury_types::AssetRecord;
 
+use crate::commands::governance::describe_governance;
 use crate::output::Output;
 
 /// Prints the state of `light_client`. The JSON form extends the object `fields`.
@@ -52,8 +53,9 @@ pub(super) fn print_verified(
         Verified::Receipts(receipts) => {
             let views: Vec<_> =
                 receipts.get_receipts().iter().map(|receipt| ReceiptView::new(assets, receipt)).collect();
-            for ReceiptView { id, sender, result, transfer, .. } in &views {
+            for ReceiptView { id, sender, result, transfer, governance, .. } in &views {
                 text += &format!("\n  transaction {id} from {sender}: {result}");
+                text.extend(governance.iter().map(|action| format!(", {action}")));
                 if let Some(transfer) = transfer {
                     text += &format!(", {} {} to {}", transfer.amount.value, transfer.amount.asset, transfer.recipient);
                     text += &format!(", lane {}", transfer.lane);
@@ -64,6 +66,11 @@ pub(super) fn print_verified(
                 }
             }
             fields["receipts"] = json!(views);
+        }
+        Verified::Governance(governance) => {
+            let (view, description) = describe_governance(governance);
+            text += &format!("\n{description}");
+            fields["governance"] = json!(view);
         }
         Verified::Account(account) => {
             let balances = account.get_record().iter().flat_map(|record| &record.balances).copied().collect::<Vec<_>>();

@@ -41,8 +41,9 @@ impl Arguments {
         let (path, state_path) = (&self.proof, &self.state.state);
         let mut proof: Proof =
             decode(&read_small_file(path)?).with_context(|| format!("{} is not a proof", path.display()))?;
-        let genesis = self.genesis.clone().map(|genesis| GenesisArguments { genesis }.read_genesis()).transpose()?;
-        genesis.as_ref().map_or(Ok(()), |genesis| check_chain(state_path, genesis))?;
+        let chain =
+            self.genesis.clone().map(|genesis| GenesisArguments { genesis, assets: None }.read_chain()).transpose()?;
+        chain.as_ref().map_or(Ok(()), |(genesis, _)| check_chain(state_path, genesis))?;
         let is_renewed = !self.gateways.is_empty();
         if is_renewed {
             proof = self.renew_proof(proof)?;
@@ -56,7 +57,7 @@ impl Arguments {
         }
         let verified = result.map_err(|error| self.explain_refusal(error, &proof))?;
         let (assets, anchor) =
-            (genesis.map(|genesis| genesis.assets), is_renewed.then(|| light_client.get_finalized()));
+            (chain.map(|(_, assets)| assets.records), is_renewed.then(|| light_client.get_finalized()));
         print_verified(&verified, &assets.unwrap_or_default(), anchor, self.any_proof, output)
     }
 

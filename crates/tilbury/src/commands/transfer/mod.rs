@@ -9,16 +9,17 @@ use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
 use tilbury_api::FinalityMode;
-use tilbury_client::payer::{BatchName, Fate, Payer, PayerConfig, Progress, RowResult, format_results};
+use tilbury_client::payer::{BatchName, Fate, PayError, Payer, PayerConfig, Progress, RowResult, format_results};
 use tilbury_client::payment_file::{DecimalSeparator, PaymentRow, ReadOptions};
 use tilbury_client::{PaymentRequest, QueryClient, QueryConfig, parse_reference_text, write_file_atomically};
 use tilbury_light::LightClient;
-use tilbury_types::{Address, Genesis, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
+use tilbury_types::{Action, Address, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
 
-use super::client_arguments::{
-    ColumnArguments, create_finality_parser, create_lane_parser, create_runtime, parse_price, select_asset,
-};
-use super::sender_arguments::{SenderArguments, print_progress};
+pub(super) use self::report::report_file;
+use super::assets::AssetList;
+use super::client_arguments::{ColumnArguments, create_finality_parser, create_lane_parser, create_runtime};
+use super::payer_arguments::print_progress;
+use super::sender_arguments::{Sender, SenderArguments};
 use crate::output::Output;
 
 /// Send one payment or a CSV file of payments, and prove the fate of each. It fails unless every payment is final.
@@ -32,7 +33,7 @@ partner_address and refund per row. After a crash or a timeout, run the same com
 pub(crate) struct Arguments {
     #[command(flatten)]
     sender: SenderArguments,
-    /// The asset's code, for rows without one too. It is optional if the chain has one asset.
+    /// The asset's code, for rows without one too. It is optional if the genesis document has one asset.
     #[arg(long, value_name = "CODE")]
     asset: Option<String>,
     /// The certificates that count as proof of finality.
@@ -42,7 +43,7 @@ pub(crate) struct Arguments {
     #[arg(long)]
     skip_balance_check: bool,
     /// Check the payments, print those that a run would pay, and send nothing.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "unsigned")]
     dry_run: bool,
 
     /// The recipient.
@@ -72,7 +73,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "ID", group = "purpose", help_heading = "One payment")]
     refund: Option<TransactionId>,
     /// A payment request from `tilbury invoice`, instead of --to. It is paid once, however often the command runs.
-    #[arg(long, value_name = "URI", conflicts_with_all = ["to", "amount", "asset", "lane", "purpose", "batch", "file"])]
+    #[arg(long, value_name = "URI", conflicts_with_all = ["to", "amount", "asset", "lane", "purpose", "batch", "file", "unsigned"])]
     #[arg(help_heading = "One payment")]
     request: Option<String>,
     /// Write the payment proof to this file, for `tilbury light verify`.
@@ -99,18 +100,21 @@ fn create_separator_parser() -> impl TypedValueParser<Value = DecimalSeparator> 
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let genesis = arguments.sender.genesis.read_genesis()?;
+    let mut sender = arguments.sender.load_sender(output)?;
     let mut config =
         PayerConfig { is_balance_checked: !arguments.skip_balance_check, ..arguments.sender.build_config() };
     config.subscription.finality = arguments.finality;
     let (batch_name, rows) = match &arguments.request {
         Some(uri) => {
-            let request = PaymentRequest::parse_uri(uri, &genesis).context("--request is refused")?;
+            let request = sender.parse_input(|genesis, assets| {
+                PaymentRequest::parse_uri(uri, genesis.compute_chain_id(), &assets.records)
+                    .context("--request is refused")
+            })?;
             config.expiry_ms = request.expiry_ms;
             (request.derive_batch_name(), vec![PaymentRow { line_number: 1, transfer: request.to_transfer() }])
         }
         None => {
-            let rows = arguments.read_rows(&genesis)?;
+            let rows = sender.parse_input(|_, assets| arguments.read_rows(assets))?;
             (arguments.get_batch_name()?, rows)
         }
     };
@@ -118,35 +122,70 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         .file
         .as_ref()
         .map(|file| arguments.results.clone().unwrap_or_else(|| file.with_extension("results.csv")));
-    let runtime = create_runtime()?;
     if arguments.dry_run {
-        let results = runtime.block_on(arguments.check_rows(&genesis, config, &batch_name, &rows, output))?;
-        return report::print_dry_run(&genesis, &rows, &results, output);
+        let results = check_rows(&sender, config, &batch_name, &rows)?;
+        return report::print_dry_run(&sender.assets.records, &rows, &results, output);
     }
-    for (option, path) in [("--results", &results_path), ("--proof", &arguments.proof)] {
+    let unsigned_path = &arguments.sender.unsigned;
+    for (option, path) in [("--results", &results_path), ("--proof", &arguments.proof), ("--unsigned", unsigned_path)] {
         path.iter().try_for_each(|path| arguments.sender.check_output_path(option, path, arguments.file.as_deref()))?;
     }
-    let (results, light_client) = runtime.block_on(arguments.pay_rows(&genesis, config, &batch_name, &rows, output))?;
+    if let Some(path) = unsigned_path {
+        let rows = rows.into_iter().map(|row| (row.line_number, Action::Transfer(row.transfer))).collect();
+        return sender.write_unsigned_file(path, sender.open_signer()?, batch_name, rows);
+    }
+    // The balance check needs the current fee. A single payment spends no round trip on that unless it is refused.
+    if arguments.file.is_some() {
+        sender.refresh_assets();
+    }
+    let (results, light_client) = arguments.pay_rows(&sender, config, &batch_name, &rows).or_else(|error| {
+        let is_underfunded = matches!(error.downcast_ref(), Some(PayError::InsufficientBalance { .. }));
+        if is_underfunded && sender.refresh_assets() {
+            arguments.pay_rows(&sender, config, &batch_name, &rows)
+        } else {
+            Err(error)
+        }
+    })?;
     let Some(results_path) = results_path else {
         report::print_result(results[0], output)?;
-        let written = runtime.block_on(arguments.write_proof(results[0], light_client));
+        let written = create_runtime()?.block_on(arguments.write_proof(results[0], light_client));
         written.context("the transfer has executed, but its --proof was not written")?;
         return report::check_result(results[0]);
     };
-    write_file_atomically(&results_path, &format_results(&genesis.assets, &rows, &results))
+    write_file_atomically(&results_path, &format_results(&sender.assets.records, &rows, &results))
         .context("cannot write the results; a rerun with another --results writes them, and pays no row twice")?;
-    report::report_file(&results, &results_path, output)
+    report_file(&results, &results_path, output)
+}
+
+/// Returns the state of each row. A file can be checked by someone who has neither the key nor a gateway.
+fn check_rows(
+    sender: &Sender,
+    mut config: PayerConfig,
+    batch_name: &BatchName,
+    rows: &[PaymentRow],
+) -> anyhow::Result<Vec<RowResult>> {
+    config.query.retry_timeout = Duration::ZERO;
+    let check_rows = async |payer: &mut Payer| {
+        Ok(payer.check_rows(batch_name, rows, |progress| print_progress(progress, sender.output)).await)
+    };
+    match sender.open_signer().and_then(|signer| sender.run_payer(signer, (config, true), check_rows)) {
+        Ok(results) => Ok(results?),
+        Err(error) => {
+            sender.output.print_warning(format_args!("the rows were not compared with earlier payments: {error:#}"));
+            Ok(vec![RowResult { id: None, fate: None, is_from_earlier_run: false }; rows.len()])
+        }
+    }
 }
 
 impl Arguments {
-    fn read_rows(&self, genesis: &Genesis) -> anyhow::Result<Vec<PaymentRow>> {
+    fn read_rows(&self, assets: &AssetList) -> anyhow::Result<Vec<PaymentRow>> {
         if let Some(path) = &self.file {
-            let default_asset = select_asset(genesis, self.asset.as_deref())?;
+            let default_asset = assets.select_asset(self.asset.as_deref())?;
             let options = ReadOptions { default_asset, decimal_separator: self.decimal_separator };
-            return self.columns.read_payment_rows(path, genesis, options);
+            return self.columns.read_payment_rows(path, assets, options);
         }
         let (recipient, amount) = self.to.zip(self.amount.as_deref()).context("--to and --amount are required")?;
-        let (asset, amount) = parse_price(genesis, self.asset.as_deref(), amount)?;
+        let (asset, amount) = assets.parse_price(self.asset.as_deref(), amount)?;
         let reference = match (&self.reference, &self.partner_address, self.refund) {
             (Some(bytes), ..) => Reference::Invoice(bytes.clone()),
             (_, Some(bytes), _) => Reference::PartnerAddress(bytes.clone()),
@@ -170,38 +209,14 @@ impl Arguments {
         }
     }
 
-    /// Returns the state of each row. A file can be checked by someone who has neither the key nor a gateway.
-    async fn check_rows(
+    fn pay_rows(
         &self,
-        genesis: &Genesis,
-        mut config: PayerConfig,
-        batch_name: &BatchName,
-        rows: &[PaymentRow],
-        output: Output,
-    ) -> anyhow::Result<Vec<RowResult>> {
-        config.query.retry_timeout = Duration::ZERO;
-        let check_rows = async |payer: &mut Payer| {
-            Ok(payer.check_rows(batch_name, rows, |progress| print_progress(progress, output)).await)
-        };
-        let run_payer =
-            async { self.sender.run_payer(genesis, self.sender.read_key()?, (config, true), output, check_rows).await };
-        match run_payer.await {
-            Ok(results) => Ok(results?),
-            Err(error) => {
-                output.print_warning(format_args!("the rows were not compared with earlier payments: {error:#}"));
-                Ok(vec![RowResult { id: None, fate: None, is_from_earlier_run: false }; rows.len()])
-            }
-        }
-    }
-
-    async fn pay_rows(
-        &self,
-        genesis: &Genesis,
+        sender: &Sender,
         config: PayerConfig,
         batch_name: &BatchName,
         rows: &[PaymentRow],
-        output: Output,
     ) -> anyhow::Result<(Vec<RowResult>, LightClient)> {
+        let output = sender.output;
         let progress_bar =
             if self.file.is_some() && !output.is_json { ProgressBar::no_length() } else { ProgressBar::hidden() };
         progress_bar.set_style(ProgressStyle::with_template("{wide_bar} {pos}/{len} proven, {elapsed}")?);
@@ -215,7 +230,7 @@ impl Arguments {
         let pay_rows = async |payer: &mut Payer| {
             Ok((payer.pay_rows(batch_name, rows, show_progress).await?, payer.get_light_client().clone()))
         };
-        let result = self.sender.run_payer(genesis, self.sender.read_key()?, (config, false), output, pay_rows).await;
+        let result = sender.run_payer(sender.open_signer()?, (config, false), pay_rows);
         progress_bar.finish_and_clear();
         result
     }
@@ -223,7 +238,7 @@ impl Arguments {
     async fn write_proof(&self, result: RowResult, light_client: LightClient) -> anyhow::Result<()> {
         if let (Some(path), Some(id), Some(Fate::Executed { .. })) = (&self.proof, result.id, result.fate) {
             let mut client =
-                QueryClient::new(self.sender.gateways.create_pool()?, light_client, QueryConfig::default());
+                QueryClient::new(self.sender.payer.chain.gateways.create_pool()?, light_client, QueryConfig::default());
             write_file_atomically(path, &encode(&client.fetch_receipt(&id).await?.1))?;
         }
         Ok(())

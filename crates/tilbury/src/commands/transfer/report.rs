@@ -7,7 +7,7 @@ use serde_json::json;
 use tilbury_api::{AmountView, ReferenceView};
 use tilbury_client::payer::{Fate, RowResult};
 use tilbury_client::payment_file::PaymentRow;
-use tilbury_types::{Genesis, Transfer};
+use tilbury_types::{AssetRecord, Transfer};
 
 use crate::output::Output;
 
@@ -42,7 +42,7 @@ pub(super) fn check_result(result: RowResult) -> anyhow::Result<()> {
 
 /// Prints those of `rows` that a run would pay, and counts the others, which have been sent.
 pub(super) fn print_dry_run(
-    genesis: &Genesis,
+    assets: &[AssetRecord],
     rows: &[PaymentRow],
     results: &[RowResult],
     output: Output,
@@ -52,7 +52,7 @@ pub(super) fn print_dry_run(
         match result.get_status() {
             "paid" => paid_earlier_count += 1,
             "unknown" => unknown_count += 1,
-            _ => print_payment(genesis, &row.transfer, output)?,
+            _ => print_payment(assets, &row.transfer, output)?,
         }
     }
     if paid_earlier_count + unknown_count == 0 {
@@ -68,10 +68,10 @@ pub(super) fn print_dry_run(
     )
 }
 
-fn print_payment(genesis: &Genesis, transfer: &Transfer, output: Output) -> anyhow::Result<()> {
+fn print_payment(assets: &[AssetRecord], transfer: &Transfer, output: Output) -> anyhow::Result<()> {
     let Transfer { recipient, lane, asset, amount, reference } = transfer;
     let (AmountView { asset, value }, reference) =
-        (AmountView::new(&genesis.assets, *asset, *amount), ReferenceView::new(reference));
+        (AmountView::new(assets, *asset, *amount), ReferenceView::new(reference));
     let purpose =
         reference.as_ref().map(|view| format!(", {} {:?}", view.kind, view.text.as_ref().unwrap_or(&view.hex)));
     output.print_result(
@@ -81,7 +81,11 @@ fn print_payment(genesis: &Genesis, transfer: &Transfer, output: Output) -> anyh
 }
 
 /// Prints the counts of a file's `results`, and fails unless every row is paid.
-pub(super) fn report_file(results: &[RowResult], results_path: &Path, output: Output) -> anyhow::Result<()> {
+pub(in crate::commands) fn report_file(
+    results: &[RowResult],
+    results_path: &Path,
+    output: Output,
+) -> anyhow::Result<()> {
     let count_rows = |status| results.iter().filter(|result| result.get_status() == status).count();
     let [paid_count, failed_count, never_executed_count, unknown_count, not_sent_count] =
         ["paid", "failed", "never_executed", "unknown", "not_sent"].map(count_rows);

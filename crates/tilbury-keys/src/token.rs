@@ -1,0 +1,165 @@
+//! Ed25519 account keys in a PKCS#11 token, named by a URI of RFC 7512:
+//! `pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE`.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
+use cryptoki::error::{Error, RvError};
+use cryptoki::mechanism::Mechanism;
+use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
+use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
+use cryptoki::session::{Session, UserType};
+use cryptoki::types::AuthPin;
+use tilbury_types::{Address, Ed25519Signature};
+
+/// The scheme with which a key's name is a URI and not a path.
+pub const TOKEN_SCHEME: &str = "pkcs11:";
+/// The DER encoding of the object identifier of Ed25519 (RFC 8410).
+const ED25519_PARAMETERS: &[u8] = b"\x06\x03\x2b\x65\x70";
+
+/// The loaded modules by path. Each is initialized once, and stays so for the life of the process.
+static MODULES: Mutex<BTreeMap<String, Pkcs11>> = Mutex::new(BTreeMap::new());
+
+/// A key in a token cannot be used. No message contains the PIN.
+#[derive(Debug, thiserror::Error)]
+pub enum TokenError {
+    /// The URI is malformed, incomplete, or contains the PIN.
+    #[error("the URI must have the form pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE")]
+    Uri,
+    /// The file of `pin-source` is unreadable.
+    #[error("cannot read pin-source: {0}")]
+    PinSource(std::io::Error),
+    /// The module has no token, or several, with the label.
+    #[error("{1} tokens have the label {0:?}, expected 1")]
+    TokenCount(String, usize),
+    /// The token has another number of keys with the label than the operation needs.
+    #[error("the token has {count} Ed25519 keys with the label {label:?}, expected {expected_count}")]
+    KeyCount {
+        /// The value of `object`.
+        label: String,
+        /// The number of keys.
+        count: usize,
+        /// The number that the operation needs.
+        expected_count: usize,
+    },
+    /// The token returned a malformed public key, or a signature that it does not verify.
+    #[error("the token's public key is malformed, or does not belong to its private key")]
+    Mismatch,
+    /// The module failed.
+    #[error(transparent)]
+    Module(#[from] Error),
+}
+
+/// A session with the token of a URI, in which the user is logged in, and the label of the URI's key.
+struct KeyLocation {
+    session: Session,
+    label: String,
+}
+
+fn load_module(path: String) -> Result<Pkcs11, Error> {
+    let mut modules = MODULES.lock().expect("loading a module does not panic");
+    if !modules.contains_key(&path) {
+        let module = Pkcs11::new(&path)?;
+        module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))?;
+        modules.insert(path.clone(), module);
+    }
+    Ok(modules[&path].clone())
+}
+
+impl KeyLocation {
+    fn open(uri: &str) -> Result<Self, TokenError> {
+        let uri = pk11_uri_parser::parse(uri).ok().filter(|uri| uri.pin_value().is_none()).ok_or(TokenError::Uri)?;
+        let decode_field = |field: Option<&str>| {
+            let text = field.and_then(|text| percent_encoding::percent_decode_str(text).decode_utf8().ok());
+            text.map(String::from).ok_or(TokenError::Uri)
+        };
+        let [token, label, module_path, pin_source] =
+            [uri.token(), uri.object(), uri.module_path(), uri.pin_source()].map(decode_field);
+        let (token, label, pin_source) = (token?, label?, pin_source?);
+        let pin_path = pin_source.strip_prefix("file:").unwrap_or(&pin_source);
+        let pin = std::fs::read_to_string(pin_path).map_err(TokenError::PinSource)?;
+        let module = load_module(module_path?)?;
+        let mut slots = module.get_slots_with_initialized_token()?;
+        slots.retain(|slot| module.get_token_info(*slot).is_ok_and(|info| info.label() == token));
+        let [slot] = slots[..] else { return Err(TokenError::TokenCount(token, slots.len())) };
+        let session = module.open_rw_session(slot)?;
+        match session.login(UserType::User, Some(&AuthPin::from(pin.trim_end_matches(['\r', '\n'])))) {
+            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(Self { session, label }),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn find_keys<const N: usize>(&self, class: ObjectClass) -> Result<[ObjectHandle; N], TokenError> {
+        let label = Attribute::Label(self.label.clone().into());
+        let handles =
+            self.session.find_objects(&[Attribute::Class(class), Attribute::KeyType(KeyType::EC_EDWARDS), label])?;
+        let count = handles.len();
+        handles.try_into().map_err(|_| TokenError::KeyCount { label: self.label.clone(), count, expected_count: N })
+    }
+
+    fn into_key(self) -> Result<TokenKey, TokenError> {
+        let ([public_key], [handle]) =
+            (self.find_keys(ObjectClass::PUBLIC_KEY)?, self.find_keys(ObjectClass::PRIVATE_KEY)?);
+        // PKCS#11 3.1 specifies the bare key. Earlier tokens wrap it in a DER octet string.
+        let address = match &self.session.get_attributes(public_key, &[AttributeType::EcPoint])?[..] {
+            [Attribute::EcPoint(point)] => point.last_chunk().copied().map(Address),
+            _ => None,
+        };
+        Ok(TokenKey { session: Mutex::new(self.session), handle, address: address.ok_or(TokenError::Mismatch)? })
+    }
+}
+
+/// An account key that never leaves its token.
+#[derive(Debug)]
+pub struct TokenKey {
+    session: Mutex<Session>,
+    handle: ObjectHandle,
+    address: Address,
+}
+
+impl TokenKey {
+    /// Logs in to the token of `uri`, and finds the key.
+    ///
+    /// # Errors
+    /// Returns [`TokenError`] unless the token accepts the PIN and has exactly one such key.
+    pub fn open(uri: &str) -> Result<Self, TokenError> {
+        KeyLocation::open(uri)?.into_key()
+    }
+
+    /// Generates the key of `uri` in its token. It cannot be extracted.
+    ///
+    /// # Errors
+    /// Returns [`TokenError`] if the key exists, or the token fails.
+    pub fn generate(uri: &str) -> Result<Self, TokenError> {
+        let location = KeyLocation::open(uri)?;
+        location.find_keys::<0>(ObjectClass::PRIVATE_KEY)?;
+        let common = [Attribute::Token(true), Attribute::Label(location.label.clone().into())];
+        let public = [Attribute::EcParams(ED25519_PARAMETERS.into()), Attribute::Verify(true)];
+        let private = [
+            Attribute::Private(true),
+            Attribute::Sensitive(true),
+            Attribute::Extractable(false),
+            Attribute::Sign(true),
+        ];
+        let (public, private) = ([&common[..], &public].concat(), [&common[..], &private].concat());
+        location.session.generate_key_pair(&Mechanism::EccEdwardsKeyPairGen, &public, &private)?;
+        location.into_key()
+    }
+
+    /// Returns the public key.
+    pub fn get_address(&self) -> Address {
+        self.address
+    }
+
+    /// Signs `message`, which must start with a domain tag.
+    ///
+    /// # Errors
+    /// Returns [`TokenError`] if the token fails, or its signature is not valid for the public key.
+    pub fn sign(&self, message: &[u8]) -> Result<Ed25519Signature, TokenError> {
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        let bytes = self.session.lock().expect("signing does not panic").sign(&mechanism, self.handle, message)?;
+        let signature = bytes.try_into().ok().map(Ed25519Signature);
+        signature.filter(|signature| signature.is_valid(&self.address.0, message)).ok_or(TokenError::Mismatch)
+    }
+}

@@ -1,0 +1,63 @@
+//! `tilbury account`: the keys that sign for an account.
+
+use tilbury_api::{ControlsView, paths};
+use tilbury_client::{QueryConfig, fetch_claim};
+use tilbury_types::{Address, GovernanceAction, SignerSet};
+
+use super::authority::RequestArguments;
+use super::client_arguments::{GatewayArguments, create_runtime};
+use crate::output::Output;
+
+/// Share an account among several keys, or show who can sign for it.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tilbury account show til1... --gateway http://127.0.0.1:8080")]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show an account's signers and freezes, as one gateway reports them. They are not verified.
+    #[command(after_help = "Example:\n  tilbury account show til1... --gateway http://127.0.0.1:8080")]
+    Show {
+        /// The account.
+        address: Address,
+        #[command(flatten)]
+        gateways: GatewayArguments,
+    },
+    /// Replace the keys that sign for the account. It keeps its address, whose own key has no right unless it is listed.
+    #[command(after_help = "Example:
+  tilbury account set-signers --threshold 2 --signer til1...,til1...,til1... \\
+      --genesis genesis.json --gateway http://127.0.0.1:8080 --key treasury.key")]
+    SetSigners {
+        /// The number of signers that must sign a transaction.
+        #[arg(long, value_name = "M")]
+        threshold: u8,
+        /// The address of a signer's key. Repeat it, or separate up to 10 with commas.
+        #[arg(long = "signer", value_name = "ADDRESS", required = true, value_delimiter = ',')]
+        signers: Vec<Address>,
+        #[command(flatten)]
+        request: Box<RequestArguments>,
+    },
+}
+
+fn print_controls(address: Address, gateways: &GatewayArguments, output: Output) -> anyhow::Result<()> {
+    let path = paths::fill_path(paths::ACCOUNT_CONTROLS, address);
+    let view: ControlsView =
+        create_runtime()?.block_on(fetch_claim(gateways.create_pool()?, &path, QueryConfig::default()))?;
+    let mut text = format!("{} of these keys must sign:", view.threshold);
+    text.extend(view.signers.iter().map(|signer| format!("\n  {signer}")));
+    text.extend(view.frozen_assets.iter().map(|code| format!("\nfrozen in {}", code.escape_debug())));
+    text += if view.is_removed { "\nremoved from the candidates" } else { "" };
+    output.print_result(&view, text)
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    match arguments.command {
+        Command::Show { address, gateways } => print_controls(address, &gateways, output),
+        Command::SetSigners { threshold, signers, request } => {
+            request.execute_request(GovernanceAction::SetSigners(SignerSet::new(threshold, signers)?), output)
+        }
+    }
+}

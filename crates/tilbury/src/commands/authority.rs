@@ -1,0 +1,152 @@
+//! `tilbury authority`: the actions of the chain's authority, other than `staking admit`.
+
+use anyhow::anyhow;
+use tilbury_client::payment_file::parse_typed_amount;
+use tilbury_types::{
+    Action, Address, Amount, AssetFees, AssetId, AssetRecord, GovernanceAction, GovernanceRequest, STAKING_ASSET, Term,
+    VersionSchedule,
+};
+
+use super::sender_arguments::SenderArguments;
+use crate::output::Output;
+
+/// As the authority, add an asset, remove a candidate, or change the chain's limits, version or authority.
+///
+/// Each action waits for its verified final receipt, and can be run again after an interruption.
+#[derive(clap::Args)]
+#[command(after_help = format_example("remove-candidate --owner til1..."))]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+/// The sender of a governance action that concerns no particular asset.
+#[derive(clap::Args)]
+pub(super) struct RequestArguments {
+    /// The asset in which the sender pays the fee. The default is the chain's first.
+    #[arg(long, value_name = "CODE")]
+    fee_asset: Option<String>,
+    #[command(flatten)]
+    sender: SenderArguments,
+}
+
+#[derive(clap::Args)]
+pub(super) struct FeeArguments {
+    /// The flat fee of a transaction, such as 0.01.
+    #[arg(long, value_name = "AMOUNT")]
+    fee: String,
+    /// The surcharge of a transaction that creates an account, sets signers or is signed offline.
+    #[arg(long, value_name = "AMOUNT")]
+    account_price: String,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Add an asset without a supply.
+    #[command(after_help = format_example("add-asset --code EUR --decimals 2 --fee 0.01 --account-price 0.10 --issuer til1..."))]
+    AddAsset {
+        /// The ticker code: 1 to 12 uppercase letters or digits. It never changes.
+        #[arg(long)]
+        code: String,
+        /// The number of decimal places. It never changes.
+        #[arg(long, value_parser = clap::value_parser!(u8).range(..=18))]
+        decimals: u8,
+        /// The account that mints, burns and freezes the asset. Only it can pass that role on.
+        #[arg(long, value_name = "ADDRESS")]
+        issuer: Address,
+        #[command(flatten)]
+        fees: FeeArguments,
+        #[command(flatten)]
+        request: RequestArguments,
+    },
+    /// Exclude a candidate from elections, until `tilbury staking admit` admits it again. It keeps its stake.
+    #[command(after_help = format_example("remove-candidate --owner til1..."))]
+    RemoveCandidate {
+        /// The candidate's owner account.
+        #[arg(long, value_name = "ADDRESS")]
+        owner: Address,
+        #[command(flatten)]
+        request: RequestArguments,
+    },
+    /// Set the maximum number of signatures in a block.
+    #[command(after_help = format_example("set-block-limit --limit 300000"))]
+    SetBlockLimit {
+        /// The number.
+        #[arg(long)]
+        limit: u32,
+        #[command(flatten)]
+        request: RequestArguments,
+    },
+    /// Schedule a protocol version, which takes effect once a quorum runs it. The version in effect cancels the schedule.
+    #[command(after_help = format_example("schedule-version --protocol-version 3 --term 90000"))]
+    ScheduleVersion {
+        /// The version.
+        #[arg(long, value_name = "N")]
+        protocol_version: u16,
+        /// The earliest term in which it takes effect.
+        #[arg(long, value_name = "N")]
+        term: u64,
+        #[command(flatten)]
+        request: RequestArguments,
+    },
+    /// Pass the role of the authority to another account. Only that account can pass it back.
+    #[command(after_help = format_example("hand-over --to til1..."))]
+    HandOver {
+        /// The new authority.
+        #[arg(long, value_name = "ADDRESS")]
+        to: Address,
+        #[command(flatten)]
+        request: RequestArguments,
+    },
+}
+
+fn format_example(arguments: &str) -> String {
+    format!(
+        "Example:\n  tilbury authority {arguments} \\\n      --genesis genesis.json --gateway http://127.0.0.1:7402 --key authority.key"
+    )
+}
+
+/// Returns `action` with its fee in `fee_asset`, if it is within the limits that do not depend on the state.
+pub(super) fn build_request(fee_asset: AssetId, action: GovernanceAction) -> anyhow::Result<Action> {
+    action.check_structure()?;
+    Ok(Action::Governance(Box::new(GovernanceRequest { fee_asset, action })))
+}
+
+impl RequestArguments {
+    pub(super) fn execute_request(&self, action: GovernanceAction, output: Output) -> anyhow::Result<()> {
+        self.sender.execute_action(output, |_, assets, _| {
+            let fee_asset = self.fee_asset.as_deref().map(|code| assets.require_asset(Some(code))).transpose()?;
+            build_request(fee_asset.unwrap_or(STAKING_ASSET), action.clone())
+        })
+    }
+}
+
+impl FeeArguments {
+    pub(super) fn parse_fees(&self, asset: &AssetRecord) -> anyhow::Result<AssetFees> {
+        let parse_fee = |option, text: &str| match tilbury_api::parse_amount(text, asset.decimals) {
+            // The amount of a payment cannot be zero, but a fee can.
+            Ok(Amount(0)) => Ok(Amount(0)),
+            _ => parse_typed_amount(text, asset).map_err(|error| anyhow!("{option} {text:?} {error}")),
+        };
+        Ok(AssetFees {
+            fee: parse_fee("--fee", &self.fee)?,
+            account_price: parse_fee("--account-price", &self.account_price)?,
+        })
+    }
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let (request, action) = match arguments.command {
+        Command::AddAsset { code, decimals, issuer, fees, request } => {
+            let asset = AssetRecord { code, decimals, supply: Amount(0), fee: Amount(0), issuer };
+            (request, GovernanceAction::AddAsset { fees: fees.parse_fees(&asset)?, code: asset.code, decimals, issuer })
+        }
+        Command::RemoveCandidate { owner, request } => (request, GovernanceAction::RemoveCandidate(owner)),
+        Command::SetBlockLimit { limit, request } => (request, GovernanceAction::SetBlockLimit(limit)),
+        Command::ScheduleVersion { protocol_version: version, term, request } => {
+            (request, GovernanceAction::ScheduleVersion(VersionSchedule { version, term: Term(term) }))
+        }
+        Command::HandOver { to, request } => (request, GovernanceAction::SetAuthority(to)),
+    };
+    request.execute_request(action, output)
+}

@@ -1,0 +1,119 @@
+//! `tilbury governance`, and the proof through which other commands learn new assets and fees.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tilbury_api::{AssetView, GovernanceView};
+use tilbury_client::{QueryClient, QueryConfig};
+use tilbury_light::VerifiedGovernance;
+use tilbury_types::{Genesis, Proof, encode};
+
+use super::assets::AssetList;
+use super::client_arguments::{GatewayArguments, GenesisArguments, create_runtime};
+use super::output_file::write_output_file;
+use super::trust_arguments::TrustArguments;
+use crate::output::Output;
+
+/// A chain, and the gateways and the trusted state through which a command reads it.
+#[derive(clap::Args)]
+pub(super) struct ChainArguments {
+    #[command(flatten)]
+    pub(super) genesis: GenesisArguments,
+    #[command(flatten)]
+    pub(super) gateways: GatewayArguments,
+    #[command(flatten)]
+    pub(super) trust: TrustArguments,
+}
+
+/// Show the authority, the protocol version, and each asset's supply, fees and issuer, verified against a final block.
+///
+/// It also stores the list of assets, from which commands without a gateway know those that genesis lacks.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tilbury governance --genesis genesis.json --gateway http://127.0.0.1:8080")]
+pub(crate) struct Arguments {
+    #[command(flatten)]
+    chain: ChainArguments,
+    /// Write the proof to this file, for `tilbury light verify`.
+    #[arg(long, value_name = "FILE")]
+    proof: Option<PathBuf>,
+    /// Write the list of assets to this file, for --assets on an offline machine.
+    #[arg(long, value_name = "FILE")]
+    export_assets: Option<PathBuf>,
+}
+
+/// How much a command depends on a proof of the governance state.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Demand {
+    /// It fails without the effects of every final block.
+    Required,
+    /// It needs those effects, but has another error to report if no gateway answers at once.
+    Settled,
+    /// It continues without a proof.
+    Optional,
+}
+
+impl ChainArguments {
+    /// Returns the proven governance state, and updates `assets` from it.
+    pub(super) fn fetch_governance(
+        &self,
+        genesis: &Genesis,
+        assets: &mut AssetList,
+        demand: Demand,
+        output: Output,
+    ) -> anyhow::Result<(VerifiedGovernance, Proof)> {
+        let pool = self.gateways.create_pool()?;
+        let (state, mut config) = (self.trust.load_state(genesis, &pool)?, QueryConfig::default());
+        if demand != Demand::Required {
+            config.retry_timeout = Duration::ZERO;
+        }
+        let mut client = QueryClient::new(pool, state.light_client.clone(), config);
+        let result = create_runtime()?.block_on(client.fetch_governance(demand != Demand::Optional));
+        state.save_state(client.get_light_client(), output);
+        let (governance, proof) = result.map_err(|error| state.explain_error(error))?;
+        assets.update_records(&governance.get_state().assets, output);
+        Ok((governance, proof))
+    }
+
+    /// Runs `parse_input`, and again after a failure if the chain has assets that `assets` lacked.
+    pub(super) fn parse_with_assets<T>(
+        &self,
+        genesis: &Genesis,
+        assets: &mut AssetList,
+        output: Output,
+        parse_input: impl Fn(&AssetList) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        parse_input(assets).or_else(|error| {
+            let known_count = assets.records.len();
+            let _ = self.fetch_governance(genesis, assets, Demand::Settled, output);
+            if assets.records.len() > known_count { parse_input(assets) } else { Err(error) }
+        })
+    }
+}
+
+/// Returns the view of `governance`, and its text.
+pub(super) fn describe_governance(governance: &VerifiedGovernance) -> (GovernanceView, String) {
+    let view =
+        GovernanceView::new(governance.get_block().get_height().previous().unwrap_or_default(), governance.get_state());
+    let GovernanceView { height, protocol_version, authority, block_limit, .. } = view;
+    let mut text = format!("verified, after height {height}\nauthority {authority}\nblock limit {block_limit}");
+    text += &format!("\nprotocol version {protocol_version}");
+    if let Some((version, term)) = view.scheduled_version.zip(view.scheduled_term) {
+        text += &format!("; version {version} is scheduled for term {term}");
+    }
+    for AssetView { code, supply, fee, account_price, issuer, .. } in &view.assets {
+        text += &format!("\n{code}: supply {supply}, fee {fee}, account price {account_price}, issuer {issuer}");
+    }
+    (view, text)
+}
+
+pub(crate) fn run_command(
+    Arguments { chain, proof: proof_path, export_assets }: Arguments,
+    output: Output,
+) -> anyhow::Result<()> {
+    let (genesis, mut assets) = chain.genesis.read_chain()?;
+    let (governance, proof) = chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
+    proof_path.iter().try_for_each(|path| write_output_file("--proof", path, &encode(&proof)))?;
+    export_assets.iter().try_for_each(|path| write_output_file("--export-assets", path, &assets.to_bytes()))?;
+    let (view, text) = describe_governance(&governance);
+    output.print_result(&view, text)
+}

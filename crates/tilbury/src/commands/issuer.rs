@@ -1,0 +1,199 @@
+//! `tilbury issuer`: the actions of an asset's issuer.
+
+use anyhow::{Context, ensure};
+use tilbury_client::parse_reference_text;
+use tilbury_client::payer::BatchName;
+use tilbury_types::{
+    Action, Address, Amount, AssetId, GovernanceAction, Lane, Reference, ShortBytes, TransactionId, Transfer,
+};
+
+use super::assets::AssetList;
+use super::authority::{FeeArguments, build_request};
+use super::client_arguments::{create_lane_parser, create_runtime};
+use super::sender_arguments::SenderArguments;
+use crate::output::Output;
+
+/// As an asset's issuer, take a deposit, redeem one, freeze an account, or set the fees.
+///
+/// Each action waits for its verified final receipt, and can be run again after an interruption.
+#[derive(clap::Args)]
+#[command(after_help = format_example("deposit --asset EUR --amount 5000 --to til1... --reference WIRE-17"))]
+pub(crate) struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Args)]
+struct AssetArguments {
+    /// The asset's code.
+    #[arg(long, value_name = "CODE")]
+    asset: String,
+    #[command(flatten)]
+    sender: SenderArguments,
+}
+
+#[derive(clap::Args)]
+struct AmountArguments {
+    /// The amount, such as 12.50.
+    #[arg(long)]
+    amount: String,
+    #[command(flatten)]
+    issuer: AssetArguments,
+}
+
+#[derive(clap::Args)]
+struct HolderArguments {
+    /// The holder's account.
+    #[arg(long, value_name = "ADDRESS")]
+    holder: Address,
+    #[command(flatten)]
+    issuer: AssetArguments,
+}
+
+#[derive(clap::Args)]
+struct DepositArguments {
+    /// The depositor's account.
+    #[arg(long, value_name = "ADDRESS")]
+    to: Address,
+    /// The depositor's lane.
+    #[arg(long, default_value = "0", value_parser = create_lane_parser())]
+    lane: Lane,
+    /// The deposit's unique identifier, such as that of the bank transfer. The depositor sees it.
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference_text, conflicts_with_all = ["batch", "unsigned"])]
+    reference: ShortBytes,
+    #[command(flatten)]
+    amount: AmountArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Mint an amount and pay it to a depositor, once per --reference. The issuer pays that transfer's fee.
+    #[command(after_help = format_example("deposit --asset EUR --amount 5000 --to til1... --reference WIRE-17"))]
+    Deposit(DepositArguments),
+    /// Burn the amount of a final payment to the issuer, once per payment.
+    #[command(after_help = format_example("redeem --payment 3cd45b..."))]
+    Redeem {
+        /// The ID of the holder's transfer to the issuer.
+        #[arg(long, value_name = "ID", conflicts_with = "batch")]
+        payment: TransactionId,
+        #[command(flatten)]
+        sender: SenderArguments,
+    },
+    /// Add an amount to the issuer's balance and to the supply.
+    #[command(after_help = format_example("mint --asset EUR --amount 100 --batch fees-1"))]
+    Mint(AmountArguments),
+    /// Subtract an amount from the issuer's balance and from the supply.
+    #[command(after_help = format_example("burn --asset EUR --amount 100 --batch correction-1"))]
+    Burn(AmountArguments),
+    /// Stop an account from sending and receiving the asset. It undoes no final payment.
+    #[command(after_help = format_example("freeze --asset EUR --holder til1..."))]
+    Freeze(HolderArguments),
+    /// End a freeze.
+    #[command(after_help = format_example("unfreeze --asset EUR --holder til1..."))]
+    Unfreeze(HolderArguments),
+    /// Set the asset's fees.
+    #[command(after_help = format_example("set-fees --asset EUR --fee 0.02 --account-price 0.20"))]
+    SetFees {
+        #[command(flatten)]
+        fees: FeeArguments,
+        #[command(flatten)]
+        issuer: AssetArguments,
+    },
+    /// Pass the role of the issuer to another account. Only that account can pass it back.
+    #[command(after_help = format_example("hand-over --asset EUR --to til1..."))]
+    HandOver {
+        /// The new issuer.
+        #[arg(long, value_name = "ADDRESS")]
+        to: Address,
+        #[command(flatten)]
+        issuer: AssetArguments,
+    },
+}
+
+fn format_example(arguments: &str) -> String {
+    format!(
+        "Example:\n  tilbury issuer {arguments} \\\n      --genesis genesis.json --gateway http://127.0.0.1:7402 --key issuer.key"
+    )
+}
+
+impl AssetArguments {
+    /// Executes the action that `build_action` returns for the asset. It is free, because the fee asset is the issuer's own.
+    fn execute_action(
+        &self,
+        output: Output,
+        build_action: impl Fn(&AssetList, AssetId) -> anyhow::Result<GovernanceAction>,
+    ) -> anyhow::Result<()> {
+        self.sender.execute_action(output, |_, assets, _| {
+            let asset = assets.require_asset(Some(&self.asset))?;
+            build_request(asset, build_action(assets, asset)?)
+        })
+    }
+}
+
+impl AmountArguments {
+    fn parse_price(&self, assets: &AssetList) -> anyhow::Result<(AssetId, Amount)> {
+        assets.parse_price(Some(&self.issuer.asset), &self.amount)
+    }
+
+    fn change_supply(
+        &self,
+        build_action: fn(AssetId, Amount) -> GovernanceAction,
+        output: Output,
+    ) -> anyhow::Result<()> {
+        self.issuer.execute_action(output, |assets, asset| Ok(build_action(asset, self.parse_price(assets)?.1)))
+    }
+}
+
+/// Each step is a named batch, so the chain's receipts show any later run what is done.
+fn take_deposit(
+    DepositArguments { to, lane, reference, amount: arguments }: DepositArguments,
+    output: Output,
+) -> anyhow::Result<()> {
+    let mut sender = arguments.issuer.sender.load_sender(output)?;
+    let (asset, amount) = sender.parse_input(|_, assets| arguments.parse_price(assets))?;
+    let name_batch = |step| BatchName::Explicit(format!("{step} {}", String::from_utf8_lossy(reference.as_slice())));
+    let transfer = Transfer { recipient: to, lane, asset, amount, reference: Reference::Invoice(reference.clone()) };
+    let mint = build_request(asset, GovernanceAction::Mint(asset, amount))?;
+    sender.complete_action(sender.open_signer()?, name_batch("mint for deposit"), mint)?;
+    (sender.complete_action(sender.open_signer()?, name_batch("transfer of deposit"), Action::Transfer(transfer)))
+        .context("the deposit is minted but not paid; remove the cause, and run the same command again")
+}
+
+fn redeem_payment(id: TransactionId, arguments: &SenderArguments, output: Output) -> anyhow::Result<()> {
+    let (mut sender, chain) = (arguments.load_sender(output)?, &arguments.payer.chain);
+    let (signer, state) =
+        (sender.open_signer()?, chain.trust.load_state(&sender.genesis, &chain.gateways.create_pool()?)?);
+    let result = create_runtime()?.block_on(state.create_client().fetch_receipt(&id));
+    let (proven, _) =
+        result.map_err(|error| state.explain_error(error)).with_context(|| format!("payment {id} is not proven"))?;
+    let (payment, _) =
+        proven.get_receipts()[0].get_payment().with_context(|| format!("{id} is not a successful payment"))?;
+    ensure!(
+        payment.recipient == signer.get_address(),
+        "payment {id} went to {}, not to this issuer",
+        payment.recipient
+    );
+    let burn = build_request(payment.asset, GovernanceAction::Burn(payment.asset, payment.amount))?;
+    sender.complete_action(signer, BatchName::Explicit(format!("redemption {id}")), burn)
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    match arguments.command {
+        Command::Deposit(arguments) => take_deposit(arguments, output),
+        Command::Redeem { payment, sender } => redeem_payment(payment, &sender, output),
+        Command::Mint(arguments) => arguments.change_supply(GovernanceAction::Mint, output),
+        Command::Burn(arguments) => arguments.change_supply(GovernanceAction::Burn, output),
+        Command::Freeze(HolderArguments { holder, issuer }) => {
+            issuer.execute_action(output, |_, asset| Ok(GovernanceAction::Freeze(asset, holder)))
+        }
+        Command::Unfreeze(HolderArguments { holder, issuer }) => {
+            issuer.execute_action(output, |_, asset| Ok(GovernanceAction::Unfreeze(asset, holder)))
+        }
+        Command::SetFees { fees, issuer } => issuer.execute_action(output, |assets, asset| {
+            Ok(GovernanceAction::SetFees(asset, fees.parse_fees(&assets.records[usize::from(asset.0)])?))
+        }),
+        Command::HandOver { to, issuer } => {
+            issuer.execute_action(output, |_, asset| Ok(GovernanceAction::SetIssuer(asset, to)))
+        }
+    }
+}

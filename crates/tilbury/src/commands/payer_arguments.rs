@@ -1,0 +1,169 @@
+//! The arguments and the steps of every command that runs a payer.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use tilbury_api::{ControlsView, paths};
+use tilbury_client::payer::{Journal, PayError, Payer, PayerConfig, Progress, Signer};
+use tilbury_client::{QueryConfig, fetch_claim};
+use tilbury_types::{Address, Genesis};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::assets::AssetList;
+use super::client_arguments::create_runtime;
+use super::governance::ChainArguments;
+use super::trust_arguments::find_state_directory;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(super) struct PayerArguments {
+    #[command(flatten)]
+    pub(super) chain: ChainArguments,
+    /// The sender's journal. The default is the path of the account's own key file with the suffix .journal, or else a
+    /// file beside the default --state.
+    #[arg(long, value_name = "FILE")]
+    pub(super) journal: Option<PathBuf>,
+    /// The time without a new receipt after which unproven transactions are reported as unknown. The default is twice
+    /// --validity-s plus 30.
+    #[arg(long, value_name = "SECONDS")]
+    timeout_s: Option<u32>,
+    /// Confirm that rows are to be sent although another batch may have paid them.
+    #[arg(long)]
+    allow_repeat: bool,
+    /// Confirm that the sender's pruned receipts, which the journal lacks, need no comparison. The journal keeps this.
+    #[arg(long)]
+    accept_history_gap: bool,
+}
+
+/// What one run of a payer needs.
+pub(super) struct PayerSetup<'a> {
+    pub(super) genesis: &'a Genesis,
+    pub(super) assets: &'a AssetList,
+    pub(super) signer: Signer,
+    /// The default of `--journal`.
+    pub(super) journal_path: Option<PathBuf>,
+    pub(super) config: PayerConfig,
+    /// Whether a journal that does not exist is held in memory.
+    pub(super) is_dry_run: bool,
+}
+
+impl PayerArguments {
+    pub(super) fn build_config(&self, validity: Duration) -> PayerConfig {
+        PayerConfig {
+            validity,
+            timeout: Duration::from_secs(self.timeout_s.map_or(2 * validity.as_secs() + 30, u64::from)),
+            allows_repeats: self.allow_repeat,
+            accepts_history_gap: self.accept_history_gap,
+            ..PayerConfig::default()
+        }
+    }
+
+    /// Returns those of `keys` that are signers of `account`, and fails if they are too few, because the chain would
+    /// skip their transactions. It relies on a gateway's claim, and returns all of `keys` without one.
+    pub(super) fn select_signers(
+        &self,
+        genesis: &Genesis,
+        account: Address,
+        keys: &[Address],
+    ) -> anyhow::Result<Vec<Address>> {
+        let (pool, runtime) = (self.chain.gateways.create_pool()?, create_runtime()?);
+        let path = paths::fill_path(paths::ACCOUNT_CONTROLS, account);
+        let select_signers = || {
+            let claim = runtime.block_on(fetch_claim(pool.clone(), &path, QueryConfig::default()));
+            let Ok(ControlsView { threshold, signers, .. }) = claim else { return Ok(keys.to_vec()) };
+            let (present, absent): (Vec<_>, Vec<_>) = signers.iter().partition(|signer| keys.contains(signer));
+            if present.len() < threshold.into() {
+                let absent: Vec<_> = absent.iter().map(Address::to_string).collect();
+                bail!(
+                    "account {account} needs {threshold} of its signers, but signature_count is {}; these have not signed: {}",
+                    present.len(),
+                    absent.join(", ")
+                );
+            }
+            Ok(present)
+        };
+        select_signers().or_else(|_| {
+            // The signers can have changed in a block that this gateway is just finalizing.
+            std::thread::sleep(Duration::from_millis(genesis.parameters.slot_duration_ms));
+            select_signers()
+        })
+    }
+
+    fn open_journal(&self, setup: &PayerSetup) -> anyhow::Result<Journal> {
+        let (chain_id, sender) = (setup.genesis.compute_chain_id(), setup.signer.get_address());
+        let fallback_path =
+            find_state_directory().map(|directory| directory.join(format!("{chain_id}.{sender}.journal")));
+        // A key can be in a pipe or on a read-only volume.
+        let is_read_only = |path: &PathBuf| {
+            let error =
+                path.parent().filter(|_| !path.exists()).and_then(|directory| tempfile::tempfile_in(directory).err());
+            error.is_some_and(|error| {
+                matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
+            })
+        };
+        let preferred_path =
+            self.journal.clone().or_else(|| setup.journal_path.clone().filter(|path| !is_read_only(path)));
+        let path = preferred_path.clone().or(fallback_path).context("this sender needs --journal")?;
+        if setup.is_dry_run && !path.exists() {
+            return Ok(Journal::open_in_memory(&chain_id)?);
+        }
+        if let (None, Some(directory)) = (preferred_path, path.parent()) {
+            tilbury_files::create_directory(directory)
+                .with_context(|| format!("cannot create {}", directory.display()))?;
+        }
+        Journal::open(&path, &chain_id, &sender).with_context(|| format!("cannot open --journal {}", path.display()))
+    }
+
+    /// Passes the payer of `setup` to `use_payer`, and saves the trusted state afterwards.
+    ///
+    /// SIGINT and SIGTERM end the run between two commits of the journal, so that its one file is complete.
+    pub(super) async fn run_payer<T>(
+        &self,
+        setup: PayerSetup<'_>,
+        output: Output,
+        use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
+    ) -> anyhow::Result<T> {
+        let pool = self.chain.gateways.create_pool()?;
+        let state = self.chain.trust.load_state(setup.genesis, &pool)?;
+        let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let journal = self.open_journal(&setup)?;
+        let mut payer = Payer::new(
+            pool,
+            state.light_client.clone(),
+            setup.assets.records.clone(),
+            setup.signer,
+            journal,
+            setup.config,
+        );
+        let result = tokio::select! {
+            biased;
+            _ = interrupts.recv() => None,
+            _ = terminations.recv() => None,
+            result = use_payer(&mut payer) => Some(result),
+        };
+        state.save_state(payer.get_light_client(), output);
+        match result {
+            Some(Err(PayError::Client(error))) => Err(state.explain_error(error)),
+            Some(result) => Ok(result?),
+            None => bail!("interrupted; run the same command again, which repeats nothing that was sent"),
+        }
+    }
+}
+
+/// Prints what a user must know of `progress`, other than the counts.
+pub(super) fn print_progress(progress: Progress, output: Output) {
+    match progress {
+        Progress::Signed(ids) if ids.len() == 1 && !output.is_json => eprintln!("sending transaction {}", ids[0]),
+        Progress::Signed(_) | Progress::Proven { .. } => {}
+        Progress::Pruned(ids) => output.print_warning(format_args!(
+            "the fate of {} expired transactions, such as {}, cannot be proven, because every gateway has pruned the \
+             sender's receipts of that time. Add a --gateway that retains them, or ask the recipients, and pay what they \
+             lack as a new batch with --allow-repeat",
+            ids.len(),
+            ids[0]
+        )),
+        Progress::Warning(message) => output.print_warning(message),
+    }
+}

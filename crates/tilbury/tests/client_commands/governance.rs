@@ -1,0 +1,102 @@
+//! The commands of the authority and of issuers.
+
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+
+const EPOCH_LENGTH: u64 = 100_000;
+
+/// Adds the asset EUR, whose issuer has the key `issuer.key` and 1.00 EUR for fees. Returns that issuer.
+fn add_euro(cluster: &Cluster) -> String {
+    let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
+    let issuer = cluster.generate_key("issuer.key");
+    let asset = format!("--code EUR --decimals 2 --fee 0.01 --account-price 0 --issuer {issuer}");
+    workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
+    workspace.run_command(&format!("issuer mint {chain} --key issuer.key --asset EUR --amount 1"));
+    issuer
+}
+
+fn fetch_governance(cluster: &Cluster) -> Value {
+    cluster.workspace.run_command(&format!("governance {}", cluster.format_chain_arguments())).remove(0)
+}
+
+#[test]
+fn deposit_and_redemption_happen_once_across_a_crash_and_a_lost_journal() {
+    let cluster = Cluster::start(EPOCH_LENGTH);
+    let (workspace, chain, issuer) = (&cluster.workspace, cluster.format_chain_arguments(), add_euro(&cluster));
+    let (sender, holder) = (format!("{chain} --key issuer.key"), cluster.get_address(1));
+    let deposit = format!("issuer deposit {sender} --asset EUR --to {holder} --reference WIRE-1");
+
+    let process = workspace.spawn_command(&format!("{deposit} --amount 50"), "deposit.out");
+    crate::workspace::wait_until("the deposit is minted", || !workspace.read_output("deposit.out").is_empty());
+    drop(process);
+    let steps = workspace.run_command(&format!("{deposit} --amount 50"));
+    let repeated_steps = workspace.run_command(&format!("{deposit} --amount 50 --journal second.journal"));
+    assert_eq!([&repeated_steps[0]["id"], &repeated_steps[1]["id"]], [&steps[0]["id"], &steps[1]["id"]]);
+    let error = workspace.run_failing_command(&format!("{deposit} --amount 60 --journal third.journal"));
+    assert!(error.contains("has already sent the action \"mint 50.00 EUR\""), "{error}");
+    assert_eq!(fetch_governance(&cluster)["assets"][2]["supply"], "51.00");
+
+    // This payer has never seen the asset.
+    std::fs::remove_dir_all(workspace.get_path("state")).unwrap();
+    let payment =
+        workspace.run_command(&format!("transfer {chain} --key payer.key --asset EUR --to {issuer} --amount 20"));
+    let redeem = |id: &Value| format!("issuer redeem {sender} --payment {}", id.as_str().unwrap());
+    for journal in ["issuer.key.journal", "fourth.journal"] {
+        workspace.run_command(&format!("{} --journal {journal}", redeem(&payment[0]["id"])));
+    }
+    assert!(workspace.run_failing_command(&redeem(&steps[1]["id"])).ends_with("not to this issuer"));
+
+    workspace.run_command(&format!("governance {chain} --proof supply.proof"));
+    workspace.run_command("light init --state light.state --genesis genesis.json");
+    let verified = workspace.run_command("light verify --state light.state --any-proof supply.proof");
+    assert_eq!(verified[0]["governance"]["assets"][2]["supply"], "31.00");
+    let mut proof = workspace.read_file("supply.proof");
+    *proof.last_mut().unwrap() ^= 1;
+    workspace.write_file("forged.proof", proof);
+    let error = workspace.run_failing_command("light verify --state light.state --any-proof forged.proof");
+    assert!(error.starts_with("the proof is invalid"), "{error}");
+
+    std::fs::remove_dir_all(workspace.get_path("state")).unwrap();
+    let account = workspace.run_command(&format!("balance {chain} {holder}"));
+    assert_eq!(
+        account[0]["balances"].as_array().unwrap().last().unwrap(),
+        &json!({ "asset": "EUR", "value": "29.99" })
+    );
+}
+
+#[test]
+fn each_role_acts_only_within_its_rights() {
+    let cluster = Cluster::start(EPOCH_LENGTH);
+    let (workspace, chain, _) = (&cluster.workspace, cluster.format_chain_arguments(), add_euro(&cluster));
+    let (issuer, holder) = (format!("{chain} --key issuer.key --asset EUR"), cluster.get_address(1));
+    let (authority, payment) =
+        (format!("{chain} --key devnet/keys/authority.key"), format!("transfer {issuer} --to {holder} --amount 0.50"));
+
+    workspace.run_command(&format!("issuer freeze {issuer} --holder {holder}"));
+    let controls = workspace.run_command(&format!("account show {holder} {}", cluster.format_gateway_arguments()));
+    assert_eq!(controls[0]["frozen_assets"], json!(["EUR"]));
+    assert!(workspace.run_failing_command(&payment).contains("recipient_frozen"));
+    workspace.run_command(&format!("issuer unfreeze {issuer} --holder {holder}"));
+    workspace.run_command(&payment);
+
+    // The issuer has 0.48 EUR left, and the stored fee is out of date.
+    workspace.run_command(&format!("issuer set-fees {issuer} --fee 0 --account-price 0.05"));
+    workspace.run_command(&format!("transfer {issuer} --to {holder} --amount 0.48"));
+    let error = workspace.run_failing_command(&format!("issuer mint {authority} --asset EUR --amount 1"));
+    assert!(error.ends_with("not_issuer"), "{error}");
+    workspace.run_command(&format!("issuer hand-over {issuer} --to {holder}"));
+    workspace.run_command(&format!("issuer burn {chain} --key payer.key --asset EUR --amount 0.25"));
+
+    let limit = format!("authority set-block-limit {chain} --key payer.key --limit 50000");
+    assert!(workspace.run_failing_command(&limit).ends_with("not_authority"));
+    workspace.run_command(&format!("authority schedule-version {authority} --protocol-version 9 --term 70"));
+    workspace.run_command(&format!("authority hand-over {authority} --to {holder}"));
+    workspace.run_command(&limit);
+    let view = fetch_governance(&cluster);
+    let asset = json!({
+        "code": "EUR", "decimals": 2, "supply": "0.75", "fee": "0.00", "account_price": "0.05", "issuer": holder,
+    });
+    let fields = json!([view["authority"], view["block_limit"], view["scheduled_version"], view["assets"][2]]);
+    assert_eq!(fields, json!([holder, 50_000, 9, asset]));
+}
