@@ -8,7 +8,8 @@
 //! | archive | appends to the header history and the term archive |
 //! | snapshot | writes snapshots |
 //! | verifiers | verify the signatures of transactions and operations |
-//! | network | peer connections, and the decoding of gossip |
+//! | network | peer connections |
+//! | decoders | decode large batches |
 //! | the caller's Tokio runtime | the jobs of sync, and the admin API |
 
 #![forbid(unsafe_code)]

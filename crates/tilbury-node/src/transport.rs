@@ -13,6 +13,8 @@ use crate::{NetworkSection, NodeError, peers, telemetry};
 
 /// Size up to which a message is decoded on the network thread, in less time than two thread switches take.
 const MAX_INLINE_DECODE_SIZE: usize = 16 << 10;
+/// Number of threads that decode larger messages. One decodes about two million transactions per second.
+const DECODER_THREAD_COUNT: usize = 2;
 
 /// What the peers have sent. Each peer's [`Permit`]s bound its share of these queues.
 pub(crate) struct Inbound {
@@ -47,7 +49,16 @@ pub(crate) fn start_transport(
     })?;
     started_network.get_or_init(|| network.clone());
     let (gossip_sender, gossip) = unbounded_channel();
-    runtime.spawn(decode_gossip(chain_id, receivers.bulk, gossip_sender));
+    let (decoder, (large_sender, large_messages)) =
+        (GossipDecoder { chain_id, decoded: gossip_sender }, crossbeam_channel::unbounded());
+    for _ in 0..DECODER_THREAD_COUNT {
+        let (decoder, messages) = (decoder.clone(), large_messages.clone());
+        supervisor.spawn_thread("decoder", move || {
+            messages.iter().for_each(|message| decoder.decode_message(message));
+            Ok(())
+        })?;
+    }
+    runtime.spawn(decoder.route_messages(receivers.bulk, large_sender));
     Ok((network, Inbound { events: receivers.events, gossip, sync: receivers.sync }))
 }
 
@@ -63,19 +74,27 @@ fn start_network_thread(supervisor: &Supervisor, network: Arc<OnceLock<Network>>
     Ok(handle)
 }
 
-/// Decodes `messages` in their order.
-async fn decode_gossip(
+#[derive(Clone)]
+struct GossipDecoder {
     chain_id: ChainId,
-    mut messages: UnboundedReceiver<Message>,
     decoded: UnboundedSender<(NetworkKey, Gossip, Permit)>,
-) {
-    while let Some(Message { peer, payload, permit }) = messages.recv().await {
-        let is_inline = payload.len() <= MAX_INLINE_DECODE_SIZE;
-        let decode_payload = move || Gossip::decode(&chain_id, &payload);
-        match if is_inline { Ok(decode_payload()) } else { tokio::task::spawn_blocking(decode_payload).await } {
-            Ok(Ok(gossip)) => drop(decoded.send((peer, gossip, permit))),
-            Ok(Err(error)) => telemetry::report_invalid_message(peer, &error.to_string()),
-            Err(_) => return,
+}
+
+impl GossipDecoder {
+    /// Decodes the small `messages`, and passes the others to the decoder threads without waiting for them.
+    async fn route_messages(self, mut messages: UnboundedReceiver<Message>, large: crossbeam_channel::Sender<Message>) {
+        while let Some(message) = messages.recv().await {
+            match message.payload.len() <= MAX_INLINE_DECODE_SIZE {
+                true => self.decode_message(message),
+                false => drop(large.send(message)),
+            }
+        }
+    }
+
+    fn decode_message(&self, Message { peer, payload, permit }: Message) {
+        match Gossip::decode(&self.chain_id, &payload) {
+            Ok(gossip) => drop(self.decoded.send((peer, gossip, permit))),
+            Err(error) => telemetry::report_invalid_message(peer, &error.to_string()),
         }
     }
 }
