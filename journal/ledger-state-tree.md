@@ -1,5 +1,7 @@
 # Ledger: the in-memory state tree
 
+The accounts have since moved to [a tree that is updated in place](ledger-in-place.md).
+
 ## Problem
 
 One structure has to serve execution on forks, the state root of every unfinalized block, proofs against the state after
