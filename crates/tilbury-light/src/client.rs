@@ -2,7 +2,6 @@
 
 use alloc::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::bls::SignatureBatch;
 use tilbury_types::{
     AccountProof, Address, ChainId, ChainParameters, CheckpointCertificate, FinalityProof, GENESIS_FORMAT_VERSION,
@@ -14,45 +13,9 @@ use crate::conflict::are_conflicting;
 use crate::rules::{Rules, check_ancestry, check_receipts};
 use crate::trusted_state::{TrustedState, Update};
 use crate::{
-    Conflict, FinalityClaim, Verified, VerifiedAccount, VerifiedGovernance, VerifiedHeader, VerifiedReceipts,
+    Conflict, FinalityClaim, Settings, Verified, VerifiedAccount, VerifiedGovernance, VerifiedHeader, VerifiedReceipts,
     VerifyError,
 };
-
-/// Default of [`Settings::max_clock_drift_ms`].
-pub const DEFAULT_MAX_CLOCK_DRIFT_MS: u64 = 60_000;
-
-/// Which certificates make a block final.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum FinalityRule {
-    /// An attestation from the block to its direct child.
-    #[default]
-    DirectChild,
-    /// The same, or a quorum of commit votes, which exists about one slot earlier under the same safety assumption.
-    /// It is off by default because the direct-child rule is the protocol's definition of final. Turn it on where
-    /// latency matters and no contract names that rule. See `journal/light-client-state.md`.
-    Commit,
-}
-
-/// Choices made when a client is provisioned.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Settings {
-    /// Which certificates the client accepts.
-    pub finality_rule: FinalityRule,
-    /// How far a header's timestamp may be ahead of the local clock.
-    pub max_clock_drift_ms: u64,
-    /// The Ed25519 key that signs checkpoint files. Without one, an expired or frozen client cannot recover.
-    pub operator_key: Option<Address>,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self {
-            finality_rule: FinalityRule::default(),
-            max_clock_drift_ms: DEFAULT_MAX_CLOCK_DRIFT_MS,
-            operator_key: None,
-        }
-    }
-}
 
 /// A verifier of proofs from untrusted gateways. A clone shares the validator sets, and copies under 1 KB.
 ///
@@ -359,7 +322,14 @@ impl LightClient {
         batch: Option<&'a mut SignatureBatch>,
     ) -> Result<Rules<'a>, VerifyError> {
         self.check_usable(now_ms)?;
-        Ok(Rules { client: self, now_ms, batch })
+        Ok(Rules {
+            chain_id: &self.chain_id,
+            parameters: &self.parameters,
+            settings: &self.settings,
+            trusted: &self.trusted,
+            now_ms,
+            batch,
+        })
     }
 
     /// Applies `update`, or freezes the client if it contradicts the finalized header.

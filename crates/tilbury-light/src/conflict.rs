@@ -4,19 +4,10 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{ChainParameters, Evidence, Hash, Header, Height, Proof, SignedStatement, Statement};
+use tilbury_types::{ChainParameters, Evidence, Hash, Height, Proof, Statement};
 
 use crate::VerifiedHeader;
-use crate::trusted_state::get_named_sets;
-
-/// A header that was shown to be final.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FinalityClaim {
-    /// The header.
-    pub header: Header,
-    /// The quorum signature for it or for a descendant. `None` if it came from genesis or from a checkpoint file.
-    pub signed_statement: Option<SignedStatement>,
-}
+use crate::trusted_state::{FinalityClaim, get_named_sets};
 
 /// Two final headers that cannot be on one chain. At least a third of some set's stake was Byzantine.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

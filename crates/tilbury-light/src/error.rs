@@ -3,8 +3,6 @@
 use tilbury_types::merkle::MerkleError;
 use tilbury_types::{Address, BlsError, DecodeError, Hash, Height, QuorumError, Term, ValidatorSetError};
 
-use crate::MAX_PAGE_SIZE;
-
 /// The client refused a proof.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerifyError {
@@ -150,8 +148,8 @@ pub enum VerifyError {
     /// A page has neither steps nor a head.
     #[error("catch-up page has no steps and no head")]
     EmptyPage,
-    /// A page exceeds [`MAX_PAGE_SIZE`].
-    #[error("catch-up page has {0} bytes, above the limit of {MAX_PAGE_SIZE}")]
+    /// A page exceeds [`crate::MAX_PAGE_SIZE`].
+    #[error("catch-up page has {0} bytes, above the limit of a page")]
     PageTooLarge(usize),
     /// The bytes are not a canonical encoding.
     #[error(transparent)]

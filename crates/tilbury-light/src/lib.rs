@@ -20,6 +20,7 @@ mod conflict;
 mod error;
 mod planner;
 mod rules;
+mod settings;
 mod state_encoding;
 #[cfg(feature = "test-chain")]
 pub mod test_chain;
@@ -28,9 +29,11 @@ mod verified;
 
 pub use catch_up::{CatchUpPage, CatchUpProgress, CatchUpStep, MAX_PAGE_SIZE};
 pub use checkpoint_file::{CHECKPOINT_FILE_FORMAT_VERSION, CheckpointFile, CheckpointFileError};
-pub use client::{DEFAULT_MAX_CLOCK_DRIFT_MS, FinalityRule, LightClient, Settings};
-pub use conflict::{Conflict, FinalityClaim};
+pub use client::LightClient;
+pub use conflict::Conflict;
 pub use error::{Recovery, VerifyError};
 pub use planner::{CatchUpPlanner, PlanError, SignedRoot, TermSource};
+pub use settings::{DEFAULT_MAX_CLOCK_DRIFT_MS, FinalityRule, Settings};
 pub use state_encoding::{STATE_FORMAT_VERSION, StateError};
+pub use trusted_state::FinalityClaim;
 pub use verified::{Verified, VerifiedAccount, VerifiedGovernance, VerifiedHeader, VerifiedReceipts};

@@ -6,16 +6,19 @@ use tilbury_types::bls::SignatureBatch;
 use tilbury_types::merkle::{compute_root_from_path, hash_history_leaf};
 use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{
-    Checkpoint, CheckpointCertificate, FinalityCertificate, FinalityProof, HandoffProof, Hash, Header, PaymentProof,
-    QuorumError, SetDifference, Statement, ValidatorSet,
+    ChainId, ChainParameters, Checkpoint, CheckpointCertificate, FinalityCertificate, FinalityProof, HandoffProof,
+    Hash, Header, PaymentProof, QuorumError, SetDifference, Statement, ValidatorSet,
 };
 
-use crate::trusted_state::{QuorumStatement, SetChange, Update, Witness};
-use crate::{FinalityRule, LightClient, VerifiedHeader, VerifyError};
+use crate::trusted_state::{QuorumStatement, SetChange, TrustedState, Update, Witness};
+use crate::{FinalityRule, Settings, VerifiedHeader, VerifyError};
 
 /// Checks proofs against one trusted state at one time.
 pub(crate) struct Rules<'a> {
-    pub(crate) client: &'a LightClient,
+    pub(crate) chain_id: &'a ChainId,
+    pub(crate) parameters: &'a ChainParameters,
+    pub(crate) settings: &'a Settings,
+    pub(crate) trusted: &'a TrustedState,
     pub(crate) now_ms: u64,
     /// If present, pairings are deferred to this batch, and no result is valid until the batch verifies.
     pub(crate) batch: Option<&'a mut SignatureBatch>,
@@ -23,15 +26,14 @@ pub(crate) struct Rules<'a> {
 
 impl Rules<'_> {
     pub(crate) fn check_finality(self, proof: &FinalityProof) -> Result<Update, VerifyError> {
-        let client = self.client;
-        let parameters = &client.parameters;
+        let parameters = self.parameters;
         let is_commit = matches!(proof.certificate, FinalityCertificate::Commit(_));
-        if is_commit && client.settings.finality_rule == FinalityRule::DirectChild {
+        if is_commit && self.settings.finality_rule == FinalityRule::DirectChild {
             return Err(VerifyError::CommitCertificateDisabled);
         }
         let certified = self.check_timestamp(&proof.header)?;
         let (signer_term, statement, signature) = proof.certificate.to_statement(parameters, certified.get_id());
-        let signer_set = client.trusted.get_set(signer_term)?;
+        let signer_set = self.trusted.get_set(signer_term)?;
 
         // A term's first source is its root, and it finalizes nothing above its last height.
         if certified.get_height() < parameters.get_root_height(signer_term) {
@@ -57,11 +59,10 @@ impl Rules<'_> {
     }
 
     pub(crate) fn check_handoff(self, proof: &HandoffProof) -> Result<Update, VerifyError> {
-        let client = self.client;
-        let signer_term = proof.finality.get_signer_term(&client.parameters);
-        let signer_set = client.trusted.get_set(signer_term)?;
+        let signer_term = proof.finality.get_signer_term(self.parameters);
+        let signer_set = self.trusted.get_set(signer_term)?;
         let header = proof.finality.get_proven_header();
-        let election_height = client.parameters.get_election_height(signer_term.next());
+        let election_height = self.parameters.get_election_height(signer_term.next());
         if header.height < election_height {
             return Err(VerifyError::HandoffBeforeElection { height: header.height, election_height });
         }
@@ -76,7 +77,7 @@ impl Rules<'_> {
         signer_set: &Arc<ValidatorSet>,
     ) -> Result<Update, VerifyError> {
         let CheckpointCertificate { signer_term, root, difference, signature } = certificate;
-        let parameters = &self.client.parameters;
+        let parameters = self.parameters;
         let term = parameters.get_elected_term(root.height);
         if term <= *signer_term || root.height != parameters.get_root_height(term) {
             return Err(VerifyError::InvalidCheckpointRoot { signer_term: *signer_term, height: root.height });
@@ -89,10 +90,10 @@ impl Rules<'_> {
     }
 
     pub(crate) fn check_timestamp(&self, header: &Header) -> Result<VerifiedHeader, VerifyError> {
-        let block = VerifiedHeader::new(header.clone(), &self.client.parameters);
+        let block = VerifiedHeader::new(header.clone(), self.parameters);
         // A clock that was reset to before the finalized header would make an expired set look current.
-        let timestamp_ms = block.get_timestamp_ms().max(self.client.trusted.finalized.get_timestamp_ms());
-        let max_clock_drift_ms = self.client.settings.max_clock_drift_ms;
+        let timestamp_ms = block.get_timestamp_ms().max(self.trusted.finalized.get_timestamp_ms());
+        let max_clock_drift_ms = self.settings.max_clock_drift_ms;
         if timestamp_ms > self.now_ms.saturating_add(max_clock_drift_ms) {
             return Err(VerifyError::HeaderFromFuture { timestamp_ms, now_ms: self.now_ms, max_clock_drift_ms });
         }
@@ -100,7 +101,7 @@ impl Rules<'_> {
     }
 
     fn check_signature(self, signer_set: &Arc<ValidatorSet>, signed: QuorumStatement) -> Result<Witness, VerifyError> {
-        let LightClient { chain_id, parameters, trusted, .. } = self.client;
+        let Self { chain_id, parameters, trusted, .. } = self;
         if let Some(witness) = trusted.witness.as_ref().filter(|witness| witness.signed == signed) {
             return Ok(witness.clone());
         }

@@ -11,7 +11,16 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{ChainParameters, Hash, Header, QuorumSignature, SignedStatement, Statement, Term, ValidatorSet};
 
-use crate::{FinalityClaim, VerifiedHeader, VerifyError};
+use crate::{VerifiedHeader, VerifyError};
+
+/// A header that was shown to be final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalityClaim {
+    /// The header.
+    pub header: Header,
+    /// The quorum signature for it or for a descendant. `None` if it came from genesis or from a checkpoint file.
+    pub signed_statement: Option<SignedStatement>,
+}
 
 /// A statement and the quorum that signed it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
