@@ -14,6 +14,8 @@ const MAX_OPEN_REQUEST_COUNT: usize = 3;
 const RESPONSE_MARGIN_US: u64 = 60_000;
 /// Time beyond the round trip after which a request without an end marker no longer counts as open.
 const REQUEST_LIFETIME_US: u64 = 800_000;
+/// Time before the first attempt for batches that are probably on their way.
+const BULK_DELAY_US: u64 = 100_000;
 /// Round trip that is assumed until it is measured.
 const DEFAULT_ROUND_TRIP_US: u64 = 100_000;
 /// Growth of the minimum time between attempts with each attempt that brings nothing.
@@ -73,12 +75,14 @@ impl Fetcher {
                 self.fetches.values_mut().for_each(|fetch| fetch.order.retain_peers(&peers));
                 self.peers = peers;
             }
-            FetchInput::BlockNeeded { hash, holders } => self.start_fetch(Target::Block(hash), Vec::new(), holders),
+            FetchInput::BlockNeeded { hash, holders } => {
+                self.start_fetch(Target::Block(hash), Vec::new(), holders, false)
+            }
             FetchInput::BatchesNeeded { hash, digests, .. } if digests.is_empty() => {
                 self.fetches.remove(&Target::Batches(hash));
             }
-            FetchInput::BatchesNeeded { hash, digests, holders } => {
-                self.start_fetch(Target::Batches(hash), digests, holders);
+            FetchInput::BatchesNeeded { hash, digests, holders, is_bulk } => {
+                self.start_fetch(Target::Batches(hash), digests, holders, is_bulk);
             }
             FetchInput::Received(Item::Block(hash)) => drop(self.fetches.remove(&Target::Block(hash))),
             FetchInput::Received(Item::Batch(digest)) => self.receive_batch(&digest),
@@ -99,8 +103,10 @@ impl Fetcher {
         self.fetches.values().filter_map(|fetch| get_deadline_us(fetch).or(first_expiry_us)).min()
     }
 
-    fn start_fetch(&mut self, target: Target, digests: Vec<Hash>, holders: Vec<NetworkKey>) {
-        let fetch = self.fetches.entry(target).or_insert_with(|| Fetch { due_us: self.now_us, ..Fetch::default() });
+    fn start_fetch(&mut self, target: Target, digests: Vec<Hash>, holders: Vec<NetworkKey>, is_bulk: bool) {
+        let due_us = self.now_us + if is_bulk { BULK_DELAY_US } else { 0 };
+        let due_range_us = (due_us, due_us + REQUEST_LIFETIME_US);
+        let fetch = self.fetches.entry(target).or_insert_with(|| Fetch { due_us, due_range_us, ..Fetch::default() });
         fetch.missing_digests = digests.into_iter().collect();
         fetch.order.add_holders(holders);
     }

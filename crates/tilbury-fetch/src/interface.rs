@@ -51,6 +51,9 @@ pub enum FetchInput {
         hash: Hash,
         /// The digests of the missing batches.
         digests: Vec<Hash>,
+        /// Whether they are large and probably on their way, so that requests would only load the links further. The
+        /// first attempt then waits until they stop arriving.
+        is_bulk: bool,
         /// Peers that name the block, in order of preference. Other peers are asked too.
         holders: Vec<NetworkKey>,
     },

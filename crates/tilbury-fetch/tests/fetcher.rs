@@ -48,7 +48,7 @@ impl Harness {
 
 fn build_batch_input(hash: Hash, digest_bytes: &[u8], holder_index: u8) -> FetchInput {
     let digests = digest_bytes.iter().map(|byte| Hash([*byte; 32])).collect();
-    FetchInput::BatchesNeeded { hash, digests, holders: vec![NetworkKey([holder_index; 32])] }
+    FetchInput::BatchesNeeded { hash, digests, holders: vec![NetworkKey([holder_index; 32])], is_bulk: false }
 }
 
 fn build_block_input(holder_index: u8) -> FetchInput {
@@ -108,7 +108,7 @@ fn end_markers_start_the_next_attempt_for_the_remaining_digests() {
 fn nearest_peers_are_asked_in_turn_while_a_distant_holder_answers_although_all_are_listed_as_holders() {
     let mut harness = Harness::new(40);
     let holders = (0..40).rev().map(|index| NetworkKey([index; 32])).collect();
-    let input = FetchInput::BatchesNeeded { hash: BLOCK_HASH, digests: vec![Hash::ZERO], holders };
+    let input = FetchInput::BatchesNeeded { hash: BLOCK_HASH, digests: vec![Hash::ZERO], holders, is_bulk: false };
     assert_eq!(harness.submit_input(input), [39, 0]);
     assert_eq!((harness.end_response(0), harness.run_timer()), (vec![], vec![38, 1]));
     assert_eq!((harness.end_response(1), harness.run_timer()), (vec![], vec![2]));
@@ -159,4 +159,16 @@ fn fetch_without_peers_starts_when_one_connects() {
     assert_eq!(harness.fetcher.get_next_deadline_us(), None);
     let peer = PeerInfo { key: NetworkKey([9; 32]), stake: Stake(0), round_trip_us: None };
     assert_eq!(harness.submit_input(FetchInput::Peers([peer].into())), [9]);
+}
+
+#[test]
+fn bulk_is_requested_only_when_it_stops_arriving() {
+    let (mut harness, digests) = (Harness::new(2), vec![Hash([1; 32]), Hash([2; 32])]);
+    assert_eq!(
+        harness.submit_input(FetchInput::BatchesNeeded { hash: BLOCK_HASH, digests, holders: vec![], is_bulk: true }),
+        []
+    );
+    harness.now_us = 90_000;
+    harness.submit_input(FetchInput::Received(Item::Batch(Hash([1; 32]))));
+    assert_eq!((harness.run_timer(), harness.now_us), (vec![0, 1], 150_000));
 }

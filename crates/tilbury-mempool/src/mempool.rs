@@ -132,8 +132,12 @@ impl Mempool {
                 origin.invalidate_backlog();
             }
             MempoolInput::Executed { executed, busy_us } => {
-                let count = pins.record_execution(environment, executed, |operation| operations.is_verified(operation));
-                count.into_iter().for_each(|transaction_count| capacity.record_execution(transaction_count, busy_us));
+                let measured =
+                    pins.record_execution(environment, executed, |operation| operations.is_verified(operation));
+                if let Some((transaction_count, wait_us)) = measured {
+                    capacity.record_execution(transaction_count, busy_us);
+                    capacity.record_arrival(transaction_count, if environment.is_caught_up { wait_us } else { 0 });
+                }
                 capacity.take_report().into_iter().for_each(|it| environment.broadcast_message(&Gossip::Capacity(it)));
             }
             MempoolInput::Select(template) => scheduler.prepare_proposal(environment, pool, template),

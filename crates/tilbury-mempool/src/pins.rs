@@ -3,6 +3,7 @@
 //! Consensus bounds their number, and ends each with a finalization or a discard.
 
 use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use tilbury_fetch::{FetchInput, Item};
@@ -13,6 +14,9 @@ use crate::environment::Environment;
 use crate::interface::{InvalidBlock, MempoolEffect};
 use crate::pool::BatchPool;
 use crate::verification::{OperationSource, Task};
+
+/// Number of missing transactions, estimated from the held batches, above which they are probably on their way.
+const MAX_URGENT_FETCH_COUNT: usize = 400;
 
 #[derive(Debug)]
 struct PinnedBlock {
@@ -29,6 +33,8 @@ struct PinnedBlock {
     /// Whether `executed` waits for the signature checks.
     is_verdict_due: bool,
     operation_status: OperationStatus,
+    /// The time at which it was pinned, and at which its newest batch was.
+    arrival_range_us: Range<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,12 +45,22 @@ enum OperationStatus {
 }
 
 impl PinnedBlock {
-    fn new(block: Arc<Block>) -> Self {
+    fn new(block: Arc<Block>, now_us: u64) -> Self {
         let mut missing = BTreeMap::new();
         block.body.batch_digests.iter().for_each(|digest| *missing.entry(*digest).or_default() += 1);
         let (held, unverified, transaction_count, executed, is_verdict_due) = Default::default();
         let operation_status = OperationStatus::Unverified;
-        Self { block, missing, held, unverified, transaction_count, executed, is_verdict_due, operation_status }
+        Self {
+            block,
+            missing,
+            held,
+            unverified,
+            transaction_count,
+            executed,
+            is_verdict_due,
+            operation_status,
+            arrival_range_us: now_us..now_us,
+        }
     }
 
     /// Pins `batch` if the block lacks it, and returns whether it did.
@@ -53,6 +69,7 @@ impl PinnedBlock {
         let Some(repetition_count) = self.missing.remove(&digest) else { return false };
         self.transaction_count += repetition_count * batch.get_entries().len();
         self.held.push(digest);
+        self.arrival_range_us.end = environment.time.monotonic_us;
         self.unverified.extend(environment.config.is_validator.then_some(digest));
         pool.insert_batch(batch, |pooled| pooled.pin_count += 1);
         true
@@ -72,13 +89,19 @@ impl PinnedBlocks {
         mut batches: Vec<Arc<Batch>>,
         holders: Vec<NetworkKey>,
     ) {
-        let pinned = self.0.entry(hash).or_insert_with(|| PinnedBlock::new(block));
+        let pinned = self.0.entry(hash).or_insert_with(|| PinnedBlock::new(block, environment.time.monotonic_us));
         let was_incomplete = !pinned.missing.is_empty();
         batches.extend(pinned.missing.keys().filter_map(|digest| Some(pool.get_batch(digest)?.batch.clone())));
         batches.iter().for_each(|batch| _ = pinned.pin_batch(environment, pool, batch));
         if was_incomplete {
             let digests = pinned.missing.keys().copied().collect();
-            environment.effects.push(MempoolEffect::Fetch(FetchInput::BatchesNeeded { hash, digests, holders }));
+            let is_bulk = pinned.transaction_count * pinned.missing.len() > MAX_URGENT_FETCH_COUNT * pinned.held.len();
+            environment.effects.push(MempoolEffect::Fetch(FetchInput::BatchesNeeded {
+                hash,
+                digests,
+                holders,
+                is_bulk,
+            }));
         }
         self.report_availability(environment, pool, hash);
     }
@@ -156,13 +179,14 @@ impl PinnedBlocks {
         }
     }
 
-    /// Holds `executed` until its signatures are checked. Returns the block's transaction count if it is pinned.
+    /// Holds `executed` until its signatures are checked. If the block is pinned, returns its transaction count and
+    /// the time for which it waited for its batches.
     pub(crate) fn record_execution(
         &mut self,
         environment: &mut Environment,
         executed: Arc<ExecutedBlock>,
         is_verified: impl Fn(&Operation) -> bool,
-    ) -> Option<usize> {
+    ) -> Option<(usize, u64)> {
         let pinned = self.0.get_mut(&executed.id.hash)?;
         if pinned.operation_status == OperationStatus::Unverified {
             // Evidence costs a decompression per key, and only evidence that takes effect has a bounded number of keys.
@@ -179,7 +203,7 @@ impl PinnedBlocks {
             }
         }
         (pinned.executed, pinned.is_verdict_due) = (Some(executed), true);
-        Some(pinned.transaction_count)
+        Some((pinned.transaction_count, pinned.arrival_range_us.end - pinned.arrival_range_us.start))
     }
 
     pub(crate) fn record_operation_result(

@@ -2,15 +2,17 @@
 //!
 //! A block that holds more than the validators can process in a slot is justified late, and the next one is larger
 //! still. Each validator therefore measures how long blocks keep its ledger busy and how long a signature takes, and
-//! reports the lower of the two capacities. Proposers and gateways follow what a quorum reports. After a stall, blocks
+//! reports the lower of the two capacities, or less while batches arrive late. Proposers and gateways follow what a quorum reports. After a stall, blocks
 //! also start small and grow, because the whole backlog arrives at once.
 
+mod links;
 mod reports;
 mod signature_cost;
 
 use tilbury_fetch::PeerInfo;
 use tilbury_types::{ChainParameters, NetworkKey};
 
+use self::links::LinkCapacity;
 use self::reports::CapacityReports;
 use self::signature_cost::SignatureCost;
 
@@ -51,6 +53,7 @@ pub(crate) struct Capacity {
     ledger_count: usize,
     is_ledger_measured: bool,
     signature_cost: SignatureCost,
+    links: LinkCapacity,
     reports: CapacityReports,
     last_block_count: usize,
     /// The window that follows from the last executed block alone.
@@ -71,6 +74,7 @@ impl Capacity {
             ledger_count: INITIAL_LEDGER_COUNT,
             is_ledger_measured: false,
             signature_cost: SignatureCost::default(),
+            links: LinkCapacity::new(slot_us as u64),
             reports: CapacityReports::default(),
             last_block_count: 0,
             initial_window: MIN_BLOCK_LIMIT,
@@ -125,6 +129,11 @@ impl Capacity {
         });
     }
 
+    /// Records that the last batch of a block of `transaction_count` transactions arrived `wait_us` after the block.
+    pub(crate) fn record_arrival(&mut self, transaction_count: usize, wait_us: u64) {
+        self.links.record_block(transaction_count, wait_us);
+    }
+
     /// Records that a job with `signature_count` signatures ran for `duration_us`.
     pub(crate) fn record_verification(&mut self, signature_count: usize, duration_us: u64) {
         self.signature_cost.record_job(signature_count as u64, duration_us);
@@ -140,7 +149,8 @@ impl Capacity {
 
     /// Must be called once per executed block. Returns the capacity that this validator must now report, if any.
     pub(crate) fn take_report(&mut self) -> Option<u32> {
-        let own_count = self.compute_own_count();
+        // Late batches are the fault of other nodes, so they limit this node's proposals only through the quorum.
+        let own_count = self.compute_own_count().min(self.links.limit);
         (self.verifier_budget_us.is_some() && self.reports.take_report(own_count)).then_some(own_count as u32)
     }
 

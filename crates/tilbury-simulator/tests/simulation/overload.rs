@@ -54,3 +54,13 @@ fn relays_with_nearly_full_uploads_send_no_second_copies() {
     assert!(report.gossip_bytes < report.transfer_count * 5000 && report.block_count == report.slot_count, "{report}");
     assert_p99_within(&report, 2200);
 }
+
+/// The run itself checks P4, and that every accepted transfer becomes final.
+#[test]
+fn excess_over_the_links_capacity_is_refused() {
+    let mut scenario = build_small_scenario("narrow-links");
+    scenario.set_rate(16_000);
+    (scenario.timing.link_mbit_per_second, scenario.clients.empty_region_count) = (30, 0);
+    let report = run_passing_scenario(&scenario);
+    assert!(report.refused_count > 0, "{report}");
+}

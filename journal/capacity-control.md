@@ -1,0 +1,70 @@
+# Pacing and admission that follow the capacity
+
+A burst above the capacity took the released version's p99 to between 20 and 34 s, and broke P4. It admitted 300,000 transfers, and each
+late block made the next one larger.
+
+A prototype admitted one block per slot, up to a backlog of 0.85 blocks, and refused before verification. Accepted transfers then took
+2.43 s, and no slot was lost. But its limit was set by hand, and too low: 72% were refused, and retrying payers waited 82 s. Refusing only
+once blocks are late lost, with 4.96 s and 83% of the slots. How to measure the capacity was open.
+
+All figures below are from the simulator, one seed each, unless they say otherwise.
+
+## What to measure
+
+| option | result |
+|---|---|
+| Each node times its own ledger, starts at the chain's limit, and aims at 60% of a slot | The first design. At twice the capacity: 84% of slots, p99 5115 ms. A gateway's hardware says nothing about the validators', and signatures, most of the CPU time, did not count. |
+| Gateways refuse by the age of their oldest batch | Not built. At twice the capacity the backlog is 3.7 blocks before the age shows it. |
+| Gateways take the size of the blocks that left a backlog | Not built. Any proposer of empty blocks lowers it. |
+| **Validators measure ledger, verifiers and links, and report; all follow two thirds of the stake** | Every slot at twice the ledger's or the verifiers' capacity, at least 90% of that capacity, and a p99 below 3500 ms. |
+
+Two mistakes in the first design:
+
+- An execution is on the critical path twice: the proposer's, and then the next proposer's. A ledger that is busy for 450 ms therefore needs
+  900 ms and the way between the two. It now counts twice, against 80% of a slot.
+- Small blocks could only raise the estimate, so it stayed at the chain's limit until the first block that was far too large. It now starts at
+  32,768, and the first block of 1,024 transactions replaces that.
+
+The backlog limit began at 1.85 blocks, the prototype's figure plus the block that is forming. Gateways see each other's batches about
+200 ms late and overshoot, so some transfers waited for a third block: p99 3925 ms. What a full block needs is 1.6: one slot, the
+proposer's execution and the way back.
+
+With slow verifiers, a group of 2,048 signatures held up proposals for most of a slot (p99 3617 ms). A group now takes at most 35 ms.
+
+A wrong lead: a tail of 6 s looked like starvation in the choice of batches. It was the measurement. A refused transfer that its payer
+repeated 3 s later counted from the first attempt.
+
+## Links
+
+The first version of this design left the links out. On 45 machines at 280,000/s, blocks arrived up to seconds before their batches, with
+half of the CPUs idle; that run also had the relays' fixed timeout (`data-path.md`). With that fixed, the simulator still broke P4 whenever
+the load exceeded the uploads. 15 seats, 24,000/s offered for about 30 s, which needs about 65 Mbit/s:
+
+| link | both remedies | no wait before a bulk fetch | no limit from late batches | neither |
+|---|---|---|---|---|
+| 65 Mbit/s | 628,000 final, p99 4748 ms | 578,000, 5990 ms | P4 fails at 31 s | at 12 s |
+| 50 Mbit/s | 459,000 final, p99 6636 ms, 95% of slots | 440,000, 7982 ms | P4 fails at 10 s | at 9 s |
+
+This is the weakest of the three limits. It reacts only after the links are full, about a tenth of the block entries were copies, and it
+loses slots. At 30 Mbit/s and 16,000/s, a run of 21 s kept P4 but carried only 4,900/s, of about 12,000, at a p99 of 15 s; the test's
+first draft expected 6,000/s. The relays' send queues would be an earlier signal, but the mempool does not see them.
+
+## Fair refusal
+
+First come, first served gives a flooding sender its share of the offered load. A quota per sender needs a number of senders. The rule taken is
+the dynamic threshold of switch buffers: a sender may hold at most 8 times the room that is left. It needs one counter per sender, which the
+reservations already had. The factor lets a lone sender fill the blocks, since its transactions count for about three slots. It has only a unit test.
+
+## The mempool's own cost
+
+`mempool_benchmark`: 500,000/s, 10 million accounts, a gateway that admits a fifth. Cores, by thread CPU time on a loaded machine; single runs.
+
+| change | before | after |
+|---|--:|--:|
+| A gateway reads accounts once, in the verification job, instead of three times on the replica's thread | 0.30 | 0.15, and 0.07 in jobs |
+| Seen IDs leave in generations; own transactions settle in steps of 4,096 (measured only together) | 0.30 | 0.14 |
+| the longest input, with the same two changes | 163 to 193 ms | 7 ms |
+| A sample of 16 decides a validator's fee check | 0.22 | 0.04 |
+
+A profile of a real gateway showed 12.4 µs per signature against a validator's 5, because each submission of about 33 was a job.
+Submissions now share a job. That gain, and the one of groups of 8,192 at validators (1 µs in the prototype), were not measured here.
