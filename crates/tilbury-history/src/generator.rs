@@ -13,7 +13,7 @@ use tilbury_types::{
     Action, Allocation, Attestation, Batch, BatchEntry, Block, BlockId, BlockTemplate, BlsSignature, ChainId,
     ChainParameters, Checkpoint, CheckpointSignature, FinalityCertificate, FinalityProof, Genesis, Height,
     MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_1, PROTOCOL_VERSION_2, QuorumSignature, SeatIndex,
-    SignerBitmap, Slot, Statement, Term, Transaction, ValidatorSet, Vote,
+    SignerBitmap, Slot, Statement, Term, Transaction, ValidatorSet, Vote, compute_allocations_hash,
 };
 
 use crate::candidates::Candidates;
@@ -36,14 +36,19 @@ pub struct HistoryOptions {
     pub churn: Churn,
     /// Seed of the choice of leavers and newcomers.
     pub seed: u64,
+    /// Whether the last block is the last term's root. Validators can continue only there, because a term's first round
+    /// needs no certificate.
+    #[serde(default)]
+    pub ends_at_root: bool,
 }
 
 impl HistoryOptions {
-    /// Returns the height of the last final block, which holds the checkpoint signatures of the last term.
+    /// Returns the height of the last final block. Unless it is a root, it holds the checkpoint signatures of the last term.
     ///
     /// Every block's slot equals its height.
     pub fn get_final_height(&self, parameters: &ChainParameters) -> Height {
-        Height(parameters.get_root_height(Term(self.epoch_count.into())).0 + self.get_last_signature_offset())
+        let offset = if self.ends_at_root { 0 } else { self.get_last_signature_offset() };
+        Height(parameters.get_root_height(Term(self.epoch_count.into())).0 + offset)
     }
 
     fn get_last_signature_offset(&self) -> u64 {
@@ -63,6 +68,7 @@ impl HistoryOptions {
 }
 
 /// Writes the chain of `genesis` to the new `data_directory`, and passes each term's set to `visit_set`, in order.
+/// Returns the last vote, which validators that continue the chain must have in their signer files.
 ///
 /// `genesis` must come from [`tilbury_ledger::fixture::GenesisBuilder`] with its default stakes.
 ///
@@ -74,18 +80,20 @@ pub fn write_history(
     options: HistoryOptions,
     data_directory: &Path,
     mut visit_set: impl FnMut(&ValidatorSet),
-) -> Result<()> {
+) -> Result<Vote> {
     check_candidates(genesis)?;
     let (parameters, chain_id) = (genesis.parameters, genesis.compute_chain_id());
     let min_epoch_length = parameters.switch_delay + options.get_last_signature_offset() + 1;
     ensure!(parameters.epoch_length >= min_epoch_length, "epoch_length must be at least {min_epoch_length}");
     let (mut writer, _) = ChainWriter::open(data_directory, genesis, StorageSection::default().segment_bytes)?;
+    let needs_version_2 =
+        options.churn.is_rotating() || genesis.allocations_hash != compute_allocations_hash(allocations);
     let mut generator = Generator {
         parameters,
         chain_id,
         ledger: Ledger::from_genesis(genesis, allocations)?,
         population: options.create_population(genesis),
-        protocol_version: if options.churn.is_rotating() { PROTOCOL_VERSION_2 } else { PROTOCOL_VERSION_1 },
+        protocol_version: if needs_version_2 { PROTOCOL_VERSION_2 } else { PROTOCOL_VERSION_1 },
         final_height: options.get_final_height(&parameters),
         set: Arc::new(genesis.build_validator_set()?),
         unrecorded_operations: Vec::new(),
@@ -113,7 +121,8 @@ pub fn write_history(
             visit_set(&executed.elected_set);
         }
         if let Some(proof) = proof.filter(|_| height == final_height) {
-            return generator.write_last_block(&mut writer, current, &proof);
+            generator.write_last_block(&mut writer, current, &proof)?;
+            return generator.last_link.context("the last block has no child");
         }
         current = child;
     }

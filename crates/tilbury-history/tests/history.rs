@@ -18,8 +18,10 @@ fn generate_and_verify(churn: Churn) -> (Vec<usize>, usize) {
     builder.parameters =
         ChainParameters { slot_duration_ms: 60_000, epoch_length: 60, switch_delay: 2, ..builder.parameters };
     let (genesis, allocations) = builder.build();
-    let (directory, options) =
-        (tempfile::tempdir().unwrap(), HistoryOptions { epoch_count: EPOCH_COUNT, churn, seed: 1 });
+    let (directory, options) = (
+        tempfile::tempdir().unwrap(),
+        HistoryOptions { epoch_count: EPOCH_COUNT, churn, seed: 1, ends_at_root: false },
+    );
     let mut set_hashes = Vec::new();
     write_history(&genesis, &allocations, options, directory.path(), |set| set_hashes.push(set.get_hash())).unwrap();
 

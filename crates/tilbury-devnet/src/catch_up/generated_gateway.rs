@@ -49,7 +49,12 @@ impl GeneratedGateway {
     pub(super) fn start(options: &CatchUpOptions, executable: &Path, report_progress: impl Fn(&str)) -> Result<Self> {
         let temporary_directory = TemporaryDirectory::create()?;
         let directory = options.dir.as_deref().unwrap_or(temporary_directory.get_path());
-        let history_options = HistoryOptions { epoch_count: options.epochs, churn: options.churn, seed: options.seed };
+        let history_options = HistoryOptions {
+            epoch_count: options.epochs,
+            churn: options.churn,
+            seed: options.seed,
+            ends_at_root: false,
+        };
         let parameters = choose_parameters(options, history_options)?;
         if !directory.join(HISTORY_FILE_NAME).exists() {
             report_progress(&format!("generating {} epochs in {}", options.epochs, directory.display()));

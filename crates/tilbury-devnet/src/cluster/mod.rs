@@ -3,6 +3,7 @@
 mod admin;
 mod elections;
 mod node_files;
+mod past_chain;
 mod ports;
 mod process;
 mod watchdog;
@@ -109,6 +110,7 @@ impl Cluster {
     /// Writes the files of every process. It keeps existing data, so it also prepares a restart.
     pub(crate) fn prepare_files(&self) -> Result<()> {
         write_genesis_files(&self.plan, &self.directory, None)?;
+        past_chain::generate_past_chain(&self.plan, &self.directory)?;
         for name in self.list_processes() {
             create_directory(&self.get_process_directory(name))?;
             create_directory(&self.log_directory.join(name.to_string()))?;

@@ -12,6 +12,7 @@ use tilbury_node::{AdminSection, NetworkSection, NodeConfig, StorageSection, Tes
 use tilbury_types::Allocation;
 
 use super::Cluster;
+use super::past_chain::install_past_chain;
 use crate::files::{create_directory, create_durable_file, write_file};
 use crate::plan::{ClusterPlan, LOCAL_HOST, NodePlan, ProcessName};
 
@@ -52,12 +53,17 @@ impl Cluster {
         let index = self.plan.nodes.iter().position(|other| other.name == node.name).context("unknown node")?;
         write_key_file(&SecretKey::Network(derive_network_key(index)), &directory.join("network.key"))?;
         self.write_node_config(node, conditions)?;
-        if !matches!(node.name, ProcessName::Validator(_)) {
-            return Ok(());
+        let is_validator = matches!(node.name, ProcessName::Validator(_));
+        if is_validator {
+            write_key_file(&SecretKey::Vote(derive_vote_key(index)), &directory.join("vote.key"))?;
         }
-        write_key_file(&SecretKey::Vote(derive_vote_key(index)), &directory.join("vote.key"))?;
         // The marker is outside the data directory, so that a wiped validator stays without a signer file.
         create_durable_file(&directory.join("initialized"), |_| {
+            if self.plan.options.past_epochs > 0 {
+                return install_past_chain(&self.plan, &self.directory, &self.get_config_file(node.name), index);
+            } else if !is_validator {
+                return Ok(());
+            }
             let output = self.build_command(node.name).arg("--init").output();
             let output = output.with_context(|| format!("cannot start {}", self.executable.display()))?;
             ensure!(output.status.success(), "node --init failed: {}", String::from_utf8_lossy(&output.stderr).trim());

@@ -2,9 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tilbury_history::{Churn, HistoryOptions};
 use tilbury_ledger::fixture::{GenesisBuilder, SEATED_STAKE, derive_network_key};
 use tilbury_types::{
-    Allocation, Amount, BlsPublicKey, Endpoint, Genesis, NetworkKey, Stake, to_version_2_allocations_hash,
+    Allocation, Amount, BlsPublicKey, ChainParameters, Endpoint, Genesis, NetworkKey, Stake,
+    to_version_2_allocations_hash,
 };
 
 use super::{ClusterOptions, ProcessName, Regions, StakeDistribution};
@@ -34,6 +36,21 @@ impl ClusterOptions {
     /// Returns the number of seats that each election should swap.
     pub fn get_swap_count(&self) -> u16 {
         self.swaps.unwrap_or(self.get_max_swap_count())
+    }
+
+    /// Returns the chain that the nodes have before they first start.
+    pub(crate) fn get_past_chain(&self) -> Option<HistoryOptions> {
+        (self.past_epochs > 0).then_some(HistoryOptions {
+            epoch_count: self.past_epochs,
+            churn: Churn::Pool,
+            seed: 1,
+            ends_at_root: true,
+        })
+    }
+
+    /// Returns the time from genesis to the end of [`Self::get_past_chain`].
+    pub(crate) fn get_past_duration_ms(&self, parameters: &ChainParameters) -> u64 {
+        self.get_past_chain().map_or(0, |chain| chain.get_final_height(parameters).0 * self.slot_ms)
     }
 
     fn get_max_swap_count(&self) -> u16 {
@@ -134,7 +151,7 @@ pub(crate) struct ClusterPlan {
 }
 
 impl ClusterPlan {
-    /// Plans a cluster whose genesis time is now, with room in the block log for `expected_rate` transfers per second.
+    /// Plans a cluster whose next slot is now, with room in the block log for `expected_rate` transfers per second.
     pub(crate) fn create(
         options: ClusterOptions,
         placement: &Placement,
@@ -154,7 +171,8 @@ impl ClusterPlan {
             })
             .collect();
         let (mut genesis, allocations) = options.to_genesis_builder(&nodes)?.build();
-        genesis.parameters.genesis_time_ms = get_time_ms();
+        genesis.parameters.genesis_time_ms =
+            get_time_ms().saturating_sub(options.get_past_duration_ms(&genesis.parameters));
         genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
         let block_transfer_count = u64::from(expected_rate) * options.slot_ms / 1000;
         let block_bytes = block_transfer_count * TRANSACTION_SIZE;

@@ -143,7 +143,9 @@ impl Plan {
         }
         plan.client_hosts = client_hosts;
         plan.cluster.genesis.parameters.genesis_time_ms += genesis_delay_s * 1000;
-        plan.start_time_ms = Some(plan.cluster.genesis.parameters.genesis_time_ms + start_delay_s * 1000);
+        let parameters = &plan.cluster.genesis.parameters;
+        let resume_time_ms = parameters.genesis_time_ms + plan.cluster.options.get_past_duration_ms(parameters);
+        plan.start_time_ms = Some(resume_time_ms + start_delay_s * 1000);
         Ok(plan)
     }
 

@@ -49,6 +49,11 @@ pub struct ClusterOptions {
     /// Number of blocks from an election to its handoff.
     #[arg(long, default_value_t = 22)]
     pub switch_delay: u64,
+    /// Start from a generated chain with this many elections, each of which swapped a third of the seats. 1,728 are
+    /// three days with the default epoch. It needs equal stakes, and a standby of a third of the seats.
+    #[arg(long, default_value_t = 0)]
+    #[serde(default)]
+    pub past_epochs: u32,
     /// Maximum number of transactions in a block.
     #[arg(long, default_value_t = tilbury_types::DEFAULT_BLOCK_LIMIT)]
     pub max_block_transactions: u32,

@@ -146,3 +146,12 @@ fn overload_loses_no_accepted_transfer_and_latency_recovers() {
     assert!(report["verified_latency_ms"]["p99"].as_f64().unwrap() <= 7000.0);
     assert!(report["phases"][1]["recovery_ms"].as_f64().unwrap() <= 10_000.0);
 }
+
+#[test]
+fn terminals_that_missed_many_elections_return_under_load() {
+    let arguments = "--past-epochs 50 --duration-s 6 --reconnect-terminals 10 --reconnect-at-ms 1000";
+    let report = Workspace::create().run_bench(arguments);
+    assert_all_verified(&report);
+    assert!(report["reconnect_ms"]["max"].as_f64().unwrap() < f64::MAX, "{}", report["reconnect_ms"]);
+    assert!(report["liveness_checked_ratio"].as_f64().unwrap() > 0.0);
+}
