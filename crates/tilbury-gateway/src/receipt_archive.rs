@@ -30,7 +30,14 @@ impl ReceiptArchive {
         let recent = self.recent.list_blocks(max_height);
         let unstored = recent.iter().filter(|block| !block.is_stored()).cloned().collect();
         let stores = self.list_sources().iter().map(|source| source.create_reader(max_height)).collect();
-        ArchiveReader { recent, unstored, stores }
+        let heights = recent.iter().rev().map(|block| block.get_height().0).zip((0..=max_height.0).rev());
+        let covered_count = heights.take_while(|(height, expected)| height == expected).count() as u64;
+        ArchiveReader {
+            recent,
+            first_recent_height: Height(max_height.0.saturating_add(1) - covered_count),
+            unstored,
+            stores,
+        }
     }
 
     /// Returns the heights that no store has, below a stored block or up to `stored_height`, in ascending order.
@@ -66,6 +73,8 @@ impl ReceiptArchive {
 /// Has the methods of [`ReceiptReader`], for all stores of an archive.
 pub(crate) struct ArchiveReader {
     recent: Vec<Arc<IndexedBlock>>,
+    /// `recent` has every block from this height on.
+    first_recent_height: Height,
     /// Those of `recent` that `stores` may lack.
     unstored: Vec<Arc<IndexedBlock>>,
     stores: Vec<ReceiptReader>,
@@ -87,6 +96,8 @@ impl ArchiveReader {
     ) -> Result<Option<(Height, Receipt)>> {
         match self.find_recent(id) {
             Some((block, index)) => Ok(Some((block.get_height(), block.get_receipt(index).clone()))),
+            // An absent ID would cost a search of every index run from `from_height` on.
+            None if from_height >= self.first_recent_height => Ok(None),
             None => self.find_first(|reader| reader.find_receipt(id, from_height)),
         }
     }
@@ -204,6 +215,11 @@ mod tests {
             block.mark_stored();
             archive.recent.prune_blocks();
             assert_eq!(read_answers(), expected);
+            for block in &blocks {
+                let found =
+                    archive.create_reader(Height(10)).find_receipt(&block.get_receipt(0).id, block.get_height());
+                assert_eq!(found.unwrap(), Some((block.get_height(), block.get_receipt(0).clone())));
+            }
         }
         assert_eq!(archive.recent.list_blocks(Height(10)).len(), 8);
     }

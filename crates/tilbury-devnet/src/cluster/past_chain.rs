@@ -39,7 +39,11 @@ pub(super) fn install_past_chain(
     for entry in walkdir::WalkDir::new(&source) {
         let entry = entry?;
         let target = config.data_directory.join(entry.path().strip_prefix(&source)?);
-        if entry.file_type().is_dir() { create_directory(&target)? } else { drop(std::fs::copy(entry.path(), target)?) }
+        if entry.file_type().is_dir() {
+            create_directory(&target)?
+        } else {
+            std::fs::copy(entry.path(), target).map(drop)?
+        }
     }
     if config.vote_key_file.is_none() {
         return Ok(());

@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tilbury_api::ReceiptStream;
 use tilbury_client::{Subscription, SubscriptionConfig};
-use tilbury_ledger::fixture::derive_account_key;
 use tilbury_light::LightClient;
 use tilbury_types::Lane;
 use tokio::task::JoinSet;
@@ -23,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::sales::Sales;
 use self::terminal::FleetTerminal;
+use crate::accounts::AccountKey;
 use crate::clock::{get_time_us, sleep_until};
 use crate::histogram::DurationHistogram;
 use crate::history::HistoryWriter;
@@ -105,7 +105,7 @@ fn create_terminals(plan: &Plan, indices: &[u32], recorder: &Arc<Recorder>) -> R
         SubscriptionConfig { has_standing_connection, ..SubscriptionConfig::for_consumer(plan.workload.finality) };
     let accounts = indices.iter().map(|index| plan.get_terminal_account(*index));
     let mut sales = if has_standing_connection { Sales::plan_sales(plan, accounts)? } else { HashMap::new() };
-    let derive_address = |index: &u32| derive_account_key(plan.get_terminal_account(*index) as usize).get_address();
+    let derive_address = |index: &u32| AccountKey::derive(plan.get_terminal_account(*index)).address;
     let addresses: Vec<_> = indices.par_iter().map(derive_address).collect();
     let mut pools = HashMap::new();
     let mut terminals = Vec::new();

@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tilbury_client::{Bridge, Outcome, PaymentRecord, Terminal, read_payment_records};
-use tilbury_ledger::fixture::derive_account_key;
 use tilbury_types::{Address, TransactionId, encode};
 
+use crate::accounts::AccountKey;
 use crate::clock::get_time_us;
 use crate::cluster::{Cluster, GENESIS_FILE_NAME};
 use crate::files::{FORMAT_VERSION, create_directory, open_for_append, read_json_lines, write_json};
@@ -38,7 +38,7 @@ struct Announcement {
 fn get_address(plan: &Plan, name: ProcessName) -> Address {
     let account =
         if let ProcessName::Terminal(index) = name { plan.get_terminal_account(index) } else { BRIDGE_ACCOUNT };
-    derive_account_key(account as usize).get_address()
+    AccountKey::derive(account).address
 }
 
 fn get_state_file(cluster: &Cluster, name: ProcessName) -> PathBuf {

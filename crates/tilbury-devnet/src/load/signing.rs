@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::sync::mpsc::SyncSender;
 
 use rayon::prelude::*;
-use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key};
+use tilbury_ledger::fixture::PAYMENT_ASSET;
 use tilbury_types::{
     Action, Address, Amount, Authorization, ChainId, Lane, Transaction, TransactionBody, TransactionId, Transfer,
 };
 
-use super::bulk_signer::{ExpandedKey, sign_messages};
+use super::bulk_signer::sign_messages;
 use super::schedule::PlannedTransfer;
+use crate::accounts::AccountKey;
 use crate::plan::{BRIDGE_ACCOUNT, Plan};
 use crate::results::compute_fingerprint;
 
@@ -35,22 +36,18 @@ pub(super) struct SignedTransfer {
 
 /// The keys and addresses that most transfers need.
 pub(super) struct KeyCache {
-    sender_keys: Vec<ExpandedKey>,
+    sender_keys: Vec<AccountKey>,
     recipients: HashMap<u32, Address>,
-}
-
-fn derive_key(account: usize) -> ExpandedKey {
-    ExpandedKey::new(&derive_account_key(account))
 }
 
 impl KeyCache {
     pub(super) fn new(plan: &Plan) -> Self {
-        let senders = (0..CACHED_KEY_COUNT.min(plan.cluster.options.accounts) as usize).into_par_iter();
+        let senders = (0..CACHED_KEY_COUNT.min(plan.cluster.options.accounts)).into_par_iter();
         let terminal_accounts =
             (0..plan.workload.terminals).into_par_iter().map(|index| plan.get_terminal_account(index));
-        let derive_entry = |account: u32| (account, derive_account_key(account as usize).get_address());
+        let derive_entry = |account: u32| (account, AccountKey::derive(account).address);
         Self {
-            sender_keys: senders.map(derive_key).collect(),
+            sender_keys: senders.map(AccountKey::derive).collect(),
             recipients: terminal_accounts.chain([BRIDGE_ACCOUNT]).map(derive_entry).collect(),
         }
     }
@@ -83,7 +80,7 @@ impl KeyCache {
     ) -> Vec<SignedTransfer> {
         let build_transfer = |(tag, planned): (u64, PlannedTransfer)| {
             let cached_key = self.sender_keys.get(planned.sender as usize).copied();
-            let key = cached_key.unwrap_or_else(|| derive_key(planned.sender as usize));
+            let key = cached_key.unwrap_or_else(|| AccountKey::derive(planned.sender));
             let transfer = Transfer {
                 recipient: self.recipients[&planned.recipient],
                 lane: Lane(0),

@@ -32,7 +32,7 @@ const LOSS_TIMEOUT_US: u64 = 8_000_000;
 /// A transfer without an outcome.
 struct OpenTransfer {
     transfer: Arc<SignedTransfer>,
-    /// A finalized height from before the first submission.
+    /// The transfer is in no block below this height.
     from_height: Height,
     submitted_us: u64,
     /// The timestamp that a finalized block must have before the next look-up.
@@ -135,10 +135,9 @@ impl Tracker {
         let Some(open_transfer) = state.open_transfers.get_mut(&tag) else { return };
         let (time_us, id) = (get_time_us(), open_transfer.transfer.id);
         self.history.append_record(&HistoryRecord::Refused { time_us, id, was_accepted, cause: &cause });
+        // An attempt that timed out may have reached a gateway, so a refused transfer is still looked up.
         if !was_accepted {
             open_transfer.refusals = (open_transfer.refusals.0 + 1, cause);
-            // An attempt that timed out may have reached a gateway, so a refusal also needs one late look-up.
-            open_transfer.lookup_us = open_transfer.submitted_us + LOSS_TIMEOUT_US;
         }
     }
 
@@ -192,7 +191,10 @@ impl Tracker {
         }
         let states = look_up_transfers(gateway, &lookups).await;
         let is_answered = states.is_ok();
-        let lost_transfers = self.apply_states(states.unwrap_or_default(), finalized_us);
+        // A gateway that lacks receipts has not searched their blocks.
+        let has_all_blocks = lookups.iter().all(|(.., from_height)| status.first_receipt_height <= from_height.next());
+        let searched_height = if has_all_blocks { status.finalized_height } else { Height(0) };
+        let lost_transfers = self.apply_states(states.unwrap_or_default(), searched_height, finalized_us);
         let mut state = self.state.lock();
         lookups.iter().for_each(|(tag, ..)| state.queue_lookup(*tag));
         drop(state);
@@ -202,11 +204,12 @@ impl Tracker {
         is_answered
     }
 
-    /// Applies the answers of a gateway whose finalized block has the timestamp `finalized_us`, and returns the
+    /// Applies the answers of a gateway that searched up to `height` and has finalized up to `finalized_us`. Returns the
     /// transfers to resubmit with their attempt index.
     fn apply_states(
         &self,
         states: Vec<(u64, TransactionState)>,
+        height: Height,
         finalized_us: u64,
     ) -> Vec<(Arc<SignedTransfer>, usize)> {
         let mut lost_transfers = Vec::new();
@@ -227,7 +230,10 @@ impl Tracker {
                 // It stays without an outcome, and counts as unresolved.
                 TransactionState::Unknown if is_expired => {}
                 TransactionState::Unknown | TransactionState::Pending => {
-                    open_transfer.lookup_us = finalized_us + self.lookup_delay_us;
+                    // A gateway answers for its newest blocks from memory.
+                    open_transfer.from_height = open_transfer.from_height.max(height.next());
+                    open_transfer.lookup_us =
+                        finalized_us + (self.lookup_delay_us << u8::from(open_transfer.is_refused()));
                     if is_lost && transaction_state == TransactionState::Unknown {
                         lost_transfers.push((open_transfer.transfer.clone(), open_transfer.attempt_count));
                         open_transfer.attempt_count += 1;

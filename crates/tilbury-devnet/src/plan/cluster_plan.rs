@@ -3,13 +3,14 @@
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tilbury_history::{Churn, HistoryOptions};
-use tilbury_ledger::fixture::{GenesisBuilder, SEATED_STAKE, derive_network_key};
+use tilbury_ledger::fixture::{GenesisBuilder, PAYMENT_ASSET, SEATED_STAKE, derive_network_key};
 use tilbury_types::{
-    Allocation, Amount, BlsPublicKey, ChainParameters, Endpoint, Genesis, NetworkKey, Stake,
+    Allocation, Amount, BlsPublicKey, ChainParameters, Endpoint, Genesis, NetworkKey, Stake, compute_allocations_hash,
     to_version_2_allocations_hash,
 };
 
 use super::{ClusterOptions, ProcessName, Regions, StakeDistribution};
+use crate::accounts::{SEEDED_ACCOUNT_COUNT, derive_unseeded_addresses};
 use crate::clock::get_time_ms;
 
 /// The host of every node of a cluster on one machine.
@@ -70,8 +71,10 @@ impl ClusterOptions {
         Stake(self.get_seated_stake(usize::from(self.validators) - 1).0 - 1)
     }
 
-    fn to_genesis_builder(&self, nodes: &[NodePlan]) -> Result<GenesisBuilder> {
-        let mut builder = GenesisBuilder::new(self.validators, self.standby.into(), self.accounts as usize);
+    /// Returns a genesis document of protocol version 1 without a genesis time, and its allocations.
+    fn build_genesis(&self, nodes: &[NodePlan]) -> Result<(Genesis, Vec<Allocation>)> {
+        let seeded_count = self.accounts.min(SEEDED_ACCOUNT_COUNT);
+        let mut builder = GenesisBuilder::new(self.validators, self.standby.into(), seeded_count as usize);
         builder.parameters.slot_duration_ms = self.slot_ms;
         builder.parameters.epoch_length = self.epoch_length;
         builder.parameters.switch_delay = self.switch_delay;
@@ -94,7 +97,14 @@ impl ClusterOptions {
         })?;
         builder.account_balance = Amount(balance);
         builder.fee = Amount(self.initial_balance.is_none().into());
-        Ok(builder)
+        let (mut genesis, mut allocations) = builder.build();
+        if self.accounts > seeded_count {
+            let to_allocation = |address| Allocation { address, asset: PAYMENT_ASSET, amount: Amount(balance) };
+            allocations.extend(derive_unseeded_addresses(seeded_count..self.accounts).into_iter().map(to_allocation));
+            genesis.assets[usize::from(PAYMENT_ASSET.0)].supply = Amount(balance * u64::from(self.accounts));
+            genesis.allocations_hash = compute_allocations_hash(&allocations);
+        }
+        Ok((genesis, allocations))
     }
 }
 
@@ -170,7 +180,7 @@ impl ClusterPlan {
                 NodePlan { name, host: host.clone(), peer_port, admin_port, api_port, network_key }
             })
             .collect();
-        let (mut genesis, allocations) = options.to_genesis_builder(&nodes)?.build();
+        let (mut genesis, allocations) = options.build_genesis(&nodes)?;
         genesis.parameters.genesis_time_ms =
             get_time_ms().saturating_sub(options.get_past_duration_ms(&genesis.parameters));
         genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
@@ -190,9 +200,9 @@ impl ClusterPlan {
         ))
     }
 
-    /// Derives the allocations again. It costs one scalar multiplication per account.
+    /// Derives the allocations again. It costs a scalar multiplication for each of the first million accounts.
     pub(crate) fn derive_allocations(&self) -> Result<Vec<Allocation>> {
-        let (genesis, allocations) = self.options.to_genesis_builder(&self.nodes)?.build();
+        let (genesis, allocations) = self.options.build_genesis(&self.nodes)?;
         // The plan of an earlier release has a chain that started with protocol version 1.
         let hashes = [genesis.allocations_hash, to_version_2_allocations_hash(&genesis.allocations_hash)];
         ensure!(hashes.contains(&self.genesis.allocations_hash), "the plan's options do not match its genesis");
