@@ -22,8 +22,15 @@ use crate::token_bucket::TokenBucket;
 /// A peer may send this much time's worth of its frame rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 
+/// Starts transferring frames on `streams`, which are in the order of [`Route::ALL`].
+pub(crate) fn start_session(shared: &Arc<Shared>, session: &Arc<Session>, streams: Vec<Stream>) {
+    for (route, stream) in Route::ALL.into_iter().zip(streams) {
+        tokio::spawn(run_connection(shared.clone(), session.clone(), route, stream));
+    }
+}
+
 /// Transfers frames until the connection fails, which closes `session`, or `session` is closed.
-pub(crate) async fn run_connection(shared: Arc<Shared>, session: Arc<Session>, route: Route, stream: Stream) {
+async fn run_connection(shared: Arc<Shared>, session: Arc<Session>, route: Route, stream: Stream) {
     let (input, output) = tokio::io::split(stream);
     // Each direction has its own task, so that a frame polls neither the other direction nor the cancellation.
     let mut tasks = JoinSet::new();

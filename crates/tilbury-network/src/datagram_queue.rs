@@ -1,24 +1,13 @@
 //! The transmissions that wait for the UDP socket, of all peers. Each path's token bucket bounds its share.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::shards::Shard;
 use crate::send_queue::wait_for_change;
-use crate::session::Session;
-
-/// Shards for one peer. Without any, it is a heartbeat.
-#[derive(Debug)]
-pub(crate) struct Transmission {
-    pub(crate) session: Arc<Session>,
-    pub(crate) shards: Vec<Shard>,
-    pub(crate) release_time: Instant,
-    pub(crate) is_low_priority: bool,
-}
+use crate::session::Transmission;
 
 #[derive(Debug, Default)]
 struct State {

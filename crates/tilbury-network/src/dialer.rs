@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use crate::address_book::DialOutcome;
+use crate::connection::start_session;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::Route;
 use crate::handshake::{Offer, Reply, derive_path, read_value, write_value};
@@ -138,6 +139,6 @@ async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, sockets: Vec<TcpS
     let introduction = read_value::<Reply>(stream).await??.verify(&peer, stream)?;
     let path = derive_path(stream, &shared.local_key, &peer)?;
     let parameters = SessionParameters { id: session_id, peer, introduction, path };
-    shared.start_session(&shared.admit_session(parameters, Role::Dialer)?, streams);
+    start_session(shared, &shared.admit_session(parameters, Role::Dialer)?, streams);
     Ok(())
 }

@@ -11,7 +11,7 @@ use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::datagram;
+use crate::connection::start_session;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::Route;
 use crate::handshake::{Offer, Reply, derive_path, read_value, write_value};
@@ -20,6 +20,7 @@ use crate::session::SessionParameters;
 use crate::shared::{Role, Shared};
 use crate::socket::{create_socket, has_spare_descriptors};
 use crate::tls::Stream;
+use crate::udp;
 
 /// Minimum interval between warnings about refused peers.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -58,7 +59,7 @@ pub(crate) fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpS
         socket.bind(address)?;
         // After a restart, all peers connect at once.
         let listener = socket.listen(2 * MAX_INBOUND_HANDSHAKE_COUNT as u32)?;
-        match datagram::socket::bind_socket(listener.local_addr()?) {
+        match udp::bind_socket(listener.local_addr()?) {
             // The kernel has chosen a port that is free only for TCP.
             Err(error) if address.port() == 0 && error.kind() == io::ErrorKind::AddrInUse => {}
             result => return Ok((listener, result?)),
@@ -166,6 +167,6 @@ async fn reply_to_offer(shared: Arc<Shared>, peer: NetworkKey, offer: Offer, mut
     // If the write fails or this task is evicted, an admitted session ends at its silence timeout.
     shared.faults.delay_handshake(Some(&peer)).await;
     write_value(stream, &reply).await?;
-    shared.start_session(&admission?, streams);
+    start_session(&shared, &admission?, streams);
     Ok(None)
 }

@@ -13,15 +13,16 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::address::{Lookup, look_up_address};
 use crate::datagram::shards::split_message;
-use crate::datagram::socket::{run_receiver, run_sender};
 use crate::frame::{FrameKind, Route};
 use crate::handshake::Introduction;
 use crate::limits::{MAX_ADDRESS_LENGTH, MAX_DATAGRAM_MESSAGE_SIZE, MAX_HELLO_SIZE};
 use crate::listener::{bind_sockets, run_listener};
+use crate::maintenance::run_maintenance;
 use crate::send_queue::{Schedule, SendQueue};
 use crate::session::{PreparedMessage, Session};
 use crate::shared::Shared;
 use crate::tls::Tls;
+use crate::udp::{run_receiver, run_sender};
 use crate::{LinkConditions, NetworkMetrics, PeerState, Receivers, StartError, TrafficMetrics};
 
 /// The parameters of [`Network::start`].
@@ -126,7 +127,7 @@ impl Network {
         shared.spawn_task(run_sender(shared.clone(), udp_socket.clone()));
         shared.spawn_task(run_receiver(shared.clone(), udp_socket));
         shared.spawn_task(run_listener(shared.clone(), listener));
-        shared.spawn_task(shared.clone().run_maintenance());
+        shared.spawn_task(run_maintenance(shared.clone()));
         Ok((network, Receivers { events, bulk, sync }))
     }
 

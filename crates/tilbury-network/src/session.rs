@@ -11,7 +11,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::conditions::FaultInjector;
 use crate::datagram::path::{Path, REPEAT_DELAY};
-use crate::datagram::queue::Transmission;
 use crate::datagram::shards::{Layout, MessageHeader, Shard};
 use crate::frame::{Frame, FrameKind, Route};
 use crate::handshake::Introduction;
@@ -32,6 +31,15 @@ pub(crate) struct PreparedMessage {
     /// The contents of its shards, if it may travel as datagrams.
     pub(crate) shards: Option<Vec<Bytes>>,
     pub(crate) schedule: Schedule,
+}
+
+/// Shards for one peer. Without any, it is a heartbeat.
+#[derive(Debug)]
+pub(crate) struct Transmission {
+    pub(crate) session: Arc<Session>,
+    pub(crate) shards: Vec<Shard>,
+    pub(crate) release_time: Instant,
+    pub(crate) is_low_priority: bool,
 }
 
 /// What a completed handshake has established.

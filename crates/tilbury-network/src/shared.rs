@@ -1,7 +1,7 @@
 //! The state that all tasks share, and the rules that admit and close sessions.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,20 +10,17 @@ use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey, encode};
 use tokio::sync::mpsc::UnboundedSender;
-use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::address::Lookup;
 use crate::address_book::AddressBook;
 use crate::coalescing::WakeupCoalescer;
 use crate::conditions::FaultInjector;
-use crate::connection::run_connection;
-use crate::datagram::queue::DatagramQueue;
-use crate::dialer::run_dial;
+use crate::datagram_queue::DatagramQueue;
 use crate::error::{ConnectionError, Refusal};
 use crate::frame::{Frame, FrameKind, Route};
 use crate::handshake::{BoundIntroduction, Introduction};
-use crate::limits::{MAINTENANCE_INTERVAL, MAX_EXCHANGED_ENDPOINT_COUNT, MAX_OTHER_PEER_COUNT};
+use crate::limits::{MAX_EXCHANGED_ENDPOINT_COUNT, MAX_OTHER_PEER_COUNT};
 use crate::message::ReceiveBudget;
 use crate::metrics::Counters;
 use crate::session::{Session, SessionParameters};
@@ -65,7 +62,7 @@ impl Peers {
         Ok(budget)
     }
 
-    fn list_endpoints(&self) -> Vec<Endpoint> {
+    pub(crate) fn list_endpoints(&self) -> Vec<Endpoint> {
         let get_endpoint = |session: &Arc<Session>| {
             Some(Endpoint { network_key: session.peer, address: session.advertised_address.clone()? })
         };
@@ -101,7 +98,7 @@ pub(crate) struct Shared {
     pub(crate) shutdown: CancellationToken,
 }
 
-fn build_endpoints_frame(mut endpoints: Vec<Endpoint>) -> Frame {
+pub(crate) fn build_endpoints_frame(mut endpoints: Vec<Endpoint>) -> Frame {
     endpoints.shuffle(&mut rand::rng());
     endpoints.truncate(MAX_EXCHANGED_ENDPOINT_COUNT);
     Frame { kind: FrameKind::Endpoints, id: 0, payload: encode(&endpoints).into() }
@@ -165,13 +162,6 @@ impl Shared {
         Ok(session)
     }
 
-    /// Starts transferring frames on `streams`, which are in the order of [`Route::ALL`].
-    pub(crate) fn start_session(self: &Arc<Self>, session: &Arc<Session>, streams: Vec<Stream>) {
-        for (route, stream) in Route::ALL.into_iter().zip(streams) {
-            tokio::spawn(run_connection(self.clone(), session.clone(), route, stream));
-        }
-    }
-
     pub(crate) fn close_session(&self, session: &Session, cause: &ConnectionError) {
         let mut peers = self.peers.write();
         if !session.closed.is_cancelled() {
@@ -191,60 +181,6 @@ impl Shared {
 
     pub(crate) fn list_sessions(&self) -> Vec<Arc<Session>> {
         self.peers.read().sessions.values().cloned().collect()
-    }
-
-    /// Sends heartbeats, closes silent sessions, starts dials and exchanges endpoints, with one timer for all peers.
-    pub(crate) async fn run_maintenance(self: Arc<Self>) {
-        let mut next_exchange_time = Instant::now() + ENDPOINT_EXCHANGE_INTERVAL;
-        loop {
-            let (now, mut heartbeats) = (Instant::now(), Vec::new());
-            for session in self.list_sessions() {
-                if session.has_timed_out(now) {
-                    self.close_session(&session, &ConnectionError::Timeout);
-                } else {
-                    session.send_heartbeats(now, &mut heartbeats);
-                }
-            }
-            self.datagram_queue.push_transmissions(heartbeats);
-            self.detect_blocked_udp(now);
-            if now >= next_exchange_time {
-                next_exchange_time = now + ENDPOINT_EXCHANGE_INTERVAL;
-                self.exchange_endpoints(now);
-            }
-            let needs_dial = |peer: &NetworkKey| {
-                *peer != self.local_key
-                    && !self.peers.read().has_responsive_session(peer)
-                    && !self.faults.is_blocked(peer)
-            };
-            for endpoint in self.address_book.lock().start_due_dials(now, needs_dial) {
-                self.spawn_task(run_dial(self.clone(), endpoint));
-            }
-            sleep(MAINTENANCE_INTERVAL).await;
-        }
-    }
-
-    /// Logs when most peers stop confirming datagrams. A few such peers have the cause at their end.
-    fn detect_blocked_udp(&self, now: Instant) {
-        let sessions = &self.peers.read().sessions;
-        let blocked_count = sessions.values().filter(|session| session.is_udp_blocked(now)).count();
-        let is_blocked = 2 * blocked_count > sessions.len();
-        if self.is_udp_blocked.swap(is_blocked, Ordering::Relaxed) != is_blocked && is_blocked {
-            tracing::warn!(
-                blocked_count,
-                peer_count = sessions.len(),
-                "no UDP datagram reaches most peers, so this node uses TCP and packet loss delays its messages: allow \
-                 UDP to and from network.listen_address"
-            );
-        }
-    }
-
-    fn exchange_endpoints(&self, now: Instant) {
-        let endpoints = self.peers.read().list_endpoints();
-        self.address_book.lock().learn_endpoints(endpoints.clone(), now);
-        let frame = build_endpoints_frame(endpoints);
-        for session in self.list_sessions() {
-            session.send_frame(Route::Sync, frame.clone());
-        }
     }
 }
 

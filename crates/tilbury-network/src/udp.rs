@@ -10,10 +10,10 @@ use socket2::SockRef;
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, sleep};
 
-use super::cipher::read_path_id;
-use super::path::{MAX_CONTENT_SIZE, MAX_PACKET_SIZE};
-use super::shards::{SHARD_OVERHEAD, Shard};
 use crate::conditions::Direction;
+use crate::datagram::cipher::read_path_id;
+use crate::datagram::path::{MAX_CONTENT_SIZE, MAX_PACKET_SIZE};
+use crate::datagram::shards::{SHARD_OVERHEAD, Shard};
 use crate::frame::Route;
 use crate::limits::MAX_DATAGRAM_MESSAGE_SIZE;
 use crate::session::Session;

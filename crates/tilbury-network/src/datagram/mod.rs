@@ -7,6 +7,4 @@
 pub(crate) mod cipher;
 pub(crate) mod monitor;
 pub(crate) mod path;
-pub(crate) mod queue;
 pub(crate) mod shards;
-pub(crate) mod socket;
