@@ -17,6 +17,7 @@ mod cluster;
 mod event_log;
 mod fault_schedule;
 mod format;
+mod governor;
 mod keys;
 mod latency;
 mod message;

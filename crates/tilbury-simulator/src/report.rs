@@ -104,6 +104,8 @@ define_report! {
     input_count,
     /// Transfers that became final.
     transfer_count,
+    /// Transactions of the authority that became final.
+    governance_count,
     /// Transfers that a gateway refused as overload, and that their payers gave up.
     refused_count,
     /// Transactions in final blocks that got no receipt, mostly because they were copies.

@@ -139,6 +139,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
         self.adversary.start_slot(&mut self.cluster, &self.safety, &mut self.faulty, &mut self.logger);
         self.notify_colluders(Stimulus::SlotStart)?;
         self.workload.retry_submissions(&mut self.cluster);
+        self.workload.submit_governance_action(&mut self.cluster);
         self.workload.submit_staking_transactions(&mut self.cluster, tip.height);
         if self.faults.get_next_time_us().is_none() {
             let validator_count = self.scenario.stakes.len();
@@ -169,7 +170,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             Observation::Published(update, time_us) if is_honest => {
                 self.safety.check_update(&self.cluster, node, &update)?;
                 if let ChainUpdate::Finalized(finalization) = &update {
-                    finalization.blocks.iter().for_each(|block| self.workload.record_final_block(block));
+                    finalization.blocks.iter().try_for_each(|block| self.workload.record_final_block(block))?;
                 }
                 if validator.is_none() {
                     self.latency.record_update(&self.cluster, node, &update, time_us);
@@ -248,6 +249,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             max_stall_ms: self.liveness.max_stall_ms,
             input_count: self.cluster.get_input_count(),
             transfer_count: self.workload.final_transfer_count,
+            governance_count: self.workload.governor.final_count,
             refused_count: self.workload.refused_ids.len() as u64,
             skipped_count: self.workload.skipped_count,
             fault_count: self.faults.started_count,

@@ -19,6 +19,7 @@ use tilbury_types::{
 
 use crate::checks::{CheckResult, Violation};
 use crate::cluster::{Cluster, ProcessId, VALID_AUTHORIZATION};
+use crate::governor::Governor;
 use crate::{BASE_STAKE, Random, Scenario};
 
 /// Number of user accounts.
@@ -67,6 +68,7 @@ pub(crate) struct Workload<'a> {
     scenario: &'a Scenario,
     chain_id: ChainId,
     owners: Vec<Address>,
+    pub(crate) governor: Governor,
     random: Random,
     next_submission_us: u64,
     submission_count: u64,
@@ -93,6 +95,7 @@ impl<'a> Workload<'a> {
             scenario,
             chain_id: genesis.compute_chain_id(),
             owners: genesis.validators.iter().map(|validator| validator.owner).collect(),
+            governor: Governor::new(genesis),
             random,
             next_submission_us: 1000 * (scenario.get_first_slot_ms() + scenario.parameters.slot_duration_ms),
             submission_count: 0,
@@ -143,6 +146,14 @@ impl<'a> Workload<'a> {
         let gateway = send_entries(self.scenario, &mut self.random, cluster, id, &entries, 0);
         let submission = Submission { entries, first_sent_ms: cluster.get_now_ms(), gateway, is_hedged: false };
         self.pending_submissions.insert(id, submission);
+    }
+
+    pub(crate) fn submit_governance_action(&mut self, cluster: &mut Cluster<'_>) {
+        if self.scenario.clients.has_governance
+            && let Some(entry) = self.governor.take_next_entry(cluster.get_now_ms())
+        {
+            self.submit_entries(cluster, vec![entry], None);
+        }
     }
 
     /// Once an election is final, submits the transactions that swap seats in the next one.
@@ -224,14 +235,15 @@ impl<'a> Workload<'a> {
     }
 
     /// Records that some node has reported `block` final.
-    pub(crate) fn record_final_block(&mut self, FinalBlock { stored, executed: block }: &FinalBlock) {
+    pub(crate) fn record_final_block(&mut self, FinalBlock { stored, executed: block }: &FinalBlock) -> CheckResult {
         if block.id.height <= self.settled_height {
-            return;
+            return Ok(());
         }
         self.settled_height = block.id.height;
         let entry_count: usize = stored.batches.iter().map(|batch| batch.get_entries().len()).sum();
         self.skipped_count += (entry_count - block.receipts.len()) as u64;
         for receipt in &block.receipts {
+            self.governor.check_receipt(receipt)?;
             let Some((id, time_us)) = self.transactions.get(&receipt.id) else { continue };
             self.final_transfer_count += u64::from(time_us.is_some());
             let Some(Submission { entries, .. }) = self.pending_submissions.get_mut(id) else { continue };
@@ -240,6 +252,7 @@ impl<'a> Workload<'a> {
                 self.pending_submissions.remove(id);
             }
         }
+        Ok(())
     }
 
     /// Returns the time at which the transfer with `id` was first submitted.

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tilbury_ledger::{ExecutedBlock, Ledger, StakingView};
 use tilbury_types::{
-    Amount, Block, BlockId, BlockTemplate, ChainId, FinalityProof, Genesis, Height, Operation, PROTOCOL_VERSION_1,
-    Statement, Term,
+    Block, BlockId, BlockTemplate, ChainId, FinalityProof, Genesis, Height, Operation, PROTOCOL_VERSION_1, Statement,
+    Term,
 };
 
 use super::block_store::BlockStore;
@@ -21,7 +21,6 @@ pub(crate) struct FinalChain {
     /// The final block of each height.
     blocks: Vec<BlockId>,
     ledger: Ledger,
-    supplies: Vec<Amount>,
     /// Whether the chain started with protocol version 1.
     pub(super) is_upgraded: bool,
 }
@@ -35,7 +34,6 @@ impl FinalChain {
             blocks: vec![genesis.build_header().compute_id()],
             is_upgraded: !ledger.get_finalized_state().get_lag_state().is_lag_rule_active,
             ledger,
-            supplies: genesis.assets.iter().map(|asset| asset.supply).collect(),
         }
     }
 
@@ -95,7 +93,8 @@ impl FinalChain {
             let stored = self.store.get_block(&id.hash);
             self.ledger.execute_block(&stored.block, &stored.batches).expect("another ledger has executed the block");
             self.ledger.finalize(&id.hash).expect("the block is executed");
-            if self.ledger.get_finalized_state().compute_supplies() != self.supplies {
+            let state = self.ledger.get_finalized_state();
+            if !state.get_governance().assets.iter().map(|asset| asset.supply).eq(state.compute_supplies()) {
                 return Err(Violation::SupplyChanged(id.height));
             }
             self.blocks.push(id);

@@ -86,6 +86,9 @@ pub enum Violation {
     /// A transfer that a running gateway accepted did not become final, although the chain continued.
     #[error("a transfer that gateway n{0} accepted is not final long after the last fault")]
     TransferLost(usize),
+    /// A transaction of the authority has an unexpected result.
+    #[error("a transaction of the authority has the result {0}, expected {1}")]
+    WrongResult(tilbury_types::ResultCode, tilbury_types::ResultCode),
     /// P3: a light client accepted an invalid proof, refused a valid one, or changed its state on a refusal.
     #[error("P3: a light client {0}")]
     LightClient(String),

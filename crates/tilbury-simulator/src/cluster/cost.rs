@@ -92,7 +92,7 @@ impl SubstituteVerifier {
 
 impl Verifier for SubstituteVerifier {
     fn are_signatures_valid(&self, entries: &[&BatchEntry]) -> bool {
-        entries.iter().all(|entry| entry.to_transaction().authorization == VALID_AUTHORIZATION)
+        entries.iter().flat_map(|entry| entry.iterate_signatures()).all(|(_, it)| it == Ed25519Signature::ZERO)
     }
 
     fn verify_operation(&self, operation: &Operation) -> Result<(), OperationError> {

@@ -9,6 +9,8 @@ pub struct Clients {
     pub is_hedging: bool,
     /// Whether a payer gives up a transfer that is refused as overload, so that the offered load stays as planned.
     pub drops_refusals: bool,
+    /// Whether the authority sends every kind of governance action.
+    pub has_governance: bool,
     /// Longest time from a submission to its repetition, which one submission in 16 has.
     pub max_repetition_delay_ms: u64,
     /// The link between a client and its gateway.

@@ -32,6 +32,18 @@ fn keeps_every_promise_in_the_first_seeds() {
 }
 
 #[test]
+fn keeps_every_promise_while_the_authority_and_an_issuer_act() {
+    let build_scenario = |seed| {
+        let mut scenario = Scenario::generate(seed);
+        (scenario.clients.has_governance, scenario.handoff_count) = (true, scenario.handoff_count + 2);
+        scenario
+    };
+    let (report, failures) = run_seeds(0..30, 0, build_scenario, |_| {}).unwrap();
+    assert_eq!(failures, []);
+    assert!(report.governance_count >= 15 * report.run_count, "{report}");
+}
+
+#[test]
 fn replays_a_seed_exactly() {
     for seed in 0..8 {
         assert!(record_log(seed) == record_log(seed), "two runs of seed {seed} differ");
