@@ -15,3 +15,17 @@ second, 360,000 from a fleet of 60,000. They cannot be patched.
 
 A held audit does not block its connection: payments and heartbeats flow. It is answered at the first heartbeat at which the
 finalized block is fresh, which also spreads the answers over a second.
+
+## Measurements
+
+Subscriptions of version 0.1, with one gateway listed five times, four validators, and two of them paused for 30 s. One run each, on a
+shared machine.
+
+| gateway | terminals | reconnections per second in the stall | gateway's cores |
+|---|--:|--:|--:|
+| 0.1 | 2,000 | 4,839 | 0.94 |
+| with held answers | 2,000 | 647 | 0.40 |
+| with held answers | 12,000, which is one gateway's share of 60,000 | 1,540 | 0.73 |
+
+The terminals' process was short of CPU for its pairings in all three runs. That lowers the first and the last rate, and these runs do not show how
+soon all payments are verified after the stall.

@@ -21,7 +21,7 @@ const MAX_DEFAULT_WORKER_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4).unwra
 pub struct GatewayConfig {
     /// Where the gateway accepts clients.
     pub listen_address: SocketAddr,
-    /// Maximum number of client connections. The process's open-file limit can lower it.
+    /// Maximum number of client connections. The open-file limit can lower it. A terminal with an open invoice has two.
     pub max_connections: NonZeroUsize,
     /// Maximum rate, and burst, of requests and WebSocket messages from one IP address.
     pub max_requests_per_second: NonZeroU32,
@@ -48,7 +48,7 @@ impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             listen_address: (Ipv4Addr::LOCALHOST, 7402).into(),
-            max_connections: const { NonZeroUsize::new(65_536).unwrap() },
+            max_connections: const { NonZeroUsize::new(131_072).unwrap() },
             max_requests_per_second: const { NonZeroU32::new(50_000).unwrap() },
             max_buffered_bytes: const { NonZeroUsize::new(256 << 20).unwrap() },
             worker_thread_count: None,
