@@ -59,3 +59,16 @@ A saved proof holds a header and a path from its receipt to that header. Only th
 --gateway` therefore asks for a current proof of the same height, which the first release's gateways already serve, and replaces
 that part. Verifying the saved certificate too would add nothing, and could freeze the verifier on keys that are no longer
 accountable.
+
+## Measured
+
+`benchmarks/scenarios`' `wipe-validator`, with one gateway and 200 terminals: 10 million accounts, 3,000 transfers a second, five
+nodes on one shared machine, a release build. The chain was two minutes old; a year of it was not generated.
+
+| load average on 32 cores | genesis state | snapshot of 593 MB and 49 blocks | caught up |
+|---|--:|--:|--:|
+| 180 falling to 60 | 16.2 s | 17.0 s | 33.6 s |
+| about 200 | 53 s | not finished | not within the run's remaining 66 s |
+
+Half of the time went into a genesis state that the snapshot then replaced. A node whose trusted block shows that the chain is old
+now skips it; that was not timed. A node without a trusted block cannot know that a snapshot exists, and still loads it.

@@ -27,6 +27,14 @@ pub(crate) struct RestoredLedger {
     pub(crate) snapshot_height: Height,
 }
 
+/// Returns `false` if the trusted block shows that peers have a snapshot below every block that the node must execute.
+/// Loading the genesis state, which that snapshot would replace, takes as long as the download.
+pub(crate) fn may_replay_from_genesis(config: &SyncConfig, snapshot_interval_blocks: u64) -> bool {
+    let replay_block_count = config.replay_window_ms / config.parameters.slot_duration_ms;
+    let max_height = replay_block_count.saturating_add(snapshot_interval_blocks.saturating_mul(2));
+    config.is_archive || config.trusted_block.is_none_or(|block| block.height.0 <= max_height)
+}
+
 pub(crate) struct Restorer<'a> {
     pub(crate) node: &'a NodeHandle,
     pub(crate) writer: &'a mut ChainWriter,

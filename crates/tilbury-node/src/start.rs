@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 use crate::driver::{Driver, Inbox, Outbox, Publisher, ReplicaClock};
 use crate::events::EventSender;
 use crate::faults::InjectedFaults;
-use crate::restore::{RestoredLedger, Restorer};
+use crate::restore::{RestoredLedger, Restorer, may_replay_from_genesis};
 use crate::submission::{ClientRequest, Submitter};
 use crate::supervisor::Supervisor;
 use crate::sync::{SyncRunner, build_sync_config};
@@ -147,7 +147,8 @@ impl Launcher {
         let (node, genesis) = (self.node.clone(), self.node.view.genesis.clone());
         let sync_runner = SyncRunner::new(genesis.clone(), &self.writer, node.supervisor.runtime.clone());
         let mut restorer = Restorer { node: &node, writer: &mut self.writer, events: &self.events };
-        let base = match restorer.load_base_state(self.config.allocations_file.as_deref())? {
+        let needs_genesis = may_replay_from_genesis(&self.sync_config, self.config.storage.snapshot_interval_blocks);
+        let base = match restorer.load_base_state(self.config.allocations_file.as_deref().filter(|_| needs_genesis))? {
             Some(base) => base,
             None => restorer.download_base_state(self.sync_config, &sync_runner, &mut self.inbound.sync)?,
         };

@@ -38,4 +38,4 @@ pub use protocol::{Inventory, Request, SnapshotOffer, SyncMessage};
 pub use retention::HistoryRetention;
 pub use store::{StoreResult, SyncStore};
 pub use trust::Trust;
-pub use verifier::{BlsVerifier, ProofVerifier, TrustedTerm, TrustedTerm as TermRoot};
+pub use verifier::{BlsVerifier, ProofVerifier, TrustedTerm};

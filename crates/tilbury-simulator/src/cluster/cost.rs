@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tilbury_consensus::{SignatureScheme, VerificationKey};
 use tilbury_light::VerifyError;
 use tilbury_mempool::Verifier;
-use tilbury_sync::{BlsVerifier, ProofVerifier, TermRoot};
+use tilbury_sync::{BlsVerifier, ProofVerifier, TrustedTerm};
 use tilbury_types::{
     Authorization, BatchEntry, BlsPublicKey, BlsSecretKey, BlsSignature, ChainId, ChainParameters, Checkpoint,
     Ed25519Signature, FinalityCertificate, FinalityProof, Genesis, HandoffProof, Operation, OperationError, Statement,
@@ -115,7 +115,7 @@ impl ProofVerifier for SubstituteVerifier {
 
     fn verify_proofs(
         &self,
-        term: &TermRoot,
+        term: &TrustedTerm,
         handoffs: &[HandoffProof],
         proof: Option<&FinalityProof>,
     ) -> Result<Vec<Arc<ValidatorSet>>, VerifyError> {

@@ -78,6 +78,7 @@ fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
     set_trusted_block(&network.validators[0], trusted_block);
     network.validators[0].start_process();
     network.validators[0].wait_for_vote();
+    assert_ne!(network.validators[0].find_log_entries("loaded the ledger")[0]["height"], "0");
     network.validators[1].stop_process();
 
     // A new gateway, from a checkpoint file and with the old gateway as a seed.
