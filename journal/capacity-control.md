@@ -22,8 +22,9 @@ Two mistakes in the first design:
 
 - An execution is on the critical path twice: the proposer's, and then the next proposer's. A ledger that is busy for 450 ms therefore needs
   900 ms and the way between the two. It now counts twice, against 80% of a slot.
-- Small blocks could only raise the estimate, so it stayed at the chain's limit until the first block that was far too large. It now starts at
-  32,768, and the first block of 1,024 transactions replaces that.
+- Small blocks could only raise the estimate, so it stayed at the chain's limit until the first block that was far too large. It then started at
+  32,768. On 45 machines a step to 280,000/s had blocks of 32,722 and 130,682, and 281,512 refusals, about what those two slots left over.
+  It now starts at 160,000 on 4 cores, and the first block of 1,024 transactions that takes 100 ms replaces that.
 
 The backlog limit began at 1.85 blocks, the prototype's figure plus the block that is forming. Gateways see each other's batches about
 200 ms late and overshoot, so some transfers waited for a third block: p99 3925 ms. What a full block needs is 1.6: one slot, the
@@ -48,6 +49,11 @@ the load exceeded the uploads. 15 seats, 24,000/s offered for about 30 s, which 
 This is the weakest of the three limits. It reacts only after the links are full, about a tenth of the block entries were copies, and it
 loses slots. At 30 Mbit/s and 16,000/s, a run of 21 s kept P4 but carried only 4,900/s, of about 12,000, at a p99 of 15 s; the test's
 first draft expected 6,000/s. The relays' send queues would be an earlier signal, but the mempool does not see them.
+
+The simulator has no congestion window, and so missed this: after a time at 3,000/s, quick small blocks had raised the limit to 340,000. A step
+to 280,000/s then met cold connections with 64 kB windows and round trips of 325 ms. The first large block was acked after 950 ms, finality
+paused for 2.8 s, and 600,000 transfers were refused. A step from nothing, with blocks of 32,722 and 130,682, had no pause. So proposals now
+always grow that way on a wide-area network. Admission keeps the measured capacity, so that the difference waits and is not refused.
 
 ## Fair refusal
 

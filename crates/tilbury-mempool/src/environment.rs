@@ -120,12 +120,12 @@ impl Environment {
 
     pub(crate) fn send_message(&mut self, to: Vec<NetworkKey>, message: &Gossip) {
         let (priority, lifetime_us) = match message {
-            Gossip::Batch(_) | Gossip::RelayRequest(_) | Gossip::Probe(_) | Gossip::ProbeReply(_) => {
-                (Priority::Gossip, BATCH_LIFETIME_US)
-            }
-            Gossip::BatchRequest(_) | Gossip::BatchResponse(_) | Gossip::ResponseEnd(_) | Gossip::OriginReport(_) => {
-                (Priority::Fetch, MESSAGE_LIFETIME_US)
-            }
+            Gossip::Batch(_) | Gossip::RelayRequest(_) | Gossip::Probe(_) => (Priority::Gossip, BATCH_LIFETIME_US),
+            Gossip::BatchRequest(_)
+            | Gossip::BatchResponse(_)
+            | Gossip::ResponseEnd(_)
+            | Gossip::OriginReport(_)
+            | Gossip::ProbeReply(_) => (Priority::Fetch, MESSAGE_LIFETIME_US),
             Gossip::Operation(_) | Gossip::Capacity(_) => (Priority::Gossip, MESSAGE_LIFETIME_US),
         };
         let expiry_us = self.time.monotonic_us + lifetime_us;

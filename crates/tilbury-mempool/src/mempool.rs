@@ -225,7 +225,7 @@ impl Mempool {
         pins.report_verdicts(environment, pool);
         for template in scheduler.take_ready_proposals() {
             let excluded_digests = pins.collect_branch_digests(&template.parent.hash);
-            let batches = pool.select_batches(&excluded_digests, capacity.get_block_limit());
+            let batches = pool.select_batches(&excluded_digests, capacity.get_proposal_limit(&environment.peers));
             self.forwarder.forward_batches(environment, pool, &batches);
             environment.effects.push(MempoolEffect::Selected(template, batches, operations.list_operations()));
         }

@@ -170,7 +170,8 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             Observation::Published(update, time_us) if is_honest => {
                 self.safety.check_update(&self.cluster, node, &update)?;
                 if let ChainUpdate::Finalized(finalization) = &update {
-                    finalization.blocks.iter().try_for_each(|block| self.workload.record_final_block(block))?;
+                    let tip = finalization.proof.get_proven_header().compute_id();
+                    self.workload.record_final_blocks(&self.safety.chain, tip)?;
                 }
                 if validator.is_none() {
                     self.latency.record_update(&self.cluster, node, &update, time_us);

@@ -5,19 +5,19 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tilbury_mempool::{SubmissionId, SubmitError, SubmitResult};
-use tilbury_replica::{FinalBlock, ReplicaInput};
+use tilbury_replica::ReplicaInput;
 use tilbury_types::{
-    Action, Address, Amount, BatchEntry, ChainId, Genesis, GovernanceAction, GovernanceRequest, Height, Lane,
-    MAX_VALIDITY_MS, Reference, STAKING_ASSET, Stake, StakingAction, Term, Transaction, TransactionBody, TransactionId,
-    Transfer, VersionSchedule, fixtures,
+    Action, Address, Amount, Batch, BatchEntry, BlockId, ChainId, Genesis, GovernanceAction, GovernanceRequest, Height,
+    Lane, MAX_VALIDITY_MS, Receipt, Reference, STAKING_ASSET, Stake, StakingAction, Term, Transaction, TransactionBody,
+    TransactionId, Transfer, VersionSchedule, fixtures,
 };
 
-use crate::checks::{CheckResult, Violation};
+use crate::checks::{CheckResult, FinalChain, Violation};
 use crate::cluster::{Cluster, ProcessId, VALID_AUTHORIZATION};
 use crate::governor::Governor;
 use crate::{BASE_STAKE, Random, Scenario};
@@ -234,15 +234,20 @@ impl<'a> Workload<'a> {
         }
     }
 
-    /// Records that some node has reported `block` final.
-    pub(crate) fn record_final_block(&mut self, FinalBlock { stored, executed: block }: &FinalBlock) -> CheckResult {
-        if block.id.height <= self.settled_height {
-            return Ok(());
+    /// Records that some node has reported `tip` final. After a power loss of all nodes, none may report an ancestor.
+    pub(crate) fn record_final_blocks(&mut self, chain: &FinalChain, tip: BlockId) -> CheckResult {
+        while self.settled_height < tip.height {
+            self.settled_height = self.settled_height.next();
+            let block = chain.store.find_ancestor(&tip.hash, self.settled_height).expect("the store has every block");
+            self.record_receipts(&block.batches, &block.receipts)?;
         }
-        self.settled_height = block.id.height;
-        let entry_count: usize = stored.batches.iter().map(|batch| batch.get_entries().len()).sum();
-        self.skipped_count += (entry_count - block.receipts.len()) as u64;
-        for receipt in &block.receipts {
+        Ok(())
+    }
+
+    fn record_receipts(&mut self, batches: &[Arc<Batch>], receipts: &[Receipt]) -> CheckResult {
+        let entry_count: usize = batches.iter().map(|batch| batch.get_entries().len()).sum();
+        self.skipped_count += (entry_count - receipts.len()) as u64;
+        for receipt in receipts {
             self.governor.check_receipt(receipt)?;
             let Some((id, time_us)) = self.transactions.get(&receipt.id) else { continue };
             self.final_transfer_count += u64::from(time_us.is_some());

@@ -18,9 +18,12 @@ use self::signature_cost::SignatureCost;
 
 /// Number of transactions that a block can always hold, if the chain's limit allows. It is above the largest batch.
 const MIN_BLOCK_LIMIT: usize = 4096;
-/// The capacity of the ledger until it has executed a block of [`MIN_SAMPLE_COUNT`] transactions.
-const INITIAL_LEDGER_COUNT: usize = 32_768;
+/// The capacity of the ledger per core until a block has shown another. A 4-core server has about twice that.
+const INITIAL_LEDGER_COUNT: usize = 40_000;
+const MAX_INITIAL_CORE_COUNT: usize = 4;
+/// Transaction count of a block, and factor below the target time, from which its fixed cost no longer dominates.
 const MIN_SAMPLE_COUNT: usize = 1024;
+const MAX_SAMPLE_HEADROOM: f64 = 6.0;
 /// Maximum factor by which one block raises that capacity.
 const MAX_LEDGER_GROWTH_FACTOR: f64 = 4.0;
 /// Fraction of a slot for which a block should keep all verifier threads busy.
@@ -71,7 +74,7 @@ impl Capacity {
             chain_limit,
             verifier_budget_us: verifier_count
                 .map(|count| (count as f64 * slot_us * TARGET_VERIFIER_UTILIZATION) as u64),
-            ledger_count: INITIAL_LEDGER_COUNT,
+            ledger_count: INITIAL_LEDGER_COUNT * verifier_count.unwrap_or(1).min(MAX_INITIAL_CORE_COUNT),
             is_ledger_measured: false,
             signature_cost: SignatureCost::default(),
             links: LinkCapacity::new(slot_us as u64),
@@ -99,7 +102,8 @@ impl Capacity {
     pub(crate) fn record_execution(&mut self, transaction_count: usize, busy_us: u64) {
         let headroom = self.target_us as f64 / busy_us.max(1) as f64;
         let scale_count = |count: usize, factor: f64| ((count as f64 * factor) as usize).max(MIN_BLOCK_LIMIT);
-        if transaction_count >= MIN_SAMPLE_COUNT && !std::mem::replace(&mut self.is_ledger_measured, true) {
+        let is_sample = transaction_count >= MIN_SAMPLE_COUNT && headroom <= MAX_SAMPLE_HEADROOM;
+        if is_sample && !std::mem::replace(&mut self.is_ledger_measured, true) {
             self.ledger_count = self.ledger_count.min(scale_count(transaction_count, headroom));
         }
         if headroom >= 1.0 {
@@ -181,7 +185,13 @@ impl Capacity {
         self.recovery.is_some()
     }
 
-    /// Returns the maximum transaction count of a proposal.
+    /// Returns the maximum transaction count of this node's next proposal.
+    pub(crate) fn get_proposal_limit(&self, peers: &[PeerInfo]) -> usize {
+        let round_trips_us = peers.iter().filter(|peer| peer.is_seated()).filter_map(|peer| peer.round_trip_us);
+        self.get_block_limit().min(self.links.get_window(round_trips_us.max().unwrap_or(0)))
+    }
+
+    /// Returns the number of transactions that blocks can take per slot.
     pub(crate) fn get_block_limit(&self) -> usize {
         self.get_estimate().min(self.recovery.map_or(usize::MAX, |recovery| recovery.window))
     }
@@ -220,8 +230,8 @@ mod tests {
     #[test]
     fn only_a_large_slow_block_lowers_the_limit_and_small_quick_ones_restore_it() {
         let mut capacity = create_capacity();
-        assert_eq!(execute_block(&mut capacity, 0, 1), 32_768);
-        assert_eq!(execute_block(&mut capacity, 2000, 60), 20_000, "the first sample replaces the initial value");
+        assert_eq!(execute_block(&mut capacity, 0, 1), 80_000);
+        assert_eq!(execute_block(&mut capacity, 4000, 120), 20_000, "the first sample replaces the initial value");
         assert_eq!(execute_block(&mut capacity, 2000, 5000), 20_000);
         assert_eq!(execute_block(&mut capacity, 20_000, 2400), 10_000);
         assert_eq!([(); 3].map(|()| execute_block(&mut capacity, 2000, 40)), [30_000; 3]);
@@ -230,7 +240,8 @@ mod tests {
     #[test]
     fn limit_grows_fourfold_per_block_up_to_the_capacity_of_the_verifiers() {
         let mut capacity = create_capacity();
-        assert_eq!([(); 2].map(|()| execute_block(&mut capacity, 2000, 1)), [131_072, 150_000]);
+        execute_block(&mut capacity, 4000, 120);
+        assert_eq!([(); 2].map(|()| execute_block(&mut capacity, 2000, 1)), [80_000, 150_000]);
         capacity.record_verification(1000, 20_000);
         assert_eq!((capacity.get_block_limit(), capacity.take_report()), (60_000, Some(60_000)));
     }

@@ -117,7 +117,8 @@ impl Origin {
         id: SubmissionId,
         entries: Vec<BatchEntry>,
     ) {
-        let max_backlog_count = capacity.get_estimate() * MAX_BACKLOG_PERCENT / 100;
+        let is_congested = self.unsettled.relays.is_congested(environment.time.monotonic_us);
+        let max_backlog_count = if is_congested { 0 } else { capacity.get_estimate() * MAX_BACKLOG_PERCENT / 100 };
         let free_count = max_backlog_count.saturating_sub(self.count_backlog(environment, pool));
         let mut unverified = Vec::new();
         let screen_entry = |entry: BatchEntry| {

@@ -26,6 +26,9 @@ const ECHO_TIMEOUT_FACTOR: u64 = 4;
 const MAX_ECHO_DELAY_US: u64 = 2_000_000;
 /// The usual time of an echo moves by one part in this many towards each new one.
 const SMOOTHING_DIVISOR: u64 = 8;
+/// Number of echoes, each awaited for that long beyond the round trip, from which the relays' uploads count as full.
+const MIN_CONGESTED_ECHO_COUNT: usize = 4;
+const CONGESTED_DELAY_US: u64 = 300_000;
 /// Time between probes of an excluded relay.
 const PROBE_INTERVAL_US: u64 = 5_000_000;
 
@@ -57,6 +60,12 @@ impl Relays {
     pub(super) fn get_next_deadline_us(&self) -> Option<u64> {
         let timely = self.awaited.iter().filter(|echo| !echo.is_overdue);
         timely.map(|echo| echo.earliest_us + self.get_timeout_us()).min()
+    }
+
+    /// Returns whether the relays fall behind. Those that are slower than the others do not count.
+    pub(super) fn is_congested(&self, now_us: u64) -> bool {
+        let is_slow = |echo: &&AwaitedEcho| !echo.is_overdue && echo.earliest_us + CONGESTED_DELAY_US <= now_us;
+        self.awaited.iter().filter(is_slow).count() >= MIN_CONGESTED_ECHO_COUNT
     }
 
     pub(super) fn send_batch(&mut self, environment: &mut Environment, batch: &Arc<Batch>) {

@@ -144,3 +144,11 @@ fn large_batch_is_proposed_only_if_half_of_it_pays() {
     assert!(!is_proposed([&funded[..50], &unfunded]));
     assert!(!is_proposed([&funded[..20], &vec![funded[0].clone(); 200]]));
 }
+
+#[test]
+fn gap_in_the_forecast_is_the_validators_own_slot() {
+    let mut node = Node::start_validator();
+    node.submit_input(MempoolInput::NextProposers(vec![(tilbury_types::Slot(2), get_peer(1))]));
+    node.receive_batch(4, &build_batch(0..1));
+    assert_eq!(node.job_count, 1);
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tilbury_ledger::ExecutedBlock;
 use tilbury_types::merkle::{MerkleTree, hash_history_leaf};
 use tilbury_types::{
-    AncestryProof, Batch, Block, BlockId, BlsSignature, Body, ChainParameters, Genesis, Hash, Header, Height,
+    AncestryProof, Batch, Block, BlockId, BlsSignature, Body, ChainParameters, Genesis, Hash, Header, Height, Receipt,
     Statement, Term, ValidatorSet,
 };
 
@@ -17,6 +17,7 @@ pub(crate) struct StoredBlock {
     pub(crate) id: BlockId,
     pub(crate) block: Block,
     pub(crate) batches: Vec<Arc<Batch>>,
+    pub(crate) receipts: Vec<Receipt>,
     /// The set that a child's `validator_set_hash` names.
     pub(crate) child_set: Rc<IndexedSet>,
     /// The set that a child's `elected_set_hash` names.
@@ -38,7 +39,14 @@ impl BlockStore {
         let id = header.compute_id();
         let block =
             Block { header, attestations: Vec::new(), body: Body::default(), proposer_signature: BlsSignature::ZERO };
-        let stored = StoredBlock { id, block, batches: Vec::new(), child_set: set.clone(), child_elected_set: set };
+        let stored = StoredBlock {
+            id,
+            block,
+            batches: Vec::new(),
+            receipts: Vec::new(),
+            child_set: set.clone(),
+            child_elected_set: set,
+        };
         store.blocks.insert(id.hash, stored);
         store
     }
@@ -47,7 +55,10 @@ impl BlockStore {
         let child_set = self.index_set(&executed.child_validator_set);
         let child_elected_set = self.index_set(&executed.child_elected_set);
         let (id, block, batches) = (executed.id, block.clone(), batches.to_vec());
-        self.blocks.insert(id.hash, StoredBlock { id, block, batches, child_set, child_elected_set });
+        self.blocks.insert(
+            id.hash,
+            StoredBlock { id, block, batches, receipts: executed.receipts.to_vec(), child_set, child_elected_set },
+        );
     }
 
     fn index_set(&mut self, set: &ValidatorSet) -> Rc<IndexedSet> {
