@@ -4,6 +4,7 @@ mod byzantine;
 mod data_path;
 mod failure_cases;
 mod named_scenarios;
+mod outages;
 mod overload;
 mod regressions;
 mod scheduled_version;

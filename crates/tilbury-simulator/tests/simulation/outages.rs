@@ -1,0 +1,88 @@
+//! Outages of the whole network at each step of a handoff, and overload. Every run also checks P1 to P4.
+
+use tilbury_simulator::Direction::Both;
+use tilbury_simulator::FaultKind::{Crash, DelayFsync, DelayMessages, Partition};
+use tilbury_simulator::{DiskDamage, Fault, Report, Scenario, Trigger};
+use tilbury_types::{Stake, Term};
+
+use crate::{build_fault, build_height_trigger, run_passing_scenario, run_variants};
+
+/// Returns the trigger `block_count` blocks below the first root.
+fn build_root_trigger(scenario: &Scenario, block_count: u64) -> Trigger {
+    build_height_trigger(scenario.parameters.get_root_height(Term(1)).0 - block_count)
+}
+
+fn list_even_nodes(scenario: &Scenario) -> Vec<usize> {
+    scenario.list_nodes().into_iter().step_by(2).collect()
+}
+
+#[track_caller]
+fn assert_resumes_within_3_s(report: &Report) {
+    assert!(report.max_stall_ms <= 3000 && report.fault_count >= report.run_count, "{report}");
+}
+
+#[test]
+fn resumes_after_a_power_loss_of_every_node_at_any_time_of_a_handoff() {
+    assert_resumes_within_3_s(&run_variants(150, |scenario| {
+        // The reference network needs 400 ms for the acks, locks and votes of a slot.
+        let (slot_index, offset_ms) = (scenario.seed / 50, 8 * (scenario.seed % 50));
+        let trigger = build_root_trigger(scenario, 1);
+        let fault = build_fault(trigger, 1, scenario.list_nodes(), Crash(DiskDamage::None));
+        scenario.faults.push(Fault { delay_ms: 750 * slot_index + offset_ms, ..fault });
+        scenario.handoff_count = 1;
+    }));
+}
+
+#[test]
+fn resumes_after_a_partition_at_any_time_of_a_handoff() {
+    assert_resumes_within_3_s(&run_variants(43, |scenario| {
+        let fault = build_fault(build_root_trigger(scenario, 2), 6000, list_even_nodes(scenario), Partition(Both));
+        scenario.faults.push(Fault { delay_ms: 70 * scenario.seed, ..fault });
+        scenario.handoff_count = 1;
+    }));
+}
+
+#[test]
+fn resumes_after_a_partition_during_which_every_node_restarted() {
+    assert_resumes_within_3_s(&run_variants(30, |scenario| {
+        (scenario.timing.round_trips_ms, scenario.handoff_count) = (vec![vec![320]], 1);
+        let (trigger, duration_ms) = (build_height_trigger(5), 5000 + 50 * (scenario.seed / 2));
+        // In every second run, node 0 never returns, so that the others wait for its answer.
+        let first_running_node = scenario.seed as usize % 2;
+        let running_nodes = scenario.list_nodes().split_off(first_running_node);
+        let crash = build_fault(trigger, 1, running_nodes, Crash(DiskDamage::None));
+        scenario.faults = vec![
+            build_fault(trigger, duration_ms, list_even_nodes(scenario), Partition(Both)),
+            Fault { duration_ms: None, nodes: (0..first_running_node).collect(), ..crash.clone() },
+            crash,
+        ];
+    }));
+}
+
+#[test]
+fn resumes_after_45_s_of_slow_disks_or_links_on_every_node() {
+    let overloads = [
+        vec![DelayFsync(2000)],
+        vec![DelayMessages(1000)],
+        vec![DelayFsync(1200), DelayMessages(1200)],
+        vec![DelayFsync(500), DelayMessages(2500)],
+    ];
+    run_variants(overloads.len() as u64, |scenario| {
+        let build_overload = |&kind| build_fault(build_height_trigger(5), 45_000, scenario.list_nodes(), kind);
+        scenario.faults = overloads[scenario.seed as usize].iter().map(build_overload).collect();
+        scenario.handoff_count = 5;
+    });
+}
+
+#[test]
+fn fills_every_slot_with_skewed_stakes_and_short_slots() {
+    for weights in [&[100, 1, 1, 1][..], &[5, 4, 3, 2, 1, 1]] {
+        let mut scenario = Scenario { swap_count: 0, handoff_count: 4, ..Scenario::new(0, weights.len()) };
+        scenario.stakes = weights.iter().map(|weight| Stake(1000 * weight)).collect();
+        (scenario.parameters.slot_duration_ms, scenario.parameters.epoch_length) = (50, 8);
+        (scenario.timing.round_trips_ms, scenario.timing.jitter_ms) = (vec![vec![4]], 0);
+        (scenario.timing.execution_ms, scenario.timing.sync_ms) = (5..=5, 3..=3);
+        let report = run_passing_scenario(&scenario);
+        assert_eq!(report.block_count, report.slot_count, "{report}");
+    }
+}
