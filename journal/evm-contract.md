@@ -54,3 +54,45 @@ Each step reads the contract and asks one gateway. A journal of sent transaction
 crash, a reorganization or a second relayer. Without one, all three are the same case: the contract's `nextSequence` is not
 what the relayer expected. `payOut` carries its own finality proof and skips processed receipts, so another relayer's update
 cannot invalidate it.
+
+## Review
+
+A model that did not write the contract read `contracts/src` and the relayer at bc70a53, against EIP-2537, [protocol.md](../docs/protocol.md)
+and the Rust verifier. **It found no way to forge, repeat or skip a payout.** It is a reading with added test vectors, not an audit. The
+available copy of the EIP is a draft with other addresses; the addresses were compared with a second source, and the tests call them on anvil.
+
+| subject | result |
+|---|---|
+| Points | `G1ADD` checks the curve and the field, and the contract checks the flags against `y`, so a witness cannot choose a key's sign. The pairing checks the subgroup of the signature and of the summed key. Like the Rust verifier, it leaves the subgroup of each key to registration. |
+| Identity | A pair with the identity contributes 1. The contract refuses an identity signature, and an identity key sum then fails the pairing. |
+| Missing precompile | The size of the output is checked. |
+| Quorum | The bitmap's length and spare bits are checked. The summary and the seats are bound to stored hashes. |
+| Multiproof | Indexes ascend and are below the count, which the root binds. Every stored left sibling is consumed by a later leaf, so no leaf is left out of the root. Unused nodes revert. Leaves and nodes have different domains. |
+| Replay | The chain ID is in each signed message, and the account and lane in each receipt. Only a successful transfer raises a lane's sequence number, and its amount is never zero, so no receipt can block the lane by its form. |
+| Reentrancy | `payOut` and the payment of a parked amount share one guard. A parked payment is deleted before its transfer. |
+| Access | Only the administrator moves funds or trust without a proof. A guardian can only freeze. |
+| Parking by a relayer | A transfer gets about 300,000 gas or the call reverts. Anyone can retry a parked payment. |
+
+Findings:
+
+1. **A token that calls its recipient can block the relayer.** A transfer gets all remaining gas. Two recipients that burn it leave 1/4096,
+   so every batch with both reverts, and the relayer never sends a smaller one. A plain ERC-20 token is not affected. This is from reading.
+2. **The rate limit is shared.** Anyone who holds `limit` can pay it to himself in each period, and so delay the lane for the price of a fee. The periods
+   are fixed, so twice the limit can leave within a moment.
+3. A checkpoint drops the old set at once, so it can invalidate another relayer's pending `payOut`. The next step repeats that with a newer proof.
+
+### Refusals in the shared corpus
+
+`proofs.json` lacked twelve cases, which it now has: no signers, two thirds plus a spare bit, a signature outside the subgroup, the next set's signature, a replayed
+handoff, a changed stake or order, and signed sets with a repeated key, the identity key, a zero or overflowing stake, or no seat.
+
+| refusal | tested in |
+|---|---|
+| One certificate in two wrappers; two conflicting certificates | Rust and the EVM tests. The corpus has no case that freezes a client |
+| Keys that cancel; a key outside the subgroup; a link to the child of another parent | Rust only |
+| False absence of an account | the corpus; the contract reads no account proofs |
+| An index past the count in a tree of one leaf; an inner node as a leaf | neither the corpus nor the EVM tests |
+
+The corpus compares only verdicts. For the identity key, the test's witness has no coordinate, so the contract refuses the witness before it reads the key.
+
+The new cases found one difference: the history checker accepted a set with the identity key. It now refuses that.

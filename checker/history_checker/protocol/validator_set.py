@@ -8,6 +8,7 @@ from .encoding import Domain, Reader, compute_hash, encode_list, encode_u64, req
 from .signatures import MAX_CACHED_VERIFICATION_COUNT, verify_statement
 
 MAX_SEAT_COUNT = 512
+IDENTITY_KEY = b"\xc0" + bytes(47)
 
 
 class Seat(NamedTuple):
@@ -44,6 +45,7 @@ class ValidatorSet:
         self.total_stake = sum(seat.stake for seat in self.seats)
         require(1 <= len(self.seats) <= MAX_SEAT_COUNT, f"the set has {len(self.seats)} seats")
         require(len(self.vote_keys) == len(self.seats), "the set repeats a vote key")
+        require(IDENTITY_KEY not in self.vote_keys, "the set has the identity as a vote key")
         require(all(seat.stake for seat in self.seats), "the set has a seat without stake")
         require(self.total_stake < 1 << 64, f"total_stake {self.total_stake} overflows")
         self.hash = compute_hash(

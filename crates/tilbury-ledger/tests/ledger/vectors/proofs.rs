@@ -6,13 +6,21 @@ use tilbury_light::{FinalityRule, LightClient, Settings};
 use tilbury_types::merkle::{MerkleTree, hash_history_leaf};
 use tilbury_types::state::StateLeaf;
 use tilbury_types::{
-    AccountProof, Amount, AncestryProof, BlsSignature, ChainId, Checkpoint, CheckpointCertificate, CommitVote,
-    FinalityCertificate, FinalityProof, HandoffProof, Hash, HeaderProof, PaymentProof, Proof, QuorumSignature,
-    ReceiptProof, SeatIndex, SetDifference, Statement, Term, Vote, decode, encode,
+    AccountProof, Amount, AncestryProof, Attestation, BlsPublicKey, BlsSignature, ChainId, Checkpoint,
+    CheckpointCertificate, CommitVote, Domain, FinalityCertificate, FinalityProof, HandoffProof, Hash, HeaderProof,
+    PaymentProof, Proof, QuorumSignature, ReceiptProof, Seat, SeatIndex, SetDifference, Statement, Term, Vote, decode,
+    encode, hash_value,
 };
 
 use super::encode_hex;
 use crate::test_chain::{TestChain, get_address};
+
+/// The compressed point of the twist whose x coordinate is 2. Its order is not that of G2.
+const SIGNATURE_OUTSIDE_SUBGROUP: BlsSignature = {
+    let mut signature = BlsSignature::ZERO;
+    (signature.0[0], signature.0[95]) = (0x80, 2);
+    signature
+};
 
 type SignatureEdit<'a> = &'a dyn Fn(&mut QuorumSignature, Vote);
 type ProofEdit<T> = fn(&mut T);
@@ -89,6 +97,18 @@ impl CaseWriter<'_> {
         HandoffProof { finality: self.prove_finality(0, height), difference: self.compute_difference(0, 1) }
     }
 
+    /// Returns a handoff that the old set has signed, although `edit` has changed the elected seats.
+    fn prove_edited_handoff(&self, edit: ProofEdit<Vec<Seat>>) -> HandoffProof {
+        let (mut seats, mut header) = (self.chain.get_set(1).get_seats().to_vec(), self.chain.get_header(12));
+        edit(&mut seats);
+        header.elected_set_hash = hash_value(Domain::ValidatorSet, &seats);
+        let vote = Vote { term: Term(0), source: header.compute_id(), target: self.chain.get_id(13) };
+        let attestation = Attestation { vote, signature: self.chain.sign_as_set(0, &[], Statement::Vote(vote)) };
+        let certificate = FinalityCertificate::from_attestation(&attestation).unwrap();
+        let difference = SetDifference::compute(self.chain.get_set(0).get_seats(), &seats);
+        HandoffProof { finality: FinalityProof { header, certificate, ancestor: None }, difference }
+    }
+
     fn prove_payment(&self, header: HeaderProof, indices: &[u32]) -> PaymentProof {
         let executed = &self.chain.get_block(header.get_proven_header().height.0).executed;
         let receipts = indices.iter().map(|&index| ReceiptProof {
@@ -110,11 +130,22 @@ impl CaseWriter<'_> {
         self.add_invalid("finality by the next set without a handoff", Proof::Finality(self.prove_finality(1, 15)));
         let mut foreign_chain = chain.clone();
         foreign_chain.chain_id = ChainId::ZERO;
-        let edits: [(&str, SignatureEdit); 6] = [
+        let edits: [(&str, SignatureEdit); 10] = [
             ("finality by exactly two thirds", &|signature, vote| {
                 *signature = chain.sign_as_set(0, &[0, 1], Statement::Vote(vote));
             }),
             ("finality with a bit past the last seat", &|signature, _| signature.signers.0[0] |= 0x40),
+            ("finality by two thirds and a bit past the last seat", &|signature, vote| {
+                *signature = chain.sign_as_set(0, &[0, 1], Statement::Vote(vote));
+                signature.signers.0[0] |= 0x40;
+            }),
+            ("finality without signers", &|signature, _| signature.signers.0[0] = 0),
+            ("finality with a signature outside the subgroup", &|signature, _| {
+                signature.aggregate = SIGNATURE_OUTSIDE_SUBGROUP;
+            }),
+            ("finality signed by the next set", &|signature, vote| {
+                *signature = chain.sign_as_set(1, &[], Statement::Vote(vote));
+            }),
             ("finality with a longer bitmap", &|signature, _| signature.signers.0.push(0)),
             ("finality with the identity signature", &|signature, _| {
                 signature.aggregate = BlsSignature::ZERO;
@@ -151,6 +182,26 @@ impl CaseWriter<'_> {
         let mut padded = self.prove_handoff(12);
         padded.difference.changes.push((SeatIndex(5), self.chain.get_set(0).get_seats()[5]));
         self.add_invalid("handoff that lists an unchanged seat", Proof::Handoff(padded));
+        let mut reweighted = self.prove_handoff(12);
+        reweighted.difference.changes[0].1.stake.0 += 1;
+        self.add_invalid("handoff with a changed stake", Proof::Handoff(reweighted));
+        let reordered = self.prove_edited_handoff(|seats| seats.swap(0, 1));
+        let unsigned_order = HandoffProof { difference: reordered.difference.clone(), ..self.prove_handoff(12) };
+        self.add_invalid("handoff with a changed order", Proof::Handoff(unsigned_order));
+        self.add_valid("signed handoff to a set in another order", Proof::Handoff(reordered));
+        let edits: [(&str, ProofEdit<Vec<Seat>>); 5] = [
+            ("signed handoff to a set with a repeated key", |seats| seats[1].vote_key = seats[0].vote_key),
+            ("signed handoff to a set with the identity key", |seats| {
+                seats[0].vote_key = BlsPublicKey::ZERO;
+                seats[0].vote_key.0[0] = 0xc0;
+            }),
+            ("signed handoff to a set with a zero stake", |seats| seats[0].stake.0 = 0),
+            ("signed handoff to a set whose total stake overflows", |seats| seats[0].stake.0 = u64::MAX),
+            ("signed handoff to an empty set", Vec::clear),
+        ];
+        for (name, edit) in edits {
+            self.add_invalid(name, Proof::Handoff(self.prove_edited_handoff(edit)));
+        }
         let certify = |height, silent_seats: &[u16]| {
             let root = self.chain.get_header(height);
             let statement = Statement::Checkpoint(Checkpoint::from_root(Term(2), &root));
@@ -165,11 +216,12 @@ impl CaseWriter<'_> {
         self.add_invalid("checkpoint certificate for a block that is no root", non_root_checkpoint);
         self.setup = vec![checkpoint];
         self.add_valid("finality after a checkpoint certificate", Proof::Finality(self.prove_finality(2, 27)));
-        self.setup = vec![handoff];
+        self.setup = vec![handoff.clone()];
         self.add_valid("finality by the next set after a handoff", Proof::Finality(self.prove_finality(1, 15)));
         self.add_invalid("finality by the next set below its root", Proof::Finality(self.prove_finality(1, 13)));
         self.setup.push(Proof::Finality(self.prove_finality(1, 15)));
         self.add_invalid("finality by a dropped set", Proof::Finality(self.prove_finality(0, 14)));
+        self.add_invalid("handoff that is replayed after its set is dropped", handoff);
         self.setup.clear();
     }
 
