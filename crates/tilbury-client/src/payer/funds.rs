@@ -3,23 +3,21 @@
 use std::collections::BTreeMap;
 
 use tilbury_api::format_amount;
-use tilbury_types::{AccountRecord, Action, Amount, AssetId, AssetRecord};
+use tilbury_types::{AccountRecord, Action, Address, Amount, AssetId, AssetRecord};
 
 use super::error::PayError;
 use super::plan::PayableRow;
 use super::row::get_transfer;
 
-/// Checks that `account` covers the fees of `rows`, and the amounts of those that are transfers. A governance action can
-/// be free, so it is left to the gateway.
+/// Checks that `account`, the record of `sender`, covers the fees of `rows`, and the amounts of those that are transfers.
 pub(super) fn check_balances(
     assets: &[AssetRecord],
-    account: &AccountRecord,
+    (sender, account): (Address, &AccountRecord),
     rows: &[PayableRow],
 ) -> Result<(), PayError> {
+    let is_free = |action: &Action| matches!(action, Action::Governance(request) if assets[usize::from(request.fee_asset.0)].issuer == sender);
     let mut totals = BTreeMap::<AssetId, u128>::new();
-    for action in
-        rows.iter().map(|payable| &payable.row.action).filter(|action| !matches!(action, Action::Governance(_)))
-    {
+    for action in rows.iter().map(|payable| &payable.row.action).filter(|action| !is_free(action)) {
         let (asset, amount) = (action.get_fee_asset(), get_transfer(action).map_or(0, |transfer| transfer.amount.0));
         *totals.entry(asset).or_default() += u128::from(amount) + u128::from(assets[usize::from(asset.0)].fee.0);
     }

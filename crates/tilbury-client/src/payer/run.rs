@@ -290,9 +290,10 @@ impl<'a> Run<'a> {
         }
         let review = self.create_review(history);
         review.check_rows(chain, &plan, &rows).await?;
-        if config.is_balance_checked && check_balances(assets, &history.audit.record, &rows).is_err() {
+        let address = self.sender.signer.get_address();
+        if config.is_balance_checked && check_balances(assets, (address, &history.audit.record), &rows).is_err() {
             // The funds can have arrived in the latest final block.
-            check_balances(assets, &chain.fetch_audit(true).await?.record, &rows)?;
+            check_balances(assets, (address, &chain.fetch_audit(true).await?.record), &rows)?;
         }
         let (valid_until_ms, round) =
             (choose_expiry(config, attempts, chain.get_time_ms())?, self.batch.get_next_round());

@@ -1,6 +1,7 @@
 //! An account key in a file or in a PKCS#11 token.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Context;
 use tilbury_client::payer::{SignError, Signer};
@@ -41,8 +42,9 @@ impl AccountKey {
 }
 
 /// Returns the signer for `account` that uses every one of `keys`.
-pub(super) fn build_signer(account: Address, keys: Vec<AccountKey>) -> Signer {
-    if let [AccountKey::File(key)] = &keys[..]
+pub(super) fn build_signer(account: Address, keys: Vec<Arc<AccountKey>>) -> Signer {
+    if let [key] = &keys[..]
+        && let AccountKey::File(key) = &**key
         && key.get_address() == account
     {
         return Signer::Key((**key).clone());

@@ -154,27 +154,23 @@ fn take_deposit(
     let name_batch = |step| BatchName::Explicit(format!("{step} {}", String::from_utf8_lossy(reference.as_slice())));
     let transfer = Transfer { recipient: to, lane, asset, amount, reference: Reference::Invoice(reference.clone()) };
     let mint = build_request(asset, GovernanceAction::Mint(asset, amount))?;
-    sender.complete_action(sender.open_signer()?, name_batch("mint for deposit"), mint)?;
-    (sender.complete_action(sender.open_signer()?, name_batch("transfer of deposit"), Action::Transfer(transfer)))
+    sender.complete_action(name_batch("mint for deposit"), mint)?;
+    (sender.complete_action(name_batch("transfer of deposit"), Action::Transfer(transfer)))
         .context("the deposit is minted but not paid; remove the cause, and run the same command again")
 }
 
 fn redeem_payment(id: TransactionId, arguments: &SenderArguments, output: Output) -> anyhow::Result<()> {
     let (mut sender, chain) = (arguments.load_sender(output)?, &arguments.payer.chain);
-    let (signer, state) =
-        (sender.open_signer()?, chain.trust.load_state(&sender.genesis, &chain.gateways.create_pool()?)?);
+    let (issuer, state) =
+        (sender.get_account()?, chain.trust.load_state(&sender.genesis, &chain.gateways.create_pool()?)?);
     let result = create_runtime()?.block_on(state.create_client().fetch_receipt(&id));
     let (proven, _) =
         result.map_err(|error| state.explain_error(error)).with_context(|| format!("payment {id} is not proven"))?;
     let (payment, _) =
         proven.get_receipts()[0].get_payment().with_context(|| format!("{id} is not a successful payment"))?;
-    ensure!(
-        payment.recipient == signer.get_address(),
-        "payment {id} went to {}, not to this issuer",
-        payment.recipient
-    );
+    ensure!(payment.recipient == issuer, "payment {id} went to {}, not to this issuer", payment.recipient);
     let burn = build_request(payment.asset, GovernanceAction::Burn(payment.asset, payment.amount))?;
-    sender.complete_action(signer, BatchName::Explicit(format!("redemption {id}")), burn)
+    sender.complete_action(BatchName::Explicit(format!("redemption {id}")), burn)
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {

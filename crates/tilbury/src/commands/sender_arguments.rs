@@ -1,9 +1,11 @@
 //! The arguments and the steps of every command that makes a transaction: signed at once, or for offline signers.
 
+use std::cell::OnceCell;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use serde_json::json;
 use tilbury_client::payer::{
     BatchName, Fate, MAX_OFFLINE_DAY_COUNT, OfflineTerms, PayError, Payer, PayerConfig, RowResult, Signer,
@@ -56,12 +58,13 @@ pub(super) struct Sender<'a> {
     pub(super) genesis: Genesis,
     pub(super) assets: AssetList,
     pub(super) output: Output,
+    keys: OnceCell<Vec<Arc<AccountKey>>>,
 }
 
 impl SenderArguments {
     pub(super) fn load_sender(&self, output: Output) -> anyhow::Result<Sender<'_>> {
         let (genesis, assets) = self.payer.chain.genesis.read_chain()?;
-        Ok(Sender { arguments: self, genesis, assets, output })
+        Ok(Sender { arguments: self, genesis, assets, output, keys: OnceCell::new() })
     }
 
     pub(super) fn get_explicit_batch(&self) -> Option<BatchName> {
@@ -101,9 +104,9 @@ impl SenderArguments {
         build_action: impl Fn(&Genesis, &AssetList, Address) -> anyhow::Result<Action>,
     ) -> anyhow::Result<()> {
         let mut sender = self.load_sender(output)?;
-        let signer = sender.open_signer()?;
-        let action = sender.parse_input(|genesis, assets| build_action(genesis, assets, signer.get_address()))?;
-        sender.complete_action(signer, self.get_explicit_batch().unwrap_or(BatchName::Unnamed), action)
+        let account = sender.get_account()?;
+        let action = sender.parse_input(|genesis, assets| build_action(genesis, assets, account))?;
+        sender.complete_action(self.get_explicit_batch().unwrap_or(BatchName::Unnamed), action)
     }
 }
 
@@ -113,42 +116,67 @@ impl Sender<'_> {
         &mut self,
         parse_input: impl Fn(&Genesis, &AssetList) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        let Self { arguments, genesis, assets, output } = self;
+        let Self { arguments, genesis, assets, output, .. } = self;
         arguments.payer.chain.parse_with_assets(genesis, assets, *output, |assets| parse_input(genesis, assets))
     }
 
-    /// Updates the assets and their fees if a gateway answers. Returns whether a fee has changed.
-    pub(super) fn refresh_assets(&mut self) -> bool {
-        let fees: Vec<_> = self.assets.records.iter().map(|asset| asset.fee).collect();
-        let _ =
-            self.arguments.payer.chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Optional, self.output);
-        self.assets.records.iter().zip(fees).any(|(asset, fee)| asset.fee != fee)
+    /// Updates the assets if a gateway answers. Returns whether a fee or an issuer has changed.
+    pub(super) fn refresh_assets(&mut self, demand: Demand) -> bool {
+        let terms: Vec<_> = self.assets.records.iter().map(|asset| (asset.fee, asset.issuer)).collect();
+        let _ = self.arguments.payer.chain.fetch_governance(&self.genesis, &mut self.assets, demand, self.output);
+        self.assets.records.iter().zip(terms).any(|(asset, terms)| (asset.fee, asset.issuer) != terms)
     }
 
-    /// Opens the keys. With `--unsigned`, the signer has none.
-    pub(super) fn open_signer(&self) -> anyhow::Result<Signer> {
-        let SenderArguments { payer, keys: names, account, .. } = self.arguments;
-        let mut keys = names.iter().map(|name| AccountKey::open(name)).collect::<anyhow::Result<Vec<_>>>()?;
-        let addresses: Vec<_> = keys.iter().map(AccountKey::get_address).collect();
-        let account = account.or(addresses.first().copied().filter(|_| keys.len() == 1));
-        let account = account.context("several --key options need --account")?;
+    /// Runs `send_rows`, and again if it finds the balance insufficient by fees that are out of date.
+    pub(super) fn send_with_current_fees<T>(
+        &mut self,
+        send_rows: impl Fn(&Self) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        send_rows(self).or_else(|error| {
+            let is_underfunded = matches!(error.downcast_ref(), Some(PayError::InsufficientBalance { .. }));
+            if is_underfunded && self.refresh_assets(Demand::Settled) { send_rows(self) } else { Err(error) }
+        })
+    }
+
+    /// Returns the keys. Each is opened once, because a key or a PIN can come from a pipe.
+    fn open_keys(&self) -> anyhow::Result<&[Arc<AccountKey>]> {
+        if let Some(keys) = self.keys.get() {
+            return Ok(keys);
+        }
+        let keys =
+            self.arguments.keys.iter().map(|name| AccountKey::open(name).map(Arc::new)).collect::<Result<_, _>>()?;
+        Ok(self.keys.get_or_init(|| keys))
+    }
+
+    pub(super) fn get_account(&self) -> anyhow::Result<Address> {
+        match (self.arguments.account, self.open_keys()?) {
+            (Some(account), _) => Ok(account),
+            (None, [key]) => Ok(key.get_address()),
+            _ => bail!("several --key options need --account"),
+        }
+    }
+
+    /// With `--unsigned`, the signer has no keys.
+    fn open_signer(&self) -> anyhow::Result<Signer> {
+        let (account, mut keys) = (self.get_account()?, self.open_keys()?.to_vec());
+        let addresses: Vec<_> = keys.iter().map(|key| key.get_address()).collect();
         if keys.is_empty() {
             return Ok(Signer::Offline(TransactionFile::new(self.genesis.compute_chain_id(), account)));
         }
         if addresses != [account] {
-            let signers = payer.select_signers(&self.genesis, account, &addresses)?;
+            let signers = self.arguments.payer.select_signers(&self.genesis, account, &addresses)?;
             keys.retain(|key| signers.contains(&key.get_address()));
         }
         Ok(build_signer(account, keys))
     }
 
-    /// Passes the payer of `signer` to `use_payer`. With `is_dry_run`, it creates no journal.
+    /// Passes the payer to `use_payer`. With `is_dry_run`, it creates no journal.
     pub(super) fn run_payer<T>(
         &self,
-        signer: Signer,
         (config, is_dry_run): (PayerConfig, bool),
         use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
     ) -> anyhow::Result<T> {
+        let signer = self.open_signer()?;
         let journal_path = self.arguments.get_key_journal_path().filter(|_| matches!(signer, Signer::Key(_)));
         let setup =
             PayerSetup { genesis: &self.genesis, assets: &self.assets, signer, journal_path, config, is_dry_run };
@@ -159,7 +187,6 @@ impl Sender<'_> {
     pub(super) fn write_unsigned_file(
         &mut self,
         path: &Path,
-        signer: Signer,
         batch_name: BatchName,
         rows: Vec<(u64, Action)>,
     ) -> anyhow::Result<()> {
@@ -168,28 +195,25 @@ impl Sender<'_> {
             payer.chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Required, self.output)?;
         let terms = OfflineTerms { day_count: *valid_days, governance: governance.get_state().clone() };
         let build_file = async |payer: &mut Payer| payer.build_file(batch_name, rows, &terms).await;
-        let file = self.run_payer(signer, (self.arguments.build_config(), false), build_file)?;
+        let file = self.run_payer((self.arguments.build_config(), false), build_file)?;
         ensure!(file.iterate_unsent_rows().next().is_some(), "nothing needs a signature: the batch has sent every row");
         write_output_file("--unsigned", path, &file.to_bytes())?;
         print_file(&file, &self.assets, self.output)
     }
 
     /// Executes `action` as the only row of `batch_name`, and prints its result. With `--unsigned`, it writes that file.
-    pub(super) fn complete_action(
-        &mut self,
-        signer: Signer,
-        batch_name: BatchName,
-        action: Action,
-    ) -> anyhow::Result<()> {
+    pub(super) fn complete_action(&mut self, batch_name: BatchName, action: Action) -> anyhow::Result<()> {
         if let Some(path) = &self.arguments.unsigned {
             self.arguments.check_output_path("--unsigned", path, None)?;
-            return self.write_unsigned_file(path, signer, batch_name, vec![(1, action)]);
+            return self.write_unsigned_file(path, batch_name, vec![(1, action)]);
         }
         let output = self.output;
-        let execute_action = async |payer: &mut Payer| {
-            payer.execute_action(&batch_name, action, |progress| print_progress(progress, output)).await
-        };
-        print_action_result(self.run_payer(signer, (self.arguments.build_config(), false), execute_action)?, output)
+        let result = self.send_with_current_fees(|sender| {
+            sender.run_payer((sender.arguments.build_config(), false), async |payer: &mut Payer| {
+                payer.execute_action(&batch_name, action.clone(), |progress| print_progress(progress, output)).await
+            })
+        });
+        print_action_result(result?, output)
     }
 }
 

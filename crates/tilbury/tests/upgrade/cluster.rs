@@ -120,7 +120,7 @@ impl Node {
     }
 }
 
-/// A running `devnet`, whose election driver swaps a seat in every term. Its directory is kept after a failure.
+/// A running `devnet`, whose election driver swaps seats in every term. Its directory is kept after a failure.
 pub(crate) struct Devnet {
     directory: TempDir,
     /// The version that has created the chain.
@@ -129,11 +129,11 @@ pub(crate) struct Devnet {
 
 impl Devnet {
     /// Starts five validators and two gateways of `version`.
-    pub(crate) fn start(version: Version, slot_duration_ms: u64) -> Self {
+    pub(crate) fn start(version: Version, slot_duration_ms: u64, swap_count: usize) -> Self {
         let devnet = Self { directory: tempfile::tempdir().unwrap(), version };
         let arguments = format!(
             "devnet up --dir net --validators {SEAT_COUNT} --standby 1 --gateways 2 --slot-ms {slot_duration_ms} \
-             --epoch-length {EPOCH_LENGTH} --switch-delay {SWITCH_DELAY} --snapshot-interval 24"
+             --epoch-length {EPOCH_LENGTH} --switch-delay {SWITCH_DELAY} --snapshot-interval 24 --swaps {swap_count}"
         );
         devnet.run_command(version, &arguments);
         devnet
@@ -145,6 +145,7 @@ impl Devnet {
 
     pub(crate) fn build_command(&self, version: Version, arguments: &str) -> Command {
         let mut command = version.build_command();
+        command.env("XDG_STATE_HOME", self.get_path("state"));
         command.current_dir(self.directory.path()).args(arguments.split_whitespace());
         command
     }
@@ -154,6 +155,13 @@ impl Devnet {
         let Output { status, stdout, stderr } = self.build_command(version, arguments).output().unwrap();
         assert!(status.success(), "`{arguments}` failed: {}", String::from_utf8_lossy(&stderr));
         serde_json::from_str(String::from_utf8(stdout).unwrap().lines().last().unwrap()).unwrap()
+    }
+
+    /// Runs the current binary, which must fail, and returns its standard error.
+    pub(crate) fn run_failing_command(&self, arguments: &str) -> String {
+        let Output { status, stderr, .. } = self.build_command(Version::Current, arguments).output().unwrap();
+        assert!(!status.success(), "`{arguments}` succeeded");
+        String::from_utf8(stderr).unwrap()
     }
 
     pub(crate) fn read_status(&self) -> Value {

@@ -3,6 +3,7 @@
 //! A seed selects the moment and the manner of the stop. `UPGRADE_SEEDS=A..B` selects the seeds, and `UPGRADE_SLOT_MS`
 //! the slot duration. `CURRENT_BINARY` replaces the binary that Cargo has built.
 
+mod administration;
 mod checks;
 mod clients;
 mod cluster;
@@ -84,7 +85,7 @@ fn run_case(seed: u64, slot_duration_ms: u64) {
     let mut random = StdRng::seed_from_u64(seed);
     let case = Case::new(seed, &mut random);
     println!("seed {seed}: {case:?}");
-    let devnet = Devnet::start(Released, slot_duration_ms);
+    let devnet = Devnet::start(Released, slot_duration_ms, 1);
     let mut nodes = devnet.take_nodes();
     nodes.iter_mut().for_each(|node| node.start_process(Released));
     let (released_height, payment_count) = run_under_load(&devnet, || {
@@ -119,7 +120,7 @@ fn released_chain_continues_after_an_upgrade() {
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
 fn released_clients_follow_a_new_chain() {
-    let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS);
+    let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS, 1);
     let read_height = || devnet.read_status()["nodes"][GATEWAY_INDEX]["finalized_height"].as_u64();
     let end_height = read_height().unwrap() + ROOT_HEIGHT;
     let ((), payment_count) =

@@ -9,7 +9,7 @@ use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
 use tilbury_api::FinalityMode;
-use tilbury_client::payer::{BatchName, Fate, PayError, Payer, PayerConfig, Progress, RowResult, format_results};
+use tilbury_client::payer::{BatchName, Fate, Payer, PayerConfig, Progress, RowResult, format_results};
 use tilbury_client::payment_file::{DecimalSeparator, PaymentRow, ReadOptions};
 use tilbury_client::{PaymentRequest, QueryClient, QueryConfig, parse_reference_text, write_file_atomically};
 use tilbury_light::LightClient;
@@ -18,6 +18,7 @@ use tilbury_types::{Action, Address, Lane, Reference, ShortBytes, TransactionId,
 pub(super) use self::report::report_file;
 use super::assets::AssetList;
 use super::client_arguments::{ColumnArguments, create_finality_parser, create_lane_parser, create_runtime};
+use super::governance::Demand;
 use super::payer_arguments::print_progress;
 use super::sender_arguments::{Sender, SenderArguments};
 use crate::output::Output;
@@ -132,20 +133,14 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     }
     if let Some(path) = unsigned_path {
         let rows = rows.into_iter().map(|row| (row.line_number, Action::Transfer(row.transfer))).collect();
-        return sender.write_unsigned_file(path, sender.open_signer()?, batch_name, rows);
+        return sender.write_unsigned_file(path, batch_name, rows);
     }
     // The balance check needs the current fee. A single payment spends no round trip on that unless it is refused.
     if arguments.file.is_some() {
-        sender.refresh_assets();
+        sender.refresh_assets(Demand::Optional);
     }
-    let (results, light_client) = arguments.pay_rows(&sender, config, &batch_name, &rows).or_else(|error| {
-        let is_underfunded = matches!(error.downcast_ref(), Some(PayError::InsufficientBalance { .. }));
-        if is_underfunded && sender.refresh_assets() {
-            arguments.pay_rows(&sender, config, &batch_name, &rows)
-        } else {
-            Err(error)
-        }
-    })?;
+    let (results, light_client) =
+        sender.send_with_current_fees(|sender| arguments.pay_rows(sender, config, &batch_name, &rows))?;
     let Some(results_path) = results_path else {
         report::print_result(results[0], output)?;
         let written = create_runtime()?.block_on(arguments.write_proof(results[0], light_client));
@@ -168,7 +163,7 @@ fn check_rows(
     let check_rows = async |payer: &mut Payer| {
         Ok(payer.check_rows(batch_name, rows, |progress| print_progress(progress, sender.output)).await)
     };
-    match sender.open_signer().and_then(|signer| sender.run_payer(signer, (config, true), check_rows)) {
+    match sender.run_payer((config, true), check_rows) {
         Ok(results) => Ok(results?),
         Err(error) => {
             sender.output.print_warning(format_args!("the rows were not compared with earlier payments: {error:#}"));
@@ -230,7 +225,7 @@ impl Arguments {
         let pay_rows = async |payer: &mut Payer| {
             Ok((payer.pay_rows(batch_name, rows, show_progress).await?, payer.get_light_client().clone()))
         };
-        let result = sender.run_payer(sender.open_signer()?, (config, false), pay_rows);
+        let result = sender.run_payer((config, false), pay_rows);
         progress_bar.finish_and_clear();
         result
     }
