@@ -44,8 +44,11 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         uint64 amount;
     }
 
-    /// @dev A transfer gets at least about this much gas, so that a relayer cannot park a payment by withholding gas.
-    uint256 private constant MIN_TRANSFER_GAS = 300_000;
+    /// @dev A transfer gets exactly this much gas. So a relayer cannot park a payment by withholding gas, and a recipient
+    /// that the token calls cannot stop the lane by consuming it.
+    uint256 private constant TRANSFER_GAS = 300_000;
+    /// @dev What the call itself costs, and the 64th that the caller retains.
+    uint256 private constant CALL_GAS = 10_000;
     uint256 private constant MAX_DECIMALS = 36;
     /// @dev The offsets in a transfer's receipt. Its result code and its kind are both zero for a payment.
     uint256 private constant SENDER_OFFSET = 32;
@@ -236,12 +239,32 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
             uint64 periodIndex = uint64(block.timestamp / PERIOD_S);
             uint256 periodAmount = (record.periodIndex == periodIndex ? record.periodAmount : 0) + amount;
             if (periodAmount > limit) return Outcome.RateLimited;
-            if (gasleft() < MIN_TRANSFER_GAS) revert InsufficientGas();
-            if (!token.trySafeTransfer(recipient, decimalShift < 0 ? amount / scale : amount * scale)) {
+            if (!_callTransfer(token, recipient, decimalShift < 0 ? amount / scale : amount * scale)) {
                 return Outcome.TransferFailed;
             }
             (record.periodIndex, record.periodAmount) = (periodIndex, uint64(periodAmount));
         }
         return Outcome.Paid;
+    }
+
+    /// @dev `SafeERC20.trySafeTransfer` with a gas limit, which that library does not offer.
+    function _callTransfer(IERC20Metadata token, address recipient, uint256 amount) private returns (bool isPaid) {
+        if (gasleft() < TRANSFER_GAS + CALL_GAS) revert InsufficientGas();
+        bytes4 selector = token.transfer.selector;
+        assembly ("memory-safe") {
+            let input := mload(0x40)
+            mstore(input, selector)
+            mstore(add(input, 4), and(recipient, shr(96, not(0))))
+            mstore(add(input, 36), amount)
+            isPaid := call(TRANSFER_GAS, token, 0, input, 68, 0, 32)
+            // Some tokens return nothing, and so does an address without code.
+            switch returndatasize()
+            case 0 {
+                isPaid := and(isPaid, gt(extcodesize(token), 0))
+            }
+            default {
+                isPaid := and(isPaid, and(gt(returndatasize(), 31), eq(mload(0), 1)))
+            }
+        }
     }
 }

@@ -28,6 +28,12 @@ contract TestToken is ERC20 {
 
     function transfer(address recipient, uint256 amount) public override returns (bool) {
         require(!_isBlocked[recipient], RecipientBlocked());
+        // This recipient stands for one that the token calls, and that consumes all gas.
+        if (recipient == address(type(uint160).max)) {
+            assembly ("memory-safe") {
+                invalid()
+            }
+        }
         return super.transfer(recipient, amount);
     }
 }

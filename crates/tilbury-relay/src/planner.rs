@@ -13,8 +13,9 @@ use crate::calldata::{build_witness, encode_receipts, get_certificate, get_signa
 use crate::contract::TilburyBridge::{Witness, payOutCall, submitConflictCall, submitProofCall};
 use crate::{BridgeState, RelayError};
 
-/// Maximum number of payments in one transaction. With ordinary tokens they use at most 5 million gas.
-const MAX_BATCH_PAYMENT_COUNT: u64 = 64;
+/// Maximum number of payments in one transaction. If every transfer consumes its gas limit, they still fit in the
+/// 2^24 gas that EIP-7825 allows.
+const MAX_BATCH_PAYMENT_COUNT: u64 = 32;
 /// The distance from a block to the one that normally records its attestation.
 const ATTESTATION_DISTANCE: u64 = 2;
 

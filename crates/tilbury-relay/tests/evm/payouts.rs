@@ -148,3 +148,16 @@ async fn evm_rate_limit_delays_a_payment_and_little_gas_does_not_park_it() {
     fixture.send_call(&call).await.unwrap();
     assert_eq!(fetch_balance(&token, RECIPIENT).await, u128::from(LIMIT) + 1);
 }
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_full_batch_of_recipients_that_consume_all_gas_does_not_stop_the_lane() {
+    let mut fixture = Fixture::create().await;
+    let token = fixture.add_token(0, 2).await;
+    let greedy_recipient = EvmAddress::repeat_byte(0xff).to_string();
+    let mut receipts: Vec<_> = (1..32).map(|sequence| build_payment(sequence, 0, 1, &greedy_recipient)).collect();
+    receipts.push(build_valid_payment(32, 5));
+    let call = fixture.append_payments(receipts, &Vec::from_iter(0..32));
+    assert!(fixture.send_call(&call).await.unwrap().gas_used < (1 << 24) * 8 / 9);
+    assert_eq!((fetch_balance(&token, RECIPIENT).await, fixture.fetch_state().await.next_sequence), (5, 33));
+}
