@@ -23,9 +23,9 @@ pub struct NodeConfig {
     pub network_key_file: PathBuf,
     /// The vote key. A node with a vote key is a validator.
     pub vote_key_file: Option<PathBuf>,
-    /// Size of the heap that the node maps ahead of its load, and keeps mapped. Without it, page faults make the first
-    /// large blocks after a quiet period take up to three times as long. It is 0 because the memory stays in use at any
-    /// load; set it where blocks exceed about 50,000 transactions (`journal/capacity-tail.md`).
+    /// Size of the heap that the node maps ahead of its load, and keeps mapped. It saves about 20 ms of page faults per
+    /// block of 200,000 transactions. It is 0 because the memory stays in use at any load; set it in a virtual machine
+    /// that has memory to spare (`journal/node-threads.md`).
     #[serde(default)]
     pub prefault_bytes: u64,
     /// Peer connections.

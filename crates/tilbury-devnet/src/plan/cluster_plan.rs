@@ -19,9 +19,6 @@ pub(crate) const LOCAL_HOST: &str = "127.0.0.1";
 const PORTS_PER_NODE: usize = 3;
 /// Bound of the payment asset's supply when `initial_balance` is not set.
 pub(crate) const MAX_DEFAULT_SUPPLY: u64 = u64::MAX / 4;
-/// Number of transfers per block from which the nodes prefault their heap, as `docs/operations.md` recommends.
-const MIN_PREFAULT_TRANSFER_COUNT: u64 = 50_000;
-const PREFAULT_BYTES_PER_TRANSFER: u64 = 10 << 10;
 const MAX_DEFAULT_BALANCE: u64 = 1_000_000_000_000;
 
 impl ClusterOptions {
@@ -186,12 +183,7 @@ impl ClusterPlan {
         genesis.allocations_hash = to_version_2_allocations_hash(&genesis.allocations_hash);
         let block_transfer_count = u64::from(expected_rate) * options.slot_ms / 1000;
         let block_bytes = block_transfer_count * TRANSACTION_SIZE;
-        let prefault_bytes =
-            match (options.prefault_mib, block_transfer_count.min(options.max_block_transactions.into())) {
-                (Some(prefault_mib), _) => prefault_mib << 20,
-                (None, count @ MIN_PREFAULT_TRANSFER_COUNT..) => count * PREFAULT_BYTES_PER_TRANSFER,
-                (None, _) => 0,
-            };
+        let prefault_bytes = options.prefault_mib.unwrap_or(0) << 20;
         let retention_mib =
             options.retention_mib.unwrap_or(((RETAINED_BLOCK_COUNT * block_bytes) >> 20).clamp(64, 2048));
         Ok((

@@ -72,7 +72,7 @@ pub struct ClusterOptions {
     /// Maximum size of each node's block log, in MiB [default: 400 blocks of load, at most 2048].
     #[arg(long, value_parser = value_parser!(u64).range(8..=1 << 20))]
     pub retention_mib: Option<u64>,
-    /// Each node's `prefault_bytes`, in MiB [default: 10 KiB per transfer of a block, from 50,000 transfers per block].
+    /// Each node's `prefault_bytes`, in MiB [default: 0].
     #[arg(long, value_parser = value_parser!(u64).range(0..=1 << 20))]
     pub prefault_mib: Option<u64>,
     /// Number of blocks between each node's snapshots.
