@@ -8,7 +8,7 @@ use tilbury_types::Height;
 /// Least growth of the log that causes a snapshot. A restart executes its 750,000 transfers in about 2 s.
 const MIN_LOG_GROWTH_BYTES: u64 = 128 << 20;
 /// Least number of blocks between snapshots that the log's growth causes. It bounds their cost at full blocks.
-const MIN_EARLY_INTERVAL_BLOCKS: u64 = 64;
+const MIN_EARLY_INTERVAL_BLOCKS: u64 = 128;
 
 pub(crate) struct SnapshotSchedule {
     interval_blocks: u64,
@@ -77,8 +77,8 @@ mod tests {
             Vec::from_iter((1..=1000).filter(is_due).take(3))
         };
         assert_eq!(list_heights(1 << 10, 0), [1000]);
-        assert_eq!(list_heights(1 << 20, 0), [128, 256, 384]);
+        assert_eq!(list_heights(512 << 10, 0), [256, 512, 768]);
         assert_eq!(list_heights(1 << 20, 600 << 20), [128, 728, 1000]);
-        assert_eq!(list_heights(1 << 30, 0), [64, 128, 192]);
+        assert_eq!(list_heights(1 << 30, 0), [128, 256, 384]);
     }
 }
