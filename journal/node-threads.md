@@ -74,7 +74,8 @@ The ledger that is updated in place allocates little, so the benchmark no longer
 ## Snapshots and restarts
 
 A restart executes every block since the last snapshot, and 1,000 full blocks are 68 GB. A snapshot is now also due once the log has
-grown by the last one's size, as in Raft, so snapshots never write more than the log. A limit on the ledger's measured time was
+grown by the last one's size, as in Raft, so snapshots never write more than the log. At full blocks they are at least 64 to
+128 blocks apart: with half of that, most validators were writing one at any time, for a quarter of a core. A limit on the ledger's measured time was
 rejected: it would make a starved node write snapshots more often.
 
 The signer's wait of 3 s now overlaps the loading of the ledger, and another thread reads and decodes the blocks of the replay.
