@@ -11,7 +11,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((ledger, bytes)) = select_item(&LEDGERS, input) else { return };
     let Ok(batch) = Batch::decode(&CHAIN.id, bytes.to_vec()) else { return };
     assert_eq!(Batch::new(batch.get_entries().to_vec()).as_ref(), Ok(&batch));
-    assert!(batch.get_entries().iter().all(|entry| encode(&entry.to_transaction()) == entry.as_bytes() && entry.as_bytes().len() <= MAX_TRANSACTION_SIZE * entry.count_signatures()));
+    assert!(batch.get_entries().iter().all(|entry| encode(&entry.to_transaction()) == entry.as_bytes()
+        && entry.as_bytes().len() <= MAX_TRANSACTION_SIZE * entry.count_signatures()));
 
     let (parent, slot) = (ledger.get_finalized_header().compute_id(), ledger.get_finalized_header().slot.next());
     let template = BlockTemplate {

@@ -7,12 +7,12 @@ use tilbury_fuzz::CHAIN;
 use tilbury_types::MAX_LANE_COUNT;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let genesis = &CHAIN.genesis;
-    let uri = String::from_utf8_lossy(input).replace("CHAIN", &genesis.compute_chain_id().to_string());
-    match PaymentRequest::parse_uri(&uri, genesis) {
+    let (chain_id, assets) = (CHAIN.genesis.compute_chain_id(), &CHAIN.genesis.assets);
+    let uri = String::from_utf8_lossy(input).replace("CHAIN", &chain_id.to_string());
+    match PaymentRequest::parse_uri(&uri, chain_id, assets) {
         Ok(request) => {
             assert!(request.amount.0 > 0 && request.lane.0 < MAX_LANE_COUNT);
-            assert_eq!(PaymentRequest::parse_uri(&request.format_uri(genesis), genesis), Ok(request));
+            assert_eq!(PaymentRequest::parse_uri(&request.format_uri(chain_id, assets), chain_id, assets), Ok(request));
         }
         Err(error) => assert_ne!(error.to_string(), ""),
     }
