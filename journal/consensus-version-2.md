@@ -81,3 +81,10 @@ The first sweep of 200,000 seeds had 46 failures, and no fork or lag above 3:
 - **One pair of conflicting decisions** was the simulator's fault. With short slots an upgraded chain held an election before the adversary's first turn to give up keys, and the cap on
   weights raised its share to 36%.
 - About 20 were syncs that waited for one silent or slow peer. The rest were faults whose effects outlast them: a job that started on a slow processor, and a slot clock that needs up to 60 s.
+
+## What a reading and a mutation run found
+
+- **Any seat could make every node fetch and verify a full block in every round**, because the batches of all held proposals were fetched. Now only those of proposals that can soon be acked are, so a
+  seat causes that work in about 2 of 45 rounds.
+- 75 conditions of the rules were disabled in turn, behind a switch in one build. The scripted scenarios missed 17. One was redundant and is gone, one is also enforced by the signer, and one only bounds
+  the memory of attestations. The other 14 have a scenario now.

@@ -11,7 +11,7 @@ use crate::message::{Message, Proposal};
 use crate::peers::SyncView;
 use crate::quorum::{Claim, Quorum};
 use crate::record::StateRecord;
-use crate::rounds::{Action, OwnAck, OwnProposal, RoundView, list_duties};
+use crate::rounds::{Action, OwnAck, OwnProposal, RoundView, list_contending_blocks, list_duties};
 use crate::signature_scheme::StatementSignature;
 use crate::signer::{ChainView, SignerEffect};
 use crate::verification::Verified;
@@ -80,9 +80,24 @@ impl Consensus {
         })
     }
 
+    fn build_round_view(&self) -> RoundView<'_> {
+        let round = self.rounds.get_id();
+        RoundView {
+            time: self.time,
+            timeouts: &self.timeouts,
+            tree: &self.tree,
+            peers: &self.peers,
+            pool: &self.pool,
+            terms: &self.terms,
+            set: self.terms.get_set(round.term),
+            is_yielding: self.is_yielding(),
+            is_restored: self.signer.is_restored_round(round.term, round.round),
+        }
+    }
+
     /// Performs the round's duties that are due, and returns the time of the next one.
     fn run_round(&mut self) -> Option<u64> {
-        let (round, parent) = (self.rounds.get_id(), self.rounds.get_parent());
+        let parent = self.rounds.get_parent();
         let is_suspended = self.base_round.is_none()
             && self.votes.get_decided() == parent
             && select_attestations(&self.votes, &self.tree, parent).is_none();
@@ -92,17 +107,7 @@ impl Consensus {
             return None;
         }
         loop {
-            let view = RoundView {
-                time: self.time,
-                timeouts: &self.timeouts,
-                tree: &self.tree,
-                peers: &self.peers,
-                pool: &self.pool,
-                terms: &self.terms,
-                set: self.terms.get_set(round.term),
-                is_yielding: self.is_yielding(),
-                is_restored: self.signer.is_restored_round(round.term, round.round),
-            };
+            let view = self.build_round_view();
             let (due, later): (Vec<_>, Vec<_>) =
                 list_duties(&self.rounds, &view).into_iter().partition(|duty| duty.due_us <= self.time.monotonic_us);
             if !due.into_iter().any(|duty| self.perform_action(duty.action)) {
@@ -239,7 +244,7 @@ impl Consensus {
     }
 
     fn list_needs(&self) -> Vec<Need> {
-        let mut needs = self.rounds.list_needs();
+        let mut needs = self.rounds.list_needs(list_contending_blocks(&self.rounds, &self.build_round_view()));
         needs.extend(self.base_round.iter().flat_map(|round| round.list_needs(&self.tree)));
         needs.extend(self.votes.list_needs());
         needs.extend(self.pending.list_needs());

@@ -2,13 +2,16 @@
 
 use tilbury_types::{BlockId, SeatIndex, Time};
 
+use super::order::rank_seats;
 use super::state::{OwnAck, OwnProposal, Rounds};
 use crate::blocks::{BlockTree, Branch};
+use crate::message::Proposal;
 use crate::peers::Peers;
-use crate::quorum::Claim;
+use crate::quorum::{Claim, RoundId};
 use crate::quorums::SignaturePool;
 use crate::terms::{TermSet, Terms};
 use crate::timing::{Timeouts, get_slot_start_us};
+use crate::verification::Verified;
 
 /// The most that earlier seats delay a proposal, and an ack, in units of `T`.
 const MAX_PROPOSAL_DELAY: u64 = 3;
@@ -63,6 +66,36 @@ pub(crate) fn list_duties(rounds: &Rounds, view: &RoundView<'_>) -> Vec<Duty> {
     planner.add_ranked_duties();
     planner.add_joining_acks();
     planner.duties
+}
+
+/// Returns the proposed blocks that the node may soon have to ack. It fetches only their batches, so a seat can cause
+/// work only around its own turn.
+pub(crate) fn list_contending_blocks(rounds: &Rounds, view: &RoundView<'_>) -> Vec<BlockId> {
+    let (now_us, timeouts) = (view.time.monotonic_us, rounds.scale_timeouts(view.timeouts));
+    let start_us = rounds.find_start_us(view.time, view.tree).unwrap_or(now_us);
+    let planner = Planner { rounds, view, timeouts, start_us, duties: Vec::new() };
+    // The status interval is below `T`, so this is evaluated between `T` before an ack is due and then.
+    let max_earlier_count = 1 + now_us.saturating_sub(start_us) / timeouts.rank_us;
+    let (mut blocks, mut earlier_count) = (Vec::new(), 0);
+    for &seat in rounds.get_order().iter().filter(|seat| !rounds.is_removed(view.tree, **seat)) {
+        let block = rounds.iterate_seat_proposals(rounds.get_id(), seat).next().map(|proposal| proposal.content.block);
+        blocks.extend(block);
+        earlier_count += u64::from(Some(seat) != view.set.own_seat && planner.find_silence_time_us(seat).is_some());
+        if earlier_count.min(MAX_ACK_DELAY) > max_earlier_count || block.is_some_and(|block| planner.is_accepted(block))
+        {
+            break;
+        }
+    }
+    let is_contending = |proposal: &&Verified<Proposal>| match RoundId::from_statement(&proposal.content) {
+        round if round == rounds.get_id() => planner.is_joinable(proposal.content.block),
+        // Its first seat's batches can be verified while this node still executes the parent.
+        round => {
+            let seat_count = view.terms.find_set(round.term).map_or(0, TermSet::get_seat_count);
+            rank_seats(round.round, seat_count).next() == Some(proposal.proposer)
+        }
+    };
+    blocks.extend(rounds.iterate_all_proposals().filter(is_contending).map(|proposal| proposal.content.block));
+    blocks
 }
 
 struct Planner<'a> {

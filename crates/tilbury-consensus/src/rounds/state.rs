@@ -280,14 +280,16 @@ impl Rounds {
         [self.parent].into_iter().chain(uncontested_block)
     }
 
-    pub(crate) fn list_needs(&self) -> Vec<Need> {
+    pub(crate) fn list_needs(&self, contending_blocks: Vec<BlockId>) -> Vec<Need> {
         let own_block = match self.current.own_proposal {
             OwnProposal::Authorized(block) => Some(block),
             _ => None,
         };
         let executed_blocks = self.iterate_parents().chain(self.current.acks.iter().map(|ack| ack.block));
-        let fetched_blocks = self.proposals.iter().map(|proposal| proposal.content.block).chain(own_block);
-        let needs = executed_blocks.map(|block| Need::new(block, Demand::Execute));
-        needs.chain(fetched_blocks.map(|block| Need::new(block, Demand::Fetch))).collect()
+        let retained_blocks = self.proposals.iter().map(|proposal| proposal.content.block);
+        (executed_blocks.map(|block| Need::new(block, Demand::Execute)))
+            .chain(contending_blocks.into_iter().chain(own_block).map(|block| Need::new(block, Demand::Fetch)))
+            .chain(retained_blocks.map(|block| Need::new(block, Demand::Retain)))
+            .collect()
     }
 }

@@ -133,3 +133,32 @@ fn only_the_lowest_and_the_highest_quorums_wait_for_their_blocks() {
         node.select_effects(|effect| if let Effect::CancelBlockFetch(hash) = effect { Some(*hash) } else { None });
     assert_eq!(cancelled_hashes, [5, 6].map(|height| chain[height].get_id().hash));
 }
+
+#[test]
+fn the_batches_of_a_proposal_are_fetched_only_shortly_before_its_ack_can_be_due() {
+    let build_block = |seat| {
+        TestBlock::from_genesis().build_child(seat, &[]).edit_block(|block| block.body.batch_digests.push(Hash::ZERO))
+    };
+    let has_fetched = |node: &TestNode, block: &TestBlock| {
+        node.has_effect(|effect| matches!(effect, Effect::FetchBatches { hash, .. } if *hash == block.get_id().hash))
+    };
+    // The seats of round 1 by rank are 1, 4, 0, 3, 6, 2 and 5.
+    for (seat, delay) in [(1, 0), (4, 0), (0, 1), (3, 2), (2, 3)] {
+        let (mut node, block) = (TestNode::new(5), build_block(seat));
+        node.wait_until(SLOT_MS);
+        node.send_proposal(block.to_proposal(1, None));
+        node.wait_until(SLOT_MS + delay * T_MS - 1);
+        assert_eq!(has_fetched(&node, &block), delay == 0, "seat {seat}");
+        node.wait_until(SLOT_MS + delay * T_MS + 250);
+        assert!(has_fetched(&node, &block), "seat {seat}");
+    }
+
+    let (mut node, block) = (TestNode::new(5), build_block(4));
+    node.wait_until(SLOT_MS);
+    node.send_proposal(TestBlock::from_genesis().build_child(1, &[]).to_proposal(1, None));
+    node.send_proposal(block.to_proposal(1, None));
+    node.wait_until(4 * SLOT_MS);
+    assert!(!has_fetched(&node, &block), "an earlier seat's proposal is accepted");
+    node.send_signatures(&[2, 3, 4], Statement::RoundAck(block.in_round(1)));
+    assert!(has_fetched(&node, &block), "a third of the stake has acked it");
+}
