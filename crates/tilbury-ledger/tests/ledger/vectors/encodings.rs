@@ -5,8 +5,8 @@ use tilbury_ledger::fixture::{derive_account_key, derive_vote_key};
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{
-    Ack, Action, BlockId, ChainId, Checkpoint, CommitVote, Hash, Height, NetworkKey, Reference, ShortBytes, Slot,
-    Stake, StakingAction, Statement, Term, Transaction, Transfer, Vote,
+    Ack, Action, BlockId, ChainId, Checkpoint, CommitVote, Hash, Height, NetworkKey, Reference, Round, RoundBlock,
+    ShortBytes, Slot, Stake, StakingAction, Statement, Term, Transaction, Transfer, Vote,
 };
 
 use super::encode_hex;
@@ -46,6 +46,7 @@ pub(super) fn build_vectors() -> Value {
     ];
     let (term, slot, block_hash) = (Term(1), Slot(9), Hash([5; 32]));
     let checkpoint = Checkpoint { term, root: build_id(4), root_slot: slot, validator_set_hash: Hash([6; 32]) };
+    let round_block = RoundBlock { term, round: Round(9), block: build_id(5) };
     let statements = [
         ("Vote", Statement::Vote(Vote { term, source: build_id(4), target: build_id(5) })),
         ("Commit", Statement::Commit(CommitVote { term, block: build_id(5) })),
@@ -54,6 +55,9 @@ pub(super) fn build_vectors() -> Value {
         ("FenceNonce", Statement::FenceNonce(Hash([7; 32]))),
         ("Ack", Statement::Ack(Ack { term, slot, block: build_id(5) })),
         ("NetworkKey", Statement::NetworkKey(NetworkKey([8; 32]))),
+        ("RoundProposal", Statement::RoundProposal(round_block)),
+        ("RoundAck", Statement::RoundAck(round_block)),
+        ("Lock", Statement::Lock(round_block)),
     ];
     let (address, vote_key) = (get_address(0), derive_vote_key(0));
     json!({
