@@ -88,3 +88,5 @@ The first sweep of 200,000 seeds had 46 failures, and no fork or lag above 3:
   seat causes that work in about 2 of 45 rounds.
 - 75 conditions of the rules were disabled in turn, behind a switch in one build. The scripted scenarios missed 17. One was redundant and is gone, one is also enforced by the signer, and one only bounds
   the memory of attestations. The other 14 have a scenario now.
+- A second reader found that two conflicting votes with invalid signatures turned off the search for evidence against their sender for a term, and that an ack was never repeated if the signer
+  began a new wait during its write. Both are fixed. A seat can still push its real statements out of a node's four highest with unverified ones. A conflict that reaches two quorums remains provable.

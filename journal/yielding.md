@@ -45,4 +45,5 @@ It lowered the p99 from 2786 (4 seeds) to 1879 (2 seeds).
 - **Links of 5 Mbit/s.** Statuses arrived in bursts, so a capped seat was late for some nodes and silent for others. Lists omitted silent seats, so no quorum listed it, and two backups
   with different counts proposed together. A seat whose status is overdue is now late too. Listing every silent seat was rejected: validators that start last would yield.
 - **14 seats killed.** A backup that still fetched the first proposal's batches proposed its own block at `T`, in 4 of 60 rounds. With every seat needed, such a round decided nothing, which cost
-  400 ms. Waiting `2 T` for a held proposal would double the price of a withheld batch. The backup now refrains once a third has acked that proposal, which needs no timer.
+  400 ms. Waiting `2 T` for a held proposal would double the price of a withheld batch. The seat now counts twice only once a third has acked its proposal.
+  The first version refrained for good in that case, because "an honest seat serves the batches". An independent reading showed that this is false for an invalid block that one honest seat has acked: the round then lasted `16 T`.

@@ -209,6 +209,9 @@ impl Consensus {
             if let Some(signature) = self.signer.sign(&statement) {
                 self.send_signature(StatementSignature { statement, signature });
                 has_sent = true;
+            } else if let Statement::RoundAck(ack) = statement {
+                // The signer has begun another wait. The round may need this ack afterwards.
+                self.rounds.forget_ack(ack);
             }
         }
         has_sent

@@ -97,7 +97,12 @@ impl Consensus {
         self.submit_evidence(evidence);
     }
 
+    /// Submits `evidence`, and ignores the seats whose signatures the search for it has found invalid.
     pub(super) fn submit_evidence(&mut self, evidence: impl IntoIterator<Item = Operation>) {
+        for vote_key in self.witness.take_invalid_senders() {
+            self.verifier.exclude_key(vote_key);
+            self.counters.invalid_message_count += 1;
+        }
         for operation in evidence {
             self.counters.evidence_count += 1;
             self.effects.push(Effect::SubmitOperation(operation));

@@ -150,7 +150,7 @@ impl Planner<'_> {
         }
     }
 
-    /// Visits the seats by rank, up to the first proposal that is accepted, or that a third of the stake has acked.
+    /// Visits the seats by rank, up to the first accepted proposal.
     fn add_ranked_duties(&mut self) {
         let (rounds, view) = (self.rounds, self.view);
         let mut earlier_count = 0;
@@ -161,8 +161,9 @@ impl Planner<'_> {
             let proposal = rounds.iterate_seat_proposals(rounds.get_id(), seat).next();
             match proposal.map(|proposal| proposal.content.block) {
                 Some(block) if self.is_accepted(block) => return self.add_ranked_ack(block, rank, earlier_count),
-                // An honest seat serves its batches, and a rival could only prevent the decision.
-                Some(block) if self.is_joinable(block) => return,
+                // A rival would prevent the decision, so the seat counts twice. It can be no more, because the block
+                // may be invalid, and then nobody serves its batches.
+                Some(block) if self.is_joinable(block) => earlier_count += 1,
                 _ => {}
             }
             if Some(seat) == view.set.own_seat {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tilbury_types::{BlockId, ChainId, Header, Round, SeatIndex, Slot, Term, Time};
+use tilbury_types::{BlockId, ChainId, Header, Round, RoundBlock, SeatIndex, Slot, Term, Time};
 
 use super::order::{build_fallback_order, rank_seats};
 use super::proposals::get_base;
@@ -259,6 +259,11 @@ impl Rounds {
 
     pub(crate) fn record_ack(&mut self, ack: OwnAck) {
         self.current.acks.push(ack);
+    }
+
+    pub(crate) fn forget_ack(&mut self, ack: RoundBlock) {
+        let id = self.id;
+        self.current.acks.retain(|own| id.with_block(own.block) != ack);
     }
 
     pub(crate) fn get_own_proposal(&self) -> OwnProposal {

@@ -43,8 +43,8 @@ pub(super) fn verify_signature(
 struct KeyRecord {
     /// One list per kind, highest position first. Signatures are not verified.
     lists: Vec<Vec<StatementSignature>>,
-    /// Whether a conflict of this key has been examined. That bounds the signature checks that a key can cause.
-    is_examined: bool,
+    /// Whether evidence against this key has been built in this term. One offense suffices.
+    is_convicted: bool,
 }
 
 impl KeyRecord {
@@ -61,13 +61,14 @@ impl KeyRecord {
         }
     }
 
-    /// Returns a held statement that conflicts with `statement`, at most once between calls of
-    /// [`Witness::retain_keys`].
-    fn take_conflict(&mut self, statement: &Statement) -> Option<StatementSignature> {
-        let mut held = self.lists.iter().flatten().filter(|_| !self.is_examined);
-        let conflict = *held.find(|held| held.statement.conflicts_in_version_2(statement))?;
-        self.is_examined = true;
-        Some(conflict)
+    fn find_conflict(&self, statement: &Statement) -> Option<StatementSignature> {
+        let mut held = self.lists.iter().flatten().filter(|_| !self.is_convicted);
+        held.find(|held| held.statement.conflicts_in_version_2(statement)).copied()
+    }
+
+    fn remove(&mut self, signed: &StatementSignature) {
+        self.lists.iter_mut().for_each(|list| list.retain(|held| held != signed));
+        self.lists.retain(|list| !list.is_empty());
     }
 }
 
@@ -76,12 +77,13 @@ pub struct Witness {
     chain_id: ChainId,
     signature_scheme: Arc<dyn SignatureScheme>,
     records: BTreeMap<BlsPublicKey, KeyRecord>,
+    invalid_senders: Vec<BlsPublicKey>,
 }
 
 impl Witness {
     /// Returns a witness that holds no statement.
     pub fn new(chain_id: ChainId, signature_scheme: Arc<dyn SignatureScheme>) -> Self {
-        Self { chain_id, signature_scheme, records: BTreeMap::new() }
+        Self { chain_id, signature_scheme, records: BTreeMap::new(), invalid_senders: Vec::new() }
     }
 
     /// Records `signed`, and returns evidence if it conflicts with another statement of `vote_key`.
@@ -89,9 +91,11 @@ impl Witness {
     /// `vote_key` must have a seat. Either the signature is verified, or a peer that proved `vote_key` sent it.
     pub fn observe_signature(&mut self, vote_key: BlsPublicKey, signed: &StatementSignature) -> Option<Operation> {
         let record = self.records.entry(vote_key).or_default();
-        let conflict = record.take_conflict(&signed.statement);
-        record.insert(signed);
-        Some(build_evidence([self.verify(vote_key, &conflict?)?, self.verify(vote_key, signed)?]))
+        let conflict = record.find_conflict(&signed.statement);
+        let conflict = conflict.and_then(|conflict| self.verify_or_drop(vote_key, &conflict));
+        self.records.entry(vote_key).or_default().insert(signed);
+        let statements = [conflict?, self.verify_or_drop(vote_key, signed)?];
+        Some(self.convict_key(vote_key, statements))
     }
 
     /// Returns evidence against the signers of a verified quorum of `set` that have sent a conflicting statement.
@@ -109,8 +113,9 @@ impl Witness {
         signers.sort_unstable();
         let quorum = SignedStatement { statement: *statement, signers, signature: signature.aggregate };
         let find_evidence = |vote_key: &BlsPublicKey| {
-            let conflict = self.records.get_mut(vote_key)?.take_conflict(statement)?;
-            Some(build_evidence([self.verify(*vote_key, &conflict)?, quorum.clone()]))
+            let conflict = self.records.get(vote_key)?.find_conflict(statement)?;
+            let statements = [self.verify_or_drop(*vote_key, &conflict)?, quorum.clone()];
+            Some(self.convict_key(*vote_key, statements))
         };
         quorum.signers.iter().filter_map(find_evidence).collect()
     }
@@ -123,17 +128,28 @@ impl Witness {
     /// Drops the keys that no longer have a seat. Call it once per term.
     pub fn retain_keys(&mut self, mut is_seated: impl FnMut(&BlsPublicKey) -> bool) {
         self.records.retain(|vote_key, _| is_seated(vote_key));
-        self.records.values_mut().for_each(|record| record.is_examined = false);
+        self.records.values_mut().for_each(|record| record.is_convicted = false);
     }
 
-    fn verify(&self, vote_key: BlsPublicKey, signed: &StatementSignature) -> Option<SignedStatement> {
-        verify_signature(&*self.signature_scheme, &self.chain_id, &vote_key, signed)
-            .then(|| SignedStatement::new(signed.statement, vote_key, signed.signature))
+    /// Takes the keys whose peers have sent an invalid signature. The caller must ignore them, which bounds the checks
+    /// that a key can cause.
+    pub fn take_invalid_senders(&mut self) -> Vec<BlsPublicKey> {
+        std::mem::take(&mut self.invalid_senders)
     }
-}
 
-fn build_evidence(statements: [SignedStatement; 2]) -> Operation {
-    let [first, second] = &statements;
-    tracing::warn!(vote_key = %first.signers[0], first = ?first.statement, second = ?second.statement, "validator signed conflicting statements");
-    Operation::Evidence(Evidence::Conflict(Box::new(statements)))
+    fn verify_or_drop(&mut self, vote_key: BlsPublicKey, signed: &StatementSignature) -> Option<SignedStatement> {
+        if verify_signature(&*self.signature_scheme, &self.chain_id, &vote_key, signed) {
+            return Some(SignedStatement::new(signed.statement, vote_key, signed.signature));
+        }
+        self.records.entry(vote_key).or_default().remove(signed);
+        self.invalid_senders.push(vote_key);
+        None
+    }
+
+    fn convict_key(&mut self, vote_key: BlsPublicKey, statements: [SignedStatement; 2]) -> Operation {
+        let [first, second] = statements.each_ref().map(|signed| signed.statement);
+        tracing::warn!(%vote_key, ?first, ?second, "validator signed conflicting statements");
+        self.records.entry(vote_key).or_default().is_convicted = true;
+        Operation::Evidence(Evidence::Conflict(Box::new(statements)))
+    }
 }

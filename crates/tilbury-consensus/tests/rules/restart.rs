@@ -107,3 +107,19 @@ fn a_vote_that_the_watermark_covers_still_waits_for_the_state_record() {
     assert!(node.has_signed(Statement::Vote(chain[2].to_vote())));
     assert!(node.disk.state.quorums.contains(&chain[2].to_decision(2)));
 }
+
+#[test]
+fn an_ack_that_a_second_process_has_cancelled_is_signed_after_the_next_wait() {
+    let (mut node, genesis, twin) = (TestNode::new(0), TestBlock::from_genesis(), NetworkKey([99; 32]));
+    node.is_held = |input| matches!(input, Input::Persisted(_));
+    node.send_quorum(genesis.to_certificate(1));
+    node.wait_until(SLOT_MS + 16 * T_MS);
+    let status = node.get_last_status().clone();
+    node.submit_input(Input::PeerConnected { peer: twin, vote_key: Some(SET.get_seats()[0].vote_key) });
+    node.submit_input(Input::Message { from: twin, message: Message::Status(Box::new(status)) });
+    node.release_held_inputs();
+    assert_eq!((node.get_status().signing, node.find_ack_time_ms(&genesis, 2)), (SigningStatus::DuplicateKey, None));
+    node.submit_input(Input::PeerDisconnected(twin));
+    node.wait_until(node.get_now_ms() + 4000);
+    assert!(node.find_ack_time_ms(&genesis, 2).is_some());
+}

@@ -80,9 +80,11 @@ fn a_proposal_without_its_batches_or_before_its_slot_delays_no_other_seat() {
 }
 
 #[test]
-fn a_proposal_without_its_batches_prevents_the_own_once_a_third_has_acked_it() {
+fn a_proposal_without_its_batches_delays_the_backup_twice_once_a_third_has_acked_it() {
     let block = build_first_block(1).edit_block(|block| block.body.batch_digests.push(Hash::ZERO));
-    for (acking_seats, proposal_time_ms) in [(&[1, 2][..], Some(SLOT_MS + T_MS)), (&[1, 2, 3], None)] {
+    for (acking_seats, proposal_time_ms) in
+        [(&[1, 2][..], Some(SLOT_MS + T_MS)), (&[1, 2, 3], Some(SLOT_MS + 2 * T_MS))]
+    {
         let mut node = start_first_round(4);
         node.send_proposal(block.to_proposal(1, None));
         node.send_signatures(acking_seats, Statement::RoundAck(block.in_round(1)));

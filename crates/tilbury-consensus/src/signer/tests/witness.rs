@@ -58,6 +58,16 @@ fn invalid_signature_yields_no_evidence() {
 }
 
 #[test]
+fn invalid_signatures_name_their_sender_and_hide_no_later_offense() {
+    let (mut witness, vote_key) = (build_witness(&[]), get_vote_key(0));
+    let pair = [build_vote(1, 5, 1, 1), build_vote(1, 5, 1, 2)];
+    assert_eq!(pair.map(|vote| witness.observe_signature(vote_key, &sign_statement(1, vote))), [None, None]);
+    assert_eq!(witness.take_invalid_senders(), [vote_key]);
+    let operations = pair.map(|vote| witness.observe_signature(vote_key, &sign_statement(0, vote)));
+    assert_eq!(verify_evidence(operations[1].as_ref().unwrap()), pair);
+}
+
+#[test]
 fn finds_a_conflict_inside_a_quorum() {
     let (sent_vote, attested_vote) = (build_vote(1, 5, 1, 1), build_vote(1, 5, 1, 2));
     let signatures = [0, 1, 2].map(|seat_index| sign_statement(seat_index, attested_vote).signature);
