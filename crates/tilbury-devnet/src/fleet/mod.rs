@@ -75,6 +75,9 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
         tasks.spawn(terminal.run_subscription(connect_us, None));
     }
 
+    // Returning terminals are devices of their own, so their catch-up must not delay the others' verifications.
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let returning_runtime = builder.on_thread_start(tilbury_node::lower_thread_priority).enable_all().build()?;
     let measure = async {
         let start_us = context.wait_for_start_time().await?;
         recorder.start_us.store(start_us, Ordering::Relaxed);
@@ -83,16 +86,18 @@ pub(crate) async fn run_fleet(context: &PartContext, shard_index: u32) -> Result
         for terminal in reconnecting_terminals {
             let rank = u64::from(terminal.index - workload.terminals);
             let connect_us = reconnect_us + RECONNECTION_PERIOD_US * rank / u64::from(workload.reconnect_terminals);
-            tasks.spawn(terminal.run_subscription(connect_us, Some(reconnect_us)));
+            tasks.spawn_on(terminal.run_subscription(connect_us, Some(reconnect_us)), returning_runtime.handle());
         }
         tasks.spawn(recorder.clone().probe_queueing_delay(start_us, regular_count));
         context.run_until_end(start_us, std::future::pending()).await
     };
     let cpu_cores = tokio::select! {
-        cpu_cores = measure => cpu_cores?,
-        Err(error) = recorder.report_progress(context, regular_count) => return Err(error),
+        cpu_cores = measure => cpu_cores,
+        Err(error) = recorder.report_progress(context, regular_count) => Err(error),
     };
     tasks.shutdown().await;
+    returning_runtime.shutdown_background();
+    let cpu_cores = cpu_cores?;
     recorder.history.flush_records()?;
     Ok(FleetResult { cpu_cores, ..std::mem::take(&mut recorder.result.lock()) })
 }
