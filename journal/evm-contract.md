@@ -75,8 +75,9 @@ available copy of the EIP is a draft with other addresses; the addresses were co
 
 Findings:
 
-1. **A token that calls its recipient can block the relayer.** A transfer gets all remaining gas. Two recipients that burn it leave 1/4096,
-   so every batch with both reverts, and the relayer never sends a smaller one. A plain ERC-20 token is not affected. This is from reading.
+1. **A token that calls its recipient could block the relayer.** A transfer got all remaining gas. Two recipients that burn it left 1/4096,
+   so every batch with both reverted, and the relayer never sent a smaller one. 287f735 gives a transfer exactly 300,000 gas and a batch 32 payments, with a test; the
+   reviewer read that too. A token that needs more gas can now never pay.
 2. **The rate limit is shared.** Anyone who holds `limit` can pay it to himself in each period, and so delay the lane for the price of a fee. The periods
    are fixed, so twice the limit can leave within a moment.
 3. A checkpoint drops the old set at once, so it can invalidate another relayer's pending `payOut`. The next step repeats that with a newer proof.

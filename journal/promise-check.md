@@ -2,6 +2,95 @@
 
 An independent check of [the promises](../docs/promises.md), by a model that wrote none of the product or the checker.
 
+## Protocol version 2
+
+A model that wrote none of the product read the consensus crate, recorded clients under faults, and reviewed the changed tests. The sections after this one are about version 1.
+
+### Runs
+
+Every run has 10 seats, 3 standby validators, 2 gateways, 200 terminals, the bridge, 1,000 transfers/s, 20,000 accounts and the reference network's delays. That is a quarter of
+the product's size, because the 32 cores were shared with builds. Epochs have 30 blocks. `bench` judges each run, then the history checker, then the further checks below.
+
+| run | seconds | faults |
+|---|--:|---|
+| random | 90 | `--random-faults 4` |
+| late | 70 | `--random-faults 6 --vote-delay-ms 200 --finality commit` |
+| handoff | 105 | three seats, a gateway and the bridge killed one block before a root; everyone restarted at a root; half of the seats cut off one block before a root, and everyone restarted after that; four seats paused |
+| gray | 72 | each of the nine gray failures on up to three nodes at a time, with a restart during a slow fsync and a clock that is 4 hours ahead |
+| wipe | 80 | two seats wiped next to a root, and a gateway; a terminal and the bridge killed; a burst of 5,000 transfers; 50 terminals reconnect |
+| behind | 112 | one seat is down mid-epoch and across a handoff, with 300 ms slots and 200-block epochs |
+
+The first round ran on bc70a53; its first three runs used a supplied build of about ea2b0ce. **All three checks passed all six runs**, and no transfer was unresolved.
+No time limit was exceeded, so no violation had to be attributed to the machine. The lag was at most 3.
+
+| run | seed | transfers | handoffs | longest gap under P4 | P4 applied | load average |
+|---|--:|--:|--:|--:|--:|--:|
+| random | 4101 | 89,805 | 3 | 1.88 s | 64% | 88 |
+| late | 4103 | 69,937 | 0 | 3.04 s of 3.4 s | 24% | 155 |
+| handoff | 4101 | 104,859 | 4 | 1.06 s | 73% | 59 |
+| gray | 4101 | 71,727 | 3 | 1.29 s | 94% | 44 |
+| wipe | 4102 | 80,237 | 3 | 1.14 s | 98% | 219 |
+| behind | 4103 | 112,113 | 1 | 1.75 s | 94% | 151 |
+
+The 3.04 s were the protocol's time, not the machine's. The traces show that a partition had split the acks of a round and left too few votes from block 11. After it healed, the chain needed a new decision, a commit
+certificate, a second decision and the next link, each 200 ms late. The seat of `behind` returned only 235 blocks behind, so the final round restarts it by height.
+
+### Promises
+
+| promise | judged by |
+|---|---|
+| P1: one final chain; no height falls | the history checker, for all nodes and terminals |
+| P2: a reported transfer survives | the history checker. SIGKILL loses no write, so power loss is checked only in the simulator |
+| P3: only chained proofs are accepted | the history checker verifies every accepted proof again. No gateway lied in these runs |
+| P4: lag, stall, trailing, catch-up; nothing final without a quorum | `bench` and the history checker |
+| P5: one release or payout per payment | the history checker |
+| F1, F3 | the runs `late` and `behind` |
+| An ID executes once and before its expiry; supply is conserved | the history checker's replay of every block |
+| The lag is at most 3 at all times, even without a quorum; `justified_height` is never reverted | further check of every status |
+| Votes are direct links from decided blocks, with one link per height even across terms; no watermark falls, across restarts too | further check of every signed statement |
+| A wiped validator signs only in later terms | the same |
+
+**Not covered by these runs:** 45 seats, 60,000 terminals, separate machines, power loss, Byzantine validators as processes, lying gateways, pruning, slow clients, a frozen bridge, a wipe with 10 million accounts, a
+second process with one key, the rerun of a payment file, governance transactions, the upgrade and the contract.
+
+**The checks can fail.** Each of these changes to the record of `random` was reported:
+
+| change | reported as |
+|---|---|
+| the hash of one node's final block | `P1/conflicting_block` |
+| the height that a payer was told | `P2/lost_transfer` |
+| one bit of an accepted proof | `P3/invalid_proof`, `P5/missing_release` |
+| 5 s deleted from one node's trace | `P4/trailing_node` |
+| a release printed twice | `P5/double_release` |
+| one unit added to a payout | `P5/wrong_payout` |
+| a head raised by 4 before the measurement; a vote moved 5 s later | only the further checks: the lag, and a falling watermark |
+
+### Reading of the consensus crate
+
+All of `tilbury-consensus/src` was read at bc70a53, without its tests. **No violation of safety and no unbounded state was found.** Three defects were, all by reading.
+b12d851 fixes them, and that commit was read too.
+
+1. **A stall of `16 T` per round.** A backup refrained without a limit once a third had acked a proposal whose batches it lacked. Fourteen Byzantine acks and one honest one are a third, and the honest
+   seat releases the batches when it finds the block invalid. Four such rounds take 21 s, against the promised 8 s. The rule was newer than the model, and 200,000 seeds had no such attack.
+2. **A validator could suppress the evidence against itself.** Two conflicting votes with invalid signatures used up its key's one examination per term, and excluded nobody. Version 1 excluded the sender.
+3. **An ack could be lost for its whole round**, if the signer's wait restarted while the ack waited for the disk.
+
+Two differences from [consensus.md](../docs/consensus.md) are harmless. A validator may lock in the round that it loaded if its watermark was lower, because it cannot have acked there. Answers to signature
+requests do not count towards the 32 responses per peer; only the network's frame rate limits them.
+
+### Changed tests since 904d789
+
+Of 696 test names, 136 were gone at bc70a53, mostly with version 1's engine and the node's mempool. They were compared with their replacements by name, and by text for the fault tests of the simulator and of real processes. In the other
+crates, only the changed assertions were read.
+
+- **Five tests of promises had no scripted replacement**: a power loss and a partition at each step of a handoff, a restart of everyone during a partition, overload on every node, and skewed stakes with short slots.
+  The simulator's `outages.rs` has them again, and they pass; the longest stall is 1.95 s. It has no case of slow execution on every node, and does not assert that every slot is filled after an overload.
+- The simulator's failure cases keep their seeds, faults and limits. Two that used the old colluders now use other strategies. All regression seeds remain, and the seven tolerated ones must now pass.
+- The late-vote test keeps its run at 140 ms, and makes its old assertion at 200 ms. That is as strict: at 140 ms an early vote no longer misses the header.
+- `archive_does_not_replace_its_blocks_with_a_snapshot` allows a further segment, and now also forbids the download. The test of a silent snapshot source has a window of 130 ms instead of 1 s. Both are as strict.
+- **Three are weaker.** With colluders, the stall limit is the derived bound or 8 s, as [promises.md](../docs/promises.md#p4) now says. `limits_frame_rate` asserts 740 ms instead of 990 ms, because datagrams have a burst of their own. That every
+  validator signs every checkpoint is now asserted for one node and one root.
+
 ## Result on ecb12d8
 
 A further model, which also wrote none of the product, made seven runs of the final product code on one machine. **Both checkers passed all
