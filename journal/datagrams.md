@@ -71,6 +71,19 @@ the same time. *Votes* is the time until the messages of all 30 senders have arr
 
 TCP can lose messages when 800 ms of silence replace a session, or when they are still queued 10 s after the run; these were not told apart.
 
+What each level of redundancy gains by itself, in the same setup: rounds of 800 that never completed, and batches of 15,000 that were lost.
+
+| transmissions | rounds at 1% | at 3% | batches at 1% | at 3% |
+|---|--:|--:|--:|--:|
+| one | 188 | 489 | 473 | 1,212 |
+| and parity | 5 | 21 | 9-12 | 70-93 |
+| and a third for consensus, on a lossy path | 0 | 1-2 | | |
+
+Datagrams alone are thus worse than TCP. The lost batches were thought harmless, but a block names about 100, so a tenth of the validators miss one in
+every slot. That exposed a fetcher which never asked a near peer.
+
+On 45 separate machines, with the mempool's protections too, the p99 was 1,946 ms at 1% loss under CUBIC, and 1,915 with five validators without UDP.
+
 ## Bounds
 
 Datagrams have no congestion control, so each path has a token bucket of 1 MB/s and a circuit breaker: above 16% of loss, batches return
@@ -86,7 +99,7 @@ to TCP for 3 s. Every packet reports the highest number and the count of lost pa
   may connect as a peer, and could aim the gossip of all nodes at a third party.
 
 On TCP, priority and expiry apply only to what has not reached the kernel, whose buffers grow to megabytes. `TCP_NOTSENT_LOWAT` keeps
-that at 128 KiB.
+that at 128 KiB. With it, 110 MB/s of batches on loopback cost the sender 0.09 to 0.12 cores, and the receiver 0.06 to 0.10 (three runs).
 
 ## Clients on cellular links
 

@@ -30,6 +30,7 @@ mod storage;
 mod submitter;
 mod subscription;
 mod terminal;
+mod webhook;
 
 pub use bridge::{Bridge, PartnerBalance};
 pub use clock::get_unix_time_ms;
@@ -50,6 +51,7 @@ pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, Submitter
 pub use subscription::{Event, EventKind, Subscription, SubscriptionConfig, to_finality_rule};
 pub use terminal::{Checkout, Invoice, InvoiceError, InvoiceState, InvoiceStatus, Terminal, generate_reference};
 use tilbury_types::{AssetId, AssetRecord};
+pub use webhook::{Webhook, WebhookError};
 
 /// Returns the asset in `assets` whose code is `code` in any letter case.
 pub fn find_asset(assets: &[AssetRecord], code: &str) -> Option<AssetId> {

@@ -6,7 +6,7 @@ mod http;
 mod pool;
 mod selector;
 mod staleness;
-mod tls;
+pub(crate) mod tls;
 
 pub use http::{Gateway, limit_response_time};
 pub(crate) use http::{WebSocket, encode_submission};

@@ -105,6 +105,15 @@ pub enum PaymentFileError {
     /// The CSV reader failed.
     #[error(transparent)]
     Csv(#[from] csv::Error),
+    /// The file is a ZIP archive, but no workbook.
+    #[error("the file is not a readable .xlsx workbook: {0}")]
+    Workbook(#[from] calamine::XlsxError),
+    /// Two sheets of a workbook have content, so one of them would be ignored.
+    #[error("the sheets {0:?} and {1:?} both have content; save a workbook with only the sheet to pay")]
+    SeveralSheets(String, String),
+    /// The workbook's row with this number has a number that the spreadsheet has rounded.
+    #[error("line {0} has a number with more than 15 digits, which a spreadsheet rounds; enter it as text")]
+    RoundedNumber(u64),
     /// The file exceeds a limit.
     #[error("the file exceeds the limit of {MAX_ROW_COUNT} rows or {MAX_FILE_SIZE} bytes; split it")]
     TooLarge,

@@ -1,4 +1,4 @@
-//! Reading of payment files: CSV with one payment per row, as spreadsheets save it.
+//! Reading of payment files: CSV or .xlsx with one payment per row, as spreadsheets save it.
 //!
 //! A file is either read whole or refused with all of its invalid rows, so that nothing is paid from a file that still
 //! needs an edit. Whatever may change who gets what is used or refused, and never dropped.
@@ -8,6 +8,7 @@ mod column;
 mod error;
 mod table;
 mod totals;
+mod workbook;
 
 use std::fmt;
 use std::io::Read;
@@ -76,6 +77,9 @@ pub fn read_payment_file_ignoring(
     let mut bytes = Vec::new();
     if input.take(MAX_FILE_SIZE + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_SIZE {
         return Err(PaymentFileError::TooLarge);
+    }
+    if bytes.starts_with(workbook::WORKBOOK_PREFIX) {
+        bytes = workbook::convert_workbook(&bytes)?.into_bytes();
     }
     let text = encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n").replace('\r', "\n");
     drop(bytes);

@@ -14,6 +14,7 @@ mod reconnection;
 mod released_files;
 mod submitter;
 mod subscription;
+mod workbook;
 
 use std::time::Duration;
 

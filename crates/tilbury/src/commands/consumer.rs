@@ -13,6 +13,7 @@ use tilbury_client::{
 use tilbury_light::{LightClient, Settings, VerifiedAccount};
 use tilbury_types::{Address, Genesis, Lane};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
 
 use super::assets::AssetList;
 use super::client_arguments::{
@@ -20,6 +21,7 @@ use super::client_arguments::{
     parse_operator,
 };
 use super::record_view::{RecordView, print_gap};
+use super::webhook::{WebhookArguments, deliver_records};
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -60,6 +62,8 @@ pub(super) struct ConsumerArguments {
     /// Exit once the lane's counter in a current final block proves that no payment is missing. Fail if a gap remains.
     #[arg(long)]
     until_current: bool,
+    #[command(flatten)]
+    webhook: WebhookArguments,
 }
 
 impl ConsumerArguments {
@@ -91,6 +95,7 @@ impl ConsumerArguments {
             is_cross_checked: self.cross_check,
             ..SubscriptionConfig::for_consumer(self.finality)
         };
+        let mut webhook = self.webhook.open_webhook(&self.state)?;
         // A cross-check that gets no proof is reported in the log.
         crate::logging::run_with_logging(output, || {
             let mut consumer = Consumer::new(database, handler, pool.clone(), config)?;
@@ -100,8 +105,21 @@ impl ConsumerArguments {
                 let signals = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
                 let [mut interrupt, mut terminate, mut hangup] =
                     signals.map(|signal| signal.expect("the signal can be caught"));
+                let (change_sender, mut changes) = watch::channel(());
+                // A change that the consumer announces before it ends is still received.
+                let run_webhook = async {
+                    loop {
+                        deliver_records::<H>(&mut webhook, || self.load_assets(genesis), output).await?;
+                        if changes.changed().await.is_err() {
+                            return Ok(());
+                        }
+                    }
+                };
+                let run_both = async {
+                    tokio::try_join!(self.process_events(consumer, &pool, genesis, change_sender, output), run_webhook)
+                };
                 tokio::select! {
-                    result = self.process_events(consumer, &pool, genesis, output) => return result,
+                    result = run_both => return result.map(drop),
                     _ = interrupt.recv() => {}
                     _ = terminate.recv() => {}
                     _ = hangup.recv() => {}
@@ -112,15 +130,20 @@ impl ConsumerArguments {
         })
     }
 
+    fn load_assets(&self, genesis: &Genesis) -> anyhow::Result<AssetList> {
+        AssetList::load(genesis, self.genesis.assets.as_deref())
+    }
+
+    /// Announces through `change_sender` that the database may have changed.
     async fn process_events<H: PaymentHandler>(
         &self,
         mut consumer: Consumer<H>,
         pool: &GatewayPool,
         genesis: &Genesis,
+        change_sender: watch::Sender<()>,
         output: Output,
     ) -> anyhow::Result<()> {
-        let load_assets = || AssetList::load(genesis, self.genesis.assets.as_deref());
-        let mut assets = load_assets()?;
+        let mut assets = self.load_assets(genesis)?;
         // The number of assets for which no proof is needed, or one has been requested.
         let mut requested_count = assets.records.len();
         let (mut is_current, mut is_stalled, mut reported_lanes) = (false, false, Vec::new());
@@ -130,7 +153,7 @@ impl ConsumerArguments {
                 consumer.process_event().await.map_err(|error| explain_error(error, Some(&self.state)))?;
             let needed_count = records.iter().map(|it| usize::from(it.payment.transfer.asset.0) + 1).max().unwrap_or(0);
             if needed_count > assets.records.len() {
-                assets = load_assets().unwrap_or(assets);
+                assets = self.load_assets(genesis).unwrap_or(assets);
             }
             for record in &records {
                 let view = RecordView::new(H::ROLE, &assets.records, record);
@@ -146,6 +169,7 @@ impl ConsumerArguments {
                     Err(error) => output.print_warning(format_args!("cannot verify the list of assets: {error}")),
                 }
             }
+            change_sender.send_replace(());
             let gateway = pool.get_gateway(event.gateway_index).to_string();
             let next_sequence = consumer.get_subscription().get_next_sequence();
             match event.kind {

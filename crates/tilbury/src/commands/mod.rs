@@ -40,6 +40,7 @@ mod time_arguments;
 mod transaction;
 mod transfer;
 mod trust_arguments;
+mod webhook;
 
 use crate::output::Output;
 

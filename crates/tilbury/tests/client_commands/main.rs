@@ -16,4 +16,6 @@ mod payments;
 mod relay;
 mod sender;
 mod shared_accounts;
+mod webhook;
+mod webhook_receiver;
 mod workspace;

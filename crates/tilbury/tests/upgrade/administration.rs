@@ -7,6 +7,7 @@ use sysinfo::Signal;
 
 use crate::cluster::Version::{Current, Released};
 use crate::cluster::{Devnet, Process, read_lines, wait_until};
+use crate::webhook_receiver::{WEBHOOK_SECRET, WebhookReceiver};
 use crate::{Case, DEFAULT_SLOT_DURATION_MS, GATEWAY_INDEX, upgrade_nodes, wait_for_height};
 
 struct Operator {
@@ -97,11 +98,24 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
         format!("terminal {} --state till.db --address {first_employee} --accept-any-invoice", operator.chain);
     let _terminal =
         Process::spawn(&mut operator.devnet.build_command(Released, &terminal), &operator.devnet.get_path("till"));
-    let payroll =
-        format!("recipient,amount,reference\n{first_employee},2150.00,January\n{second_employee},1800.50,January\n");
-    std::fs::write(operator.devnet.get_path("payroll.csv"), payroll).unwrap();
-    let report = operator.run_offline("transfer --asset EUR --file payroll.csv", &treasury, ["bob", "carol"]);
-    assert_eq!(report["paid_count"], 2);
+    let receiver = WebhookReceiver::start();
+    std::fs::write(operator.devnet.get_path("secret"), WEBHOOK_SECRET).unwrap();
+    let webhook = format!("--webhook {} --webhook-secret secret {}", receiver.url, operator.chain);
+    let terminal = format!("terminal --state second.db --address {second_employee} --accept-any-invoice {webhook}");
+    let _second_terminal =
+        Process::spawn(&mut operator.devnet.build_command(Current, &terminal), &operator.devnet.get_path("second"));
+    wait_until("the terminal has subscribed", || !read_lines(&operator.devnet.get_path("second.out")).is_empty());
+    let mut workbook = rust_xlsxwriter::Workbook::new();
+    let sheet = workbook.add_worksheet().write_row(0, 0, ["Recipient", "Amount"]).unwrap();
+    sheet.write_column(1, 0, [&first_employee, &second_employee, &second_employee]).unwrap();
+    sheet.write_column(1, 1, [2150.0, 1800.0, 0.5]).unwrap();
+    workbook.save(operator.devnet.get_path("payroll.xlsx")).unwrap();
+    let report = operator.run_offline("transfer --asset EUR --file payroll.xlsx", &treasury, ["bob", "carol"]);
+    assert_eq!(report["paid_count"], 3);
+    wait_until("the webhook has accepted both payments", || receiver.read_state().0 >= 4);
+    let payments = receiver.read_state().1;
+    assert!(payments.iter().all(|payment| payment["asset"] == "EUR"), "{payments:?}");
+    assert_eq!((payments.len(), payments.iter().map(|it| parse_cents(&it["amount"])).sum()), (2, 180_050));
     // A released terminal cannot know the asset, so it must not show a decimal amount.
     let read_payment =
         || read_lines(&operator.devnet.get_path("till.out")).into_iter().find(|line| line.contains("amount"));
@@ -130,9 +144,9 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
     operator.run_offline(&removal, &board, ["alice", "dave"]);
     wait_until("the removed validator has no seat", || !operator.list_seated_owners().contains(&owner));
 
-    // The deposit and the redemption each paid a fee. Each payroll row also paid twice the account price.
+    // Five transfers paid the fee, three offline ones also the account price, and two that price for a new account.
     let balances = [&issuer, &treasury, &first_employee, &second_employee].map(|it| operator.fetch_euro_cents(it));
-    assert_eq!(balances, [99, 104_908, 114_999, 180_050]);
+    assert_eq!(balances, [99, 104_897, 114_999, 180_050]);
     let supply = parse_cents(&operator.run_command("governance")["assets"][2]["supply"]);
-    assert_eq!((supply, supply - balances.iter().sum::<u64>()), (400_100, 2 + 2 * 21));
+    assert_eq!((supply, supply - balances.iter().sum::<u64>()), (400_100, 2 + 3 * 11 + 2 * 10));
 }

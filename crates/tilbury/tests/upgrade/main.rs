@@ -7,6 +7,8 @@ mod administration;
 mod checks;
 mod clients;
 mod cluster;
+#[path = "../client_commands/webhook_receiver.rs"]
+mod webhook_receiver;
 
 use std::ops::Range;
 use std::time::Duration;

@@ -23,7 +23,7 @@ use super::payer_arguments::print_progress;
 use super::sender_arguments::{Sender, SenderArguments};
 use crate::output::Output;
 
-/// Send one payment or a CSV file of payments, and prove the fate of each. It fails unless every payment is final.
+/// Send one payment or a file of payments, and prove the fate of each. It fails unless every payment is final.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:8080 --key payer.key --to til1... --amount 12.50
@@ -81,7 +81,7 @@ pub(crate) struct Arguments {
     #[arg(long, value_name = "FILE", help_heading = "One payment")]
     proof: Option<PathBuf>,
 
-    /// A CSV file with one payment per row. The default of --batch is its absolute path.
+    /// A CSV or .xlsx file with one payment per row. The default of --batch is its absolute path.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["to", "amount", "lane", "purpose", "proof"])]
     #[arg(help_heading = "A file")]
     file: Option<PathBuf>,

@@ -1,0 +1,42 @@
+//! The webhook of `terminal` and `bridge`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use tilbury_client::{PaymentHandler, PaymentRecord, Webhook, read_small_file};
+
+use super::assets::AssetList;
+use super::record_view::RecordView;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+pub(super) struct WebhookArguments {
+    /// Send each payment's JSON line to this URL, in order, until it answers with a 2xx status.
+    #[arg(long, value_name = "URL", requires = "webhook_secret")]
+    webhook: Option<String>,
+    /// The file with the Base64 secret that signs those requests, such as from `openssl rand -base64 32`.
+    #[arg(long, value_name = "FILE", requires = "webhook")]
+    webhook_secret: Option<PathBuf>,
+}
+
+impl WebhookArguments {
+    pub(super) fn open_webhook(&self, database_path: &Path) -> anyhow::Result<Option<Webhook>> {
+        let Some((url, path)) = self.webhook.as_ref().zip(self.webhook_secret.as_ref()) else { return Ok(None) };
+        let secret = read_small_file(path).context("cannot read --webhook-secret")?;
+        Ok(Some(Webhook::open(database_path, url, &String::from_utf8_lossy(&secret))?))
+    }
+}
+
+/// Delivers the records that are due, if there is a `webhook`.
+pub(super) async fn deliver_records<H: PaymentHandler>(
+    webhook: &mut Option<Webhook>,
+    load_assets: impl Fn() -> anyhow::Result<AssetList>,
+    output: Output,
+) -> anyhow::Result<()> {
+    let Some(webhook) = webhook else { return Ok(()) };
+    let assets = load_assets()?;
+    let format_body = |record: &PaymentRecord| {
+        serde_json::to_string(&RecordView::new(H::ROLE, &assets.records, record)).expect("every key is a string")
+    };
+    Ok(webhook.deliver_records::<H>(format_body, |message| output.print_warning(message)).await?)
+}

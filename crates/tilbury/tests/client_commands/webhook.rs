@@ -1,0 +1,34 @@
+//! Delivery of a consumer's payments to a webhook.
+
+use crate::cluster::Cluster;
+use crate::webhook_receiver::{WEBHOOK_SECRET, WebhookReceiver};
+use crate::workspace::wait_until;
+
+#[test]
+fn failing_receiver_acts_on_each_payment_once_and_in_order_across_a_crash() {
+    let (cluster, receiver) = (Cluster::start(100_000), WebhookReceiver::start());
+    let (workspace, chain, address) = (&cluster.workspace, cluster.format_chain_arguments(), cluster.get_address(2));
+    let rows: String = (1..=12).map(|amount| format!("{address},{amount},account-{amount}\n")).collect();
+    workspace.write_file("rows.csv", format!("recipient,amount,partner_address\n{rows}"));
+    let bridge = format!(
+        "bridge {chain} --state bridge.db --address {address} --webhook {} --webhook-secret secret",
+        receiver.url
+    );
+    workspace.write_file("secret", "c2hvcnQ=");
+    assert!(workspace.run_failing_command(&bridge).contains("at least 24 bytes"));
+    workspace.write_file("secret", WEBHOOK_SECRET);
+
+    let process = workspace.spawn_command(&bridge, "bridge.out");
+    wait_until("the bridge has subscribed", || !workspace.read_output("bridge.out").is_empty());
+    workspace.run_command(&format!("transfer {chain} --key payer.key --asset USD --file rows.csv"));
+    wait_until("three payments are delivered", || receiver.read_state().1.len() >= 3);
+    drop(process);
+    workspace.run_command(&format!("{bridge} --until-sequence 12"));
+    let (request_count, payments) = receiver.read_state();
+    let mut records = workspace.run_command("payments --genesis genesis.json --state bridge.db");
+    records.retain(|record| record["event"] == "paid");
+    assert_eq!((payments.len(), payments), (12, records));
+
+    workspace.run_command(&format!("{bridge} --until-current"));
+    assert_eq!(receiver.read_state().0, request_count);
+}
