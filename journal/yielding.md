@@ -47,3 +47,5 @@ It lowered the p99 from 2786 (4 seeds) to 1879 (2 seeds).
 - **14 seats killed.** A backup that still fetched the first proposal's batches proposed its own block at `T`, in 4 of 60 rounds. With every seat needed, such a round decided nothing, which cost
   400 ms. Waiting `2 T` for a held proposal would double the price of a withheld batch. The seat now counts twice only once a third has acked its proposal.
   The first version refrained for good in that case, because "an honest seat serves the batches". An independent reading showed that this is false for an invalid block that one honest seat has acked: the round then lasted `16 T`.
+- **250,000 transfers/s, 10 million accounts.** When all nodes need 130 ms per execution nobody yields, but a first proposal sometimes left after `T`. The backup's rival then cost every node a revert of 300 to 450 ms.
+  The first backup now also waits for two of its own executions. Slots with a rival fell from about 1 in 6 to 1 in 90, and the p99 from 3734 to 2517, in one run each.

@@ -91,6 +91,7 @@ impl Consensus {
             terms: &self.terms,
             set: self.terms.get_set(round.term),
             is_yielding: self.is_yielding(),
+            execution_us: 1000 * u64::from(self.execution_timer.get_average_ms()),
             is_restored: self.signer.is_restored_round(round.term, round.round),
         }
     }

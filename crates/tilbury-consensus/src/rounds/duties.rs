@@ -34,6 +34,8 @@ pub(crate) struct RoundView<'a> {
     /// The set of the round's term.
     pub(crate) set: &'a TermSet,
     pub(crate) is_yielding: bool,
+    /// The time that this node takes to execute a block, on average.
+    pub(crate) execution_us: u64,
     /// Whether an earlier process may have signed in the round. It then times out at once.
     pub(crate) is_restored: bool,
 }
@@ -112,6 +114,15 @@ impl Planner<'_> {
         self.duties.push(Duty { due_us: self.start_us + delay * self.timeouts.rank_us, action });
     }
 
+    /// The first seat executes its parent and its own block before it proposes, and a rival of a large block costs every
+    /// node a revert. So the first backup also waits for two executions, but not for longer than the second backup.
+    fn add_proposal(&mut self, earlier_count: u64) {
+        let rank_us = self.timeouts.rank_us;
+        let build_us = if earlier_count == 1 { (2 * self.view.execution_us).min(rank_us) } else { 0 };
+        let due_us = self.start_us + earlier_count.min(MAX_PROPOSAL_DELAY) * rank_us + build_us;
+        self.duties.push(Duty { due_us, action: Action::Propose });
+    }
+
     fn add_ack(&mut self, delay: u64, ack: OwnAck) {
         if !self.rounds.has_acked(ack.block) {
             self.add_duty(delay, Action::Ack(ack));
@@ -171,7 +182,7 @@ impl Planner<'_> {
                     continue;
                 }
                 if rounds.get_own_proposal() == OwnProposal::None && !view.is_restored {
-                    self.add_duty(earlier_count.min(MAX_PROPOSAL_DELAY), Action::Propose);
+                    self.add_proposal(earlier_count);
                 }
                 earlier_count += 1;
             } else if earlier_count < MAX_ACK_DELAY
