@@ -30,6 +30,11 @@ The backlog limit began at 1.85 blocks, the prototype's figure plus the block th
 200 ms late and overshoot, so some transfers waited for a third block: p99 3925 ms. What a full block needs is 1.6: one slot, the
 proposer's execution and the way back.
 
+That fixed limit then failed on 45 machines with 8 cores at 500,000/s: every slot was filled, but 762,000 of 31.6 million transfers were refused. The
+bursts of refusals coincided with blocks that were built 350 to 625 ms into their slot. A gateway counts a block as backlog until it arrives, so a
+fixed limit leaves 1.2 blocks of room just after a block and none before a late one. The limit now grows with the time since the newest
+block's slot, and always leaves 0.8.
+
 With slow verifiers, a group of 2,048 signatures held up proposals for most of a slot (p99 3617 ms). A group now takes at most 35 ms.
 
 A wrong lead: a tail of 6 s looked like starvation in the choice of batches. It was the measurement. A refused transfer that its payer

@@ -35,6 +35,8 @@ pub(crate) struct Environment {
     pub(crate) time: Time,
     pub(crate) peers: Arc<[PeerInfo]>,
     pub(crate) next_proposers: Vec<(Slot, NetworkKey)>,
+    /// The highest slot that has begun of any block that was pinned.
+    pub(crate) newest_block_slot: Slot,
     pub(crate) is_caught_up: bool,
     pub(crate) random: Xoshiro256PlusPlus,
     pub(crate) metrics: MempoolMetrics,
@@ -50,6 +52,7 @@ impl Environment {
             time: Time::default(),
             peers: Arc::default(),
             next_proposers: Vec::new(),
+            newest_block_slot: state.get_header().slot,
             is_caught_up: false,
             random: Xoshiro256PlusPlus::seed_from_u64(config.random_seed),
             metrics: MempoolMetrics::default(),

@@ -124,6 +124,8 @@ impl Mempool {
             }
             MempoolInput::Verified { result, duration_us } => self.record_outcome(result.0, duration_us),
             MempoolInput::Pin { hash, block, batches, holders } => {
+                environment.newest_block_slot =
+                    block.header.slot.min(environment.get_slot()).max(environment.newest_block_slot);
                 pins.pin_block(environment, pool, (hash, block), batches, holders);
                 origin.invalidate_backlog();
             }

@@ -25,9 +25,12 @@ use crate::pool::BatchPool;
 use crate::rate_limit::RateLimit;
 use crate::verification::{CheckedEntry, SubmissionId};
 
-/// The backlog, in percent of the capacity of a block, from which transactions are refused. At full capacity, that is
-/// what arrives in one slot and until the proposer has executed the block and this node has received it.
-const MAX_BACKLOG_PERCENT: usize = 160;
+/// The backlog, in percent of the capacity of a block, that may exceed what full capacity brings since the slot of the
+/// newest block. Below 100, an accepted transaction waits for at most one additional slot.
+const MAX_EXCESS_PERCENT: usize = 80;
+/// The bounds of that time, in percent of a slot. The upper one ends the growth of the backlog in a stall.
+const MIN_BLOCK_AGE_PERCENT: u64 = 30;
+const MAX_BLOCK_AGE_PERCENT: u64 = 180;
 /// A sender is refused once it has this many times as many unsettled transactions as the backlog has room for. The
 /// largest senders are thus refused first, and a single one can still fill the blocks.
 const SENDER_SHARE_FACTOR: usize = 8;
@@ -63,6 +66,16 @@ fn compute_total_limit(environment: &Environment, capacity: &Capacity) -> RateLi
         tokens_per_second,
         burst_count: if capacity.is_recovering() { recovery_burst_count } else { block_limit },
     }
+}
+
+/// Returns the backlog from which transactions are refused. A block that is being built still counts as backlog, so a
+/// fixed limit would refuse whenever a proposer is late.
+fn compute_backlog_limit(environment: &Environment, capacity: &Capacity) -> usize {
+    let parameters = environment.get_parameters();
+    let age_ms =
+        environment.time.slot_clock_ms.saturating_sub(parameters.get_slot_start_ms(environment.newest_block_slot));
+    let age_percent = (100 * age_ms / parameters.slot_duration_ms).clamp(MIN_BLOCK_AGE_PERCENT, MAX_BLOCK_AGE_PERCENT);
+    capacity.get_estimate() * (age_percent as usize + MAX_EXCESS_PERCENT) / 100
 }
 
 /// Returns the next time at which a batch must leave to reach a slot's proposer.
@@ -118,7 +131,7 @@ impl Origin {
         entries: Vec<BatchEntry>,
     ) {
         let is_congested = self.unsettled.relays.is_congested(environment.time.monotonic_us);
-        let max_backlog_count = if is_congested { 0 } else { capacity.get_estimate() * MAX_BACKLOG_PERCENT / 100 };
+        let max_backlog_count = if is_congested { 0 } else { compute_backlog_limit(environment, capacity) };
         let free_count = max_backlog_count.saturating_sub(self.count_backlog(environment, pool));
         let mut unverified = Vec::new();
         let screen_entry = |entry: BatchEntry| {

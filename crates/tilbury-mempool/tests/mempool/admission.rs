@@ -92,6 +92,7 @@ fn transaction_that_expires_before_the_next_slot_enters_no_batch() {
 #[test]
 fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes_it() {
     let mut node = Node::start_gateway();
+    node.advance_time(SLOT_MS * 8 / 10);
     let entries: Vec<_> = (0..4).flat_map(|sender_index| build_entries(sender_index, 0..1000)).collect();
     let accepted_count = node.submit_entries(&entries).iter().flatten().count();
     assert_eq!(accepted_count, BLOCK_LIMIT * 160 / 100);
@@ -105,6 +106,8 @@ fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes
 #[test]
 fn largest_sender_is_refused_first() {
     let mut node = Node::start_gateway();
+    // The submissions take another 60 ms, after which the limit is 1.6 blocks.
+    node.advance_time(SLOT_MS * 8 / 10 - 60);
     let flood = build_entries(1, 0..4000);
     flood[..2000].chunks(100).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
     node.submit_entries(&build_entries(2, 0..1100));
@@ -146,4 +149,15 @@ fn submissions_share_a_job_under_load_and_a_forgery_fails_only_itself() {
     assert_eq!(Vec::from_iter(node.effects.drain(..).map(list_verdicts)), [(1, vec![true; 2]), (2, vec![true, false])]);
     node.submit_entries(&entries[19..]);
     assert_eq!((node.job_count, node.now_ms), (3, 3));
+}
+
+#[test]
+fn backlog_limit_grows_with_the_age_of_the_newest_block() {
+    let entries: Vec<_> = (0..6).flat_map(|sender_index| build_entries(sender_index, 0..1000)).collect();
+    for (age_ms, expected_percent) in [(0, 110), (SLOT_MS, 180), (3 * SLOT_MS, 260)] {
+        let mut node = Node::start_gateway();
+        node.extend_head(&[]);
+        node.advance_time(age_ms);
+        assert_eq!(node.submit_entries(&entries).iter().flatten().count(), BLOCK_LIMIT * expected_percent / 100);
+    }
 }
