@@ -26,11 +26,20 @@ alone, 2.84 s with [hedged submissions](submission-hedging.md) alone, and 2.0 s 
   verified only if a later ancestry proof refers to it.
 - **The active connection goes to the nearest other gateway**, by the shortest handshake seen. A gateway of unknown distance is tried first, so a few sales
   measure all of them without a probe. The configured order stays the order of failover, which spreads a dead gateway's terminals.
+- **The two connections must avoid each other.** At first each failed over by itself. On 45 machines, with one gateway 1 s slow, the p99 was 1.9 s for 20 s and then rose to
+  2.6 s, 2294 ms in all, in a run with 40 disconnections. On one machine, terminals that had started before their gateways showed the same figure from the first second. Nothing kept both
+  connections from ending at the slow gateway. Now the active one tries the standing one's gateway last, and moves when the standing one arrives at its own.
 - **Handoffs were most of the idle budget:** about 1.6 KB every 150 s is 27 MB a month. Gateways defer them for a subscriber with a slow heartbeat. That would
   delay the standing connection's first payment by a catch-up, so it sends an audit when the active connection has learned a newer set.
 - **reqwest sends a TCP keepalive every 15 s by default**, which is 18 MB a month by itself. It is off.
 - **After an outage, timeouts are up to eight times as long**, in case the link is slow. If the gateway's machine was off instead, the kernel repeats the SYN of
   such an attempt up to 16 s apart. A new attempt now races the old one every 3 s.
+
+## An idle terminal's traffic
+
+`terminal` ran for an hour behind a TLS proxy, on a chain with four seats and the default slots and epochs. The proxy read `TCP_INFO`, and added 52 bytes of headers per segment.
+The hour took 17,067 bytes in 149 segments: 137 bytes per heartbeat, and the rest for the handshakes and two audits. That is 12.3 MB in 30 days. With 45 seats, each of the
+960 audits of a month also brings a catch-up page of up to 3.6 KB, which gives an estimate of 16 MB.
 
 `TCP_RTO_MIN_US` on the client's sockets is not set: reqwest has no hook for socket options. It would shorten the client's own retransmissions, which
 only submissions have, and a late submission is repeated on another connection anyway.

@@ -93,7 +93,11 @@ impl GatewayPool {
     /// Returns the index of the first available gateway from `first_index` on, in cyclic order.
     pub(crate) fn find_available_index(&self, first_index: usize) -> Option<usize> {
         let mut indices = (0..self.gateways.len()).map(|offset| (first_index + offset) % self.gateways.len());
-        indices.find(|index| self.availability[*index].load(Ordering::Relaxed))
+        indices.find(|index| self.is_available(*index))
+    }
+
+    pub(crate) fn is_available(&self, index: usize) -> bool {
+        self.availability[index].load(Ordering::Relaxed)
     }
 
     /// Returns the gateway for a connection beside one at `used_index`: the preferred one, or else the nearest available
@@ -102,7 +106,7 @@ impl GatewayPool {
         let indices = (0..self.gateways.len()).map(|offset| (preferred_index + offset) % self.gateways.len());
         let get_rank = |index: &usize| {
             let (is_preferred, is_available) =
-                (*index == preferred_index % self.gateways.len(), self.availability[*index].load(Ordering::Relaxed));
+                (*index == preferred_index % self.gateways.len(), self.is_available(*index));
             (*index == used_index, !is_preferred, !is_available, self.gateways[*index].get_handshake_time())
         };
         indices.min_by_key(get_rank).expect("a pool has a gateway")

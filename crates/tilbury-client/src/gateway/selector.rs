@@ -31,6 +31,8 @@ pub(crate) fn create_backoff(min_delay: Duration, max_delay: Duration) -> Expone
 pub(crate) struct GatewaySelector {
     pool: GatewayPool,
     preferred_index: usize,
+    /// The gateway that each round tries last.
+    avoided_index: Option<usize>,
     gateway_index: usize,
     failure_count: usize,
     timeout_count: usize,
@@ -47,6 +49,7 @@ impl GatewaySelector {
             gateway_index: pool.find_available_index(preferred_index).unwrap_or(preferred_index),
             pool,
             preferred_index,
+            avoided_index: None,
             failure_count: 0,
             timeout_count: 0,
             max_delay: MAX_ROUND_DELAY,
@@ -96,6 +99,20 @@ impl GatewaySelector {
         self.gateway_index = index % self.pool.get_gateways().len();
     }
 
+    /// Makes the gateway at `index` the last resort, because the client has another connection to it.
+    pub(crate) fn avoid_gateway(&mut self, index: usize) {
+        self.avoided_index = Some(index);
+    }
+
+    /// Returns the gateways in the order of a round.
+    fn list_indices(&self) -> Vec<usize> {
+        let gateway_count = self.pool.get_gateways().len();
+        let mut indices: Vec<_> =
+            (0..gateway_count).map(|offset| (self.preferred_index + offset) % gateway_count).collect();
+        indices.sort_by_key(|index| Some(*index) == self.avoided_index);
+        indices
+    }
+
     pub(crate) fn record_success(&mut self) {
         if self.failure_count > 0 {
             (self.failure_count, self.timeout_count) = (0, 0);
@@ -108,13 +125,21 @@ impl GatewaySelector {
         if !error.is_missing_item() {
             self.pool.set_available(self.gateway_index, false);
         }
-        self.select_gateway(self.gateway_index + 1);
+        let order = self.list_indices();
+        let position = order.iter().position(|index| *index == self.gateway_index).unwrap_or_default();
+        self.gateway_index = order[(position + 1) % order.len()];
         self.failure_count += 1;
         self.timeout_count += usize::from(matches!(error, GatewayError::Timeout(_)));
         if self.failure_count.is_multiple_of(self.pool.get_gateways().len()) {
             self.next_attempt_time = Instant::now() + self.backoff.next().unwrap_or(self.max_delay);
-            self.gateway_index = self.pool.find_available_index(self.preferred_index).unwrap_or(self.preferred_index);
+            self.start_round();
         }
+    }
+
+    /// Selects the first available gateway of a round.
+    pub(crate) fn start_round(&mut self) {
+        let order = self.list_indices();
+        self.gateway_index = order.iter().copied().find(|index| self.pool.is_available(*index)).unwrap_or(order[0]);
     }
 }
 

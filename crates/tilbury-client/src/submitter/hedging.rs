@@ -128,7 +128,7 @@ impl Timeliness {
 
 impl Shared {
     pub(super) fn is_timely(&self, index: usize) -> bool {
-        self.pool.find_available_index(index) == Some(index) && !self.routes[index].timeliness.is_slow()
+        self.pool.is_available(index) && !self.routes[index].timeliness.is_slow()
     }
 
     /// Posts `body`, which encodes `submissions`, to the gateway at `index`. If the response is late, it sends copies: to

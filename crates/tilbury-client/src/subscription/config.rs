@@ -38,7 +38,7 @@ pub struct SubscriptionConfig {
     /// Whether the stream continues after receipts that no reachable gateway retains, with an [`crate::EventKind::Gap`].
     /// Set it if you record that event, as [`crate::Consumer`] does. Otherwise the stream waits for such a gateway.
     pub skips_gaps: bool,
-    /// Whether a second connection, which costs about 8 MB a month, stays open at the preferred gateway. One slow gateway
+    /// Whether a second connection, which costs about 12 MB a month, stays open at the preferred gateway. One slow gateway
     /// then delays no receipt, and [`crate::Subscription::set_expecting`] can close the connection that the other settings
     /// describe. It is off by default because a short subscription gains little; turn it on for one that stays open
     /// (`journal/second-subscription.md`).

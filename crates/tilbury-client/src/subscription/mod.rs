@@ -98,7 +98,8 @@ impl Subscription {
                 None => self.config.gateway_index,
             };
             let config = SubscriptionConfig { gateway_index, ..self.config };
-            self.active = Some(Source::new(self.pool.clone(), &self.cursor, config).into());
+            let active = self.active.insert(Source::new(self.pool.clone(), &self.cursor, config).into());
+            self.standing.iter().for_each(|standing| active.avoid_gateway(standing.get_gateway_index()));
         }
     }
 
@@ -132,7 +133,7 @@ impl Subscription {
             self.cross_check = Some(self.create_query_client().cross_check_next_gateway().boxed());
         }
         if let (Some(_), Some(standing)) = (&self.active, &mut self.standing) {
-            standing.request_sets(self.cursor.light_client.get_known_term());
+            standing.request_sets(self.cursor.light_client.get_term());
         }
         Ok(event)
     }
@@ -151,11 +152,21 @@ impl Subscription {
             return Poll::Ready(result);
         }
         let Some(standing) = &mut self.standing else { return Poll::Pending };
-        poll_source(standing, context, &mut self.cursor).map_ok(|event| match event.kind {
+        let mut event = std::task::ready!(poll_source(standing, context, &mut self.cursor))?;
+        match (&event.kind, &mut self.active) {
             // The active source reports a stall of the chain, and its end, sooner.
-            EventKind::Stalled(..) if self.active.is_some() => Event { kind: EventKind::Advanced, ..event },
-            _ => event,
-        })
+            (EventKind::Stalled(..), Some(_)) => event.kind = EventKind::Advanced,
+            // Two connections to one gateway would both be slow.
+            (EventKind::Subscribed, Some(active)) if self.pool.get_gateways().len() > 1 => {
+                active.avoid_gateway(event.gateway_index);
+                if active.uses_gateway(event.gateway_index) {
+                    self.active = None;
+                    self.set_expecting(true);
+                }
+            }
+            _ => {}
+        }
+        Poll::Ready(Ok(event))
     }
 }
 

@@ -73,14 +73,26 @@ impl Source {
         self.selector.get_gateway_index()
     }
 
+    /// Returns whether this source is at the gateway `index`, or will return to it.
+    pub(super) fn uses_gateway(&self, index: usize) -> bool {
+        [self.selector.get_gateway_index(), self.selector.get_preferred_index()].contains(&index)
+    }
+
+    pub(super) fn avoid_gateway(&mut self, index: usize) {
+        self.selector.avoid_gateway(index);
+        if matches!(self.state, State::Disconnected) && self.selector.get_gateway_index() == index {
+            self.selector.start_round();
+        }
+    }
+
     pub(super) fn request_audit(&mut self, delay: Duration) {
         if let State::Connected { session, .. } = &mut self.state {
             session.request_audit(delay);
         }
     }
 
-    /// Makes a gateway that defers handoffs send those up to `term` now, so that they delay no receipt. It sends them
-    /// before the answer to an audit, once `term` has begun.
+    /// Makes a gateway that defers handoffs send those up to `term`, which has begun, so that they delay no receipt.
+    /// It sends them before the answer to an audit.
     pub(super) fn request_sets(&mut self, term: Term) {
         if term > self.requested_term.max(self.cursor.light_client.get_known_term()) {
             self.requested_term = term;

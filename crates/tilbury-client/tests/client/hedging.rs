@@ -103,3 +103,19 @@ async fn transfer_is_copied_when_its_gateway_answers_late_or_reports_a_delay() {
         assert!(gateways[0].get_received_count() >= gateways[1].get_received_count());
     }
 }
+
+#[tokio::test]
+async fn connections_that_fail_over_end_at_different_gateways() {
+    for dead_index in 0..2 {
+        let chain = MockChain::start();
+        let mut gateways: Vec<_> = (0..3).map(|_| MockGateway::start(&chain, Fault::None)).collect();
+        let mut subscription = subscribe_twice(&chain, &gateways);
+        drop(gateways.remove(dead_index));
+        limit_time(async {
+            while gateways.iter().any(|gateway| gateway.list_heartbeat_intervals_ms().is_empty()) {
+                subscription.receive_event().await.unwrap();
+            }
+        })
+        .await;
+    }
+}

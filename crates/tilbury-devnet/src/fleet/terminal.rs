@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use futures_util::future::OptionFuture;
 use tilbury_api::ServerMessage;
-use tilbury_client::{ClientError, Event, EventKind, Subscription};
+use tilbury_client::{ClientError, Event, EventKind, GatewayError, Subscription};
 use tilbury_light::VerifiedReceipts;
 use tilbury_types::{Address, Height, Term, decode};
 
@@ -16,6 +16,9 @@ use crate::history::HistoryRecord;
 use crate::label::TransferLabel;
 use crate::plan::ProcessName;
 use crate::results::{Promise, compute_fingerprint};
+
+/// Number of disconnections whose cause a shard writes to its log.
+const MAX_LOGGED_DISCONNECTION_COUNT: u64 = 100;
 
 pub(super) struct FleetTerminal {
     pub(super) index: u32,
@@ -44,9 +47,8 @@ impl FleetTerminal {
                     self.record_first_subscription(&event, reconnect_us);
                 }
                 EventKind::Subscribed => {}
-                EventKind::Disconnected(_) => {
-                    self.recorder.result.lock().disconnection_count += u64::from(has_subscribed)
-                }
+                EventKind::Disconnected(error) if has_subscribed => self.record_disconnection(&event, error),
+                EventKind::Disconnected(_) => {}
                 EventKind::Receipts(receipts) => {
                     self.record_payments(&event, receipts, &mut payment_count);
                     self.record_trusted_state(&event, &mut position);
@@ -81,6 +83,14 @@ impl FleetTerminal {
     fn add_violation(&self, promise: Promise, message: String) {
         let name = ProcessName::Terminal(self.index);
         self.recorder.result.lock().deliveries.violations.add_violation(promise, format_args!("{name} {message}"));
+    }
+
+    fn record_disconnection(&self, event: &Event, error: &GatewayError) {
+        let disconnection_count = &mut self.recorder.result.lock().disconnection_count;
+        *disconnection_count += 1;
+        if *disconnection_count <= MAX_LOGGED_DISCONNECTION_COUNT {
+            eprintln!("terminal {} left gateway {}: {error}", self.index, self.gateway_indices[event.gateway_index]);
+        }
     }
 
     fn record_first_subscription(&self, event: &Event, reconnect_us: Option<u64>) {
