@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use tilbury_api::paths;
 use tilbury_client::get_unix_time_ms;
+use tilbury_types::{BlockId, Hash};
 
 use crate::network::{Network, select_ports};
 use crate::node::{GATEWAY_CONFIG, Node, send_request};
@@ -51,32 +52,51 @@ fn pruned_payment_is_a_reported_gap_that_another_gateway_fills_once() {
     assert_eq!(list_released_sequences(&workspace.run_command(&command)), [0; 0]);
 }
 
+/// Returns the command that signs and publishes a checkpoint of `block`.
+fn format_publication(network: &Network, BlockId { height, hash }: BlockId) -> String {
+    let chain = network.format_chain_arguments();
+    format!("light create-checkpoint --key authority.key {chain} --height {height} --hash {hash} --publish")
+}
+
+/// Publishes a checkpoint of the latest block, runs `commands`, and returns their output. On a slow machine the short
+/// trusting period can end meanwhile, so it repeats all of that until the last command succeeds.
+fn run_after_checkpoint(network: &Network, commands: &[&str]) -> Vec<Value> {
+    let workspace = network.workspace;
+    workspace.write_file("commands.out", "");
+    wait_until(&format!("{commands:?} succeed"), || {
+        let publication = format_publication(network, network.gateway.wait_for_blocks(1).finalized);
+        let run_command = |command| workspace.spawn_command(command, "commands.out").0.wait().unwrap().success();
+        [publication.as_str()].iter().chain(commands).copied().map(run_command).collect::<Vec<_>>().ends_with(&[true])
+    });
+    workspace.read_output("commands.out")
+}
+
 #[test]
 fn old_and_new_terminals_work_after_a_halt_that_outlasts_the_trusting_period() {
     const TRUSTING_PERIOD_MS: u64 = 20_000;
     let workspace = Workspace::create();
     let mut network =
         Network::start_traced(&workspace, &format!("parameters.trusting_period_ms = {TRUSTING_PERIOD_MS}"), "");
+    let (chain, url) = (network.format_chain_arguments(), network.gateway.get_gateway_url());
+    let transfer = format!("transfer {chain} --key payer.key --to {} --asset USD --amount 1 --batch", network.merchant);
     let old_terminal = format_terminal(&network, "--state old.db --until-current");
-    workspace.run_command(&old_terminal);
-    network.pay_merchant("1");
+    let import = format!("light import-checkpoint --gateway {url} --state");
+    run_after_checkpoint(&network, &[&format!("{import} old.db"), &old_terminal]);
+    run_after_checkpoint(&network, &[&format!("{transfer} first")]);
     network.validators.iter_mut().for_each(Node::kill_process);
     let expiry_ms = get_unix_time_ms() + TRUSTING_PERIOD_MS + 1000;
     wait_until("every trusted state has expired", || get_unix_time_ms() > expiry_ms);
     network.validators.iter_mut().for_each(Node::start_process);
-    let block = network.validators[0].wait_for_blocks(4).finalized;
-    network.gateway.wait_for_blocks(2);
+    let block = network.gateway.wait_for_blocks(4).finalized;
     assert!(workspace.run_failing_command(&old_terminal).contains("light import-checkpoint --state old.db"));
+    let error = workspace.run_failing_command(&format_publication(&network, BlockId { hash: Hash::ZERO, ..block }));
+    assert!(error.contains(&format!("the block at height {} has hash {}", block.height, block.hash)), "{error}");
 
-    let (chain, url) = (network.format_chain_arguments(), network.gateway.get_gateway_url());
-    let (height, hash) = (block.height, block.hash);
-    let publish = format!("light create-checkpoint --key authority.key {chain} --height {height} --publish --hash");
-    let error = workspace.run_failing_command(&format!("{publish} {}", "0".repeat(64)));
-    assert!(error.contains(&format!("the block at height {height} has hash {hash}")), "{error}");
-    workspace.run_command(&format!("{publish} {hash}"));
-    workspace.run_command(&format!("light import-checkpoint --state old.db --gateway {url}"));
-    assert_eq!(list_released_sequences(&workspace.run_command(&old_terminal)), [1]);
-    network.pay_merchant("2");
+    let lines = run_after_checkpoint(&network, &[&format!("{import} old.db"), &old_terminal]);
+    assert_eq!(list_released_sequences(&lines), [1]);
+    run_after_checkpoint(&network, &[&format!("{transfer} second")]);
+    // The import fails until a first run has created the database, so that run starts by itself.
     let new_terminal = format_terminal(&network, "--state new.db --first-sequence 2 --until-sequence 2");
-    assert_eq!(list_released_sequences(&workspace.run_command(&new_terminal)), [2]);
+    let lines = run_after_checkpoint(&network, &[&format!("{import} new.db"), &new_terminal]);
+    assert_eq!(list_released_sequences(&lines), [2]);
 }

@@ -65,7 +65,8 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     wait_until("a cross-check finds two certificates for one height", || {
         workspace.write_file("partner.db", &database);
         let error = workspace.run_failing_command(&format!("{bridge} --gateway {fork_url},{url} --cross-check"));
-        assert!(error.starts_with("client is frozen"), "{error}");
+        // The cross-check or the bridge's second connection sees the conflict first.
+        assert!(error.contains("client is frozen") && error.contains("export-evidence"), "{error}");
         workspace.run_command(export)[0]["offenders"] != json!([])
     });
 
