@@ -48,6 +48,8 @@ export interface Receipt {
   sender: string;
   outgoing_sequence: number;
   fee: Amount;
+  /** The Unix time of its block, in the results of `fetchPayments` and `fetchOutgoingReceipts`. */
+  timestamp_ms?: number;
   /** Every value except `success` means "not paid". */
   result: string;
   transfer: {
@@ -98,6 +100,8 @@ export class LightClient {
   fetchAccount(gatewayUrl: string | URL, address: string): Promise<VerifiedBlock>;
   /** Returns the payment from which the gateway claims to retain the lane. All lower ones are proven to exist. */
   fetchFirstRetainedSequence(gatewayUrl: string | URL, lane: { address: string; lane: number }): Promise<number>;
+  /** Returns the account's next final receipts as a sender, checked to be consecutive from `fromSequence`. */
+  fetchOutgoingReceipts(gatewayUrl: string | URL, stream: { address: string; fromSequence: number }): Promise<Receipt[]>;
   /** Returns the lane's next final payments, checked to be successful and consecutive from `fromSequence`. */
   fetchPayments(
     gatewayUrl: string | URL,

@@ -167,12 +167,23 @@ export class LightClient {
     return Math.min(Number(match[1]), (account.lanes.find((entry) => entry.lane === lane)?.incoming_sequence ?? 0) + 1);
   }
 
-  async fetchPayments(gatewayUrl, { address, lane, fromSequence }) {
+  async #fetchReceipts(gatewayUrl, stream, fromSequence) {
     const blocks = await this.#fetchVerified(gatewayUrl, "verify_receipt_page", () => {
-      const query = { address, lane, from_sequence: fromSequence, anchor_height: this.getStatus().finalized_height };
+      const query = { ...stream, from_sequence: fromSequence, anchor_height: this.getStatus().finalized_height };
       return buildUrl(gatewayUrl, "/v1/proofs/receipts", query);
     });
-    const receipts = blocks.flatMap((block) => block.receipts);
+    return blocks.flatMap(({ receipts, timestamp_ms }) => receipts.map((receipt) => ({ ...receipt, timestamp_ms })));
+  }
+
+  async fetchOutgoingReceipts(gatewayUrl, { address, fromSequence }) {
+    const receipts = await this.#fetchReceipts(gatewayUrl, { address }, fromSequence);
+    const isExpected = (it, index) => it.sender === address.toLowerCase() && it.outgoing_sequence === fromSequence + index;
+    if (!receipts.every(isExpected)) throw buildGatewayError(`receipts are not those of ${address} from ${fromSequence}`);
+    return receipts;
+  }
+
+  async fetchPayments(gatewayUrl, { address, lane, fromSequence }) {
+    const receipts = await this.#fetchReceipts(gatewayUrl, { address, lane }, fromSequence);
     receipts.forEach(({ result, transfer }, index) => {
       const sequence = fromSequence + index;
       const isForLane = result === "success" && transfer?.recipient === address.toLowerCase() && transfer.lane === lane;

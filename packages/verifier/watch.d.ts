@@ -13,6 +13,8 @@ export interface WatchOptions extends Partial<Position> {
   lane: number;
   /** The age of a gateway's finalized block at which the next gateway is tried. The default is 8,000. */
   maxAgeMs?: number;
+  /** Asked twice a second whether to audit at once, instead of every 5 s. */
+  isAuditDue?: () => boolean;
 }
 
 export interface Update {
@@ -20,6 +22,8 @@ export interface Update {
   payments: Receipt[];
   /** The position after `payments`. Store it with their effect and with the client's state. */
   position: Position;
+  /** A proof that every payment of a block before `timestampMs` has been yielded, or is in a gap. */
+  audit?: { gatewayUrl: string | URL; timestampMs: number; outgoingSequence: number; isStale: boolean };
   /** Why a gateway was left. */
   error?: VerifierError;
 }

@@ -28,8 +28,11 @@ class Watcher {
   #maxAgeMs;
   #fromSequence;
   #gaps;
+  #isAuditDue;
 
-  constructor(client, gatewayUrls, { address, lane, fromSequence = 1, gaps = [], maxAgeMs = DEFAULT_MAX_AGE_MS }) {
+  constructor(client, gatewayUrls, options) {
+    const { address, lane, fromSequence = 1, gaps = [], maxAgeMs = DEFAULT_MAX_AGE_MS } = options;
+    this.#isAuditDue = options.isAuditDue ?? (() => false);
     if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
     [this.#client, this.#gatewayUrls, this.#lane] = [client, gatewayUrls, { address, lane }];
     [this.#maxAgeMs, this.#fromSequence, this.#gaps] = [maxAgeMs, fromSequence, gaps];
@@ -47,7 +50,7 @@ class Watcher {
       } catch (error) {
         if (!isGatewayError(error)) throw error;
         if (error.code === "pruned") prunedUrls.push(this.#gatewayUrls[index]);
-        yield { ...this.#buildUpdate([]), error };
+        yield { ...this.#buildUpdate([]), audit: error.audit, error };
       }
       failureCount += 1;
       if (failureCount % gatewayCount === 0) {
@@ -64,7 +67,7 @@ class Watcher {
     if (finalized_height === 0 && expiry_ms < Date.now() && operator_key) await this.#client.fetchCheckpoint(gatewayUrl);
     for (let auditTimeMs = 0; ; await sleep(POLL_INTERVAL_MS)) {
       // The audit comes first, so the receipts that it counts are due. It also renews the trusting period.
-      const isAuditDue = performance.now() >= auditTimeMs;
+      const isAuditDue = performance.now() >= auditTimeMs || this.#isAuditDue();
       const audit = isAuditDue ? await this.#client.fetchAccount(gatewayUrl, this.#lane.address) : null;
       const ageMs = Date.now() - audit?.timestamp_ms;
       for (let payments; (payments = await this.#fetchPayments(gatewayUrl, this.#fromSequence)).length > 0; ) {
@@ -72,19 +75,22 @@ class Watcher {
         yield this.#buildUpdate(payments);
       }
       if (audit) {
-        this.#checkAudit(audit.account, ageMs);
+        const summary = this.#checkAudit(gatewayUrl, audit, ageMs);
         auditTimeMs = performance.now() + AUDIT_INTERVAL_MS;
         yield* this.#fillGaps();
-        yield this.#buildUpdate([]);
+        yield { ...this.#buildUpdate([]), audit: summary };
       }
     }
   }
 
-  #checkAudit({ lanes }, ageMs) {
-    const counter = lanes.find(({ lane }) => lane === this.#lane.lane)?.incoming_sequence ?? 0;
+  #checkAudit(gatewayUrl, { account, timestamp_ms: timestampMs }, ageMs) {
+    const counter = account.lanes.find(({ lane }) => lane === this.#lane.lane)?.incoming_sequence ?? 0;
     const buildError = (message) => new VerifierError({ message, recovery: "change_gateway" });
     if (counter >= this.#fromSequence) throw buildError(`gateway withheld payments ${this.#fromSequence} to ${counter}`);
-    if (ageMs > this.#maxAgeMs) throw buildError(`gateway's finalized block is ${ageMs} ms old`);
+    const audit = { gatewayUrl, timestampMs, outgoingSequence: account.outgoing_sequence, isStale: ageMs > this.#maxAgeMs };
+    // An old block still proves the lane up to its own time.
+    if (audit.isStale) throw Object.assign(buildError(`gateway's finalized block is ${ageMs} ms old`), { audit });
+    return audit;
   }
 
   /** Moves to the lowest payment that one of `prunedUrls` retains. No other gateway has served the next payment. */

@@ -1,0 +1,75 @@
+import type { LightClient, VerifierError } from "./index.js";
+
+/** An operation on an invoice is refused, and has changed nothing. */
+export class InvoiceError extends Error {}
+
+export interface TillOptions {
+  /** The text of the genesis document. Invoices can be in its assets. */
+  genesis: string;
+  address: string;
+  lane: number;
+  /** The last value that `saveState` stored. */
+  state?: object;
+  /** Stores the till's state, which is plain JSON data, and the client's, atomically and durably. */
+  saveState(state: object, clientState: Uint8Array): void | Promise<void>;
+}
+
+export interface Payment {
+  sequence: number;
+  id: string;
+  sender: string;
+  asset: string;
+  amount: string;
+  reference: string | null;
+  /** The Unix time of its block. */
+  timestampMs: number;
+  /** `null` if it released the goods. */
+  parkedReason: string | null;
+  /** The invoice for which it was accepted. */
+  acceptedFor?: string;
+  /** Its proven refund. */
+  refund?: { id: string; amount: string };
+}
+
+export interface Invoice {
+  reference: string;
+  asset: string;
+  amount: string;
+  expiresMs: number | null;
+  /** The payment request, for a QR code. */
+  request: string;
+  status: "open" | "paid" | "cancelled" | "expired" | "unknown";
+  /** If it is open: no earlier block has paid it. */
+  unpaidUntilMs?: number;
+  /** If it is paid: the payment. */
+  sequence?: number;
+  /** The parked payments with its reference that are neither accepted nor refunded. */
+  parkedPayments: Payment[];
+}
+
+/** It includes `sinceMs`, which by default follows the last pruned payment, and excludes `untilMs`. */
+export interface Period {
+  sinceMs?: number;
+  untilMs?: number;
+}
+
+/** The invoices and payments of one lane. Every change is saved before it takes effect. */
+export class Till {
+  constructor(client: LightClient, options: TillOptions);
+  /** Processes the lane while it is iterated, and yields the new payments. Run one at a time. It throws as `watchPayments` does. */
+  followLane(gatewayUrls: (string | URL)[]): AsyncGenerator<{ payments: Payment[]; error?: VerifierError }, never>;
+  /** `amount` is a decimal string. Repeating an open invoice returns it. */
+  openInvoice(terms: { asset: string; amount: string; reference?: string; expiresInS?: number }): Promise<Invoice>;
+  getInvoice(reference: string): Invoice;
+  /** Resolves once the invoice is paid, cancelled or expired. */
+  waitForOutcome(reference: string, options?: { signal?: AbortSignal }): Promise<Invoice>;
+  /** Rejects if a payment came first. */
+  cancelInvoice(reference: string): Promise<Invoice>;
+  /** Settles an open invoice with the parked payments `sequences`, or else with all that have its reference. */
+  acceptPayments(reference: string, sequences?: number[]): Promise<Invoice>;
+  listPayments(period?: Period): Payment[];
+  /** Returns the amounts by asset code. */
+  computeTotals(period?: Period): Record<string, { released: string; parked: string; refunded: string }>;
+  /** Deletes earlier payments, except unresolved parked ones, and returns their number. Nothing is released again. */
+  prunePayments(beforeMs: number): Promise<number>;
+}
