@@ -8,6 +8,7 @@
 //! | pay, and prove the fate of each transfer | [`payer::Payer`], with [`payment_file`] or a [`PaymentRequest`] |
 //! | submit signed transactions at a high rate | [`Submitter`] |
 //! | catch up, and prove an account or a receipt | [`QueryClient`] |
+//! | list an account's proven payments, fees and balances | [`statement::fetch_statement`] |
 //!
 //! All of them fail over between the gateways of a [`GatewayPool`]. `examples/terminal.rs` is a complete terminal.
 
@@ -26,6 +27,7 @@ mod payment_request;
 mod query;
 mod reference;
 mod state_path;
+pub mod statement;
 mod storage;
 mod submitter;
 mod subscription;

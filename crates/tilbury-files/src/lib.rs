@@ -12,4 +12,4 @@ mod write;
 pub use directory::{create_directory, sync_parent};
 pub use lock::{FileLock, get_lock_path};
 pub use rewrite::{rewrite_file, rewrite_range};
-pub use write::{DEFAULT_MODE, PRIVATE_MODE, TEMPORARY_EXTENSION, create_file, replace_file};
+pub use write::{DEFAULT_MODE, PRIVATE_MODE, TEMPORARY_EXTENSION, create_file, replace_file, replace_file_with};

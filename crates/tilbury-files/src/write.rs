@@ -44,6 +44,17 @@ pub fn create_file(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
 /// # Errors
 /// Returns an error if `path` exists and is not a regular file, or if a write, an fsync or the rename fails.
 pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_file_with(path, |mut file| file.write_all(bytes))
+}
+
+/// As [`replace_file`], with the content that `write_content` writes. Returns its result.
+///
+/// # Errors
+/// As [`replace_file`]. An error of `write_content` leaves `path` unchanged.
+pub fn replace_file_with<T, E: From<io::Error>>(
+    path: &Path,
+    write_content: impl FnOnce(&std::fs::File) -> Result<T, E>,
+) -> Result<T, E> {
     let path = path.canonicalize().unwrap_or_else(|_| path.into());
     let file = match path.symlink_metadata() {
         Ok(metadata) if metadata.is_file() => {
@@ -53,11 +64,13 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
             file
         }
         // The rename would replace a device or a dangling link instead of writing to it.
-        Ok(_) => return Err(io::Error::other("not a regular file")),
+        Ok(_) => return Err(io::Error::other("not a regular file").into()),
         Err(error) if error.kind() == io::ErrorKind::NotFound => create_temporary_file(&path, DEFAULT_MODE)?,
-        Err(error) => return Err(error),
+        Err(error) => return Err(error.into()),
     };
-    write_and_sync(file.as_file(), bytes)?;
-    file.persist(&path)?;
-    sync_parent(&path)
+    let result = write_content(file.as_file())?;
+    file.as_file().sync_all()?;
+    file.persist(&path).map_err(io::Error::from)?;
+    sync_parent(&path)?;
+    Ok(result)
 }

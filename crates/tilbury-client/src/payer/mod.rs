@@ -40,7 +40,7 @@ use gateway_chain::GatewayChain;
 pub use journal::Journal;
 pub use offline::{MAX_OFFLINE_DAY_COUNT, OfflineTerms};
 pub use outcome::{Fate, Progress, RowResult};
-pub use result_file::format_results;
+pub use result_file::{BYTE_ORDER_MARK, escape_formulas, format_results};
 pub use row::BatchName;
 use row::Row;
 use run::Run;

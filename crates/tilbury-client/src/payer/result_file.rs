@@ -9,7 +9,7 @@ use crate::payment_file::PaymentRow;
 const COLUMN_NAMES: [&str; 10] =
     ["line", "recipient", "lane", "asset", "amount", "reference", "status", "result", "height", "transaction_id"];
 /// Makes spreadsheets read the file as UTF-8.
-const BYTE_ORDER_MARK: &str = "\u{feff}";
+pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 /// Returns the content of the result file for `rows`, which have `results`, on a chain with `assets`.
 pub fn format_results(assets: &[AssetRecord], rows: &[PaymentRow], results: &[RowResult]) -> Vec<u8> {
@@ -42,7 +42,7 @@ fn format_optional(value: Option<impl ToString>) -> String {
 
 /// Puts an apostrophe before each character that would start a formula in a spreadsheet: at the start of `text`, and
 /// after a semicolon or a tab, at which a spreadsheet with another delimiter starts a cell.
-fn escape_formulas(text: &str) -> String {
+pub fn escape_formulas(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     let mut is_cell_start = true;
     for character in text.chars() {

@@ -90,6 +90,12 @@ impl QueryClient {
         Ok(Self { store: Some((store, light_client.clone())), ..Self::new(pool, light_client, config) })
     }
 
+    /// Returns a client for concurrent requests. [`Self::adopt_light_client`] takes its state back.
+    pub(crate) fn clone_without_store(&self) -> Self {
+        let selector = GatewaySelector::new(self.get_pool().clone(), self.get_gateway_index());
+        Self { selector, ..Self::new(self.get_pool().clone(), self.light_client.clone(), self.config) }
+    }
+
     /// Returns the trusted state.
     pub fn get_light_client(&self) -> &LightClient {
         &self.light_client

@@ -12,6 +12,7 @@ mod payment_file;
 mod payment_request;
 mod reconnection;
 mod released_files;
+mod statement;
 mod submitter;
 mod subscription;
 mod workbook;

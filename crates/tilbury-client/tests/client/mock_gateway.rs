@@ -16,10 +16,12 @@ use futures_util::SinkExt;
 use parking_lot::Mutex;
 use tilbury_api::{
     ApiError, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery, ReceiptStream, Refusal, ServerMessage, Status,
-    SubscriptionQuery, paths,
+    StreamRange, SubscriptionQuery, paths,
 };
 use tilbury_client::GatewayPool;
-use tilbury_types::{Address, Hash, HeaderProof, Height, Proof, ReceiptDetail, Term, Transaction, decode, encode};
+use tilbury_types::{
+    Address, Hash, HeaderProof, Height, PaymentProof, Proof, ReceiptDetail, Term, Transaction, decode, encode,
+};
 use tokio::runtime::Runtime;
 
 use crate::mock_chain::{ChainState, MockChain, PAGE_STEP_COUNT, get_address};
@@ -45,6 +47,8 @@ pub(crate) enum Fault {
     RepeatedReceipt,
     /// Sends no receipts, and answers audits.
     WithheldReceipts,
+    /// Refuses pages that start below this sequence number, as pruned.
+    PrunedBelow(u64),
     /// Raises the amount in each receipt.
     ForgedAmount,
     /// Sends the receipts, or the account, of account 2.
@@ -114,6 +118,7 @@ impl MockGateway {
             .route(paths::CATCH_UP, get(serve_page))
             .route(paths::ACCOUNT_PROOF, get(serve_account))
             .route(paths::RECEIPT_PROOFS, get(serve_receipts))
+            .route(paths::STREAM_RANGE, get(serve_stream_range))
             .route(paths::FINALITY_PROOF, get(serve_finality))
             .route(paths::SUBSCRIPTION, get(accept_subscription))
             .with_state(server.clone());
@@ -227,15 +232,33 @@ async fn serve_account(State(server): SharedServer, Path(address): Path<Address>
     encode(&Proof::Account(server.chain.lock().prove_account(address)))
 }
 
-async fn serve_receipts(State(server): SharedServer, Query(query): Query<tilbury_api::ReceiptsQuery>) -> Vec<u8> {
-    let (state, stream) = (server.chain.lock(), ReceiptStream::new(query.address, query.lane));
-    let proof =
-        state.prove_receipts(stream, query.from_sequence).filter(|_| server.get_fault() != Fault::WithheldReceipts);
-    let mut proofs = Vec::from_iter(proof);
+async fn serve_receipts(State(server): SharedServer, Query(query): Query<tilbury_api::ReceiptsQuery>) -> Response {
+    let (state, stream, fault) =
+        (server.chain.lock(), ReceiptStream::new(query.address, query.lane), server.get_fault());
+    if matches!(fault, Fault::PrunedBelow(sequence) if query.from_sequence < sequence) {
+        return (axum::http::StatusCode::GONE, Json(ApiError::new(ErrorCode::Pruned, "pruned"))).into_response();
+    }
+    let first_sequence = query.from_sequence + u64::from(fault == Fault::SkippedReceipt);
+    let mut proofs =
+        Vec::from_iter(state.prove_receipts(stream, first_sequence).filter(|_| fault != Fault::WithheldReceipts));
     for proof in &mut proofs {
         proof.receipts.truncate(query.to_sequence.map_or(u64::MAX, |last| last + 1 - query.from_sequence) as usize);
+        forge_amount(proof, fault);
     }
-    encode(&tilbury_api::ReceiptPage { proofs, finalized_height: state.get_finalized_height() })
+    encode(&tilbury_api::ReceiptPage { proofs, finalized_height: state.get_finalized_height() }).into_response()
+}
+
+async fn serve_stream_range(State(server): SharedServer) -> Json<StreamRange> {
+    let first_sequence = if let Fault::PrunedBelow(sequence) = server.get_fault() { sequence } else { 1 };
+    Json(StreamRange { first_sequence, last_sequence: server.chain.lock().receipts.len() as u64 })
+}
+
+fn forge_amount(proof: &mut PaymentProof, fault: Fault) {
+    if let (Fault::ForgedAmount, ReceiptDetail::Transfer { transfer, .. }) =
+        (fault, &mut proof.receipts[0].receipt.detail)
+    {
+        transfer.amount.0 += 1;
+    }
 }
 
 async fn serve_finality(State(server): SharedServer, Query(query): Query<FinalityQuery>) -> Response {
@@ -332,11 +355,7 @@ fn build_messages(
             return messages;
         }
         query.from_sequence += proof.receipts.len() as u64;
-        if let (Fault::ForgedAmount, ReceiptDetail::Transfer { transfer, .. }) =
-            (fault, &mut proof.receipts[0].receipt.detail)
-        {
-            transfer.amount.0 += 1;
-        }
+        forge_amount(&mut proof, fault);
         if fault == Fault::UnrequestedCommit || query.finality == FinalityMode::Commit {
             proof.header = HeaderProof::Finality(state.blocks.prove_commit(proof.header.get_proven_header().height));
         }

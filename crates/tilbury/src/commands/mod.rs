@@ -35,6 +35,7 @@ mod signer;
 #[cfg(feature = "test-tools")]
 mod simulate;
 mod staking;
+mod statement;
 mod terminal;
 mod time_arguments;
 mod transaction;
@@ -59,6 +60,7 @@ pub(crate) enum Command {
     BenchCatchUp(bench_catch_up::Arguments),
     Transfer(Box<transfer::Arguments>),
     Balance(balance::Arguments),
+    Statement(statement::Arguments),
     Terminal(terminal::Arguments),
     Invoice(invoice::Arguments),
     Bridge(bridge::Arguments),
@@ -93,6 +95,7 @@ impl Command {
             Self::BenchCatchUp(arguments) => bench_catch_up::run_command(arguments, output),
             Self::Transfer(arguments) => transfer::run_command(*arguments, output),
             Self::Balance(arguments) => balance::run_command(arguments, output),
+            Self::Statement(arguments) => statement::run_command(arguments, output),
             Self::Terminal(arguments) => terminal::run_command(arguments, output),
             Self::Invoice(arguments) => invoice::run_command(arguments, output),
             Self::Bridge(arguments) => bridge::run_command(arguments, output),

@@ -16,6 +16,7 @@ mod payments;
 mod relay;
 mod sender;
 mod shared_accounts;
+mod statement;
 mod webhook;
 mod webhook_receiver;
 mod workspace;

@@ -1,0 +1,108 @@
+//! `tilbury statement`
+
+mod views;
+mod writer;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use indicatif::{ProgressBar, ProgressStyle};
+use tilbury_client::statement::{StatementError, StatementEvent, StatementRequest, fetch_statement};
+use tilbury_client::{read_small_file, write_file_atomically};
+use tilbury_types::{AccountProof, Address, Proof, decode, encode};
+use views::{EntryView, SummaryView};
+use writer::{Format, StatementWriter};
+
+use super::governance::{ChainArguments, Demand};
+use super::output_file::check_output_path;
+use super::time_arguments::PeriodArguments;
+use crate::output::{ExitError, Output};
+
+/// Threads that verify pages. More do not help, because one thread writes the file.
+const WORKER_THREAD_COUNT: usize = 4;
+
+/// Write an account's proven payments and fees for a period, with its opening and closing balances.
+///
+/// The exit code is 3 if no gateway retains some of the receipts. The file then lists their sequence numbers.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tilbury statement --genesis genesis.json --gateway http://127.0.0.1:8080 til1... \\
+      --since 2027-01-04 --until 2027-01-11 --output week-1.csv")]
+pub(crate) struct Arguments {
+    /// The account.
+    address: Address,
+    #[command(flatten)]
+    chain: ChainArguments,
+    #[command(flatten)]
+    period: PeriodArguments,
+    /// The file to write. Its extension, .csv or .json, selects the format.
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// Write the current account proof to this file, for a later --earlier-proof.
+    #[arg(long, value_name = "FILE")]
+    proof: Option<PathBuf>,
+    /// Check the balances against this account proof, from --since or before. Without --since, the period starts at it.
+    #[arg(long, value_name = "FILE")]
+    earlier_proof: Option<PathBuf>,
+}
+
+fn read_account_proof(path: &Path) -> anyhow::Result<AccountProof> {
+    match decode(&read_small_file(path)?) {
+        Ok(Proof::Account(proof)) => Ok(proof),
+        _ => bail!("--earlier-proof {} is not an account proof", path.display()),
+    }
+}
+
+pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    let Arguments { address, chain, period, output: path, proof: proof_path, earlier_proof: earlier_path } = arguments;
+    let (format, period_ms) = (Format::from_path(&path)?, period.get_period_ms()?);
+    let earlier_input = ("--earlier-proof", earlier_path.as_deref());
+    check_output_path("--output", &path, &[earlier_input, ("--proof", proof_path.as_deref())])?;
+    proof_path.iter().try_for_each(|path| check_output_path("--proof", path, &[earlier_input]))?;
+    let earlier_proof = earlier_path.as_deref().map(read_account_proof).transpose()?;
+    let ((genesis, mut assets), pool) = (chain.genesis.read_chain()?, chain.gateways.create_pool()?);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
+
+    let state = chain.trust.load_state(&genesis, &pool)?;
+    let mut client = state.create_client();
+    let result = runtime.block_on(client.fetch_settled_account(&address));
+    state.save_state(client.get_light_client(), output);
+    let (account, proof) = result.map_err(|error| state.explain_error(error))?;
+    // A version 1 chain has no such proof, and no new assets. An unknown asset is written by index, in base units.
+    let _ = chain.fetch_governance(&genesis, &mut assets, Demand::Optional, output);
+
+    let progress_bar = if output.is_json { ProgressBar::hidden() } else { ProgressBar::no_length() };
+    progress_bar.set_style(ProgressStyle::with_template("{wide_bar} {pos}/{len} receipts verified, {elapsed}")?);
+    let request = StatementRequest { account: account.clone(), period_ms, earlier_proof };
+    let write_statement = |file: &File| {
+        let mut writer = StatementWriter::start(file, format)?;
+        let handle_event = |event: StatementEvent<'_>| match event {
+            StatementEvent::Entry(entry) => writer.write_entry(EntryView::new(&assets.records, &entry)),
+            StatementEvent::Progress { count, total_count } => {
+                progress_bar.update(|state| state.set_len(total_count));
+                progress_bar.set_position(count);
+                Ok(())
+            }
+        };
+        let statement = runtime.block_on(fetch_statement(&mut client, request, handle_event))?;
+        let summary = SummaryView::new(&assets.records, &account, &statement);
+        writer.finish(&summary)?;
+        Ok(summary)
+    };
+    let result = tilbury_files::replace_file_with(&path, write_statement);
+    progress_bar.finish_and_clear();
+    state.save_state(client.get_light_client(), output);
+    let summary = match result {
+        Err(StatementError::Client(error)) => return Err(state.explain_error(error)),
+        Err(StatementError::Output(error)) => return Err(error).context(format!("--output {}", path.display())),
+        result => result?,
+    };
+    proof_path.iter().try_for_each(|path| write_file_atomically(path, &encode(&proof)))?;
+    output.print_result(&summary, &summary)?;
+    if !summary.missing_ranges.is_empty() {
+        bail!(ExitError { code: 3, message: "the statement is incomplete, because gateways have pruned receipts" });
+    }
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! Statements of accounts on a real cluster.
+
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+
+fn select_fields(value: &Value, names: &str) -> String {
+    let format_field = |name| value[name].as_str().map_or(value[name].to_string(), str::to_owned);
+    names.split(' ').map(format_field).collect::<Vec<_>>().join(" ")
+}
+
+/// Returns the status, the opening balance, the five sums, the closing balance and the difference of `code`.
+fn format_asset(summary: &Value, code: &str) -> String {
+    let asset = summary["assets"].as_array().unwrap().iter().find(|asset| asset["asset"] == code).unwrap();
+    select_fields(asset, "status opening_balance incoming outgoing minted burned fees closing_balance unexplained")
+}
+
+#[test]
+fn statements_reconcile_with_proven_balances_and_supply() {
+    let cluster = Cluster::start(100_000);
+    let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
+    let (issuer, holder) = (cluster.generate_key("issuer.key"), cluster.generate_key("holder.key"));
+    let fetch_summary = |address: &str, options: &str| {
+        workspace.run_command(&format!("statement {chain} {address} --output statement.json {options}")).remove(0)
+    };
+    let read_entries = || {
+        let file: Value = serde_json::from_slice(&workspace.read_file("statement.json")).unwrap();
+        file["entries"].as_array().unwrap().clone()
+    };
+    assert_eq!((&fetch_summary(&holder, "")["assets"], read_entries()), (&json!([]), vec![]));
+
+    let asset = format!("--code EUR --decimals 2 --fee 0.01 --account-price 0.10 --issuer {issuer}");
+    workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
+    let sender = format!("{chain} --key issuer.key --asset EUR");
+    workspace.run_command(&format!("issuer mint {sender} --amount 100"));
+    workspace.run_command(&format!("transfer {sender} --to {holder} --amount 30 --lane 7 --reference =1+1"));
+    fetch_summary(&issuer, "--proof issuer.proof");
+    workspace.run_command(&format!("transfer {chain} --key holder.key --asset EUR --to {issuer} --amount 5"));
+    workspace.run_command(&format!("transfer {sender} --to {issuer} --amount 2 --lane 1"));
+    workspace.run_command(&format!("issuer freeze {sender} --holder {holder}"));
+    workspace.run_failing_command(&format!("transfer {sender} --to {holder} --amount 1"));
+    workspace.run_command(&format!("issuer burn {sender} --amount 5"));
+
+    std::fs::remove_dir_all(workspace.get_path("state")).unwrap();
+    let summary = fetch_summary(&issuer, "");
+    assert_eq!(format_asset(&summary, "EUR"), "reconciled 0.00 7.00 32.00 100.00 5.00 0.13 69.87 0.00");
+    let entries = read_entries();
+    let expected_rows = [
+        "mint 100.00 0.00 success",
+        "outgoing -30.00 0.11 success",
+        "incoming 5.00 0.00 success",
+        "incoming 2.00 0.00 success",
+        "outgoing -2.00 0.01 success",
+        "governance 0.00 0.00 success",
+        "outgoing 0.00 0.01 recipient_frozen",
+        "burn -5.00 0.00 success",
+    ];
+    assert_eq!(entries.iter().map(|it| select_fields(it, "kind amount fee result")).collect::<Vec<_>>(), expected_rows);
+    assert_eq!(select_fields(&entries[1], "counterparty lane description"), format!("{holder} 7 =1+1"));
+    // The closing balances and the fees are the supply: 69.87 + 24.99 + 0.13 + 0.01.
+    assert_eq!(
+        format_asset(&fetch_summary(&holder, ""), "EUR"),
+        "reconciled 0.00 30.00 5.00 0.00 0.00 0.01 24.99 0.00"
+    );
+    assert_eq!(workspace.run_command(&format!("governance {chain}"))[0]["assets"][2]["supply"], "95.00");
+
+    let [since, until] = [2, 7].map(|index| entries[index]["time"].as_str().unwrap());
+    let period = format!("--since {since} --until {until}");
+    let balances = "69.89 7.00 2.00 0.00 0.00 0.02 74.87";
+    assert_eq!(format_asset(&fetch_summary(&issuer, &period), "EUR"), format!("unchecked {balances} null"));
+    assert_eq!(read_entries(), entries[2..7]);
+    let summary = fetch_summary(&issuer, &format!("--until {until} --earlier-proof issuer.proof"));
+    assert_eq!(format_asset(&summary, "EUR"), format!("reconciled {balances} 0.00"));
+    let command = format!("statement {chain} {holder} --output statement.json --earlier-proof issuer.proof");
+    assert!(workspace.run_failing_command(&command).starts_with("the earlier proof is invalid"));
+    assert_eq!(read_entries(), entries[2..7]);
+
+    workspace.run_command(&format!("statement {chain} {holder} --output statement.CSV"));
+    let bytes = workspace.read_file("statement.CSV");
+    let rows: Vec<std::collections::HashMap<String, String>> =
+        csv::Reader::from_reader(bytes.as_slice()).deserialize().map(Result::unwrap).collect();
+    let rows = rows.iter().map(|row| select_fields(&json!(row), "kind amount fee description result balance"));
+    let expected_rows = [
+        "incoming 30.00 0.00 '=1+1 success ",
+        "outgoing -5.00 0.01  success ",
+        "opening_balance    reconciled 0.00",
+        "closing_balance    reconciled 24.99",
+        "unexplained    reconciled 0.00",
+    ];
+    assert_eq!(rows.collect::<Vec<_>>(), expected_rows);
+
+    let summary = fetch_summary(&cluster.get_address(1).to_string(), "");
+    assert_eq!(format_asset(&summary, "USD"), "difference 1000000.00 0.00 0.00 0.00 0.00 0.00 1000000.00 1000000.00");
+}
