@@ -33,7 +33,7 @@ proposer's execution and the way back.
 That fixed limit then failed on 45 machines with 8 cores at 500,000/s: every slot was filled, but 762,000 of 31.6 million transfers were refused. The
 bursts of refusals coincided with blocks that were built 350 to 625 ms into their slot. A gateway counts a block as backlog until it arrives, so a
 fixed limit leaves 1.2 blocks of room just after a block and none before a late one. The limit now grows with the time since the newest
-block's slot, and always leaves 0.8.
+block's slot, and always leaves 0.8. In the simulator's lasting overload that costs about 200 ms: a p99 of 3491 instead of 3278.
 
 With slow verifiers, a group of 2,048 signatures held up proposals for most of a slot (p99 3617 ms). A group now takes at most 35 ms.
 
