@@ -40,3 +40,8 @@ while it has a parked payment without a refund, and otherwise moves its position
 
 Pruned sequence numbers become ranges in the table that accounts for gaps, so the check of the counter against the rows still holds. Invoices are kept, at about 60 bytes each: `terminal --invoices`
 would otherwise reopen a paid one, and a second payment would release its goods again.
+
+## Measurements
+
+Four validators and two gateways on one loaded machine, with the default slots. `invoice --wait` reported `expired` 1.05 to 1.59 s after the expiry in six runs, and the npm
+package after 1.59 s in one. With both gateways paused, the status was `unknown` after 7.1, 8.0 and 9.4 s. The model-based test of the till fails within three seeds without each of its four guards.

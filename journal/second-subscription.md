@@ -43,3 +43,9 @@ The hour took 17,067 bytes in 149 segments: 137 bytes per heartbeat, and the res
 
 `TCP_RTO_MIN_US` on the client's sockets is not set: reqwest has no hook for socket options. It would shorten the client's own retransmissions, which
 only submissions have, and a late submission is repeated on another connection anyway.
+
+## After a stall
+
+With 400 terminals at 60 transfers a second, every payment of a 30 s stall was verified within 1.8 s of the first new final block, and those of a restart of every node within 2.6 s of the last start.
+With 6,000 terminals at 500 a second on the same machine, which other jobs overloaded, the fleet got 0.5 to 1.0 cores and queued for 12 to 20 s, with one connection per terminal as with two.
+Its starved connections then timed out and reconnected, which added work. That run measures the harness: a real terminal has its own processor.

@@ -8,7 +8,7 @@ use tilbury_light::{CheckpointFileError, Recovery, StateError, VerifyError};
 use tilbury_types::{Address, BlockId, ChainId, DecodeError, Height, TransactionId};
 use tokio_tungstenite::tungstenite;
 
-use crate::terminal::InvoiceError;
+use crate::invoice_error::InvoiceError;
 
 /// Maximum number of characters of a gateway's message that an error repeats.
 const MAX_QUOTED_MESSAGE_LENGTH: usize = 300;

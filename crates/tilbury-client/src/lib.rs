@@ -21,6 +21,7 @@ mod database;
 mod error;
 mod gateway;
 mod guard;
+mod invoice_error;
 pub mod payer;
 pub mod payment_file;
 mod payment_request;
@@ -43,6 +44,7 @@ pub use consumer::{
 };
 pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, StorageError, describe_failures};
 pub use gateway::{Gateway, GatewayPool, limit_response_time};
+pub use invoice_error::InvoiceError;
 pub use payment_request::{PaymentRequest, PaymentRequestError};
 pub use query::{CatchUpStatistics, QueryClient, QueryConfig, ReceiptsResult, fetch_claim};
 pub use reference::{ReferenceTextError, parse_reference_text};
@@ -51,7 +53,7 @@ pub use state_path::{open_state_store, read_light_client};
 pub use storage::{StateFile, StateStore, read_small_file, write_file_atomically};
 pub use submitter::{QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
 pub use subscription::{Event, EventKind, Subscription, SubscriptionConfig, to_finality_rule};
-pub use terminal::{Checkout, Invoice, InvoiceError, InvoiceState, InvoiceStatus, Terminal, generate_reference};
+pub use terminal::{Checkout, Invoice, InvoiceState, InvoiceStatus, Terminal, generate_reference};
 use tilbury_types::{AssetId, AssetRecord};
 pub use webhook::{Webhook, WebhookError};
 

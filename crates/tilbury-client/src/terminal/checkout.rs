@@ -6,11 +6,11 @@ use std::time::Duration;
 use rusqlite::{Connection, params};
 use tilbury_types::{Address, Lane, Reference, ShortBytes};
 
+use super::Terminal;
 use super::invoices::{Invoice, Phase, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
-use super::{InvoiceError, Terminal};
 use crate::consumer::{AuditRecord, open_writable_database, read_first_complete_sequence, read_unrefunded_payments};
 use crate::database::{Database, begin_write};
-use crate::{PaymentRecord, PaymentRequest, StorageError, get_unix_time_ms};
+use crate::{InvoiceError, PaymentRecord, PaymentRequest, StorageError, get_unix_time_ms};
 
 /// Age of the latest audit above which an open invoice is unknown. It exceeds the longest time between two audits.
 const MAX_AUDIT_AGE_MS: u64 = 9_500;

@@ -4,13 +4,11 @@
 //! cancellation and the expiry can race, and the invoice still has exactly one outcome.
 
 mod checkout;
-mod error;
 mod invoices;
 
 use std::path::Path;
 
 pub use checkout::{Checkout, InvoiceState, InvoiceStatus, generate_reference};
-pub use error::InvoiceError;
 pub use invoices::Invoice;
 use invoices::{Phase, insert_invoice, read_invoice};
 use rusqlite::{Connection, params};
