@@ -90,3 +90,5 @@ The first sweep of 200,000 seeds had 46 failures, and no fork or lag above 3:
   the memory of attestations. The other 14 have a scenario now.
 - A second reader found that two conflicting votes with invalid signatures turned off the search for evidence against their sender for a term, and that an ack was never repeated if the signer
   began a new wait during its write. Both are fixed. A seat can still push its real statements out of a node's four highest with unverified ones. A conflict that reaches two quorums remains provable.
+- **A lost repeat was never sent again.** Peers fetch a proposal when they see an ack for it, but the ack of a repeat looks like a timeout's. With nodes in both a regular and a fallback order, the acks split three
+  ways, none held a third, and the round lasted `16 T`. A node now resends the repeat that it has acked.

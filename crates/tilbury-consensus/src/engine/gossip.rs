@@ -4,7 +4,7 @@ use tilbury_types::{NetworkKey, SignerBitmap};
 
 use super::Consensus;
 use crate::interface::Effect;
-use crate::message::{Message, PeerStatus, Retransmission};
+use crate::message::{Message, PeerStatus, Proposal, Retransmission};
 use crate::quorum::{Claim, Quorum};
 use crate::rounds::predict_proposers;
 
@@ -23,12 +23,24 @@ impl Consensus {
         }
         if is_interval_over {
             self.effects.extend(self.build_retransmission().map(Effect::Broadcast));
+            self.resend_repeat();
             let finalized_height = self.tree.get_finalized().height;
             self.verifier.start_interval(self.time.monotonic_us, finalized_height, self.timeouts.get_stall_us());
             self.peers.reset_response_counts();
         }
         if is_interval_over || self.status.is_none_or(|status| status.round != self.rounds.get_id()) {
             self.send_next_proposers();
+        }
+    }
+
+    /// An ack makes peers fetch a proposal that they have lost, unless it is a repeat: a timeout has the same ack.
+    fn resend_repeat(&mut self) {
+        let is_due = self.terms.get_set(self.rounds.get_id().term).own_seat.is_some()
+            && self.rounds.is_overdue(self.time.monotonic_us, &self.timeouts);
+        if let Some(proposal) = self.rounds.find_acked_repeat().filter(|_| is_due) {
+            let message = Message::Proposal(Box::new(Proposal::clone(proposal)));
+            // A broadcast proposal counts as this node's own.
+            self.effects.extend(self.peers.iter().map(|(to, _)| Effect::Send { to, message: message.clone() }));
         }
     }
 

@@ -249,6 +249,12 @@ impl Rounds {
             || self.iterate_parents().any(|parent| parent == block)
     }
 
+    /// Returns the earliest seat's repeat of a block that this node has acked.
+    pub(crate) fn find_acked_repeat(&self) -> Option<&Verified<Proposal>> {
+        let mut proposals = self.current.order.iter().flat_map(|seat| self.iterate_seat_proposals(self.id, *seat));
+        proposals.find(|proposal| proposal.block.is_none() && self.has_acked(proposal.content.block))
+    }
+
     pub(super) fn get_acks(&self) -> &[OwnAck] {
         &self.current.acks
     }

@@ -418,3 +418,16 @@ fn the_first_backup_also_waits_for_two_executions_up_to_t() {
         assert_eq!(node.find_proposal_time_ms(2), Some(2 * SLOT_MS + delay_ms), "seat {seat}");
     }
 }
+
+#[test]
+fn an_acked_repeat_is_sent_again_once_its_round_is_overdue() {
+    let (mut node, genesis) = (start_first_round(0), TestBlock::from_genesis());
+    let (content, proposer) = (genesis.in_round(1), SeatIndex(1));
+    let signature = sign_statement(1, Statement::RoundProposal(content)).signature;
+    let repeat = Proposal { content, proposer, signature, block: None, certificate: None };
+    node.send_proposal(repeat.clone());
+    for (time_ms, is_sent) in [(2 * SLOT_MS - 1, false), (2 * SLOT_MS + 250, true)] {
+        node.wait_until(time_ms);
+        assert_eq!(node.list_messages_to(3).contains(&Message::Proposal(Box::new(repeat.clone()))), is_sent);
+    }
+}
