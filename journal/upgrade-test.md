@@ -22,4 +22,4 @@ absent seat, twice. Debug build, on a machine with a load average of 40 to 200. 
 first new final block.
 
 All 16 cases passed. The pause was 3.3 to 5.7 s, with a median of 3.9 s. The largest lag was 3 in all but one case,
-where it was 4 and the pause the longest.
+where it was 4 and the pause the longest. Eight further cases with 250 ms slots and a later build paused for 0.9 to 1.5 s, with a lag of at most 4.

@@ -50,10 +50,12 @@ impl Operator {
         self.run_command("transaction submit file.json")
     }
 
-    fn fetch_euro_cents(&self, account: &str) -> u64 {
-        let view = self.run_command(&format!("balance {account}"));
-        let balance = view["balances"].as_array().unwrap().iter().find(|balance| balance["asset"] == "EUR");
-        balance.map_or(0, |balance| parse_cents(&balance["value"]))
+    /// Returns the closing balance and the fees, in euro cents, of the reconciled statement of `account`.
+    fn fetch_statement(&self, account: &str) -> (u64, u64) {
+        let view = self.run_command(&format!("statement {account} --output statement.csv"));
+        let euro = view["assets"].as_array().unwrap().iter().find(|summary| summary["asset"] == "EUR").unwrap();
+        assert_eq!((&euro["status"], parse_cents(&euro["opening_balance"])), (&"reconciled".into(), 0), "{euro}");
+        (parse_cents(&euro["closing_balance"]), parse_cents(&euro["fees"]))
     }
 
     fn list_seated_owners(&self) -> Vec<String> {
@@ -145,8 +147,8 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
     wait_until("the removed validator has no seat", || !operator.list_seated_owners().contains(&owner));
 
     // Five transfers paid the fee, three offline ones also the account price, and two that price for a new account.
-    let balances = [&issuer, &treasury, &first_employee, &second_employee].map(|it| operator.fetch_euro_cents(it));
-    assert_eq!(balances, [99, 104_897, 114_999, 180_050]);
+    let statements = [&issuer, &treasury, &first_employee, &second_employee].map(|it| operator.fetch_statement(it));
+    assert_eq!(statements, [(99, 1), (104_897, 3 * 11 + 2 * 10), (114_999, 1), (180_050, 0)]);
     let supply = parse_cents(&operator.run_command("governance")["assets"][2]["supply"]);
-    assert_eq!((supply, supply - balances.iter().sum::<u64>()), (400_100, 2 + 3 * 11 + 2 * 10));
+    assert_eq!((supply, statements.iter().map(|(balance, fees)| balance + fees).sum()), (400_100, supply));
 }
