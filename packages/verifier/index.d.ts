@@ -48,7 +48,7 @@ export interface Receipt {
   sender: string;
   outgoing_sequence: number;
   fee: Amount;
-  /** The Unix time of its block, in the results of `fetchPayments` and `fetchOutgoingReceipts`. */
+  /** The Unix time of its block, in the results of the `fetch` methods. */
   timestamp_ms?: number;
   /** Every value except `success` means "not paid". */
   result: string;
@@ -61,12 +61,30 @@ export interface Receipt {
   } | null;
 }
 
+export interface PaymentFields {
+  sender: string;
+  recipient: string;
+  /** The asset's code, such as `"USD"`. */
+  asset: string;
+  /** An exact decimal, such as `"12.50"`. It is never rounded. The sender pays the fee in addition. */
+  amount: string;
+  /** The recipient's invoice identifier. */
+  reference?: string;
+  /** The recipient's lane. The default is 0. */
+  lane?: number;
+  salt: number;
+  validUntilMs: number;
+  /** In hexadecimal. */
+  signature?: string;
+}
+
 /** A final block, with the receipts of a payment proof or the account of an account proof. */
 export interface VerifiedBlock {
   height: number;
   hash: string;
   timestamp_ms: number;
   receipts?: Receipt[];
+  governance?: { authority: string; assets: { code: string; decimals: number; supply: string; fee: string }[] };
   /** The account after all earlier blocks. An absent account has no balances and no lanes. */
   account?: {
     address: string;
@@ -98,6 +116,16 @@ export class LightClient {
   fetchCheckpoint(gatewayUrl: string | URL): Promise<Status>;
   /** Returns the gateway's finalized block with the `account` of `address`. The block can be of any age. */
   fetchAccount(gatewayUrl: string | URL, address: string): Promise<VerifiedBlock>;
+  /** Returns the gateway's finalized block with the assets, whose codes and precisions the client then knows. */
+  fetchGovernance(gatewayUrl: string | URL): Promise<VerifiedBlock>;
+  /** Returns the final receipt of a transaction, successful or not. `null` is the gateway's claim that it has none. */
+  fetchReceipt(gatewayUrl: string | URL, id: string): Promise<Receipt | null>;
+  /** Submits a hexadecimal transaction. Neither acceptance nor refusal proves anything; see `settlePayment`. */
+  submitTransaction(gatewayUrl: string | URL, transaction: string): Promise<void>;
+  /** Returns the address of an Ed25519 public key. */
+  formatAddress(publicKey: Bytes): string;
+  /** Returns a payment's ID, the bytes to sign and, given their signature, the transaction; see `signPayment`. */
+  buildPayment(fields: PaymentFields): { id: string; message: number[]; transaction: string | null };
   /** Returns the payment from which the gateway claims to retain the lane. All lower ones are proven to exist. */
   fetchFirstRetainedSequence(gatewayUrl: string | URL, lane: { address: string; lane: number }): Promise<number>;
   /** Returns the account's next final receipts as a sender, checked to be consecutive from `fromSequence`. */

@@ -46,7 +46,8 @@ async function readErrorCode(body) {
   }
 }
 
-async function fetchBytes(url, maxSize) {
+/** Sends a `GET` request or, with `jsonBody`, a `POST` request. */
+async function fetchBytes(url, maxSize, jsonBody) {
   const { publicUrl, headers } = splitCredentials(url);
   const controller = new AbortController();
   let timer;
@@ -59,7 +60,8 @@ async function fetchBytes(url, maxSize) {
   let response;
   try {
     restartTimer();
-    response = await fetch(publicUrl, { headers, signal: controller.signal });
+    const upload = jsonBody && { method: "POST", headers: { ...headers, "content-type": "application/json" }, body: jsonBody };
+    response = await fetch(publicUrl, { headers, signal: controller.signal, ...upload });
     const reader = response.body.getReader();
     for (let size = 0, chunk; (chunk = (await reader.read()).value); chunks.push(chunk)) {
       restartTimer();
@@ -192,6 +194,36 @@ export class LightClient {
       }
     });
     return receipts;
+  }
+
+  async fetchGovernance(gatewayUrl) {
+    const block = await this.#fetchVerified(gatewayUrl, "verify_proof", () => buildUrl(gatewayUrl, "/v1/proofs/governance"));
+    if (!block.governance) throw buildGatewayError("proof is not a governance proof");
+    return block;
+  }
+
+  async fetchReceipt(gatewayUrl, id) {
+    const url = buildUrl(gatewayUrl, `/v1/proofs/payment/${id}`);
+    const block = await this.#fetchVerified(gatewayUrl, "verify_proof", () => url).catch((error) => {
+      if (!["not_found", "not_final"].includes(error.code)) throw error;
+    });
+    if (!block) return null;
+    if (block.receipts?.[0].id !== id.toLowerCase()) throw buildGatewayError(`proof is not the receipt of ${id}`);
+    return { ...block.receipts[0], timestamp_ms: block.timestamp_ms };
+  }
+
+  async submitTransaction(gatewayUrl, transaction) {
+    const request = JSON.stringify({ transactions: [transaction] });
+    const answer = new TextDecoder().decode(await fetchBytes(buildUrl(gatewayUrl, "/v1/transactions"), MAX_RESPONSE_SIZE, request));
+    if (!/"is_accepted":\s*true/.test(answer)) throw buildGatewayError(`transaction is refused: ${answer.slice(0, 500)}`);
+  }
+
+  formatAddress(publicKey) {
+    return this.#callJson("format_address", publicKey);
+  }
+
+  buildPayment(fields) {
+    return this.#callJson("build_payment", new TextEncoder().encode(JSON.stringify(fields)));
   }
 
   /** Verifies the response at `getUrl()` with `method`, and catches up first if a later set has signed it. */

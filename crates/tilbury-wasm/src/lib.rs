@@ -6,6 +6,8 @@
 
 #![expect(unsafe_code, reason = "an exported symbol needs the `no_mangle` attribute")]
 
+mod error;
+mod payment;
 mod session;
 
 use std::cell::RefCell;

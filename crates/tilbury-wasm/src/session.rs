@@ -1,14 +1,13 @@
 //! The methods of the module, and their JSON results.
 
-use std::fmt::Display;
-
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tilbury_api::{AmountView, FinalityMode, ReceiptPage, ReceiptView, ServerMessage};
-use tilbury_light::{
-    CatchUpPage, CheckpointFile, FinalityRule, LightClient, Recovery, Settings, Verified, VerifyError,
-};
+use tilbury_light::{CatchUpPage, CheckpointFile, FinalityRule, LightClient, Settings, Verified, VerifyError};
 use tilbury_types::{Address, AssetRecord, Genesis, Proof, decode, encode};
+
+use crate::error::CallError;
+use crate::payment::{build_payment, format_address};
 
 /// A client, and the assets of its genesis document, which give amounts their precision.
 pub(crate) struct Session {
@@ -24,31 +23,6 @@ struct CreateOptions {
     finality: FinalityMode,
     max_clock_drift_ms: Option<u64>,
     operator_key: Option<Address>,
-}
-
-#[derive(Serialize)]
-pub(crate) struct CallError {
-    message: String,
-    /// `None` if the caller's own input is invalid.
-    recovery: Option<&'static str>,
-}
-
-impl CallError {
-    fn from_input(cause: impl Display) -> Self {
-        Self { message: cause.to_string(), recovery: None }
-    }
-}
-
-impl From<VerifyError> for CallError {
-    fn from(error: VerifyError) -> Self {
-        let recovery = match error.get_recovery() {
-            Recovery::CatchUp => "catch_up",
-            Recovery::RequestAncestry => "request_ancestry",
-            Recovery::ImportCheckpoint => "import_checkpoint",
-            Recovery::ChangeGateway => "change_gateway",
-        };
-        Self { message: error.to_string(), recovery: Some(recovery) }
-    }
 }
 
 /// Runs the method `name`. The output is JSON, except that of `get_state` and `get_conflict`.
@@ -76,6 +50,8 @@ pub(crate) fn call_method(
         b"verify_catch_up_page" => session.verify_catch_up_page(input, now_ms)?,
         b"verify_receipt_page" => session.verify_receipt_page(input, now_ms)?,
         b"verify_message" => session.verify_message(input, now_ms)?,
+        b"format_address" => format_address(input)?,
+        b"build_payment" => build_payment(session.client.get_chain_id(), &session.assets, input)?,
         _ => return Err(CallError::from_input("unknown method")),
     };
     Ok(output.to_string().into_bytes())

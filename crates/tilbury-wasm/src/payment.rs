@@ -1,0 +1,62 @@
+//! The encoding of a payment. The caller signs it, so the module never holds a secret key.
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tilbury_api::parse_amount;
+use tilbury_types::{
+    Action, Address, AssetId, AssetRecord, Authorization, ChainId, Ed25519Signature, Lane, Reference, ShortBytes,
+    Transaction, TransactionBody, Transfer, decode, encode,
+};
+
+use crate::error::CallError;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct PaymentFields {
+    sender: Address,
+    recipient: Address,
+    #[serde(default)]
+    lane: Lane,
+    asset: String,
+    amount: String,
+    reference: Option<String>,
+    salt: u64,
+    valid_until_ms: u64,
+    signature: Option<Ed25519Signature>,
+}
+
+/// Returns the text form of the public key `input`.
+pub(crate) fn format_address(input: &[u8]) -> Result<Value, CallError> {
+    Ok(json!(decode::<Address>(input).map_err(|_| CallError::from_input("publicKey must have 32 bytes"))?))
+}
+
+/// Returns the ID and the signing message of the JSON payment `input` and, if that has a signature, the transaction.
+pub(crate) fn build_payment(chain_id: &ChainId, assets: &[AssetRecord], input: &[u8]) -> Result<Value, CallError> {
+    let fields: PaymentFields = serde_json::from_slice(input)
+        .map_err(|error| CallError::from_input(format_args!("invalid payment: {error}")))?;
+    let action = Action::Transfer(build_transfer(assets, &fields)?);
+    let body = TransactionBody::new(chain_id, fields.sender, fields.salt, fields.valid_until_ms, action);
+    body.check_structure(chain_id).and_then(|()| body.check_keys()).map_err(CallError::from_input)?;
+    let id = body.compute_id(chain_id);
+    let transaction = fields.signature.map(|it| Transaction { body, authorization: Authorization::Ed25519(it) });
+    Ok(json!({
+        "id": id,
+        "message": id.to_message().as_slice(),
+        "transaction": transaction.map(|transaction| hex::encode(encode(&transaction))),
+    }))
+}
+
+fn build_transfer(assets: &[AssetRecord], fields: &PaymentFields) -> Result<Transfer, CallError> {
+    let (asset, record) = ((0..).map(AssetId).zip(assets).find(|(_, it)| it.code.eq_ignore_ascii_case(&fields.asset)))
+        .ok_or_else(|| CallError::from_input(format_args!("asset {:?} is unknown", fields.asset)))?;
+    let amount = parse_amount(&fields.amount, record.decimals)
+        .map_err(|error| CallError::from_input(format_args!("invalid amount {:?}: {error}", fields.amount)))?;
+    let reference = match fields.reference.as_deref() {
+        None | Some("") => Reference::None,
+        Some(text) => Reference::Invoice(
+            ShortBytes::new(text.as_bytes())
+                .map_err(|error| CallError::from_input(format_args!("invalid reference: {error}")))?,
+        ),
+    };
+    Ok(Transfer { recipient: fields.recipient, lane: fields.lane, asset, amount, reference })
+}

@@ -1,0 +1,59 @@
+import type { Bytes, LightClient, PaymentFields, Receipt, VerifierError } from "./index.js";
+
+/** An Ed25519 account key. It can wrap a non-extractable `CryptoKey` or a key service. */
+export interface Signer {
+  /** The 32 bytes of the public key. */
+  publicKey: Bytes;
+  sign(message: Uint8Array): Promise<Bytes>;
+}
+
+export interface PaymentOptions extends Pick<PaymentFields, "recipient" | "asset" | "amount" | "reference" | "lane"> {
+  /** For how long the payment can execute. The default is 30,000, and the maximum 240,000. */
+  validityMs?: number;
+}
+
+/** A signed payment, which executes at most once. It can be stored as JSON. */
+export interface SignedPayment {
+  id: string;
+  /** The transaction in hexadecimal. */
+  transaction: string;
+  sender: string;
+  validUntilMs: number;
+  /** The lowest outgoing sequence number that its receipt can have. */
+  fromSequence: number;
+}
+
+/**
+ * `paid`, `failed` and `expired` are proven and final; only after the last two is it safe to sign the payment anew.
+ * `unknown` means that no gateway proved a result in time: call `settlePayment` again.
+ */
+export type PaymentResult = { status: "paid" | "failed"; receipt: Receipt } | { status: "expired" | "unknown" };
+
+export interface SettleOptions {
+  /** The time after which no further gateway is tried. By default it ends 60 s after the payment's expiry. */
+  timeoutMs?: number;
+  /** Receives each refusal or failure of a gateway. They are unproven, and do not end the call. */
+  onError?: (error: VerifierError) => void;
+}
+
+/** Returns the signer of a file that `tilbury key generate --kind account` wrote. */
+export function importKeyFile(keyFileText: string): Promise<Signer>;
+
+/** Builds and signs a payment, and sends nothing. Each call makes a new one, so store the result before settling it. */
+export function signPayment(
+  client: LightClient,
+  gatewayUrls: (string | URL)[],
+  signer: Signer,
+  options: PaymentOptions,
+): Promise<SignedPayment>;
+
+/**
+ * Submits `payment` to one gateway after another until its result is proven. It can be repeated, after a crash too. It
+ * throws only if the client's state is expired or frozen, or an argument is invalid.
+ */
+export function settlePayment(
+  client: LightClient,
+  gatewayUrls: (string | URL)[],
+  payment: SignedPayment,
+  options?: SettleOptions,
+): Promise<PaymentResult>;

@@ -1,0 +1,81 @@
+// Payments on a running cluster, which crates/tilbury/tests/client_commands/npm_payer.rs starts. The working directory
+// has genesis.json, payer.key with 1,000,000.00 USD, and issuer.key with 5.00 EUR, an asset that genesis lacks.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { buffer } from "node:stream/consumers";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { LightClient } from "@tilbury/verifier";
+import { importKeyFile, settlePayment, signPayment } from "@tilbury/verifier/pay";
+
+const [recipient, gatewayUrl] = process.argv.slice(2);
+const client = await LightClient.create({ genesis: readFileSync("genesis.json", "utf8") });
+const signer = await importKeyFile(readFileSync("payer.key", "utf8"));
+const signDollars = (options) => signPayment(client, [gatewayUrl], signer, { recipient, asset: "USD", amount: "1", ...options });
+
+/** Starts a proxy of the gateway. `editPath` returns the path to request instead, or `null` to deny the request. */
+async function startProxy(context, editPath) {
+  const server = createServer(async (request, response) => {
+    const path = editPath(request.url);
+    if (!path) return response.writeHead(404).end('{"code":"not_found"}');
+    const body = request.method === "POST" ? await buffer(request) : undefined;
+    const answer = await fetch(gatewayUrl + path, { method: request.method, headers: { "content-type": "application/json" }, body });
+    response.writeHead(answer.status).end(await buffer(answer.body));
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close());
+  return `http://127.0.0.1:${server.address().port}`;
+}
+
+test("the example pays once when it runs twice", () => {
+  const path = fileURLToPath(new URL("../examples/pay.js", import.meta.url));
+  const parameters = [path, "genesis.json", "payer.key", "payment.json", recipient, "12.50", "usd", gatewayUrl];
+  const [output, repeatedOutput] = [0, 1].map(() => execFileSync(process.execPath, parameters, { encoding: "utf8" }));
+  assert.match(output, /^[0-9a-f]{64}: paid\n$/);
+  assert.equal(repeatedOutput, output);
+});
+
+test("pays an asset that was added after genesis, past a gateway that denies everything", async (context) => {
+  const gatewayUrls = [await startProxy(context, () => null), gatewayUrl];
+  const issuer = await importKeyFile(readFileSync("issuer.key", "utf8"));
+  const options = { recipient, asset: "EUR", amount: "2.5", lane: 3, reference: "cafe\u0301" };
+  const { status, receipt } = await settlePayment(client, gatewayUrls, await signPayment(client, gatewayUrls, issuer, options));
+  const { amount, lane, reference } = receipt.transfer;
+  assert.deepEqual([status, amount, lane, reference.text], ["paid", { asset: "EUR", value: "2.50" }, 3, "caf\u00e9"]);
+});
+
+test("a lying gateway makes no payment appear paid or expired", async (context) => {
+  const [paidPayment, lostPayment] = [await signDollars(), await signDollars({ validityMs: 1 })];
+  assert.equal((await settlePayment(client, [gatewayUrl], paidPayment)).status, "paid");
+  const errors = [];
+  const options = { timeoutMs: 1_000, onError: (error) => errors.push(error.message) };
+  const swappingUrl = await startProxy(context, (path) => path.replace(lostPayment.id, paidPayment.id));
+  assert.equal((await settlePayment(client, [swappingUrl], lostPayment, options)).status, "unknown");
+  assert.match(errors.at(-1), /is not the receipt of/);
+  assert.equal((await settlePayment(client, [swappingUrl, gatewayUrl], lostPayment)).status, "expired");
+
+  // The audit of a payment that has executed, as after its expiry.
+  const oldPayment = { ...paidPayment, validUntilMs: lostPayment.validUntilMs };
+  const denyProof = (path) => (path.startsWith("/v1/proofs/payment") ? null : path);
+  assert.equal((await settlePayment(client, [await startProxy(context, denyProof)], oldPayment)).status, "paid");
+  const withholdingUrl = await startProxy(context, (path) => denyProof(path.replace("from_sequence=", "from_sequence=99")));
+  assert.equal((await settlePayment(client, [withholdingUrl], oldPayment, options)).status, "unknown");
+  assert.match(errors.at(-1), /withheld receipt/);
+});
+
+test("reports a failed payment with its cause", async () => {
+  const { status, receipt } = await settlePayment(client, [gatewayUrl], await signDollars({ amount: "2000000" }));
+  assert.deepEqual([status, receipt.result], ["failed", "insufficient_funds"]);
+});
+
+test("refuses invalid input before signing", async () => {
+  await assert.rejects(signDollars({ amount: "1.005" }), /invalid amount "1.005"/);
+  await assert.rejects(signDollars({ amount: 1.5 }), /expected a string/);
+  await assert.rejects(signDollars({ asset: "GBP" }), /asset "GBP" is unknown/);
+  await assert.rejects(signDollars({ memo: "rent" }), /unknown field `memo`/);
+  await assert.rejects(signDollars({ lane: 256 }), /lane/);
+  await assert.rejects(importKeyFile('{"secret": x123'), /^TypeError: keyFileText is not an account key file$/);
+});
