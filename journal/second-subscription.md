@@ -26,14 +26,22 @@ alone, 2.84 s with [hedged submissions](submission-hedging.md) alone, and 2.0 s 
   verified only if a later ancestry proof refers to it.
 - **The active connection goes to the nearest other gateway**, by the shortest handshake seen. A gateway of unknown distance is tried first, so a few sales
   measure all of them without a probe. The configured order stays the order of failover, which spreads a dead gateway's terminals.
-- **The two connections must avoid each other.** At first each failed over by itself. On 45 machines, with one gateway 1 s slow, the p99 was 1.9 s for 20 s and then rose to
-  2.6 s, 2294 ms in all, in a run with 40 disconnections. On one machine, terminals that had started before their gateways showed the same figure from the first second. Nothing kept both
-  connections from ending at the slow gateway. Now the active one tries the standing one's gateway last, and moves when the standing one arrives at its own.
+- **The two connections must avoid each other.** At first each failed over by itself, and terminals that had started before their gateways ended with both at one. With that gateway 1 s
+  slow, the p99 on one machine was 2.68 s. Now the active one tries the standing one's gateway last, and moves when the standing one arrives at its own.
 - **Handoffs were most of the idle budget:** about 1.6 KB every 150 s is 27 MB a month. Gateways defer them for a subscriber with a slow heartbeat. That would
   delay the standing connection's first payment by a catch-up, so it sends an audit when the active connection has learned a newer set.
 - **reqwest sends a TCP keepalive every 15 s by default**, which is 18 MB a month by itself. It is off.
 - **After an outage, timeouts are up to eight times as long**, in case the link is slow. If the gateway's machine was off instead, the kernel repeats the SYN of
   such an attempt up to 16 s apart. A new attempt now races the old one every 3 s.
+
+## One gateway that is 1 s slow
+
+On one machine, with 600 terminals at 200 transfers a second and across a handoff, the p99 is 1901 ms, and no payment arrives through the slow gateway first.
+
+On 45 machines with 6,000 terminals, before the connections avoided each other, it was 1.9 s for 20 s and then rose to 2.6 s: 2294 ms in all. In the slow gateway's region, the share of
+payments that it delivered first grew from nothing to 11%, so ever more active connections were late or missing. The first guess, that 40 disconnections had put both connections at one
+gateway, does not hold: another run rose alike without any disconnection. The rise starts near an election, but elections do not cause it on one machine. It also starts about when the
+1,200 terminals of one address have cycled through their ephemeral ports. The cause is not known.
 
 ## An idle terminal's traffic
 

@@ -132,14 +132,8 @@ impl GatewaySelector {
         self.timeout_count += usize::from(matches!(error, GatewayError::Timeout(_)));
         if self.failure_count.is_multiple_of(self.pool.get_gateways().len()) {
             self.next_attempt_time = Instant::now() + self.backoff.next().unwrap_or(self.max_delay);
-            self.start_round();
+            self.gateway_index = order.iter().copied().find(|index| self.pool.is_available(*index)).unwrap_or(order[0]);
         }
-    }
-
-    /// Selects the first available gateway of a round.
-    pub(crate) fn start_round(&mut self) {
-        let order = self.list_indices();
-        self.gateway_index = order.iter().copied().find(|index| self.pool.is_available(*index)).unwrap_or(order[0]);
     }
 }
 

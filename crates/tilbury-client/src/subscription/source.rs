@@ -81,7 +81,8 @@ impl Source {
     pub(super) fn avoid_gateway(&mut self, index: usize) {
         self.selector.avoid_gateway(index);
         if matches!(self.state, State::Disconnected) && self.selector.get_gateway_index() == index {
-            self.selector.start_round();
+            // The other gateways can be marked unavailable since an outage long ago, and trying one delays nothing.
+            self.selector.select_gateway(self.selector.get_preferred_index());
         }
     }
 
