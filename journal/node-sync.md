@@ -8,7 +8,7 @@ Consensus finalizes blocks while sync downloads them, so two writers want the sa
 |---|---|
 | Stop consensus for the whole sync | A peer's false claim of a higher block would silence a validator |
 | Lock the ledger per block | Consensus would see results of a ledger that has moved since it asked |
-| **Download and verify in the background; the driver applies one range at a time** | Consensus pauses only for data that a quorum has signed. A range aims at 100,000 transactions, which bounds the pause and the memory |
+| **Download and verify in the background; the driver applies one range at a time** | Consensus pauses only for data that a quorum has signed. A range aims at 100,000 transactions (but [at least 4 blocks](node-threads.md#catching-up-at-a-high-rate)), which bounds the pause and the memory |
 
 A range ends at a stored proof and never crosses a term's root, so one known set verifies it. The verifier is the light
 client, not a second implementation.

@@ -88,3 +88,9 @@ largest single cost. Two remedies were considered and not built:
 
 - Short sleeps during the active part of a slot gained 3 millicores in `network-wakeups.md`, and cost latency.
 - Sending no parity on paths without recent loss would halve the consensus packets, but only on a network that never loses any.
+
+## Catching up at a high rate
+
+A validator that restarted at 250,000 transfers/s had not caught up 48 s later. It imported one block per second, while the chain grew
+by 1.33. Blocks of more than 50,000 transfers were requested one at a time, and a range takes three round trips: headers, first page, other
+pages. Those are 1 s to a peer at 325 ms. A range now has at least 4 blocks, which are 272 MB when they are full.

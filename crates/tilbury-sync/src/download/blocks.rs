@@ -12,10 +12,14 @@ use crate::interface::Import;
 use crate::query::{Query, Response};
 use crate::requests::Target;
 
-/// Number of transactions that one import should contain. It bounds memory and the pause of consensus.
+/// Number of transactions that one import should contain, unless [`MIN_BLOCK_COUNT`] blocks have more. It bounds
+/// memory and the pause of consensus.
 const IMPORT_TRANSACTION_TARGET: u64 = 100_000;
 /// Number of blocks in the first request, before their size is known.
 const FIRST_BLOCK_COUNT: u64 = 2;
+/// Minimum number of blocks in a later request. A range takes three round trips or more, which can exceed a slot, and
+/// the download must outpace the chain.
+const MIN_BLOCK_COUNT: u64 = 4;
 /// Maximum number of blocks in a request.
 const MAX_BLOCK_COUNT: u64 = 64;
 
@@ -95,7 +99,7 @@ impl BlockDownload {
         let batches = blocks.iter().flat_map(|stored| &stored.batches);
         let transaction_count: u64 = batches.map(|batch| batch.get_entries().len() as u64).sum();
         let target_count = IMPORT_TRANSACTION_TARGET * blocks.len() as u64 / transaction_count.max(1);
-        self.block_count = target_count.clamp(1, (16 * self.block_count).min(MAX_BLOCK_COUNT));
+        self.block_count = target_count.clamp(MIN_BLOCK_COUNT, (16 * self.block_count).min(MAX_BLOCK_COUNT));
         self.importing = Some(proof.get_proven_header().clone());
         session.start_import(Import::Blocks { blocks, proof });
     }

@@ -141,3 +141,17 @@ fn gateway_does_not_plan_with_a_snapshot_that_was_pruned_while_it_waited_for_pee
     cluster.peers[0].chain.store.prune_blocks(Height(50));
     assert_eq!((cluster.wait_for_end(), &cluster.snapshot_heights), (vec![], &vec![50]));
 }
+
+/// A range takes three round trips, which can exceed a slot. Ranges of one block would then never catch up.
+#[test]
+fn range_of_large_blocks_contains_several_blocks() {
+    let node = Chain::new();
+    let mut chain = node.clone();
+    (0..6).for_each(|_| chain.append_large_block(25));
+    let mut cluster = Cluster::new(&node, &[&chain]);
+    cluster.run_sync();
+    let requests = cluster.peers[0].requests.iter();
+    let range_count = requests.filter(|request| matches!(request, Request::Range { .. })).count();
+    assert_eq!(cluster.node.get_tip(), chain.get_tip());
+    assert_eq!(range_count, 2);
+}
