@@ -58,9 +58,14 @@ The same run had a fix of the relays, so the gain in throughput, from 128,000 to
 ## The priority of verification
 
 Verification takes 1.7 of a validator's 4 cores at 280,000/s, and competes with the execution of the current block. An earlier attempt
-lowered the priority of all verifier threads and lost, because relays verify there too (`capacity-tail.md`). Now only the jobs that
-nobody waits for run at a low priority. The median execution of a block fell from 132 to 120 ms, and the median time from a slot's start
-to a quorum's votes from 454 to 407 ms.
+lowered the priority of all verifier threads and lost, because relays verify there too (`capacity-tail.md`). A second attempt
+(`f72b85a`) lowered only the jobs that nobody waited for yet. The median execution of a block fell from 132 to 120 ms, and the median time
+from a slot's start to a quorum's votes from 454 to 407 ms.
+
+It was reverted too. A block or a proposal can begin to wait for a job that is already running, which inverts the priorities. After a
+restart of all validators at a load average of 156, finality stalled for 6.1 s: validators had executed and acked a block about 2 s before
+its certificate took effect. The cause is inferred, because verdicts are not traced. Verifying such a batch again at the normal priority
+would keep the gain, but adds work exactly when the CPU is short, and was not tried.
 
 ## Prefaulting
 

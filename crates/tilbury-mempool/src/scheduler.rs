@@ -31,9 +31,6 @@ const RECOVERY_BLOCKS_PER_SLOT: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Purpose {
     Block,
-    /// Ahead of a block, for a relay or an imminent proposal.
-    Awaited,
-    /// Ahead of a block that nobody waits for yet. It yields the CPU to the execution of the current block.
     Ahead,
 }
 
@@ -67,7 +64,7 @@ impl Scheduler {
             let mut find_next = |pool: &BatchPool| {
                 digests.find(|digest| pool.get_batch(digest).is_some_and(|pooled| !pooled.is_verifying))
             };
-            while self.count_jobs(Purpose::Block) < verifier_count
+            while self.running_jobs.values().filter(|purpose| **purpose == Purpose::Block).count() < verifier_count
                 && self.start_job(
                     environment,
                     pool,
@@ -78,23 +75,12 @@ impl Scheduler {
             {}
         }
         self.deadline_us = None;
-        while self.start_job_ahead(environment, pool, capacity) {}
-    }
-
-    fn count_jobs(&self, purpose: Purpose) -> usize {
-        self.running_jobs.values().filter(|running| **running == purpose).count()
+        while self.running_jobs.len() < verifier_count && self.start_job_ahead(environment, pool, capacity) {}
     }
 
     fn start_job_ahead(&mut self, environment: &mut Environment, pool: &mut BatchPool, capacity: &Capacity) -> bool {
         let Some((_, has_relay_request)) = pool.find_unchecked() else { return false };
         let is_urgent = has_relay_request || is_next_proposer(environment);
-        let (purpose, running_count) = match has_relay_request || (is_urgent && is_slot_ending(environment)) {
-            true => (Purpose::Awaited, self.running_jobs.len() - self.count_jobs(Purpose::Ahead)),
-            false => (Purpose::Ahead, self.running_jobs.len()),
-        };
-        if running_count >= environment.config.verifier_count {
-            return false;
-        }
         let timely_size = count_timely_signatures(capacity);
         let group_size =
             (capacity.get_last_block_count() / GROUPS_PER_BLOCK).clamp(GROUP_SIZE, MAX_GROUP_SIZE).min(timely_size);
@@ -103,7 +89,7 @@ impl Scheduler {
         }
         if !capacity.is_recovering() {
             let max_size = if is_urgent { MAX_URGENT_GROUP_SIZE } else { group_size.max(MAX_URGENT_GROUP_SIZE) };
-            return self.start_job(environment, pool, purpose, max_size.min(timely_size), find_unchecked) > 0;
+            return self.start_job(environment, pool, Purpose::Ahead, max_size.min(timely_size), find_unchecked) > 0;
         }
         let (now_us, slot_duration_ms) = (environment.time.monotonic_us, environment.get_parameters().slot_duration_ms);
         let tokens_per_second =
@@ -113,7 +99,7 @@ impl Scheduler {
             self.deadline_us = Some(self.recovery_bucket.get_refill_time_us(limit));
             return false;
         }
-        let transaction_count = self.start_job(environment, pool, purpose, GROUP_SIZE, find_unchecked);
+        let transaction_count = self.start_job(environment, pool, Purpose::Ahead, GROUP_SIZE, find_unchecked);
         self.recovery_bucket.take_tokens(limit, now_us, transaction_count);
         true
     }
@@ -144,12 +130,7 @@ impl Scheduler {
         }
         if !tasks.is_empty() {
             let (job_id, fee_check) = (self.next_job_id, Box::new(environment.build_fee_check()));
-            environment.start_task(Task::Batches {
-                job_id,
-                tasks,
-                fee_check,
-                is_background: purpose == Purpose::Ahead,
-            });
+            environment.start_task(Task::Batches { job_id, tasks, fee_check });
             self.running_jobs.insert(job_id, purpose);
             self.next_job_id += 1;
         }
@@ -191,13 +172,13 @@ impl Scheduler {
         pool: &mut BatchPool,
         template: BlockTemplate,
     ) {
-        self.start_job(environment, pool, Purpose::Awaited, GROUP_SIZE, find_unchecked);
+        self.start_job(environment, pool, Purpose::Ahead, GROUP_SIZE, find_unchecked);
         self.proposals.push((template, self.next_job_id));
     }
 
     /// Removes the proposals that wait for no job.
     pub(crate) fn take_ready_proposals(&mut self) -> Vec<BlockTemplate> {
-        let oldest_job = self.running_jobs.iter().find(|(_, purpose)| **purpose != Purpose::Block);
+        let oldest_job = self.running_jobs.iter().find(|(_, purpose)| **purpose == Purpose::Ahead);
         let is_ready = |(_, end_id): &mut (BlockTemplate, u64)| oldest_job.is_none_or(|(job_id, _)| job_id >= end_id);
         self.proposals.extract_if(.., is_ready).map(|(template, _)| template).collect()
     }
@@ -209,13 +190,6 @@ fn count_timely_signatures(capacity: &Capacity) -> usize {
 
 fn find_unchecked(pool: &BatchPool) -> Option<Hash> {
     pool.find_unchecked().map(|(digest, _)| digest)
-}
-
-/// Returns whether the last quarter of the slot has begun.
-fn is_slot_ending(environment: &Environment) -> bool {
-    let parameters = environment.get_parameters();
-    environment.time.slot_clock_ms + parameters.slot_duration_ms / 4
-        >= parameters.get_slot_start_ms(environment.get_slot().next())
 }
 
 fn is_next_proposer(environment: &Environment) -> bool {

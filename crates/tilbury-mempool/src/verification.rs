@@ -70,7 +70,7 @@ pub(crate) type CheckedEntry = (BatchEntry, Result<Option<Quote>, TransactionErr
 
 #[derive(Debug)]
 pub(crate) enum Task {
-    Batches { job_id: u64, tasks: Vec<BatchTask>, fee_check: Box<FeeCheck>, is_background: bool },
+    Batches { job_id: u64, tasks: Vec<BatchTask>, fee_check: Box<FeeCheck> },
     Submissions(Box<FinalView>, Vec<(SubmissionId, Vec<BatchEntry>)>),
     Operations(OperationSource, Vec<Operation>),
 }
@@ -103,11 +103,6 @@ impl VerificationJob {
         matches!(self.0, Task::Batches { .. } | Task::Operations(OperationSource::Block(_), _))
     }
 
-    /// Returns whether nothing waits for this job yet, so that a driver should run it at a low priority.
-    pub fn is_background(&self) -> bool {
-        matches!(self.0, Task::Batches { is_background: true, .. })
-    }
-
     /// Returns the number of transaction signatures that the job may check.
     pub fn count_signatures(&self) -> usize {
         match &self.0 {
@@ -128,7 +123,7 @@ impl VerificationJob {
     /// Performs the checks.
     pub fn run(self, verifier: &dyn Verifier) -> VerificationResult {
         VerificationResult(match self.0 {
-            Task::Batches { job_id, tasks, fee_check, .. } => {
+            Task::Batches { job_id, tasks, fee_check } => {
                 let (signature_count, verdicts) = verify_batches(verifier, &tasks, &fee_check);
                 Outcome::Batches { job_id, signature_count, verdicts }
             }
