@@ -92,3 +92,9 @@ The first sweep of 200,000 seeds had 46 failures, and no fork or lag above 3:
   began a new wait during its write. Both are fixed. A seat can still push its real statements out of a node's four highest with unverified ones. A conflict that reaches two quorums remains provable.
 - **A lost repeat was never sent again.** Peers fetch a proposal when they see an ack for it, but the ack of a repeat looks like a timeout's. With nodes in both a regular and a fallback order, the acks split three
   ways, none held a third, and the round lasted `16 T`. A node now resends the repeat that it has acked.
+
+## The second sweep
+
+Of 196,000 fresh seeds, 8 failed, all by the simulator's limit of 6 s for a node that catches up. None had a fork, a conflicting statement, a lag above 3 or a stall beyond its bound. Seven caught up
+at most 2 s too late, mostly because a lost request occupies its peer for the sync's silence timeout of 4 s. In the eighth, a Byzantine peer withheld its snapshot, and the other peers' snapshots
+were replaced before the probe at 4 s, so the download waits for its timeout of 30 s. These are open. A shorter timeout would only move the limit; a request should be repeated at a busy peer, and a probe should ask for new offers.
