@@ -29,3 +29,12 @@ allocations, rewards, stake that is bonded or withdrawn, and slashed stake.
   stream is too. A dormant lane would make every later statement incomplete. The earlier proof solves this too, by its counters.
 - A running balance per row was dropped. The opening balance is known only at the end, and a verified receipt does not keep its index
   in the block, so the order across streams within a block is not the order of execution.
+
+## Measurements
+
+Five payers sent 200,000 payments each to one account, 80% to one lane, on a local cluster. The million IDs and amounts of the CSV
+equal those of the payers' result files. [The manual](../docs/statements.md#speed) has the times: 4.2 to 5.2 s, with 9 µs of CPU time
+per receipt. The last tenth of the payments took 45 MiB against 51 MiB for all, so memory does not follow the count.
+
+Pages are fetched concurrently because sequence numbers make their bounds known in advance. One request at a time would be 3,907
+round trips, which is 78 s at 20 ms. That figure is computed: neither the serial variant nor a distant gateway was measured.

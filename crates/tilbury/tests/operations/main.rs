@@ -18,6 +18,7 @@ mod signer_recovery;
 mod snapshot_sync;
 mod staking;
 mod startup;
+mod statements;
 mod stored_formats;
 #[path = "../client_commands/workspace.rs"]
 mod workspace;
