@@ -95,6 +95,6 @@ The first sweep of 200,000 seeds had 46 failures, and no fork or lag above 3:
 
 ## The second sweep
 
-Of 196,000 fresh seeds, 8 failed, all by the simulator's limit of 6 s for a node that catches up. None had a fork, a conflicting statement, a lag above 3 or a stall beyond its bound. Seven caught up
-at most 2 s too late, mostly because a lost request occupies its peer for the sync's silence timeout of 4 s. In the eighth, a Byzantine peer withheld its snapshot, and the other peers' snapshots
+Of 200,000 fresh seeds, 8 failed, all by the simulator's limit of 6 s for a node that catches up. None had a fork, a conflicting statement, a lag above 3 or a stall beyond its bound. Seven caught up
+up to about 2 s too late, mostly because a lost request occupies its peer for the sync's silence timeout of 4 s. In the eighth, a Byzantine peer withheld its snapshot, and the other peers' snapshots
 were replaced before the probe at 4 s, so the download waits for its timeout of 30 s. These are open. A shorter timeout would only move the limit; a request should be repeated at a busy peer, and a probe should ask for new offers.
