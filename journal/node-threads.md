@@ -64,8 +64,9 @@ from a slot's start to a quorum's votes from 454 to 407 ms.
 
 It was reverted too. A block or a proposal can begin to wait for a job that is already running, which inverts the priorities. After a
 restart of all validators at a load average of 156, finality stalled for 6.1 s: validators had executed and acked a block about 2 s before
-its certificate took effect. The cause is inferred, because verdicts are not traced. Verifying such a batch again at the normal priority
-would keep the gain, but adds work exactly when the CPU is short, and was not tried.
+its certificate took effect. The cause is inferred: verdicts are not traced, and busy loops beside four validators did not reproduce
+the stall. Verifying such a batch again at the normal priority would keep the gain, but adds work exactly when the CPU is short,
+and was not tried.
 
 ## Prefaulting
 
@@ -85,6 +86,22 @@ rejected: it would make a starved node write snapshots more often.
 
 The signer's wait of 3 s now overlaps the loading of the ledger, and another thread reads and decodes the blocks of the replay.
 
+After SIGKILL of all four validators on one busy machine, with a warm page cache, finality resumed in 3.8 s with a million accounts and in
+13.8 s with 10 million. Loading the larger snapshot, on one thread, is about 12 s of that.
+
+## Capacity after these changes
+
+Ten million accounts, across a handoff, and with the low-priority verification that was later reverted.
+
+| cores per validator | offered per second | p50 | p99 | refused |
+|--:|--:|--:|--:|--:|
+| 4 | 250,000 | 1,874 ms | 2,517 ms | none |
+| 8 | 380,000 | 1,885 ms | 2,574 ms | 0.02% |
+| 8 | 420,000 | 1,965 ms | 2,643 ms | 0.5% |
+| 8 | 500,000 | | 3,395 ms, of those verified | 2.4% |
+
+Four cores carry about 285,000/s at most: verification takes 1.7, and the test network's tunnel 1.0.
+
 ## CPU time at 3,000 transfers/s
 
 A validator uses 0.146 cores, against a target of 0.13. In a profile with 65 processes on one machine, the network thread had 42% of
@@ -99,3 +116,6 @@ largest single cost. Two remedies were considered and not built:
 A validator that restarted at 250,000 transfers/s had not caught up 48 s later. It imported one block per second, while the chain grew
 by 1.33. Blocks of more than 50,000 transfers were requested one at a time, and a range takes three round trips: headers, first page, other
 pages. Those are 1 s to a peer at 325 ms. A range now has at least 4 blocks, which are 272 MB when they are full.
+
+In the sync's test harness, with four peers at 325 ms, ten blocks of 17 MB took 9.5 s before and 3.9 s after; the chain produces them in
+7.5 s. Two runs of real processes after the change, on one overloaded machine, did not catch up either, so they neither confirm nor refute it.
