@@ -34,6 +34,8 @@ struct ProofCase {
     accepts_commit_certificates: bool,
     now_ms: u64,
     setup: Vec<HexBytes>,
+    proof: HexBytes,
+    is_valid: bool,
 }
 
 /// The content of `chain.json`.
@@ -73,7 +75,6 @@ pub static LEDGERS: LazyLock<Vec<Ledger>> = LazyLock::new(|| {
 
 /// For each case of `proofs.json`, the light client after its `setup`, and its `now_ms`.
 pub static CLIENTS: LazyLock<Vec<(LightClient, u64)>> = LazyLock::new(|| {
-    let file: ProofFile = serde_json::from_str(include_str!("../../test-vectors/proofs.json")).unwrap();
     let build_client = |case: ProofCase| {
         let finality_rule =
             if case.accepts_commit_certificates { FinalityRule::Commit } else { FinalityRule::DirectChild };
@@ -84,8 +85,21 @@ pub static CLIENTS: LazyLock<Vec<(LightClient, u64)>> = LazyLock::new(|| {
         }
         (client, case.now_ms)
     };
-    file.cases.into_iter().map(build_client).collect()
+    read_proof_cases().map(build_client).collect()
 });
+
+/// The headers of the valid handoffs in `proofs.json`. One of them is signed although it is not on [`CHAIN`].
+static HANDOFF_HEADERS: LazyLock<Vec<Header>> = LazyLock::new(|| {
+    let get_header = |case: ProofCase| match decode(&case.proof.0) {
+        Ok(tilbury_types::Proof::Handoff(proof)) if case.is_valid => Some(proof.finality.header),
+        _ => None,
+    };
+    read_proof_cases().filter_map(get_header).collect()
+});
+
+fn read_proof_cases() -> impl Iterator<Item = ProofCase> {
+    serde_json::from_str::<ProofFile>(include_str!("../../test-vectors/proofs.json")).unwrap().cases.into_iter()
+}
 
 /// Returns the item that the first byte of `input` indexes, and the remaining bytes.
 pub fn select_item<'a, 'b, T>(items: &'a [T], input: &'b [u8]) -> Option<(&'a T, &'b [u8])> {
@@ -98,9 +112,10 @@ pub fn decode_canonically<T: BorshDeserialize + BorshSerialize>(bytes: &[u8]) ->
     decode(bytes).ok().inspect(|value: &T| assert_eq!(encode(value), bytes))
 }
 
-/// Asserts that `block` is a block of [`CHAIN`]. A fuzzer cannot sign another one.
+/// Asserts that `block` is a block of [`CHAIN`], or one that the test vectors sign. A fuzzer cannot sign another one.
 pub fn assert_on_chain(block: &VerifiedHeader) {
-    assert_eq!(Some(block.get_header()), CHAIN.headers.get(block.get_height().0 as usize));
+    let header = block.get_header();
+    assert!(CHAIN.headers.contains(header) || HANDOFF_HEADERS.contains(header), "{header:?}");
 }
 
 /// Asserts that `client`, which was `initial` before an input, is unchanged if it refused the input, and otherwise has
