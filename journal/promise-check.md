@@ -35,6 +35,40 @@ No time limit was exceeded, so no violation had to be attributed to the machine.
 The 3.04 s were the protocol's time, not the machine's. The traces show that a partition had split the acks of a round and left too few votes from block 11. After it healed, the chain needed a new decision, a commit
 certificate, a second decision and the next link, each 200 ms late. The seat of `behind` returned only 235 blocks behind, so the final round restarts it by height.
 
+### One violation of P4, on 8cef1e7
+
+`random` and `handoff` ran again with seed 5207. From here on, `handoff` begins with a restart of everyone during a partition. `random` passed. **`handoff` failed both checkers: after the restart at a handoff,
+finality resumed after 6.1 s.** No other promise was violated, and the gateways refused 2,154 transfers as overload.
+
+The load average was 156. Executions took 200 to 540 ms instead of about 1, so the nodes lacked CPU time. But four validators kept their timers and still applied a certificate 2 to 3 s after they had executed its block. A block's verdict
+and a proposal both waited for verification jobs that f72b85a had moved to threads of a low priority. Verdicts are not traced, so that cause is inferred. Two experiments, one run each, pinned a cluster and busy loops to the same cores:
+
+| contention | longest resume without f72b85a | with it |
+|---|--:|--:|
+| 4 seats and 24 loops on 4 cores; partitions | 1.0 s | 1.1 s |
+| 10 seats and 36 loops on 6 cores; partitions and restarts | **3.4 s** | **8.7 s** |
+
+The first guess, that the low priority alone was the cause, was wrong: both builds miss the limit under that contention. **The violation was CPU starvation, which the low priority probably made worse.** The builds also differ in other commits.
+723a54f reverts f72b85a.
+
+### Final round, on 3806bb4
+
+**All three checks passed all six runs**, once each, with no transfer unresolved or refused as overload, and a lag of at most 3. The machine was quieter than in the failed run, so the pass of `handoff` does not show that the revert was the cure.
+
+| run | seed | transfers | handoffs | longest gap under P4 | P4 applied | load average |
+|---|--:|--:|--:|--:|--:|--:|
+| handoff | 5207 | 105,041 | 3 | 1.73 s | 64% | 91 |
+| random | 5207 | 90,156 | 3 | 1.91 s | 61% | 54 |
+| gray | 5207 | 72,338 | 3 | 2.08 s | 94% | 33 |
+| wipe | 5207 | 80,198 | 3 | 0.93 s | 99% | 25 |
+| late | 5208 | 69,662 | 1 | 1.90 s | 19% | 16 |
+| behind, 125 s | 5208 | 124,232 | 1 | 0.77 s | 95% | 39 |
+
+- F3: the validator returned 309 blocks behind and caught up in 1.6 s. It did not vote again within the run, so the run does not show its first vote.
+- F2: `bench-catch-up --churn adversarial --epoch-length 30` crossed 1,728 set changes with 29,598 bytes, one round trip and 33 ms of this machine's CPU.
+- **One of 1,000 fresh simulator seeds fails.** In 91000163, a node whose log was wiped is still syncing 6.7 s after its restart, while the others finalize. That is the limit that eight seeds of
+  [the second sweep](consensus-version-2.md#the-second-sweep) miss; its cause was not traced. It is open.
+
 ### Promises
 
 | promise | judged by |
@@ -68,11 +102,12 @@ second process with one key, the rerun of a payment file, governance transaction
 ### Reading of the consensus crate
 
 All of `tilbury-consensus/src` was read at bc70a53, without its tests. **No violation of safety and no unbounded state was found.** Three defects were, all by reading.
-b12d851 fixes them, and that commit was read too.
+b12d851 fixes them. It and the crate's other changes up to 3806bb4 were read too.
 
 1. **A stall of `16 T` per round.** A backup refrained without a limit once a third had acked a proposal whose batches it lacked. Fourteen Byzantine acks and one honest one are a third, and the honest
-   seat releases the batches when it finds the block invalid. Four such rounds take 21 s, against the promised 8 s. The rule was newer than the model, and 200,000 seeds had no such attack.
+   seat releases the batches when it finds the block invalid. Four such rounds take 21 s, against the promised 8 s. The rule was newer than the model. The simulator's adversary still has no such attack; a scripted test covers the rule.
 2. **A validator could suppress the evidence against itself.** Two conflicting votes with invalid signatures used up its key's one examination per term, and excluded nobody. Version 1 excluded the sender.
+   A seat can still evict its real statements from the search with four higher ones.
 3. **An ack could be lost for its whole round**, if the signer's wait restarted while the ack waited for the disk.
 
 Two differences from [consensus.md](../docs/consensus.md) are harmless. A validator may lock in the round that it loaded if its watermark was lower, because it cannot have acked there. Answers to signature
@@ -88,6 +123,8 @@ crates, only the changed assertions were read.
 - The simulator's failure cases keep their seeds, faults and limits. Two that used the old colluders now use other strategies. All regression seeds remain, and the seven tolerated ones must now pass.
 - The late-vote test keeps its run at 140 ms, and makes its old assertion at 200 ms. That is as strict: at 140 ms an early vote no longer misses the header.
 - `archive_does_not_replace_its_blocks_with_a_snapshot` allows a further segment, and now also forbids the download. The test of a silent snapshot source has a window of 130 ms instead of 1 s. Both are as strict.
+- The transport tests compare sets where consensus messages may now be reordered, and still assert the order on a connection. `frozen_bridge` accepts the conflict from either connection. Both are as strict.
+- A new test, of terminals after a long halt, repeats each step until it succeeds (1bf3c6d), so it would miss an intermittent failure.
 - **Three are weaker.** With colluders, the stall limit is the derived bound or 8 s, as [promises.md](../docs/promises.md#p4) now says. `limits_frame_rate` asserts 740 ms instead of 990 ms, because datagrams have a burst of their own. That every
   validator signs every checkpoint is now asserted for one node and one root.
 
