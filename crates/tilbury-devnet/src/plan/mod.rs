@@ -31,8 +31,8 @@ use crate::files::{FORMAT_VERSION, read_versioned_json, write_json};
 /// The account whose lane 0 the bridge consumes.
 pub(crate) const BRIDGE_ACCOUNT: u32 = 0;
 const DEFAULT_DURATION_S: u64 = 510;
-/// A process may be limited to 20,000 open files.
-const MAX_SHARD_TERMINAL_COUNT: u32 = 15_000;
+/// A process may be limited to 20,000 open files, and a terminal with an open invoice has two connections.
+const MAX_SHARD_TERMINAL_COUNT: u32 = 9_000;
 const MAX_SHARD_RATE: u32 = 40_000;
 
 /// The description of one run.

@@ -142,7 +142,7 @@ pub struct WorkloadOptions {
     /// Number of load generator processes [default: one per 40,000 transfers per second].
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub load_shards: Option<u32>,
-    /// Number of fleet processes [default: one per 15,000 terminals or 40,000 transfers per second].
+    /// Number of fleet processes [default: one per 9,000 terminals or 40,000 transfers per second].
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub fleet_shards: Option<u32>,
 }
