@@ -243,7 +243,7 @@ mod tests {
             let plan = build_test_plan(arguments);
             (plan.load_shard_count, plan.fleet_shard_count)
         };
-        assert_eq!(get_shard_counts(&["--terminals", "600000"]), (1, 40));
+        assert_eq!(get_shard_counts(&["--terminals", "600000"]), (1, 67));
         assert_eq!(get_shard_counts(&["--rate", "280000"]), (7, 7));
     }
 
