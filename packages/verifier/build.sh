@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Rebuilds verifier.wasm. With --check, it fails if the committed module differs instead.
-# The module is reproducible with the toolchain that .ci/run installs; CROSS_TOOLCHAIN names its prefix.
+# The module is reproducible with the toolchain that .ci/run installs; CROSS_TOOLCHAIN names its prefix, outside the checkout.
 set -euo pipefail
 cd "$(dirname "$0")"
 PATH=${CROSS_TOOLCHAIN:+$CROSS_TOOLCHAIN/bin:}$PATH
