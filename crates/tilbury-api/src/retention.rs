@@ -29,13 +29,33 @@ pub struct StreamQuery {
     pub lane: Option<Lane>,
 }
 
-/// The newest part of a stream that a gateway can serve without a gap.
+/// One or more consecutive receipts of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SequenceRange {
+    /// The lowest sequence number.
+    pub first_sequence: u64,
+    /// The highest sequence number.
+    pub last_sequence: u64,
+}
+
+/// The parts of a stream that a gateway can serve.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StreamRange {
     /// The gateway has every final receipt from this one on. It is `last_sequence + 1` if it lacks that receipt.
     pub first_sequence: u64,
     /// The stream's counter in the state that the finalized header commits to.
     pub last_sequence: u64,
+    /// The receipts below `first_sequence` that the gateway has too, in ascending order.
+    #[serde(default)]
+    pub earlier_ranges: Vec<SequenceRange>,
+}
+
+impl StreamRange {
+    /// Returns the lowest sequence number from `from_sequence` on that the gateway has, or will have once it is final.
+    pub fn find_retained_sequence(&self, from_sequence: u64) -> u64 {
+        let ranges = self.earlier_ranges.iter().filter(|range| range.last_sequence >= from_sequence);
+        ranges.map(|range| range.first_sequence).fold(self.first_sequence, u64::min).max(from_sequence)
+    }
 }
 
 /// Selects where a page of exported receipts starts.

@@ -296,10 +296,9 @@ impl Prover {
         let (last_sequence, counted_height) = self.read_counter(&stream).await?;
         self.tips.wait_for_tip(FinalityMode::DirectChild, counted_height).await?;
         self.tips.wait_for_receipts(&self.tips.stored_height).await?;
-        let first_height = self.get_first_receipt_height();
+        let missing_ranges = self.list_missing_ranges();
         let search = move |reader: &mut ArchiveReader, _| {
-            let first_sequence = reader.find_first_sequence(&stream, last_sequence, first_height)?;
-            Ok(StreamRange { first_sequence, last_sequence })
+            Ok(reader.find_stream_range(&stream, last_sequence, &missing_ranges)?)
         };
         self.read_receipts(&self.limits.lookup_reads, search).await
     }

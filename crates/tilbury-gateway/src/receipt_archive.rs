@@ -1,17 +1,20 @@
 //! All receipts of a gateway: the newest blocks in memory, the store of the blocks that it executed, and one store per imported range of heights.
 
-use std::ops::RangeInclusive;
+use std::ops::{Not, Range, RangeInclusive};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tilbury_api::{ExportQuery, ExportedBlock, HeightRange, ReceiptStream};
+use tilbury_api::{ExportQuery, ExportedBlock, HeightRange, ReceiptStream, SequenceRange, StreamRange};
 use tilbury_storage::StorageError;
 use tilbury_types::{Height, Receipt, TransactionId};
 
-use crate::receipt_store::{BlockReceiptProofs, ReceiptReader, ReceiptSource};
+use crate::receipt_store::{BUCKET_SIZE, BlockReceiptProofs, ReceiptReader, ReceiptSource};
 use crate::recent_blocks::{IndexedBlock, RecentBlocks};
 
 type Result<T> = std::result::Result<T, StorageError>;
+
+/// Number of index buckets that one search for a stream's receipts below a gap reads.
+const MAX_PROBE_COUNT: usize = 2048;
 
 pub(crate) struct ReceiptArchive {
     pub(crate) recent: RecentBlocks,
@@ -43,7 +46,6 @@ impl ReceiptArchive {
     /// Returns the heights that no store has, below a stored block or up to `stored_height`, in ascending order.
     pub(crate) fn list_missing_ranges(&self, stored_height: Height) -> Vec<HeightRange> {
         let mut ranges: Vec<_> = self.list_sources().iter().flat_map(ReceiptSource::list_ranges).collect();
-        ranges.push(HeightRange { first_height: stored_height.next(), last_height: stored_height.next() });
         ranges.sort_unstable();
         let (mut missing_ranges, mut first_height) = (Vec::new(), Height(1));
         for range in ranges {
@@ -52,6 +54,9 @@ impl ReceiptArchive {
             }
             first_height = first_height.max(range.last_height.next());
         }
+        missing_ranges.extend(
+            (first_height <= stored_height).then_some(HeightRange { first_height, last_height: stored_height }),
+        );
         missing_ranges
     }
 
@@ -137,22 +142,67 @@ impl ArchiveReader {
         Ok(blocks)
     }
 
-    /// Returns the lowest sequence number of `stream` in a block at `from_height` or above, or `counter + 1` if none up
-    /// to `counter` is. The archive must have all of those blocks.
-    pub(crate) fn find_first_sequence(
+    /// Returns the stored parts of `stream` up to `counter`. The archive must have every block outside `missing_ranges`.
+    pub(crate) fn find_stream_range(
         &mut self,
         stream: &ReceiptStream,
         counter: u64,
-        from_height: Height,
-    ) -> Result<u64> {
-        let (mut low, mut high) = (1, counter + 1);
-        while low < high {
-            let sequence = low.midpoint(high);
-            let blocks = self.prove_stream(stream, sequence..=sequence, from_height)?;
-            if blocks.iter().any(|block| block.height >= from_height) { high = sequence } else { low = sequence + 1 }
+        missing_ranges: &[HeightRange],
+    ) -> Result<StreamRange> {
+        let get_start = |below: &[HeightRange]| below.last().map_or(Height(1), |range| range.last_height.next());
+        let newest_heights = get_start(missing_ranges)..=Height(u64::MAX);
+        let first_sequence = find_first_match(1..counter + 1, |it| self.has_sequence(stream, it, &newest_heights))?;
+        let mut earlier_ranges: Vec<SequenceRange> = Vec::new();
+        for (index, missing) in missing_ranges.iter().enumerate().rev() {
+            let heights = get_start(&missing_ranges[..index])..=Height(missing.first_height.0 - 1);
+            let end_sequence = earlier_ranges.last().map_or(first_sequence, |range| range.first_sequence);
+            let Some(found) = self.probe_stream(stream, end_sequence, &heights)? else { continue };
+            let mut has_sequence = |sequence| self.has_sequence(stream, sequence, &heights);
+            earlier_ranges.push(SequenceRange {
+                first_sequence: find_first_match(1..found, &mut has_sequence)?,
+                last_sequence: find_first_match(found + 1..end_sequence, |it| has_sequence(it).map(Not::not))? - 1,
+            });
         }
-        Ok(low)
+        earlier_ranges.reverse();
+        Ok(StreamRange { first_sequence, last_sequence: counter, earlier_ranges })
     }
+
+    fn has_sequence(
+        &mut self,
+        stream: &ReceiptStream,
+        sequence: u64,
+        heights: &RangeInclusive<Height>,
+    ) -> Result<bool> {
+        Ok(self.find_first(|reader| reader.find_sequence(stream, sequence..=sequence, heights))?.is_some())
+    }
+
+    /// Returns the sequence number of any receipt of `stream` in the blocks `heights`. All are below `end_sequence`.
+    ///
+    /// The index is a hash table of buckets, and a miss does not show on which side the receipts are. So this reads
+    /// every bucket, or a new random sample of them in each call.
+    fn probe_stream(
+        &mut self,
+        stream: &ReceiptStream,
+        end_sequence: u64,
+        heights: &RangeInclusive<Height>,
+    ) -> Result<Option<u64>> {
+        let bucket_count = if heights.is_empty() { 0 } else { end_sequence.div_ceil(BUCKET_SIZE) as usize };
+        let buckets = rand::seq::index::sample(&mut rand::rng(), bucket_count, bucket_count.min(MAX_PROBE_COUNT));
+        let probe_bucket = |bucket: usize| {
+            let start = bucket as u64 * BUCKET_SIZE;
+            self.find_first(|reader| reader.find_sequence(stream, start..=start + BUCKET_SIZE - 1, heights)).transpose()
+        };
+        buckets.into_iter().find_map(probe_bucket).transpose()
+    }
+}
+
+/// Returns the lowest of `values` that satisfies the monotonic `is_match`, or `values.end` if none does.
+pub(crate) fn find_first_match(mut values: Range<u64>, mut is_match: impl FnMut(u64) -> Result<bool>) -> Result<u64> {
+    while !values.is_empty() {
+        let value = values.start.midpoint(values.end);
+        if is_match(value)? { values.end = value } else { values.start = value + 1 }
+    }
+    Ok(values.start)
 }
 
 #[cfg(test)]

@@ -250,7 +250,7 @@ async fn serve_receipts(State(server): SharedServer, Query(query): Query<tilbury
 
 async fn serve_stream_range(State(server): SharedServer) -> Json<StreamRange> {
     let first_sequence = if let Fault::PrunedBelow(sequence) = server.get_fault() { sequence } else { 1 };
-    Json(StreamRange { first_sequence, last_sequence: server.chain.lock().receipts.len() as u64 })
+    Json(StreamRange { first_sequence, last_sequence: server.chain.lock().receipts.len() as u64, ..Default::default() })
 }
 
 fn forge_amount(proof: &mut PaymentProof, fault: Fault) {

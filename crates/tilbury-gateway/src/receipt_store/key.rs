@@ -10,7 +10,7 @@ use tilbury_types::TransactionId;
 use super::segment::{CHUNK_RECEIPT_COUNT, Position};
 
 /// Number of consecutive sequence numbers of a stream whose keys are adjacent, so that one search finds them all.
-pub(super) const BUCKET_SIZE: u64 = 64;
+pub(crate) const BUCKET_SIZE: u64 = 64;
 
 /// Derives the index keys of a store.
 #[derive(Clone, Copy)]

@@ -18,6 +18,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::key::BUCKET_SIZE;
 pub use self::log::ReceiptRetention;
 pub use self::reader::{BlockReceiptProofs, ReceiptReader};
 pub use self::store::{BlockReceipts, ReceiptSource, ReceiptStore};

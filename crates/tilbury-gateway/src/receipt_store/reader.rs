@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use tilbury_api::ReceiptStream;
 use tilbury_storage::RecordReader;
 use tilbury_types::merkle::MerkleTree;
@@ -110,6 +111,31 @@ impl ReceiptReader {
             }
         }
         Ok(blocks)
+    }
+
+    /// Returns any of `sequences`, which must be in one bucket, whose receipt of `stream` is in the blocks `heights`.
+    pub(crate) fn find_sequence(
+        &mut self,
+        stream: &ReceiptStream,
+        sequences: RangeInclusive<u64>,
+        heights: &RangeInclusive<Height>,
+    ) -> Result<Option<u64>> {
+        let compute_key = |sequence: &u64| self.index.hasher.compute_stream_key(stream, *sequence);
+        let (keys, mut entries) = (compute_key(sequences.start())..=compute_key(sequences.end()), Vec::new());
+        let runs = self.index.runs.iter().skip_while(|run| run.summary.last_block.height < *heights.start());
+        for run in runs.take_while_inclusive(|run| run.summary.last_block.height < *heights.end()) {
+            run.find_entries(&keys, &mut entries)?;
+        }
+        let memory_runs = self.index.memory_runs.iter().filter(|run| heights.contains(&run.block.height));
+        entries.extend(memory_runs.flat_map(|run| run.find_entries(&keys)));
+        let get_sequence = |receipt: &Receipt| stream.get_sequence(receipt).filter(|it| sequences.contains(it));
+        for entry in entries {
+            let located = self.locate_match(&[entry], |receipt| get_sequence(receipt).is_some())?;
+            if let Some(located) = located.filter(|located| heights.contains(&located.chunk_header.height)) {
+                return Ok(get_sequence(&located.receipt));
+            }
+        }
+        Ok(None)
     }
 
     fn locate_id(&mut self, id: &TransactionId) -> Result<Option<LocatedReceipt>> {

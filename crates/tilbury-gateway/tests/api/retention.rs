@@ -18,9 +18,12 @@ async fn wait_for_missing_ranges(chain: &ScriptedChain, expected: &[(u64, u64)])
     chain.wait_for_status(|status| list_missing_ranges(status) == expected).await;
 }
 
+async fn fetch_stream_range(chain: &ScriptedChain) -> StreamRange {
+    chain.get_json(&format!("{}?address={}&lane=0", paths::STREAM_RANGE, get_address(1))).await
+}
+
 async fn fetch_lane_range(chain: &ScriptedChain) -> (u64, u64) {
-    let range: StreamRange =
-        chain.get_json(&format!("{}?address={}&lane=0", paths::STREAM_RANGE, get_address(1))).await;
+    let range = fetch_stream_range(chain).await;
     (range.first_sequence, range.last_sequence)
 }
 
@@ -123,4 +126,19 @@ async fn gateway_imports_only_what_it_retains_and_prunes_it_later() {
     importer.produce_blocks(5, 1).await;
     wait_for_missing_ranges(&importer, &[(1, 11)]).await;
     importer.wait_for_status(|_| !imported_directory.exists()).await;
+}
+
+#[tokio::test]
+async fn stream_range_lists_the_receipts_between_gaps() {
+    let mut chain = ScriptedChain::start();
+    for (block_count, payment_count, skipped_count) in [(1, 2, 300), (1, 1, 5), (1, 0, 200), (70, 2, 1)] {
+        chain.produce_blocks(block_count, payment_count).await;
+        chain.skip_blocks(1, skipped_count).await;
+    }
+    chain.produce_blocks(2, 1).await;
+    let range = fetch_stream_range(&chain).await;
+    let earlier_ranges = Vec::from_iter(range.earlier_ranges.iter().map(|it| (it.first_sequence, it.last_sequence)));
+    assert_eq!((earlier_ranges, range.first_sequence), (vec![(1, 2), (303, 303), (509, 648)], 650));
+    let retained_sequences = [2, 3, 304, 600, 649, 700].map(|sequence| range.find_retained_sequence(sequence));
+    assert_eq!(retained_sequences, [2, 303, 509, 600, 650, 700]);
 }
