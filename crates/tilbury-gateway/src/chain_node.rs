@@ -18,6 +18,8 @@ pub struct NodeProgress {
     pub is_seat_reachable: bool,
     /// Time that the node's batches take to reach a third of the seats, once it has measured that.
     pub delivery_delay_ms: Option<u32>,
+    /// The highest block of the node's branch.
+    pub head_height: Height,
     /// The highest justified block.
     pub justified_height: Height,
     /// The highest final block.
@@ -55,6 +57,7 @@ impl ChainNode for NodeHandle {
             is_caught_up: status.is_caught_up,
             is_seat_reachable: status.is_seat_reachable,
             delivery_delay_ms: status.delivery_delay_ms,
+            head_height: status.head.height,
             justified_height: status.justified.height,
             finalized_height: status.finalized.height,
         }

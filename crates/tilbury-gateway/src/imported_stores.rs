@@ -1,10 +1,12 @@
-//! The writer of the imported receipts: one store per contiguous range, in a directory named after its first height.
+//! The writer of the imported receipts: stores that each grow upwards, in numbered directories.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tilbury_storage::{IoContext, StorageError, get_numbered_path, list_file_numbers, remove_file};
+use itertools::Itertools;
+use tilbury_storage::{IoContext, StorageError, get_numbered_path, list_file_numbers};
 use tilbury_types::Height;
 
 use crate::receipt_archive::ReceiptArchive;
@@ -14,12 +16,21 @@ type Result<T> = std::result::Result<T, StorageError>;
 
 const EXTENSION: &str = "imported";
 /// Each store costs a thread, open files, and time in every look-up.
-const MAX_STORE_COUNT: usize = 32;
+pub(crate) const MAX_STORE_COUNT: usize = 32;
+
+/// The limit that keeps a block from being imported.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ImportLimit {
+    #[error("older receipts do not fit gateway.max_receipt_bytes")]
+    Size,
+    #[error("{MAX_STORE_COUNT} imported stores exist; stop the gateway and delete receipts/*.imported to import anew")]
+    StoreCount,
+}
 
 pub(crate) struct ImportedStores {
     directory: PathBuf,
     pub(crate) retention: ReceiptRetention,
-    stores: BTreeMap<Height, ReceiptStore>,
+    stores: BTreeMap<u64, ReceiptStore>,
     archive: Arc<ReceiptArchive>,
 }
 
@@ -28,55 +39,60 @@ impl ImportedStores {
     pub(crate) fn open(directory: &Path, retention: ReceiptRetention, archive: Arc<ReceiptArchive>) -> Result<Self> {
         let mut imported = Self { directory: directory.into(), retention, stores: BTreeMap::new(), archive };
         for number in list_file_numbers(directory, EXTENSION)? {
-            imported.open_store(Height(number))?;
+            imported.open_store(number)?;
         }
         Ok(imported)
     }
 
-    fn get_store_path(&self, first_height: Height) -> PathBuf {
-        get_numbered_path(&self.directory, first_height.0, EXTENSION)
+    fn get_store_path(&self, number: u64) -> PathBuf {
+        get_numbered_path(&self.directory, number, EXTENSION)
     }
 
-    fn open_store(&mut self, first_height: Height) -> Result<()> {
-        if !self.stores.contains_key(&first_height) {
-            self.stores.insert(first_height, ReceiptStore::open(&self.get_store_path(first_height), self.retention)?);
+    fn open_store(&mut self, number: u64) -> Result<()> {
+        if !self.stores.contains_key(&number) {
+            self.stores.insert(number, ReceiptStore::open(&self.get_store_path(number), self.retention)?);
             self.publish_sources();
         }
         Ok(())
+    }
+
+    pub(crate) fn count_stores(&self) -> usize {
+        self.stores.len()
     }
 
     fn publish_sources(&self) {
         *self.archive.imported.write() = self.stores.values().rev().map(|store| store.get_source().clone()).collect();
     }
 
-    /// Returns the key of the store that ends just below `height`.
-    fn find_preceding_store(&self, height: Height) -> Option<Height> {
-        let precedes = |store: &ReceiptStore| store.get_last_block().is_some_and(|(last, _)| last.next() == height);
-        self.stores.iter().find_map(|(key, store)| precedes(store).then_some(*key))
-    }
-
-    /// Returns whether the block at `height` extends a store, or the limits leave room for another store.
-    pub(crate) fn can_append(&self, height: Height) -> bool {
+    /// Returns the number of the existing or new store that takes the block at `height`.
+    pub(crate) fn choose_store(&self, height: Height) -> std::result::Result<u64, ImportLimit> {
+        let ends = self.stores.iter().filter_map(|(number, store)| Some((store.get_last_block()?.0, *number)));
+        let lower_store = ends.filter(|(last_height, _)| *last_height < height).max();
+        if let Some((_, number)) = lower_store.filter(|(last_height, _)| last_height.next() == height) {
+            return Ok(number);
+        }
         let sources = self.stores.values().map(ReceiptStore::get_source).chain([&self.archive.executed]);
         let total_size: u64 = sources.map(|source| source.get_log_size()).sum();
         // Pruning stops about one segment below the limit. The margin keeps those blocks from being imported again.
-        let has_space =
-            self.retention.max_total_size.is_none_or(|it| total_size + 2 * self.retention.segment_size <= it);
-        self.find_preceding_store(height).is_some() || (has_space && self.stores.len() < MAX_STORE_COUNT)
+        if self.retention.max_total_size.is_some_and(|limit| total_size + 2 * self.retention.segment_size > limit) {
+            return Err(ImportLimit::Size);
+        }
+        let unused_number = (height.0..).find(|number| !self.stores.contains_key(number));
+        let new_number = unused_number.filter(|_| self.stores.len() < MAX_STORE_COUNT);
+        new_number.or(lower_store.map(|(_, number)| number)).ok_or(ImportLimit::StoreCount)
     }
 
-    /// Appends `block`, which must be verified and missing from the archive.
-    pub(crate) fn append_block(&mut self, block: BlockReceipts<'_>) -> Result<()> {
-        let key = self.find_preceding_store(block.height).unwrap_or(block.height);
-        self.open_store(key)?;
-        self.stores.get_mut(&key).expect("the store is open").append_block(block)
+    /// Appends the verified `block` to the store `number`, which [`Self::choose_store`] has returned for it.
+    pub(crate) fn append_block(&mut self, number: u64, block: BlockReceipts<'_>) -> Result<()> {
+        self.open_store(number)?;
+        self.stores.get_mut(&number).expect("the store is open").append_block(block)
     }
 
     /// Applies the retention limits at `timestamp_ms`. Imported blocks are deleted before executed ones.
     pub(crate) fn prune_stores(&mut self, timestamp_ms: u64) -> Result<()> {
         let ReceiptRetention { max_age_ms, max_total_size, .. } = self.retention;
         let (mut newer_size, mut expired_keys) = (self.archive.executed.get_log_size(), Vec::new());
-        for (key, store) in self.stores.iter_mut().rev() {
+        for (key, store) in self.stores.iter_mut().sorted_by_key(|(_, store)| Reverse(store.get_last_block())) {
             store.prune_blocks(timestamp_ms, newer_size)?;
             newer_size += store.get_source().get_log_size();
             let age_ms = store.get_last_block().map(|(_, last_ms)| timestamp_ms.saturating_sub(last_ms));
@@ -88,14 +104,10 @@ impl ImportedStores {
         expired_keys.into_iter().try_for_each(|key| self.remove_store(key))
     }
 
-    fn remove_store(&mut self, key: Height) -> Result<()> {
-        self.stores.remove(&key);
+    fn remove_store(&mut self, number: u64) -> Result<()> {
+        let (store, path) = (self.stores.remove(&number), self.get_store_path(number));
         self.publish_sources();
-        // Deleting the oldest segment first leaves a valid store if the process ends meanwhile.
-        let path = self.get_store_path(key);
-        for number in list_file_numbers(&path, "log")? {
-            remove_file(&get_numbered_path(&path, number, "log"))?;
-        }
+        store.map_or(Ok(()), ReceiptStore::remove_log)?;
         std::fs::remove_dir_all(&path).add_context("remove", &path)
     }
 

@@ -7,6 +7,7 @@ use quick_cache::sync::Cache;
 use tilbury_api::{ErrorCode, FinalityMode, HeightRange, MAX_PAGE_RECEIPT_COUNT, ReceiptStream, StreamRange};
 use tilbury_light::{CatchUpPage, CatchUpPlanner, SignedRoot, TermSource};
 use tilbury_storage::{HistoryStore, StorageError, TermArchive};
+use tilbury_types::merkle::{compute_root_from_path, hash_history_leaf};
 use tilbury_types::{
     AncestryProof, ChainParameters, FinalityProof, HandoffProof, Header, HeaderProof, Height, MAX_LANE_COUNT,
     PaymentProof, Term, ValidatorSet,
@@ -119,10 +120,11 @@ pub(crate) fn build_finality_proof(history: &HistoryStore, tip: &Tip, height: He
     if height > tip.header.height {
         return Err(report_missing_header(height));
     }
-    // If a term's root became final through a later link, the certified header is not in the history, and this fails
-    // until the next block is final.
+    // If a term's root became final through a later link, the certified header is not final, and its history can differ
+    // from the stored one above that root.
     let ancestor = build_ancestry_proof(history, height, proof.header.height)?;
-    if proof.ancestor.is_some() && read_header(history, proof.header.height)? != proof.header {
+    let leaf = hash_history_leaf(&ancestor.header.compute_hash());
+    if compute_root_from_path(leaf, height.0, proof.header.height.0, &ancestor.path) != Ok(proof.header.history_root) {
         return Err(report_missing_header(proof.header.height));
     }
     Ok(FinalityProof { ancestor: Some(Box::new(ancestor)), ..proof })

@@ -2,18 +2,19 @@
 //!
 //! The sources are untrusted: a block is stored only if its receipts hash to the `receipts_root` of this node's header.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tilbury_api::{ExportedBlock, HeightRange, paths};
+use tilbury_api::{ErrorCode, ExportedBlock, HeightRange, paths};
 use tilbury_client::{Gateway, GatewayError, GatewayPool, limit_response_time};
 use tilbury_storage::{HistoryStore, StorageError};
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{ChainParameters, Height, Receipt};
 
 use crate::chain_tips::ChainTips;
-use crate::imported_stores::ImportedStores;
-use crate::receipt_archive::ReceiptArchive;
+use crate::imported_stores::{ImportLimit, ImportedStores, MAX_STORE_COUNT};
+use crate::receipt_archive::{ReceiptArchive, find_first_match};
 use crate::receipt_store::BlockReceipts;
 
 /// Time after which the sources are asked again for blocks that none of them had.
@@ -30,6 +31,10 @@ enum ImportError {
     Source(#[from] GatewayError),
     #[error("the receipts of block {0} do not match its header")]
     InvalidBlock(Height),
+    #[error("this gateway lacks header {0}")]
+    MissingHeader(Height),
+    #[error(transparent)]
+    Limit(#[from] ImportLimit),
 }
 
 pub(crate) struct ReceiptImporter {
@@ -45,6 +50,7 @@ impl ReceiptImporter {
     /// Runs until a local write fails. It blocks its thread during disk I/O, and is safe to cancel.
     pub(crate) async fn import_continuously(&mut self) -> Result<std::convert::Infallible, StorageError> {
         let mut stored_height = self.tips.stored_height.subscribe();
+        let mut previous_ranges = Vec::new();
         loop {
             self.prune_stores()?;
             let (sources, ranges) = (self.sources.clone(), self.list_required_ranges()?);
@@ -54,10 +60,24 @@ impl ReceiptImporter {
                 let _ = stored_height.changed().await;
                 continue;
             };
-            if !self.import_next_range(&sources, &ranges).await? {
+            let mut due_ranges = Vec::new();
+            for range in &ranges {
+                due_ranges.extend(self.is_import_due(range, &previous_ranges)?.then_some(*range));
+            }
+            if !self.import_next_range(&sources, &due_ranges).await? {
+                previous_ranges = ranges;
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
         }
+    }
+
+    /// Headers arrive newest first and a store grows only upwards, so each page of headers would start another store.
+    /// A range that starts at missing headers therefore waits until their download has stopped, which it has if
+    /// `previous_ranges` has the same start. Such ranges leave half of the stores to the others.
+    fn is_import_due(&self, range: &HeightRange, previous_ranges: &[HeightRange]) -> Result<bool, StorageError> {
+        let has_lower_header = self.history.read_header(range.first_height.previous().unwrap_or_default())?.is_some();
+        let is_unchanged = previous_ranges.iter().any(|previous| previous.first_height == range.first_height);
+        Ok(has_lower_header || (is_unchanged && self.stores.count_stores() < MAX_STORE_COUNT / 2))
     }
 
     fn get_finalized_time_ms(&self) -> u64 {
@@ -78,29 +98,33 @@ impl ReceiptImporter {
         };
         let (stored_height, mut ranges) = (*self.tips.stored_height.borrow(), Vec::new());
         for range in self.archive.list_missing_ranges(stored_height).into_iter().rev() {
-            let (mut low, mut high) = (range.first_height.0, range.last_height.0);
-            if !is_retained(high)? {
-                continue;
+            if is_retained(range.last_height.0)? {
+                let first_height = Height(find_first_match(range.first_height.0..range.last_height.0, is_retained)?);
+                ranges.push(HeightRange { first_height, ..range });
             }
-            while low < high {
-                let height = low.midpoint(high);
-                if is_retained(height)? { high = height } else { low = height + 1 }
-            }
-            ranges.push(HeightRange { first_height: Height(low), ..range });
         }
         Ok(ranges)
     }
 
-    /// Imports from the first source that has a part of one of `ranges`. Returns whether that stored any block.
+    /// Imports from the first source that has a part of one of `ranges`. Returns whether that stored any block. It
+    /// passes the blocks that a source cannot read only if no source has served any.
     async fn import_next_range(&mut self, sources: &GatewayPool, ranges: &[HeightRange]) -> Result<bool, StorageError> {
-        for (range, source) in itertools::iproduct!(ranges, sources.get_gateways()) {
-            let mut next_height = range.first_height;
+        let attempts = itertools::iproduct!(ranges, sources.get_gateways(), [false]);
+        let mut attempts = VecDeque::from_iter(attempts);
+        while let Some((range, source, is_damaged)) = attempts.pop_front() {
+            let start_height = if is_damaged { skip_damaged_blocks(source, range).await } else { range.first_height };
+            let mut next_height = start_height;
             match self.import_range(source, &mut next_height, range.last_height).await {
-                Ok(()) => {}
+                Ok(()) | Err(ImportError::Limit(ImportLimit::Size)) => {}
                 Err(ImportError::Storage(error)) => return Err(error),
-                Err(error) => tracing::warn!(%source, %error, height = next_height.0, "cannot import receipts"),
+                Err(error) => {
+                    tracing::warn!(%source, %error, height = next_height.0, "cannot import receipts");
+                    if !is_damaged && matches!(&error, ImportError::Source(cause) if is_read_failure(cause)) {
+                        attempts.push_back((range, source, true));
+                    }
+                }
             }
-            if next_height > range.first_height {
+            if next_height > start_height {
                 self.stores.sync_stores()?;
                 tracing::info!(%source, last_height = next_height.0 - 1, "imported receipts");
                 return Ok(true);
@@ -117,16 +141,16 @@ impl ReceiptImporter {
         last_height: Height,
     ) -> Result<(), ImportError> {
         let mut incomplete_block: Option<ExportedBlock> = None;
-        while *next_height <= last_height && self.stores.can_append(*next_height) {
+        while *next_height <= last_height {
+            self.stores.choose_store(*next_height)?;
             let (height, index) =
                 incomplete_block.as_ref().map_or((*next_height, 0), |it| (it.height, it.receipts.len()));
-            let path = format!("{}?from_height={height}&from_index={index}", paths::RECEIPT_EXPORT);
-            let page: Vec<ExportedBlock> = limit_response_time(RESPONSE_TIMEOUT, source.fetch_binary(&path)).await?;
+            let page = fetch_page(source, height, index).await?;
             if page.first().is_none_or(|part| part.receipts.is_empty() && part.receipt_count > 0) {
                 return Ok(());
             }
             for part in page {
-                if part.height > last_height || !self.stores.can_append(part.height) {
+                if part.height > last_height {
                     return Ok(());
                 }
                 let block = match incomplete_block.take() {
@@ -151,10 +175,37 @@ impl ReceiptImporter {
 
     fn store_block(&mut self, ExportedBlock { height, receipts, .. }: &ExportedBlock) -> Result<(), ImportError> {
         let tree = MerkleTree::new(receipts.iter().map(Receipt::compute_leaf).collect());
-        let header = self.history.read_header(*height)?.filter(|header| header.receipts_root == tree.compute_root());
-        let timestamp_ms = self.parameters.get_slot_start_ms(header.ok_or(ImportError::InvalidBlock(*height))?.slot);
-        self.stores.append_block(BlockReceipts { height: *height, timestamp_ms, receipts, tree: &tree })?;
+        let header = self.history.read_header(*height)?.ok_or(ImportError::MissingHeader(*height))?;
+        if header.receipts_root != tree.compute_root() {
+            return Err(ImportError::InvalidBlock(*height));
+        }
+        let (number, timestamp_ms) =
+            (self.stores.choose_store(*height)?, self.parameters.get_slot_start_ms(header.slot));
+        self.stores.append_block(number, BlockReceipts { height: *height, timestamp_ms, receipts, tree: &tree })?;
         metrics::counter!("tilbury_gateway_imported_blocks_total").increment(1);
         Ok(())
     }
+}
+
+async fn fetch_page(source: &Gateway, height: Height, index: usize) -> Result<Vec<ExportedBlock>, GatewayError> {
+    let path = format!("{}?from_height={height}&from_index={index}", paths::RECEIPT_EXPORT);
+    limit_response_time(RESPONSE_TIMEOUT, source.fetch_binary(&path)).await
+}
+
+fn is_read_failure(error: &GatewayError) -> bool {
+    matches!(error, GatewayError::Refused(refusal) if refusal.code == ErrorCode::Internal)
+}
+
+/// Returns the height at which `source` can read again, given that it cannot read the start of `range`.
+async fn skip_damaged_blocks(source: &Gateway, range: &HeightRange) -> Height {
+    let (mut damaged_height, mut end_height, mut step) = (range.first_height.0, range.last_height.0 + 1, 1);
+    // The steps double until a request succeeds, and then bisect.
+    while damaged_height + 1 < end_height {
+        let height = (damaged_height + step).min(damaged_height.midpoint(end_height));
+        match fetch_page(source, Height(height), 0).await {
+            Err(error) if is_read_failure(&error) => (damaged_height, step) = (height, 2 * step),
+            _ => end_height = height,
+        }
+    }
+    Height(end_height)
 }

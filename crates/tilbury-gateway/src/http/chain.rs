@@ -25,13 +25,15 @@ const MAX_EXACT_JSON_INTEGER: u64 = (1 << 53) - 1;
 #[utoipa::path(get, path = paths::STATUS, tag = "chain", responses((status = 200, description = "The state", body = Status)))]
 pub(super) async fn get_status(State(state): SharedState) -> Json<Status> {
     let parameters = &state.genesis.parameters;
-    let tip = state.prover.tips.get_finalized_tip();
+    let (progress, tip) = (state.prover.node.get_progress(), state.prover.tips.get_finalized_tip());
+    // Blocks are executed before the finality that they record is stored and served, so the lag is the node's own.
+    let lag = progress.head_height.0.saturating_sub(progress.finalized_height.0);
+    let max_head_height = progress.head_height.min(Height(tip.header.height.0 + lag));
     let finalized = (tip.header.height, tip.header.slot);
     let pending_blocks = state.prover.tips.pending_blocks.lock().clone();
     let heads = pending_blocks.iter().map(|block| (block.executed.header.height, block.executed.header.slot));
-    let (head_height, head_slot) = heads.fold(finalized, Ord::max);
+    let (head_height, head_slot) = heads.filter(|(height, _)| *height <= max_head_height).fold(finalized, Ord::max);
     let missing_receipt_ranges = state.prover.list_missing_ranges();
-    let progress = state.prover.node.get_progress();
     Json(Status {
         chain_id: state.chain_id,
         network_name: state.genesis.network_name.clone(),
@@ -182,7 +184,11 @@ pub(super) async fn get_block_contents(
         let blocks = &reader_state.prover.node.get_stores().blocks;
         let Some((block, batches)) = blocks.read_block(height)?.zip(blocks.read_batch_bytes(height, 0, usize::MAX)?)
         else {
-            return Err(Failure::new(ErrorCode::Pruned, format!("gateway does not retain the body of block {height}")));
+            let is_pruned = height == Height(0) || blocks.get_retained_range().is_some_and(|it| height < *it.start());
+            return Err(match is_pruned {
+                true => Failure::new(ErrorCode::Pruned, format!("gateway does not retain the body of block {height}")),
+                false => Failure::new(ErrorCode::NotFinal, format!("block {height} is not stored as final yet")),
+            });
         };
         Ok(Binary::encode(&BlockContents { block, batches }))
     };

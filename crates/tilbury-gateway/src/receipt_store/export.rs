@@ -40,7 +40,11 @@ impl Exporter {
         let mut marked_offset = marks.range(..=start).next_back().map_or(FIRST_RECORD_OFFSET, |(_, offset)| *offset);
         let (mut blocks, mut item_count): (Vec<ExportedBlock>, _) = (Vec::new(), 0);
         for record in file.iterate_records(marked_offset) {
-            let record = record?;
+            // The intact receipts before a damaged record form a page of their own.
+            let record = match record {
+                Err(_) if blocks.first().is_some_and(|it| it.receipt_count == 0 || !it.receipts.is_empty()) => break,
+                record => record?,
+            };
             let Some((cursor @ (height, index), block_offset)) = locate_record(&file, &record)? else { continue };
             if record.offset / MARK_INTERVAL_SIZE > marked_offset / MARK_INTERVAL_SIZE {
                 marked_offset = *marks.entry(cursor).or_insert(record.offset);

@@ -95,7 +95,7 @@ impl Index {
         is_memory_full(&self.shared.get_view().memory_runs)
     }
 
-    /// Moves the entries in memory, whose blocks must be durable, to a run. Returns a background failure too.
+    /// Moves the entries in memory, whose blocks must be durable, to a run.
     pub(super) fn write_run(&mut self) -> Result<()> {
         let run = self.shared.builder.write_run(self.end_position, &self.shared.get_view().memory_runs)?;
         self.end_position = run.summary.end_position;
@@ -104,6 +104,11 @@ impl Index {
             view.memory_runs.clear();
         });
         self.request_maintenance();
+        Ok(())
+    }
+
+    /// Returns the failure that has ended the maintenance thread.
+    pub(super) fn check_maintenance(&self) -> Result<()> {
         self.shared.maintenance_error.lock().take().map_or(Ok(()), Err)
     }
 

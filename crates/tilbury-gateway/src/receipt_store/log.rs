@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tilbury_storage::{
     FIRST_RECORD_OFFSET, IoContext, RecordFile, RecordReader, StorageError, list_file_numbers, remove_file,
@@ -44,6 +45,8 @@ pub(super) struct ReceiptLog {
     active_number: u64,
     active_file: RecordFile,
     active_first_block: Option<BlockSummary>,
+    /// See [`LogView::pruned_count`].
+    pruned_count: Arc<AtomicU64>,
 }
 
 impl ReceiptLog {
@@ -64,6 +67,7 @@ impl ReceiptLog {
             active_number,
             active_file: RecordFile::open(&get_segment_path(directory, active_number), FORMAT)?,
             active_first_block: None,
+            pruned_count: Arc::default(),
         })
     }
 
@@ -96,8 +100,8 @@ impl ReceiptLog {
 
     pub(super) fn get_view(&self) -> LogView {
         let active_file = self.active_file.get_reader().clone();
-        let first_number = self.get_position_range().start.get_segment_number();
-        LogView { directory: self.directory.clone(), first_number, active_number: self.active_number, active_file }
+        let numbers = self.sealed_segments.iter().map(|segment| segment.number).chain([self.active_number]).collect();
+        LogView { directory: self.directory.clone(), numbers, active_file, pruned_count: self.pruned_count.clone() }
     }
 
     pub(super) fn get_total_size(&self) -> u64 {
@@ -192,11 +196,21 @@ impl ReceiptLog {
             if !(is_too_large || is_too_old) {
                 break;
             }
-            remove_file(&get_segment_path(&self.directory, number))?;
+            self.remove_segment(number)?;
             self.sealed_segments.pop_front();
             self.sealed_size -= size;
         }
         Ok(())
+    }
+
+    fn remove_segment(&self, number: u64) -> Result<()> {
+        self.pruned_count.store(number + 1, Ordering::SeqCst);
+        remove_file(&get_segment_path(&self.directory, number))
+    }
+
+    /// Deletes all segments. The oldest goes first, which leaves a valid log if the process ends meanwhile.
+    pub(super) fn remove_segments(self) -> Result<()> {
+        self.get_view().numbers.iter().try_for_each(|number| self.remove_segment(*number))
     }
 
     pub(super) fn sync(&mut self) -> Result<()> {

@@ -129,7 +129,8 @@ impl RunBuilder {
         Ok(Some(runs))
     }
 
-    /// Iterates over the blocks of segment `number` that start in `range`. A damaged record ends the segment.
+    /// Iterates over the blocks of segment `number` that start in `range`. A damaged record is an error, because a run
+    /// that omitted the following blocks would deny their receipts.
     fn iterate_blocks(&self, number: u64, range: &Range<Position>) -> impl Iterator<Item = Result<RecoveredBlock>> {
         let mut position = range.start.max(Position::new(number, FIRST_RECORD_OFFSET));
         let mut segment = open_synced_segment(&self.log_directory, number).transpose();
@@ -138,19 +139,15 @@ impl RunBuilder {
                 Ok(file) if position < range.end && position.get_offset() < file.get_length() => file,
                 result => return result.err().map(Err),
             };
-            let block = read_block(&file, number, position.get_offset()).transpose()?;
+            let offset = position.get_offset();
+            let report_incomplete = || Err(StorageError::new_corrupt(file.get_path(), offset, "block is incomplete"));
+            let block = read_block(&file, number, offset).transpose().unwrap_or_else(report_incomplete);
             if let Ok(block) = &block {
                 (position, segment) = (block.placement.end_position, Some(Ok(file)));
             }
             Some(block)
         };
-        std::iter::from_fn(read_next_block).filter(|block| match block {
-            Err(error) if is_damage(error) => {
-                tracing::error!(%error, "the rest of a receipt segment cannot be indexed");
-                false
-            }
-            _ => true,
-        })
+        std::iter::from_fn(read_next_block)
     }
 }
 
@@ -160,12 +157,7 @@ fn sum_entry_counts(runs: &[Arc<Run>]) -> u64 {
 
 /// Returns whether `error` concerns the content of a file, and not the process's access to it.
 fn is_damage(error: &StorageError) -> bool {
-    matches!(
-        error,
-        StorageError::Corrupt { .. }
-            | StorageError::UnsupportedVersion { .. }
-            | StorageError::Io { operation: "read", .. }
-    )
+    matches!(error, StorageError::Corrupt { .. } | StorageError::UnsupportedVersion { .. })
 }
 
 /// Returns the secret of the key hash. If it is missing or damaged, deletes the runs and creates another.

@@ -6,8 +6,10 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use tilbury_storage::{
     FIRST_RECORD_OFFSET, FileFormat, RecordReader, StorageError, get_numbered_path, ignore_not_found,
 };
@@ -89,35 +91,70 @@ pub(super) struct RecoveredBlock {
 #[derive(Clone)]
 pub(super) struct LogView {
     pub(super) directory: Arc<Path>,
-    pub(super) first_number: u64,
-    pub(super) active_number: u64,
+    /// The segments in ascending order. The last is the active one.
+    pub(super) numbers: Arc<[u64]>,
     pub(super) active_file: RecordReader,
+    /// The writer raises this above a segment's number before it deletes that segment.
+    pub(super) pruned_count: Arc<AtomicU64>,
 }
 
 impl LogView {
-    /// Opens segment `number`, or returns `None` if it was pruned.
+    /// Opens segment `number`, or returns `None` if it is pruned or not in the view.
     pub(super) fn open_segment(&self, number: u64) -> Result<Option<RecordReader>> {
-        if number == self.active_number {
-            return Ok(Some(self.active_file.clone()));
+        match self.numbers.binary_search(&number) {
+            Err(_) => Ok(None),
+            Ok(index) if index + 1 == self.numbers.len() => Ok(Some(self.active_file.clone())),
+            Ok(_) => match RecordReader::open(&get_segment_path(&self.directory, number), FORMAT) {
+                Err(_) if number < self.pruned_count.load(Ordering::SeqCst) => Ok(None),
+                result => result.map(Some),
+            },
         }
-        open_synced_segment(&self.directory, number)
     }
 
     /// Returns the last segment that starts at or below `height`, with its number.
     pub(super) fn find_segment(&self, height: Height) -> Result<Option<(u64, RecordReader)>> {
-        let (mut low, mut high, mut found) = (self.first_number, self.active_number + 1, None);
+        let (mut low, mut high, mut found) = (0, self.numbers.len(), None);
         while low < high {
-            let number = low.midpoint(high);
-            match self.open_segment(number)? {
-                Some(file) if read_first_block(&file)?.is_none_or(|block| block.height > height) => high = number,
-                file => (low, found) = (number + 1, file.map(|file| (number, file))),
+            let index = usize::midpoint(low, high);
+            match self.open_segment(self.numbers[index])? {
+                Some(file) if read_first_block(&file)?.is_none_or(|block| block.height > height) => high = index,
+                file => (low, found) = (index + 1, file.map(|file| (self.numbers[index], file))),
             }
         }
         Ok(found)
     }
 
+    /// Returns the last block of each contiguous range of stored heights, in ascending order. A range ends at a gap
+    /// that the writer recorded, or at a lost segment. `last_block` is the last that was written.
+    pub(super) fn list_range_ends(&self, last_block: Option<BlockSummary>) -> Result<Vec<BlockSummary>> {
+        let mut resumed_heights = Vec::new();
+        for (previous, &number) in self.numbers.iter().tuple_windows().filter(|(low, high)| **low + 1 != **high) {
+            let path = get_segment_path(&self.directory, previous + 1);
+            tracing::warn!(path = %path.display(), "a receipt segment is lost, so its heights count as missing");
+            let first_block = self.open_segment(number)?.map_or(Ok(None), |file| read_first_block(&file))?;
+            resumed_heights.extend(first_block.map(|block| block.height));
+        }
+        let is_active_empty = read_first_block(&self.active_file)?.is_none();
+        let mut next_end = if is_active_empty { self.find_previous_block(Height(u64::MAX))? } else { last_block };
+        let mut range_ends = Vec::new();
+        while let Some(end) = next_end {
+            let starts = resumed_heights.iter().copied().filter(|height| *height <= end.height);
+            let contiguous_height = starts.fold(end.contiguous_height, Height::max);
+            range_ends.push(BlockSummary { contiguous_height, ..end });
+            next_end = match self.find_previous_block(contiguous_height) {
+                Err(error @ StorageError::Corrupt { .. }) => {
+                    tracing::error!(%error, "receipts before a gap count as missing");
+                    None
+                }
+                result => result?,
+            };
+        }
+        range_ends.reverse();
+        Ok(range_ends)
+    }
+
     /// Returns the highest block below `height`. It reads up to one segment.
-    pub(super) fn find_previous_block(&self, height: Height) -> Result<Option<BlockSummary>> {
+    fn find_previous_block(&self, height: Height) -> Result<Option<BlockSummary>> {
         let Some((_, file)) = self.find_segment(height.previous().unwrap_or_default())? else { return Ok(None) };
         let mut previous_block = None;
         for record in file.iterate_records(FIRST_RECORD_OFFSET) {

@@ -96,12 +96,7 @@ impl ReceiptStore {
             if index.is_memory_full() { index.write_run() } else { Ok(()) }
         })?;
         let view = log.get_view();
-        let find_previous_end = |end: &BlockSummary| {
-            let result = view.find_previous_block(end.contiguous_height);
-            result.inspect_err(|error| tracing::error!(%error, "receipts before a gap count as missing")).ok()?
-        };
-        let mut range_ends: Vec<_> = std::iter::successors(last_block, find_previous_end).collect();
-        range_ends.reverse();
+        let range_ends = view.list_range_ends(last_block)?;
         let source = ReceiptSource {
             log: Arc::new(RwLock::new(PublishedLog { view, ranges: Vec::new(), total_size: 0 })),
             index: index.get_shared_view(),
@@ -150,12 +145,18 @@ impl ReceiptStore {
     /// newest segment.
     ///
     /// # Errors
-    /// Returns [`tilbury_storage::StorageError`] if a segment cannot be deleted.
+    /// Returns [`tilbury_storage::StorageError`] if a segment cannot be deleted, or a background merge has failed.
     pub fn prune_blocks(&mut self, timestamp_ms: u64, other_size: u64) -> Result<()> {
         self.log.prune_segments(timestamp_ms, other_size)?;
         self.publish_log();
         self.index.prune_runs(self.log.get_position_range().start);
-        Ok(())
+        self.index.check_maintenance()
+    }
+
+    /// Closes the store and deletes its log.
+    pub(crate) fn remove_log(self) -> Result<()> {
+        drop(self.index);
+        self.log.remove_segments()
     }
 
     /// Makes all appended blocks durable.

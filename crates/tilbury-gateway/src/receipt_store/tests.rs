@@ -340,3 +340,43 @@ fn exported_pages_hold_every_receipt_once_from_any_position() {
         assert!(exported.iter().eq(expected.skip(first_index as usize)), "from {first_height}, {first_index}");
     }
 }
+
+#[test]
+fn lost_segment_fails_reads_and_is_a_gap_after_a_restart() {
+    // Each block has a segment of its own.
+    let retention = ReceiptRetention { segment_size: 1, ..ARCHIVE };
+    let (directory, mut store, mut history) = create_store(retention);
+    history.append_blocks(&mut store, [1; MAX_MEMORY_BLOCK_COUNT + 6]);
+    let paths = list_files(directory.path(), "log");
+    [3, 35, 36, 68].into_iter().for_each(|height| std::fs::remove_file(&paths[height - 1]).unwrap());
+    let lost_id = history.get_block(Height(3)).receipts[0].id;
+    assert!(store.get_source().create_reader(Height(99)).prove_receipt(&lost_id).is_err());
+    for last_height in [70, 71] {
+        drop(store);
+        store = ReceiptStore::open(directory.path(), retention).unwrap();
+        assert_eq!(list_ranges(&store), [(1, 2), (4, 34), (37, 67), (69, last_height)]);
+        for range in store.get_source().list_ranges() {
+            assert_eq!(store.get_source().export_page(range, 0).unwrap()[0].height, range.first_height);
+        }
+        history.append_blocks(&mut store, [1]);
+    }
+}
+
+#[test]
+fn index_rebuild_stops_at_a_corrupt_receipt_until_its_segment_is_deleted() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [9; 3 * MAX_MEMORY_BLOCK_COUNT]);
+    drop(store);
+    let damaged_path = &list_files(directory.path(), "log")[1];
+    flip_bit(damaged_path, |size| size / 2);
+    std::fs::remove_file(&list_files(&directory.path().join("index"), "run")[1]).unwrap();
+    let error = ReceiptStore::open(directory.path(), ARCHIVE).err().expect("the index lacks intact receipts");
+    assert!(matches!(&error, StorageError::Corrupt { path, .. } if path == damaged_path), "{error}");
+    std::fs::remove_file(damaged_path).unwrap();
+    let store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
+    let (ranges, mut reader) = (list_ranges(&store), store.get_source().create_reader(Height(u64::MAX)));
+    for height in 1..=history.blocks.len() as u64 {
+        let is_found = reader.prove_receipt(&history.get_block(Height(height)).receipts[0].id).unwrap().is_some();
+        assert_eq!(is_found, ranges.iter().any(|(first, last)| (first..=last).contains(&&height)), "{ranges:?}");
+    }
+}

@@ -7,7 +7,7 @@ use tilbury_api::{ErrorCode, ExportedBlock, ReceiptPage, Status, StreamRange, pa
 use tilbury_gateway::GatewayConfig;
 use tilbury_types::{Amount, Height, encode};
 
-use crate::scripted_chain::{ScriptedChain, get_address, get_lane_stream};
+use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
 use crate::subscriber::Subscriber;
 
 fn list_missing_ranges(status: &Status) -> Vec<(u64, u64)> {
@@ -141,4 +141,54 @@ async fn stream_range_lists_the_receipts_between_gaps() {
     assert_eq!((earlier_ranges, range.first_sequence), (vec![(1, 2), (303, 303), (509, 648)], 650));
     let retained_sequences = [2, 3, 304, 600, 649, 700].map(|sequence| range.find_retained_sequence(sequence));
     assert_eq!(retained_sequences, [2, 303, 509, 600, 650, 700]);
+}
+
+#[tokio::test]
+async fn raised_size_limit_refills_the_pruned_start_of_an_imported_store() {
+    let mut source = ScriptedChain::start();
+    source.produce_blocks(20, 20).await;
+    let config = configure_sources(&[&source.address]);
+    let (segment_bytes, max_receipt_bytes) = (2000.try_into().unwrap(), Some(20_000));
+    let mut importer = ScriptedChain::start_with(GatewayConfig { segment_bytes, max_receipt_bytes, ..config });
+    importer.skip_blocks(20, 20).await;
+    importer.produce_blocks(1, 0).await;
+    let last_id = importer.finalizations[19].0[0].receipts[0].id;
+    let last_path = paths::fill_path(paths::PAYMENT_PROOF, last_id);
+    let wait_for_import = async { while send_request(importer.build_get(&last_path)).await.is_err() {} };
+    tokio::time::timeout(TIMEOUT, wait_for_import).await.unwrap();
+    importer.wait_for_status(|status| status.first_receipt_height > Height(2)).await;
+    importer.config.max_receipt_bytes = None;
+    importer.restart_gateway().await;
+    importer.produce_blocks(1, 0).await;
+    wait_for_missing_ranges(&importer, &[]).await;
+}
+
+#[tokio::test]
+async fn import_passes_the_blocks_that_its_source_cannot_read() {
+    // Each segment of the source holds four blocks.
+    let mut source =
+        ScriptedChain::start_with(GatewayConfig { segment_bytes: 10_000.try_into().unwrap(), ..Default::default() });
+    source.produce_blocks(16, 20).await;
+    let path = source.directory.path().join("receipts/000000000001.log");
+    let (mut bytes, id) = (std::fs::read(&path).unwrap(), source.finalizations[5].0[0].receipts[19].id);
+    let offset = bytes.windows(id.0.len()).position(|window| window == id.0).unwrap();
+    bytes[offset] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    let mut importer = ScriptedChain::start_with(configure_sources(&[&source.address]));
+    importer.skip_blocks(16, 20).await;
+    importer.produce_blocks(1, 0).await;
+    wait_for_missing_ranges(&importer, &[(6, 8)]).await;
+}
+
+#[tokio::test]
+async fn import_takes_more_ranges_of_a_source_than_there_are_stores() {
+    let mut source = ScriptedChain::start();
+    for _ in 0..40 {
+        source.skip_blocks(1, 1).await;
+        source.produce_blocks(1, 1).await;
+    }
+    let mut importer = ScriptedChain::start_with(configure_sources(&[&source.address]));
+    importer.skip_blocks(80, 1).await;
+    importer.produce_blocks(1, 0).await;
+    wait_for_missing_ranges(&importer, &Vec::from_iter((1..80).step_by(2).map(|height| (height, height)))).await;
 }

@@ -54,6 +54,7 @@ impl ChainNode for ScriptedNode {
             is_caught_up,
             is_seat_reachable,
             delivery_delay_ms: Some(DELIVERY_DELAY_MS),
+            head_height: Height(finalized_height.0 + 3),
             justified_height: finalized_height.next(),
             finalized_height,
         }
