@@ -9,6 +9,7 @@ import {Borsh} from "./Borsh.sol";
 import {Header, Headers} from "./Headers.sol";
 import {PartnerAddresses} from "./PartnerAddresses.sol";
 import {ChainParameters} from "./Proofs.sol";
+import {RateLimits, Window} from "./RateLimits.sol";
 import {TilburyLightClient} from "./TilburyLightClient.sol";
 import {Witness} from "./ValidatorSets.sol";
 
@@ -16,6 +17,7 @@ import {Witness} from "./ValidatorSets.sol";
 /// @notice Each sequence number of the lane is paid or parked exactly once, in order.
 contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     using Borsh for bytes;
+    using RateLimits for Window;
     using SafeERC20 for IERC20Metadata;
 
     enum Outcome {
@@ -28,14 +30,12 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         RateLimited
     }
 
-    /// @dev Amounts are in base units of the Tilbury asset. Each half of the structure fits in one slot.
+    /// @dev `limit` is in base units of the Tilbury asset. The structure fits in one slot.
     struct Asset {
         IERC20Metadata token;
         /// @dev The token's decimals minus the asset's.
         int8 decimalShift;
         uint64 limit;
-        uint64 periodIndex;
-        uint64 periodAmount;
     }
 
     struct Payment {
@@ -44,8 +44,8 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         uint64 amount;
     }
 
-    /// @dev A transfer gets exactly this much gas. So a relayer cannot park a payment by withholding gas, and a recipient
-    /// that the token calls cannot stop the lane by consuming it.
+    /// @dev A transfer of `payOut` gets exactly this much gas. So a relayer cannot park a payment by withholding gas,
+    /// and a recipient that the token calls cannot stop the lane by consuming it.
     uint256 private constant TRANSFER_GAS = 300_000;
     /// @dev What the call itself costs, and the 64th that the caller retains.
     uint256 private constant CALL_GAS = 10_000;
@@ -73,6 +73,7 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     mapping(uint16 asset => Asset) public assets;
     /// @notice The parked payments. The amount of any other is zero.
     mapping(uint64 sequence => Payment) public parkedPayments;
+    mapping(uint16 asset => Window) private _windows;
 
     /// @notice These sequence numbers are paid, except those with a `Parked` event.
     event Processed(uint256 firstSequence, uint256 lastSequence);
@@ -88,7 +89,7 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     error OutOfOrder(uint256 sequence, uint256 expectedSequence);
     /// @notice Every receipt is below `nextSequence`.
     error AlreadyProcessed(uint256 nextSequence);
-    /// @notice The next payment must wait for the next period.
+    /// @notice The next payment must wait until earlier payouts have left the window of the rate limit.
     error RateLimited(uint256 sequence);
     error NotParked(uint256 sequence);
     error StillUnpayable(Outcome cause);
@@ -128,7 +129,7 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         emit Processed(firstSequence, sequence - 1);
     }
 
-    /// @notice Pays a parked payment whose cause has ended. Anyone may call it.
+    /// @notice Pays a parked payment whose cause has ended. Anyone may call it. The token gets all gas.
     function retryPayment(uint64 sequence) external {
         _payParked(sequence, parkedPayments[sequence].recipient);
     }
@@ -144,7 +145,7 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         emit Resolved(sequence, address(0));
     }
 
-    /// @notice Maps `asset` to `token`, of which at most `limit` base units of the asset are paid per period.
+    /// @notice Maps `asset` to `token`, of which at most `limit` base units of the asset are paid in any period.
     function setAsset(
         uint16 asset,
         IERC20Metadata token,
@@ -200,7 +201,7 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
             uint16(receipt.readUint16(ASSET_OFFSET)),
             uint64(receipt.readUint64(AMOUNT_OFFSET))
         );
-        Outcome outcome = _transferTokens(recipient, asset, amount);
+        Outcome outcome = _transferTokens(recipient, asset, amount, TRANSFER_GAS);
         if (outcome == Outcome.RateLimited) return false;
         if (outcome != Outcome.Paid) {
             Payment memory payment = Payment(recipient, asset, amount);
@@ -213,7 +214,8 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
     function _payParked(uint64 sequence, address recipient) private nonReentrant {
         _checkUsable();
         Payment memory payment = _removeParked(sequence);
-        Outcome outcome = _transferTokens(recipient, payment.asset, payment.amount);
+        // A failure reverts, so the caller gains nothing by withholding gas.
+        Outcome outcome = _transferTokens(recipient, payment.asset, payment.amount, gasleft());
         require(outcome == Outcome.Paid, StillUnpayable(outcome));
         emit Resolved(sequence, recipient);
     }
@@ -224,7 +226,12 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         delete parkedPayments[sequence];
     }
 
-    function _transferTokens(address recipient, uint16 asset, uint256 amount) private returns (Outcome) {
+    function _transferTokens(
+        address recipient,
+        uint16 asset,
+        uint256 amount,
+        uint256 gasLimit
+    ) private returns (Outcome) {
         Asset storage record = assets[asset];
         (IERC20Metadata token, int256 decimalShift, uint256 limit) = (record.token, record.decimalShift, record.limit);
         if (address(token) == address(0)) return Outcome.UnknownAsset;
@@ -236,19 +243,23 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         unchecked {
             uint256 scale = 10 ** uint256(decimalShift < 0 ? -decimalShift : decimalShift);
             if (decimalShift < 0 && amount % scale != 0) return Outcome.InexactAmount;
-            uint64 periodIndex = uint64(block.timestamp / PERIOD_S);
-            uint256 periodAmount = (record.periodIndex == periodIndex ? record.periodAmount : 0) + amount;
-            if (periodAmount > limit) return Outcome.RateLimited;
-            if (!_callTransfer(token, recipient, decimalShift < 0 ? amount / scale : amount * scale)) {
+            Window storage window = _windows[asset];
+            if (window.advanceWindow(PERIOD_S) + amount > limit) return Outcome.RateLimited;
+            if (!_callTransfer(token, recipient, decimalShift < 0 ? amount / scale : amount * scale, gasLimit)) {
                 return Outcome.TransferFailed;
             }
-            (record.periodIndex, record.periodAmount) = (periodIndex, uint64(periodAmount));
+            window.addAmount(uint64(amount));
         }
         return Outcome.Paid;
     }
 
     /// @dev `SafeERC20.trySafeTransfer` with a gas limit, which that library does not offer.
-    function _callTransfer(IERC20Metadata token, address recipient, uint256 amount) private returns (bool isPaid) {
+    function _callTransfer(
+        IERC20Metadata token,
+        address recipient,
+        uint256 amount,
+        uint256 gasLimit
+    ) private returns (bool isPaid) {
         if (gasleft() < TRANSFER_GAS + CALL_GAS) revert InsufficientGas();
         bytes4 selector = token.transfer.selector;
         assembly ("memory-safe") {
@@ -256,7 +267,7 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
             mstore(input, selector)
             mstore(add(input, 4), and(recipient, shr(96, not(0))))
             mstore(add(input, 36), amount)
-            isPaid := call(TRANSFER_GAS, token, 0, input, 68, 0, 32)
+            isPaid := call(gasLimit, token, 0, input, 68, 0, 32)
             // Some tokens return nothing, and so does an address without code.
             switch returndatasize()
             case 0 {

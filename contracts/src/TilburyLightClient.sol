@@ -23,6 +23,16 @@ contract TilburyLightClient is AccessControl {
         bool isFrozen;
     }
 
+    /// @dev The blocks and the sets that the finalized header names. Its height is in `Progress`.
+    struct FinalizedHeader {
+        bytes32 hash;
+        bytes32 parentHash;
+        uint256 sourceHeight;
+        bytes32 sourceHash;
+        bytes32 validatorSetHash;
+        bytes32 electedSetHash;
+    }
+
     struct HeldSet {
         bytes32 setHash;
         bytes32 summaryHash;
@@ -48,7 +58,7 @@ contract TilburyLightClient is AccessControl {
     uint64 private immutable TRUSTING_PERIOD_MS;
 
     Progress private _progress;
-    bytes32 private _finalizedHash;
+    FinalizedHeader private _finalized;
     /// @dev The set of term `t` is at index `t % 2`.
     HeldSet[2] private _sets;
     CheckpointSigner private _checkpointSigner;
@@ -137,7 +147,7 @@ contract TilburyLightClient is AccessControl {
         uint256 term = chain.getTerm(header.height);
         _storeSet(term, header.validatorSetHash, ValidatorSets.summarizeSeats(seats, ys));
         _progress = Progress(uint64(header.height), uint64(timestampMs), uint64(term), false, false);
-        _finalizedHash = header.hash;
+        _storeFinalized(header);
         delete _checkpointSigner;
         emit HeaderTrusted(header.height, header.hash);
     }
@@ -148,7 +158,7 @@ contract TilburyLightClient is AccessControl {
         view
         returns (Progress memory progress, bytes32 finalizedHash, HeldSet[2] memory sets)
     {
-        return (_progress, _finalizedHash, _sets);
+        return (_progress, _finalized.hash, _sets);
     }
 
     function getChainParameters() public view returns (ChainParameters memory) {
@@ -171,9 +181,10 @@ contract TilburyLightClient is AccessControl {
         (ChainParameters memory chain, Progress memory progress) = (getChainParameters(), _progress);
         (Update memory update, bool isSignerHeld) = _verifyProof(chain, progress, proof, witness);
         Header memory highest = update.highest;
+        Header memory finalized = _loadFinalized(progress.finalizedHeight);
         if (
-            _isConflicting(chain, progress, highest) ||
-            (update.proven.hash != highest.hash && _isConflicting(chain, progress, update.proven))
+            chain.areConflicting(highest, finalized) ||
+            (update.proven.hash != highest.hash && chain.areConflicting(update.proven, finalized))
         ) {
             _freezeClient();
             return (update.proven, true);
@@ -196,7 +207,7 @@ contract TilburyLightClient is AccessControl {
         if (highest.height > progress.finalizedHeight) {
             progress.finalizedHeight = uint64(highest.height);
             progress.finalizedTimestampMs = uint64(chain.getTimestampMs(highest.slot));
-            _finalizedHash = highest.hash;
+            _storeFinalized(highest);
         }
         _progress = progress;
         return (update.proven, false);
@@ -245,16 +256,22 @@ contract TilburyLightClient is AccessControl {
         _checkTimestamp(chain.getTimestampMs(update.highest.slot));
     }
 
-    function _isConflicting(
-        ChainParameters memory chain,
-        Progress memory progress,
-        Header memory header
-    ) private view returns (bool) {
-        uint256 term = progress.term;
-        return
-            header.namesOtherBlock(progress.finalizedHeight, _finalizedHash) ||
-            chain.namesOtherSet(header, term, _sets[term % 2].setHash) ||
-            (progress.hasNextSet && chain.namesOtherSet(header, term + 1, _sets[(term + 1) % 2].setHash));
+    function _storeFinalized(Header memory header) private {
+        _finalized = FinalizedHeader(
+            header.hash,
+            header.parentHash,
+            header.sourceHeight,
+            header.sourceHash,
+            header.validatorSetHash,
+            header.electedSetHash
+        );
+    }
+
+    /// @dev It sets only the fields that `Proofs.areConflicting` reads. The header names every held set.
+    function _loadFinalized(uint256 height) private view returns (Header memory header) {
+        (header.height, header.hash, header.parentHash) = (height, _finalized.hash, _finalized.parentHash);
+        (header.sourceHeight, header.sourceHash) = (_finalized.sourceHeight, _finalized.sourceHash);
+        (header.validatorSetHash, header.electedSetHash) = (_finalized.validatorSetHash, _finalized.electedSetHash);
     }
 
     function _checkUsable(Progress memory progress) private view {

@@ -34,6 +34,8 @@ contract TestToken is ERC20 {
                 invalid()
             }
         }
+        // This one stands for a transfer that needs more gas than `payOut` gives it.
+        require(recipient != address(type(uint160).max - 1) || gasleft() > 500_000, RecipientBlocked());
         return super.transfer(recipient, amount);
     }
 }

@@ -136,7 +136,7 @@ async fn evm_rate_limit_delays_a_payment_and_little_gas_does_not_park_it() {
     let mut fixture = Fixture::create().await;
     let token = fixture.add_token(0, 2).await;
     let now_s = tilbury_client::get_unix_time_ms() / 1000;
-    fixture.advance_time(PERIOD_S - now_s % PERIOD_S + 10).await;
+    fixture.advance_time(PERIOD_S - now_s % PERIOD_S + PERIOD_S / 2).await;
     let call = fixture.append_payments(vec![build_valid_payment(1, LIMIT), build_valid_payment(2, 1)], &[0, 1]);
     let error = fixture.relayer.get_provider().call(fixture.build_request(&call).gas_limit(500_000)).await.unwrap_err();
     let cause = error.as_error_resp().unwrap().as_decoded_error();
@@ -144,7 +144,10 @@ async fn evm_rate_limit_delays_a_payment_and_little_gas_does_not_park_it() {
     fixture.send_call(&call).await.unwrap();
     assert_eq!(get_error_name(fixture.send_call(&call).await), "RateLimited");
     assert_eq!(fetch_balance(&token, RECIPIENT).await, LIMIT.into());
-    fixture.advance_time(PERIOD_S).await;
+    // The limit also holds across the boundary between two multiples of the period.
+    fixture.advance_time(PERIOD_S * 9 / 10).await;
+    assert_eq!(get_error_name(fixture.send_call(&call).await), "RateLimited");
+    fixture.advance_time(PERIOD_S / 10 + PERIOD_S / 15).await;
     fixture.send_call(&call).await.unwrap();
     assert_eq!(fetch_balance(&token, RECIPIENT).await, u128::from(LIMIT) + 1);
 }
@@ -160,4 +163,31 @@ async fn evm_full_batch_of_recipients_that_consume_all_gas_does_not_stop_the_lan
     let call = fixture.append_payments(receipts, &Vec::from_iter(0..32));
     assert!(fixture.send_call(&call).await.unwrap().gas_used < (1 << 24) * 8 / 9);
     assert_eq!((fetch_balance(&token, RECIPIENT).await, fixture.fetch_state().await.next_sequence), (5, 33));
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_retry_pays_a_transfer_that_needs_more_gas_than_a_batch_gives_it() {
+    let mut fixture = Fixture::create().await;
+    let (token, mut costly_recipient) = (fixture.add_token(0, 2).await, EvmAddress::repeat_byte(0xff));
+    costly_recipient[19] = 0xfe;
+    let call = fixture.append_payments(vec![build_payment(1, 0, 5, &costly_recipient.to_string())], &[0]);
+    fixture.send_call(&call).await.unwrap();
+    assert_eq!(fetch_balance(&token, costly_recipient).await, 0);
+    fixture.send_call(&retryPaymentCall { sequence: 1 }).await.unwrap();
+    assert_eq!(fetch_balance(&token, costly_recipient).await, 5);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+#[should_panic(expected = "known issue: one sender's payment of the limit delays all others")]
+async fn known_issue_evm_one_sender_can_exhaust_the_rate_limit() {
+    let mut fixture = Fixture::create().await;
+    let token = fixture.add_token(0, 2).await;
+    let own_payment = build_payment(1, 0, LIMIT, &EvmAddress::repeat_byte(7).to_string());
+    let other_payment = Receipt { sender: Address([9; 32]), ..build_valid_payment(2, 1) };
+    let call = fixture.append_payments(vec![own_payment, other_payment], &[0, 1]);
+    fixture.send_call(&call).await.unwrap();
+    let balance = fetch_balance(&token, RECIPIENT).await;
+    assert_eq!(balance, 1, "known issue: one sender's payment of the limit delays all others");
 }
