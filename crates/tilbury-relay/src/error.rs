@@ -12,6 +12,9 @@ pub enum RelayError {
     /// The contract refuses the call.
     #[error("the contract refuses the call: {0}")]
     Reverted(String),
+    /// A simulation has failed without a verdict of the contract, for example above the block gas limit.
+    #[error("the simulation fails: {0}")]
+    SimulationFailed(String),
     /// A transaction was not mined in time. The next one replaces it.
     #[error("transaction with nonce {nonce} is not mined at max_fee_per_gas {max_fee_per_gas}")]
     NotMined {
@@ -29,11 +32,17 @@ pub enum RelayError {
     /// The contract does not hold the set that signed a proof.
     #[error("the contract does not hold the set of term {0}")]
     SetNotHeld(Term),
-    /// The contract's finalized block is not the gateway's, and no proof by a held set shows that.
+    /// Two chains differ, and the relayer cannot show that to the contract.
     #[error(
-        "the contract and the gateway have different blocks at height {0}: a guardian must compare them, and freeze the contract if it is wrong"
+        "gateways or the contract have different blocks at height {height}, which is not proven to the contract \
+         ({cause}): a guardian must compare them, and freeze the contract"
     )]
-    UnprovenFork(Height),
+    UnprovenFork {
+        /// The height of the blocks.
+        height: Height,
+        /// Why the evidence was not submitted.
+        cause: Box<Self>,
+    },
     /// The contract verifies nothing until its administrator recovers it.
     #[error("the contract is {0}: its administrator must run `tilbury relay trust`")]
     Unusable(&'static str),

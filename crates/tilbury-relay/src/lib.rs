@@ -1,8 +1,8 @@
 //! The relayer of the bridge contract in `contracts/`. `docs/evm-bridge.md` is its manual.
 //!
-//! A relayer keeps no state, and nobody has to trust it. Each step reads the contract, asks a gateway for what the
-//! contract lacks, and sends it only if a simulation succeeds. So a crash, a second relayer, a lying gateway and a
-//! reorganization of the partner chain all need no handling of their own.
+//! A relayer stores nothing, and nobody has to trust it. Each step reads the contract, verifies the gateways' chains from
+//! its trusted state, and sends what it lacks if a simulation succeeds. So a crash, a second relayer and a
+//! reorganization of the partner chain need no handling of their own.
 
 #![forbid(unsafe_code)]
 
@@ -10,9 +10,11 @@ mod administration;
 pub mod calldata;
 pub mod contract;
 mod error;
+mod fork;
 mod partner;
 mod planner;
 mod relayer;
+mod views;
 
 pub use administration::{BridgeConfig, deploy_bridge, set_asset, trust_header};
 pub use error::RelayError;

@@ -1,20 +1,24 @@
 //! The partner chain: reading the contract, and getting transactions mined.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use alloy::eips::BlockId as EvmBlockId;
 use alloy::eips::eip1559::Eip1559Estimation;
-use alloy::primitives::Address;
+use alloy::primitives::{Address, Bytes};
 use alloy::providers::{DynProvider, Provider, ProviderBuilder};
-use alloy::rpc::types::{TransactionReceipt, TransactionRequest};
+use alloy::rpc::types::{BlockOverrides, Header, TransactionReceipt, TransactionRequest};
 use alloy::signers::local::PrivateKeySigner;
 use alloy::transports::http::reqwest::{Client, Url};
-use tilbury_types::{Address as Account, BlockId, ChainId, Hash, Height, Lane, Term};
+use alloy::transports::{TransportError, TransportResult};
+use tilbury_types::{Address as Account, BlockId, ChainId, ChainParameters, Hash, Height, Lane, Term};
 
 use crate::RelayError;
 use crate::contract::TilburyBridge::{self, TilburyBridgeErrors};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Parts of the messages with which nodes refuse a transaction because of its fee, or of one that is pending.
+const FEE_REFUSALS: [&str; 5] = ["underpriced", "replace", "already known", "already imported", "known transaction"];
 
 /// How to reach the partner chain, and what to pay there.
 #[derive(Clone)]
@@ -46,8 +50,8 @@ pub struct BridgeState {
     pub finalized: BlockId,
     /// That block's Unix time.
     pub finalized_timestamp_ms: u64,
-    /// The chain's trusting period.
-    pub trusting_period_ms: u64,
+    /// The chain's parameters. Those that no verifier reads have their defaults.
+    pub parameters: ChainParameters,
     /// Whether a conflict or a guardian has frozen it, or it is new.
     pub is_frozen: bool,
     /// The hashes of the held validator sets. A new contract has none.
@@ -60,9 +64,19 @@ impl BridgeState {
         tilbury_client::get_unix_time_ms().saturating_sub(self.finalized_timestamp_ms)
     }
 
+    pub(crate) fn get_oldest_term(&self) -> Term {
+        self.set_hashes.keys().next().copied().unwrap_or_default()
+    }
+
+    pub(crate) fn get_known_term(&self) -> Term {
+        self.set_hashes.keys().next_back().copied().unwrap_or_default()
+    }
+
     /// Returns `frozen` or `expired` if the contract verifies nothing.
     pub fn get_unusable_cause(&self) -> Option<&'static str> {
-        self.is_frozen.then_some("frozen").or((self.get_age_ms() > self.trusting_period_ms).then_some("expired"))
+        self.is_frozen
+            .then_some("frozen")
+            .or((self.get_age_ms() > self.parameters.trusting_period_ms).then_some("expired"))
     }
 }
 
@@ -70,8 +84,10 @@ impl BridgeState {
 pub struct Partner {
     provider: DynProvider,
     config: PartnerConfig,
-    /// The nonce and the fees of the latest transaction that was offered.
+    /// The nonce and the fees of the latest transaction that the node has accepted, or has refused for its fees.
     last_offer: Option<(u64, Eip1559Estimation)>,
+    /// The timestamp of the block with the latest own transaction, and when that block was read.
+    clock_sample: Option<(u64, Instant)>,
 }
 
 impl Partner {
@@ -79,7 +95,7 @@ impl Partner {
     pub fn new(config: PartnerConfig) -> Self {
         let builder = ProviderBuilder::new().wallet(config.signer.clone());
         let provider = builder.connect_reqwest(config.client.clone(), config.url.clone()).erased();
-        Self { provider, config, last_offer: None }
+        Self { provider, config, last_offer: None, clock_sample: None }
     }
 
     /// Returns the provider, which signs with the configured account.
@@ -127,10 +143,62 @@ impl Partner {
             next_sequence,
             finalized: BlockId { height: Height(progress.finalizedHeight), hash: Hash(trusted.finalizedHash.0) },
             finalized_timestamp_ms: progress.finalizedTimestampMs,
-            trusting_period_ms: chain.trustingPeriodMs,
+            parameters: ChainParameters {
+                slot_duration_ms: chain.slotDurationMs,
+                epoch_length: chain.epochLength,
+                switch_delay: chain.switchDelay,
+                trusting_period_ms: chain.trustingPeriodMs,
+                ..ChainParameters::new(chain.genesisTimeMs, 1)
+            },
             is_frozen: progress.isFrozen,
             set_hashes,
         })
+    }
+
+    async fn fetch_header(&self, block: EvmBlockId) -> Result<Header, RelayError> {
+        let answer = self.provider.get_block(block).await.map_err(|error| self.convert_error(error))?;
+        Ok(answer.ok_or_else(|| RelayError::Partner(format!("block {block} is unknown")))?.header)
+    }
+
+    /// Runs `simulate` in the latest block and, if the contract refuses, at the expected time of the next block.
+    ///
+    /// The latest block of an idle chain can be of any age. The pending state is of no use, because it may include the
+    /// stuck transaction that this one replaces.
+    async fn run_simulation<T>(
+        &self,
+        latest: &Header,
+        simulate: impl AsyncFn(Option<BlockOverrides>) -> TransportResult<T>,
+    ) -> Result<T, RelayError> {
+        let convert_error = |error: TransportError| {
+            let verdict = error.as_error_resp().map(|error| error.as_decoded_interface_error::<TilburyBridgeErrors>());
+            match (verdict, self.convert_error(error)) {
+                (Some(None | Some(TilburyBridgeErrors::InsufficientGas(_))), cause) => {
+                    RelayError::SimulationFailed(cause.to_string())
+                }
+                (_, cause) => cause,
+            }
+        };
+        let time_s = match self.clock_sample {
+            Some((timestamp_s, read_time)) => timestamp_s + read_time.elapsed().as_secs(),
+            None => tilbury_client::get_unix_time_ms() / 1000,
+        };
+        match simulate(None).await.map_err(convert_error) {
+            Err(first_cause @ RelayError::Reverted(_)) if time_s > latest.timestamp => {
+                match simulate(Some(BlockOverrides::default().with_time(time_s))).await.map_err(convert_error) {
+                    Err(RelayError::SimulationFailed(cause)) => {
+                        Err(RelayError::SimulationFailed(format!("{first_cause}; with a block override: {cause}")))
+                    }
+                    result => result,
+                }
+            }
+            result => result,
+        }
+    }
+
+    /// Simulates `request`, and returns its output.
+    pub(crate) async fn call_contract(&self, request: TransactionRequest) -> Result<Bytes, RelayError> {
+        let call = async |time| self.provider.call(request.clone()).latest().with_block_overrides_opt(time).await;
+        self.run_simulation(&self.fetch_header(EvmBlockId::latest()).await?, call).await
     }
 
     /// Simulates `request`, sends it, and waits until it is mined.
@@ -138,45 +206,53 @@ impl Partner {
     /// It uses the account's first unmined nonce, so it replaces a transaction that is stuck, even an earlier process's.
     ///
     /// # Errors
-    /// Returns [`RelayError::Reverted`] if the simulation or the mined transaction fails, and [`RelayError::NotMined`]
-    /// or [`RelayError::Partner`] if the caller should try again. That attempt offers a higher fee.
+    /// Returns [`RelayError::Reverted`] or [`RelayError::SimulationFailed`] if the call fails, and
+    /// [`RelayError::NotMined`] or [`RelayError::Partner`] if the caller should try again. That attempt offers a higher
+    /// fee if it replaces a transaction.
     pub async fn send_transaction(&mut self, request: TransactionRequest) -> Result<TransactionReceipt, RelayError> {
         let (provider, sender) = (self.provider.clone(), self.get_sender());
-        let request = request.from(sender);
+        let (request, latest) = (request.from(sender), self.fetch_header(EvmBlockId::latest()).await?);
+        let estimate_gas =
+            async |time| provider.estimate_gas(request.clone()).latest().with_block_overrides_opt(time).await;
+        let gas = self.run_simulation(&latest, estimate_gas).await?;
         let prepare_offer = async {
-            // The pending state may include the stuck transaction that this one replaces.
-            let gas = provider.estimate_gas(request.clone()).latest().await?;
-            Ok::<_, alloy::contract::Error>((
-                gas,
-                provider.get_transaction_count(sender).latest().await?,
-                provider.estimate_eip1559_fees().await?,
-            ))
+            let nonce = provider.get_transaction_count(sender).latest().await?;
+            TransportResult::Ok((nonce, provider.estimate_eip1559_fees().await?))
         };
-        let (gas, nonce, estimate) = prepare_offer.await.map_err(|error| self.convert_error(error))?;
-        let replaced_fees = self.last_offer.filter(|offer| offer.0 == nonce).map(|offer| offer.1);
+        let (nonce, estimate) = prepare_offer.await.map_err(|error: TransportError| self.convert_error(error))?;
+        let replaced_fees = self.last_offer.take().filter(|offer| offer.0 == nonce).map(|offer| offer.1);
         let fees = choose_fees(estimate, replaced_fees, self.config.max_fee_per_gas);
-        self.last_offer = Some((nonce, fees));
-        let request = (request.nonce(nonce).gas_limit(gas + gas / 8))
+        let request = (request.nonce(nonce).gas_limit((gas + gas / 8).min(latest.gas_limit.max(gas))))
             .max_fee_per_gas(fees.max_fee_per_gas)
             .max_priority_fee_per_gas(fees.max_priority_fee_per_gas);
+        let result = provider.send_transaction(request).await;
+        self.last_offer = result.as_ref().err().is_none_or(is_fee_refusal).then_some((nonce, fees));
+        let hash = *result.map_err(|error| self.convert_error(error))?.tx_hash();
         let wait_until_mined = async {
-            let hash = *provider.send_transaction(request).await?.tx_hash();
             loop {
-                if let Some(receipt) = provider.get_transaction_receipt(hash).await? {
-                    return Ok::<_, alloy::contract::Error>(receipt);
+                // A failed request says nothing about the transaction, so it is no reason to replace it.
+                if let Ok(Some(receipt)) = provider.get_transaction_receipt(hash).await {
+                    return receipt;
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        match tokio::time::timeout(self.config.replacement_timeout, wait_until_mined).await {
-            Ok(Ok(receipt)) if receipt.status() => Ok(receipt),
-            Ok(Ok(receipt)) => {
-                Err(RelayError::Reverted(format!("transaction {} has failed", receipt.transaction_hash)))
-            }
-            Ok(Err(error)) => Err(self.convert_error(error)),
-            Err(_) => Err(RelayError::NotMined { nonce, max_fee_per_gas: fees.max_fee_per_gas }),
+        let receipt = (tokio::time::timeout(self.config.replacement_timeout, wait_until_mined).await)
+            .map_err(|_| RelayError::NotMined { nonce, max_fee_per_gas: fees.max_fee_per_gas })?;
+        // A local clock that is ahead of the chain's would otherwise let the same transaction fail again.
+        if let Ok(header) = self.fetch_header(EvmBlockId::latest()).await {
+            self.clock_sample = Some((header.timestamp, Instant::now()));
         }
+        if !receipt.status() {
+            return Err(RelayError::Reverted(format!("transaction {} has failed", receipt.transaction_hash)));
+        }
+        Ok(receipt)
     }
+}
+
+fn is_fee_refusal(error: &TransportError) -> bool {
+    let message = error.as_error_resp().map(|error| error.message.to_lowercase()).unwrap_or_default();
+    FEE_REFUSALS.iter().any(|part| message.contains(part))
 }
 
 /// Nodes accept a replacement only if both of its fees are at least 10% higher.

@@ -1,23 +1,25 @@
 //! The calls that would advance the contract, built from one gateway's unverified answers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use alloy::primitives::Bytes;
 use alloy::sol_types::SolCall;
-use tilbury_api::{BlockContents, BlockView, ReceiptPage, paths};
+use tilbury_api::{BlockContents, ReceiptPage, ReceiptStream, paths};
 use tilbury_client::{Gateway, GatewayError, limit_response_time};
-use tilbury_light::{CatchUpPage, CatchUpStep};
-use tilbury_types::{FinalityCertificate, FinalityProof, Hash, Height, Proof, ValidatorSet, encode};
+use tilbury_light::{CatchUpPage, CatchUpStep, LightClient};
+use tilbury_types::merkle::{build_path, iterate_siblings};
+use tilbury_types::{
+    AncestryProof, FinalityCertificate, FinalityProof, HandoffProof, Height, PaymentProof, Proof, Term, ValidatorSet,
+    encode,
+};
 
 use crate::calldata::{build_witness, encode_receipts, get_certificate, get_signature};
 use crate::contract::TilburyBridge::{Witness, payOutCall, submitConflictCall, submitProofCall};
 use crate::{BridgeState, RelayError};
 
-/// Maximum number of payments in one transaction. If every transfer consumes its gas limit, they still fit in the
-/// 2^24 gas that EIP-7825 allows.
-const MAX_BATCH_PAYMENT_COUNT: u64 = 32;
 /// The distance from a block to the one that normally records its attestation.
-const ATTESTATION_DISTANCE: u64 = 2;
+pub(crate) const ATTESTATION_DISTANCE: u64 = 2;
 
 /// Time within which a gateway must answer.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,51 +37,121 @@ pub(crate) struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    pub(crate) async fn fetch_block_hash(&self, height: Height) -> Result<Hash, RelayError> {
-        Ok(limit_request(self.gateway.fetch_json::<BlockView>(&paths::fill_path(paths::BLOCK, height))).await?.hash)
-    }
-
     pub(crate) async fn fetch_finality(&self, height: Height) -> Result<FinalityProof, RelayError> {
         match limit_request(self.gateway.fetch_binary(&format!("{}?height={height}", paths::FINALITY_PROOF))).await? {
-            Proof::Finality(proof) => Ok(proof),
-            _ => Err(RelayError::UnexpectedAnswer("finality proof")),
+            Proof::Finality(proof) if proof.get_proven_header().height == height => Ok(proof),
+            _ => Err(RelayError::UnexpectedAnswer("finality proof of the requested height")),
         }
     }
 
-    /// Returns the proof of a recent block whose attestation is recorded.
-    pub(crate) async fn fetch_head(&self, finalized_height: Height) -> Result<FinalityProof, RelayError> {
-        self.fetch_finality(Height(finalized_height.0.saturating_sub(ATTESTATION_DISTANCE).max(1))).await
+    /// Returns the handoff that the set of `signer_term` has signed.
+    pub(crate) async fn fetch_handoff(&self, signer_term: Term) -> Result<HandoffProof, RelayError> {
+        let path = paths::fill_path(paths::HANDOFF_PROOF, signer_term.next());
+        match limit_request(self.gateway.fetch_binary(&path)).await? {
+            Proof::Handoff(proof) if proof.finality.get_signer_term(&self.state.parameters) == signer_term => Ok(proof),
+            _ => Err(RelayError::UnexpectedAnswer("handoff of the requested term")),
+        }
     }
 
-    /// Returns the payments that the contract has not processed, with ancestry proofs up to `anchor_height`.
-    pub(crate) async fn fetch_payments(&self, anchor_height: Height) -> Result<ReceiptPage, RelayError> {
-        let BridgeState { account, lane, next_sequence, .. } = self.state;
-        let last_sequence = next_sequence.saturating_add(MAX_BATCH_PAYMENT_COUNT - 1);
+    pub(crate) async fn fetch_catch_up_page(&self, known_term: Term) -> Result<CatchUpPage, GatewayError> {
+        let bytes = limit_request(self.gateway.fetch_bytes(&format!("{}?term={known_term}", paths::CATCH_UP))).await?;
+        CatchUpPage::from_bytes(&bytes).map_err(GatewayError::InvalidProof)
+    }
+
+    async fn fetch_held_set(&self, term: Term) -> Result<ValidatorSet, RelayError> {
+        let set_hash = self.state.set_hashes.get(&term).ok_or(RelayError::SetNotHeld(term))?;
+        let set: ValidatorSet =
+            limit_request(self.gateway.fetch_binary(&paths::fill_path(paths::VALIDATOR_SET, term))).await?;
+        if set.get_hash() != *set_hash {
+            return Err(RelayError::UnexpectedAnswer("validator set that the contract holds"));
+        }
+        Ok(set)
+    }
+
+    /// Returns a client with the contract's finalized header and its oldest set.
+    pub(crate) async fn fetch_trusted_client(&self) -> Result<LightClient, RelayError> {
+        let BridgeState { chain_id, parameters, finalized, .. } = *self.state;
+        let header = self.fetch_finality(finalized.height).await?.get_proven_header().clone();
+        if header.compute_id() != finalized {
+            return Err(GatewayError::ForeignBlock { block: header.compute_id(), expected_block: finalized }.into());
+        }
+        let term = self.state.get_oldest_term();
+        let is_root = term != parameters.get_term(header.height);
+        let create_client = if is_root { LightClient::from_trusted_root } else { LightClient::from_trusted_header };
+        create_client(chain_id, parameters, header, self.fetch_held_set(term).await?.into())
+            .ok_or(RelayError::UnexpectedAnswer("header that names the contract's set"))
+    }
+
+    /// Returns the proofs of up to `payment_count` payments that the contract has not processed, up to the block at
+    /// `anchor_height`. It checks their lane and their order, and not their paths.
+    pub(crate) async fn fetch_payments(
+        &self,
+        payment_count: u64,
+        anchor_height: Height,
+    ) -> Result<Vec<PaymentProof>, RelayError> {
+        let BridgeState { account, lane, next_sequence, .. } = *self.state;
+        let last_sequence = next_sequence.saturating_add(payment_count - 1);
         let query = format!(
             "address={account}&lane={lane}&from_sequence={next_sequence}&to_sequence={last_sequence}&anchor_height={anchor_height}"
         );
-        let mut page: ReceiptPage =
+        let ReceiptPage { mut proofs, .. } =
             limit_request(self.gateway.fetch_binary(&format!("{}?{query}", paths::RECEIPT_PROOFS))).await?;
-        page.proofs.retain(|proof| proof.header.get_proven_header().height <= anchor_height);
-        Ok(page)
+        let (stream, mut sequences) = (ReceiptStream::new(account, Some(lane)), next_sequence..=last_sequence);
+        let mut entries = proofs.iter().flat_map(|proof| &proof.receipts);
+        if !entries.all(|entry| stream.get_sequence(&entry.receipt).is_some_and(|it| Some(it) == sequences.next())) {
+            return Err(RelayError::UnexpectedAnswer("list of the lane's next payments"));
+        }
+        proofs.retain(|proof| proof.header.get_proven_header().height <= anchor_height);
+        Ok(proofs)
     }
 
-    /// Returns the next handoff or checkpoint, if the contract needs one before it can verify `head`.
-    pub(crate) async fn fetch_set_change(&self, head: &FinalityProof) -> Result<Option<Proof>, RelayError> {
-        let (signer_term, _) = get_certificate(head).ok_or(RelayError::UnexpectedAnswer("direct-child certificate"))?;
-        let Some(known_term) = self.state.set_hashes.keys().last().filter(|known_term| **known_term < signer_term)
-        else {
-            return Ok(None);
-        };
-        let bytes = limit_request(self.gateway.fetch_bytes(&format!("{}?term={known_term}", paths::CATCH_UP))).await?;
-        match CatchUpPage::from_bytes(&bytes).ok().and_then(|page| page.steps.into_iter().next()) {
-            Some(CatchUpStep::Handoff(mut proof)) => {
-                self.add_late_signers(&mut proof.finality).await;
-                Ok(Some(Proof::Handoff(proof)))
-            }
-            Some(CatchUpStep::Checkpoint(certificate)) => Ok(Some(Proof::Checkpoint(certificate))),
-            None => Err(RelayError::UnexpectedAnswer("catch-up step")),
+    /// Returns a step that raises the contract's known term: a checkpoint of at most `max_checkpoint_term`, or a handoff.
+    pub(crate) async fn fetch_set_change(&self, max_checkpoint_term: Term) -> Result<Proof, RelayError> {
+        let known_term = self.state.get_known_term();
+        if let Some(CatchUpStep::Checkpoint(certificate)) =
+            self.fetch_catch_up_page(known_term).await?.steps.into_iter().next()
+            && certificate.signer_term == known_term
+            && self.state.parameters.get_elected_term(certificate.root.height) <= max_checkpoint_term
+        {
+            return Ok(Proof::Checkpoint(certificate));
         }
+        let mut proof = self.fetch_handoff(known_term).await?;
+        self.add_late_signers(&mut proof.finality).await;
+        Ok(Proof::Handoff(proof))
+    }
+
+    /// Returns a proof of the block of `proof` by the set of `term` or, if its handoff precedes the block, by the next.
+    ///
+    /// A gateway proves an old block with its newest certificate. A handoff is the only older one that it serves.
+    pub(crate) async fn fetch_earliest_certificate(
+        &self,
+        proof: FinalityProof,
+        term: Term,
+    ) -> Result<FinalityProof, RelayError> {
+        let header = proof.get_proven_header().clone();
+        for signer_term in [term, term.next()] {
+            if proof.get_signer_term(&self.state.parameters) <= signer_term {
+                return Ok(proof);
+            }
+            let handoff = self.fetch_handoff(signer_term).await?.finality;
+            if handoff.header.height == header.height {
+                return Ok(FinalityProof { ancestor: None, ..handoff });
+            }
+            if handoff.header.height > header.height {
+                // The paths of both blocks in a later history have every node of the path in the handoff's history.
+                let later_proof = self.fetch_finality(handoff.header.height).await?;
+                let mut nodes = BTreeMap::new();
+                for FinalityProof { header, ancestor, .. } in [&proof, &later_proof] {
+                    let Some(ancestor) = ancestor else { continue };
+                    nodes.extend(iterate_siblings(ancestor.header.height.0, header.height.0).zip(&ancestor.path));
+                }
+                let path = build_path(header.height.0, handoff.header.height.0, |level, index| {
+                    nodes.get(&(level, index)).map(|node| **node).ok_or(RelayError::UnexpectedAnswer("ancestry path"))
+                })?;
+                return Ok(FinalityProof { ancestor: Some(Box::new(AncestryProof { header, path })), ..handoff });
+            }
+        }
+        Err(RelayError::UnexpectedAnswer("handoff after the block"))
     }
 
     /// Replaces the certificate of `proof` with the recorded attestation, if the gateway has that.
@@ -98,13 +170,7 @@ impl Planner<'_> {
 
     async fn encode_proof(&self, proof: &Proof) -> Result<(Bytes, Witness), RelayError> {
         let (term, _) = get_signature(proof).ok_or(RelayError::UnexpectedAnswer("direct-child certificate"))?;
-        let set_hash = self.state.set_hashes.get(&term).ok_or(RelayError::SetNotHeld(term))?;
-        let set: ValidatorSet =
-            limit_request(self.gateway.fetch_binary(&paths::fill_path(paths::VALIDATOR_SET, term))).await?;
-        if set.get_hash() != *set_hash {
-            return Err(RelayError::UnexpectedAnswer("validator set that the contract holds"));
-        }
-        Ok((encode(proof).into(), build_witness(&set, proof)))
+        Ok((encode(proof).into(), build_witness(&self.fetch_held_set(term).await?, proof)))
     }
 
     pub(crate) async fn encode_update(&self, proof: &Proof) -> Result<Vec<u8>, RelayError> {
@@ -112,19 +178,18 @@ impl Planner<'_> {
         Ok(submitProofCall { proof, witness }.abi_encode())
     }
 
-    pub(crate) async fn encode_payout(&self, head: &FinalityProof, page: &ReceiptPage) -> Result<Vec<u8>, RelayError> {
+    pub(crate) async fn encode_payout(
+        &self,
+        head: &FinalityProof,
+        payments: &[PaymentProof],
+    ) -> Result<Vec<u8>, RelayError> {
         let (proof, witness) = self.encode_proof(&Proof::Finality(head.clone())).await?;
-        let blocks = page.proofs.iter().map(|proof| encode_receipts(proof, head.get_proven_header())).collect();
+        let blocks = payments.iter().map(|proof| encode_receipts(proof, head.get_proven_header())).collect();
         Ok(payOutCall { proof, witness, blocks }.abi_encode())
     }
 
-    pub(crate) async fn encode_conflict(
-        &self,
-        first: FinalityProof,
-        second: FinalityProof,
-    ) -> Result<Vec<u8>, RelayError> {
-        let (first, second) =
-            (self.encode_proof(&Proof::Finality(first)).await?, self.encode_proof(&Proof::Finality(second)).await?);
+    pub(crate) async fn encode_conflict(&self, first: &Proof, second: &Proof) -> Result<Vec<u8>, RelayError> {
+        let (first, second) = (self.encode_proof(first).await?, self.encode_proof(second).await?);
         Ok(submitConflictCall {
             firstProof: first.0,
             firstWitness: first.1,

@@ -1,16 +1,29 @@
-//! The order in which a relayer serves the contract: conflicts, validator sets, payments, and the trusting period.
+//! The order in which a relayer serves the contract: conflicts, payments, validator sets, and the trusting period.
+
+use std::sync::Arc;
 
 use alloy::primitives::{Address, TxHash};
 use alloy::rpc::types::TransactionRequest;
+use alloy::sol_types::SolCall;
 use serde::Serialize;
-use tilbury_client::GatewayPool;
-use tilbury_types::{Height, Proof};
+use tilbury_client::{Gateway, GatewayError, GatewayPool, get_unix_time_ms};
+use tilbury_types::{FinalityProof, Height, Proof, Term};
 
-use crate::planner::{Planner, limit_request};
-use crate::{Partner, RelayError};
+use crate::contract::TilburyBridge::submitProofCall;
+use crate::fork::{Claim, Fork, ForkCall};
+use crate::planner::{ATTESTATION_DISTANCE, Planner};
+use crate::views::{Source, Views};
+use crate::{BridgeState, Partner, RelayError};
 
 /// Without payments, the contract is updated after this fraction of the trusting period.
 const REFRESH_DIVISOR: u64 = 4;
+/// An update must gain this fraction of the trusting period, so that a gateway cannot cause one for each block.
+const MIN_REFRESH_GAIN_DIVISOR: u64 = 64;
+/// Maximum number of payments in one transaction. If every transfer consumes its gas limit, they still fit in the
+/// 2^24 gas that EIP-7825 allows.
+const MAX_BATCH_PAYMENT_COUNT: u64 = 32;
+/// Age of a gateway's head, in slots, above which the relayer no longer waits for a block to record its attestation.
+const HALT_SLOT_COUNT: u64 = 8;
 
 /// A mined transaction of a relayer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -28,13 +41,17 @@ pub struct Relayer {
     partner: Partner,
     contract: Address,
     pool: GatewayPool,
+    views: Views,
+    /// For each gateway, the number of payments in its next batch. It is halved when a batch is too slow or too large.
+    batch_sizes: Vec<u64>,
     step_count: usize,
 }
 
 impl Relayer {
     /// Creates a relayer. It performs no I/O.
     pub fn new(partner: Partner, contract: Address, pool: GatewayPool) -> Self {
-        Self { partner, contract, pool, step_count: 0 }
+        let batch_sizes = vec![MAX_BATCH_PAYMENT_COUNT; pool.get_gateways().len()];
+        Self { partner, contract, views: Views::new(&pool), pool, batch_sizes, step_count: 0 }
     }
 
     /// Sends the most urgent transaction, if any. Each step uses the next gateway, so that none can withhold a payment.
@@ -43,95 +60,153 @@ impl Relayer {
     /// Returns the cause of a failure. The next step starts again from the contract's state.
     pub async fn run_step(&mut self) -> Result<Option<Step>, RelayError> {
         let gateways = self.pool.get_gateways().to_vec();
-        let [gateway, other_gateway] = [0, 1].map(|offset| &*gateways[(self.step_count + offset) % gateways.len()]);
+        let first_index = self.step_count % gateways.len();
         self.step_count += 1;
         let state = &self.partner.fetch_state(self.contract).await?;
         if let Some(cause) = state.get_unusable_cause() {
+            // The administrator decides which chain continues.
+            self.views = Views::new(&self.pool);
             return Err(RelayError::Unusable(cause));
         }
-        let planner = Planner { state, gateway };
-        let finalized_height = limit_request(gateway.fetch_status()).await?.finalized_height;
-        if finalized_height == Height(0) {
+        let mut sources = Vec::new();
+        if self.views.fork.is_none() {
+            let trusted = match self.views.load_trusted_state(state).await {
+                Ok(trusted) => trusted,
+                Err(cause) => return self.submit_rival_block(state, &gateways[first_index], cause).await,
+            };
+            sources.extend(self.views.update_sources(state, &trusted).await.into_iter().enumerate());
+        }
+        if let Some(fork) = self.views.fork.clone() {
+            return self.submit_fork(state, &fork).await;
+        }
+
+        sources.rotate_left(first_index);
+        let (index, source) = sources.remove(sources.iter().position(|(_, source)| source.is_ok()).unwrap_or(0));
+        for (index, cause) in sources.into_iter().filter_map(|(index, source)| Some((index, source.err()?))) {
+            tracing::warn!(gateway = %gateways[index], %cause, "gateway failed");
+        }
+        let (source, planner) = (source?, Planner { state, gateway: &gateways[index] });
+        // The chain of a gateway that is behind the contract was not compared with the contract's.
+        if source.head.get_proven_header().height < state.finalized.height {
             return Ok(None);
         }
-        let mut head = planner.fetch_head(finalized_height).await?;
-        let head_height = head.get_proven_header().height;
-
-        if let Some(step) = self.submit_fork_of_contract(&planner, finalized_height).await? {
-            return Ok(Some(step));
-        }
-        if gateways.len() > 1 {
-            match self.submit_fork_of_gateways(&planner, &Planner { state, gateway: other_gateway }, head_height).await
-            {
-                Ok(Some(step)) => return Ok(Some(step)),
-                Ok(None) | Err(RelayError::Gateway(_)) => {}
-                Err(cause) => tracing::warn!(%cause, height = %head_height, "two gateways have different blocks"),
+        let result = self.relay_payments(&planner, &source, self.batch_sizes[index]).await;
+        self.batch_sizes[index] = match result {
+            Err(RelayError::SimulationFailed(_) | RelayError::Gateway(GatewayError::Timeout(_))) => {
+                self.batch_sizes[index].div_ceil(2)
             }
-        }
-
-        // A lane that cannot advance must not let the contract expire.
-        let is_refresh_due =
-            state.get_age_ms() > state.trusting_period_ms / REFRESH_DIVISOR && head_height > state.finalized.height;
-        let page = match planner.fetch_payments(head_height).await {
-            Err(cause) if !is_refresh_due => return Err(cause),
-            result => result.ok().filter(|page| !page.proofs.is_empty()),
+            _ => (self.batch_sizes[index] * 2).min(MAX_BATCH_PAYMENT_COUNT),
         };
-        if page.is_none() && !is_refresh_due {
-            return Ok(None);
+        match result {
+            Ok(Some(_)) | Err(RelayError::NotMined { .. }) => result,
+            // A lane that cannot advance must not let the contract expire.
+            _ if is_refresh_due(state, &source.head) => self.refresh_contract(&planner, &source).await,
+            _ => result,
         }
-        if let Some(proof) = planner.fetch_set_change(&head).await? {
-            return self.send_call("set_change", planner.encode_update(&proof).await?).await;
-        }
-        planner.add_late_signers(&mut head).await;
-        if let Some(page) = page {
-            match self.send_call("payout", planner.encode_payout(&head, &page).await?).await {
-                Err(RelayError::Reverted(_)) if is_refresh_due => {}
-                result => return result,
-            }
-        }
-        self.send_call("refresh", planner.encode_update(&Proof::Finality(head)).await?).await
     }
 
-    /// Submits the gateway's proof for the contract's finalized height, if it is for another block.
-    async fn submit_fork_of_contract(
+    /// Pays the next payments if a held set proves them, and otherwise relays the next set that they need.
+    async fn relay_payments(
         &mut self,
         planner: &Planner<'_>,
-        finalized_height: Height,
+        source: &Source,
+        batch_size: u64,
     ) -> Result<Option<Step>, RelayError> {
-        let trusted = planner.state.finalized;
-        // A gateway that no longer has the block shows no fork.
-        if trusted.height > finalized_height
-            || planner.fetch_block_hash(trusted.height).await.ok().is_none_or(|hash| hash == trusted.hash)
-        {
+        let Some(payment) = planner.fetch_payments(1, source.client.get_finalized_height()).await?.pop() else {
             return Ok(None);
+        };
+        let payment = source.client.clone().verify_payment(&payment, get_unix_time_ms());
+        let payment_height = payment.map_err(GatewayError::InvalidProof)?.get_block().get_height();
+        let (mut anchor, known_term) = (fetch_recent_proof(planner, source).await?, planner.state.get_known_term());
+        let is_signer_held = anchor.get_signer_term(&planner.state.parameters) <= known_term;
+        if !is_signer_held {
+            anchor = planner.fetch_handoff(known_term).await?.finality;
         }
-        let proof = planner.fetch_finality(trusted.height).await?;
-        let is_rival =
-            proof.get_proven_header().height == trusted.height && proof.get_proven_header().compute_id() != trusted;
-        match planner.encode_update(&Proof::Finality(proof)).await {
-            Ok(calldata) if is_rival => self.send_call("conflict", calldata).await,
-            _ => Err(RelayError::UnprovenFork(trusted.height)),
+        let anchor_height = anchor.get_proven_header().height;
+        if payment_height > anchor_height {
+            return if is_signer_held { Ok(None) } else { self.relay_set(planner).await };
         }
+        let payments = planner.fetch_payments(batch_size, anchor_height).await?;
+        planner.add_late_signers(&mut anchor).await;
+        self.send_call("payout", planner.encode_payout(&anchor, &payments).await?).await
     }
 
-    /// Submits the proofs of two gateways for `height`, if they are for different blocks.
-    async fn submit_fork_of_gateways(
-        &mut self,
-        first: &Planner<'_>,
-        second: &Planner<'_>,
-        height: Height,
-    ) -> Result<Option<Step>, RelayError> {
-        if first.fetch_block_hash(height).await? == second.fetch_block_hash(height).await? {
+    async fn refresh_contract(&mut self, planner: &Planner<'_>, source: &Source) -> Result<Option<Step>, RelayError> {
+        let (mut proof, known_term) = (fetch_recent_proof(planner, source).await?, planner.state.get_known_term());
+        if proof.get_signer_term(&planner.state.parameters) > known_term {
+            return self.relay_set(planner).await;
+        }
+        if proof.get_proven_header().height <= planner.state.finalized.height {
             return Ok(None);
         }
-        let calldata =
-            first.encode_conflict(first.fetch_finality(height).await?, second.fetch_finality(height).await?).await?;
-        self.send_call("conflict", calldata).await
+        planner.add_late_signers(&mut proof).await;
+        self.send_call("refresh", planner.encode_update(&Proof::Finality(proof)).await?).await
+    }
+
+    async fn relay_set(&mut self, planner: &Planner<'_>) -> Result<Option<Step>, RelayError> {
+        self.send_call("set_change", planner.encode_update(&planner.fetch_set_change(Term(u64::MAX)).await?).await?)
+            .await
+    }
+
+    /// Submits the block that `gateway` has in place of the contract's, or returns `cause` if it has none.
+    ///
+    /// No gateway has the contract's header, so only the contract can verify that proof.
+    async fn submit_rival_block(
+        &mut self,
+        state: &BridgeState,
+        gateway: &Arc<Gateway>,
+        cause: RelayError,
+    ) -> Result<Option<Step>, RelayError> {
+        let height = state.finalized.height;
+        let proof = Planner { state, gateway }.fetch_finality(height).await?;
+        if proof.get_proven_header().compute_id() == state.finalized {
+            return Err(cause);
+        }
+        let rival = Claim { gateway: gateway.clone(), proof: Proof::Finality(proof) };
+        self.submit_fork(state, &Fork { height, known: None, rival }).await
+    }
+
+    async fn submit_fork(&mut self, state: &BridgeState, fork: &Fork) -> Result<Option<Step>, RelayError> {
+        let send_next_call = async {
+            match fork.plan_call(state).await? {
+                ForkCall::SetChange(calldata) => self.send_call("set_change", calldata).await,
+                ForkCall::Conflict(calldata) => self.send_call("conflict", calldata).await,
+                ForkCall::Proof(calldata) => {
+                    let output = self.partner.call_contract(self.build_request(calldata.clone())).await?;
+                    if !submitProofCall::abi_decode_returns(&output).is_ok_and(|output| output.isFrozen) {
+                        return Err(RelayError::UnexpectedAnswer("proof that freezes the contract"));
+                    }
+                    self.send_call("conflict", calldata).await
+                }
+            }
+        };
+        send_next_call.await.map_err(|cause| RelayError::UnprovenFork { height: fork.height, cause: cause.into() })
+    }
+
+    fn build_request(&self, calldata: Vec<u8>) -> TransactionRequest {
+        TransactionRequest::default().to(self.contract).input(calldata.into())
     }
 
     async fn send_call(&mut self, kind: &'static str, calldata: Vec<u8>) -> Result<Option<Step>, RelayError> {
-        let request = TransactionRequest::default().to(self.contract).input(calldata.into());
-        let receipt = self.partner.send_transaction(request).await?;
+        let receipt = self.partner.send_transaction(self.build_request(calldata)).await?;
         Ok(Some(Step { kind, transaction: receipt.transaction_hash, gas_used: receipt.gas_used }))
     }
+}
+
+fn is_refresh_due(state: &BridgeState, head: &FinalityProof) -> bool {
+    let period_ms = state.parameters.trusting_period_ms;
+    let head_time_ms = state.parameters.get_slot_start_ms(head.get_proven_header().slot);
+    state.get_age_ms() > period_ms / REFRESH_DIVISOR
+        && head_time_ms > state.finalized_timestamp_ms + period_ms / MIN_REFRESH_GAIN_DIVISOR
+}
+
+/// Returns the verified proof of the newest block whose attestation is recorded or, in a halt, of the head.
+async fn fetch_recent_proof(planner: &Planner<'_>, source: &Source) -> Result<FinalityProof, RelayError> {
+    let (parameters, header, now_ms) = (&planner.state.parameters, source.head.get_proven_header(), get_unix_time_ms());
+    if now_ms > parameters.get_slot_start_ms(header.slot) + HALT_SLOT_COUNT * parameters.slot_duration_ms {
+        return Ok(source.head.clone());
+    }
+    let proof = planner.fetch_finality(Height(header.height.0.saturating_sub(ATTESTATION_DISTANCE).max(1))).await?;
+    source.client.clone().verify_finality(&proof, now_ms).map_err(GatewayError::InvalidProof)?;
+    Ok(proof)
 }

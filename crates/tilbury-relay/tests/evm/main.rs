@@ -2,7 +2,9 @@
 
 mod gas;
 mod light_client;
+mod mock_gateway;
 mod node;
 mod payouts;
+mod relayer;
 mod support;
 mod verdicts;

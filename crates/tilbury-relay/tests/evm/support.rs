@@ -5,9 +5,10 @@ use std::time::Duration;
 use alloy::primitives::{Address as EvmAddress, U256};
 use alloy::providers::{DynProvider, Provider};
 use alloy::rpc::types::{TransactionReceipt, TransactionRequest};
-use alloy::sol_types::SolCall;
+use alloy::sol_types::{SolCall, SolValue};
+use tilbury_light::LightClient;
 use tilbury_light::test_chain::{Churn, TestChain};
-use tilbury_relay::calldata::{build_witness, encode_receipts, get_signature};
+use tilbury_relay::calldata::{build_witness, convert_parameters, encode_receipts, get_signature};
 use tilbury_relay::contract::TilburyBridge::{TilburyBridgeInstance, payOutCall, submitProofCall};
 use tilbury_relay::*;
 use tilbury_types::*;
@@ -57,7 +58,7 @@ pub(crate) struct Fixture {
     pub(crate) admin: Partner,
     pub(crate) relayer: Partner,
     pub(crate) bridge: TilburyBridgeInstance<DynProvider>,
-    _node: EvmNode,
+    pub(crate) node: EvmNode,
 }
 
 impl Fixture {
@@ -69,13 +70,18 @@ impl Fixture {
         let config = BridgeConfig { account: BRIDGE_ACCOUNT, lane: Lane(1), first_sequence: 1, period_s: PERIOD_S };
         let address = deploy_bridge(&mut admin, client.get_chain_id(), client.get_parameters(), config).await.unwrap();
         trust_header(&mut admin, address, &client).await.unwrap();
-        Self {
-            chain,
-            bridge: TilburyBridgeInstance::new(address, admin.get_provider().clone()),
-            admin,
-            relayer,
-            _node: node,
-        }
+        Self { chain, bridge: TilburyBridgeInstance::new(address, admin.get_provider().clone()), admin, relayer, node }
+    }
+
+    /// Deploys `bytecode` for the same lane, starts it from `client`, and uses it from now on.
+    pub(crate) async fn replace_bridge(&mut self, bytecode: &[u8], first_sequence: u64, client: &LightClient) {
+        let chain = convert_parameters(client.get_chain_id(), client.get_parameters());
+        let account = alloy::primitives::B256::from(BRIDGE_ACCOUNT.0);
+        let arguments = (chain, self.admin.get_sender(), account, 1u16, first_sequence, PERIOD_S).abi_encode_params();
+        let deployment = TransactionRequest::default().create().input([bytecode, &arguments].concat().into());
+        let address = self.admin.send_transaction(deployment).await.unwrap().contract_address.unwrap();
+        trust_header(&mut self.admin, address, client).await.unwrap();
+        self.bridge.set_address(address);
     }
 
     /// Deploys and funds a token for `asset`, which has two decimals.
@@ -108,10 +114,13 @@ impl Fixture {
         self.admin.fetch_state(*self.bridge.address()).await.unwrap()
     }
 
+    pub(crate) async fn call_node(&self, method: &'static str, parameters: serde_json::Value) {
+        self.admin.get_provider().raw_request::<_, serde_json::Value>(method.into(), parameters).await.unwrap();
+    }
+
     pub(crate) async fn advance_time(&self, seconds: u64) {
-        let provider = self.admin.get_provider();
-        provider.raw_request::<_, serde_json::Value>("evm_increaseTime".into(), [seconds]).await.unwrap();
-        provider.raw_request::<_, serde_json::Value>("evm_mine".into(), ()).await.unwrap();
+        self.call_node("evm_increaseTime", serde_json::json!([seconds])).await;
+        self.call_node("evm_mine", serde_json::json!([])).await;
     }
 
     /// Appends a block with `receipts` and its child, and returns the call that pays those at `indices`.

@@ -17,6 +17,8 @@ use crate::output::Output;
 
 const WEI_PER_GWEI: u128 = 1_000_000_000;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// It is divided among the addresses of a host name, so that a dead one leaves time for the next.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Deploy and serve the contract that pays out a lane's final payments on an EVM chain.
 #[derive(clap::Args)]
@@ -138,7 +140,10 @@ impl PartnerArguments {
         let signer = String::from_utf8_lossy(&content).trim().parse();
         Ok(Partner::new(PartnerConfig {
             url: self.rpc_url.parse().context("--rpc-url is not a URL")?,
-            client: alloy::transports::http::reqwest::Client::builder().timeout(REQUEST_TIMEOUT).build()?,
+            client: alloy::transports::http::reqwest::Client::builder()
+                .timeout(REQUEST_TIMEOUT)
+                .connect_timeout(CONNECT_TIMEOUT)
+                .build()?,
             signer: signer.map_err(|_| anyhow!("{path} does not hold a private key of 64 hexadecimal digits"))?,
             max_fee_per_gas: u128::from(self.max_fee_gwei) * WEI_PER_GWEI,
             replacement_timeout: Duration::from_millis(self.replacement_timeout_ms),

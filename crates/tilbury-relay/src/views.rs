@@ -1,0 +1,148 @@
+//! Each gateway's chain, verified from the contract's trusted state, and the comparison of those chains.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures_util::future::{join_all, select_ok};
+use tilbury_api::ErrorCode;
+use tilbury_client::{Gateway, GatewayError, GatewayPool, get_unix_time_ms};
+use tilbury_light::LightClient;
+use tilbury_types::{BlockId, FinalityProof, Proof};
+
+use crate::fork::{Claim, Fork};
+use crate::planner::{Planner, limit_request};
+use crate::{BridgeState, RelayError};
+
+/// What one gateway has proven.
+struct View {
+    gateway: Arc<Gateway>,
+    /// A client that follows only this gateway. `None` stands for the contract's trusted state.
+    client: Option<LightClient>,
+    /// The latest verified head. It is kept while the gateway fails, because it can still show a fork.
+    head: Option<FinalityProof>,
+}
+
+/// A gateway whose verified chain includes the contract's finalized block, and every lower head of another gateway.
+pub(crate) struct Source {
+    pub(crate) client: LightClient,
+    pub(crate) head: FinalityProof,
+}
+
+/// The views of all gateways.
+pub(crate) struct Views {
+    views: Vec<View>,
+    /// A client with the contract's trusted state.
+    trusted: Option<LightClient>,
+    /// A verified fork. It stays when its gateways stop showing it.
+    pub(crate) fork: Option<Fork>,
+}
+
+impl View {
+    /// Verifies the gateway's head. The pages that arrive before the timeout count for the next call.
+    async fn update_head(&mut self, state: &BridgeState, trusted: &LightClient) -> Result<Source, RelayError> {
+        let planner = Planner { state, gateway: &self.gateway };
+        let client = self.client.get_or_insert_with(|| trusted.clone());
+        let fetch_head = async {
+            loop {
+                let page = planner.fetch_catch_up_page(client.get_known_term()).await?;
+                client.verify_page(&page, get_unix_time_ms()).map_err(GatewayError::InvalidProof)?;
+                if let Some(head) = page.head {
+                    return Ok(head);
+                }
+            }
+        };
+        let head = self.head.insert(limit_request(fetch_head).await?).clone();
+        Ok(Source { client: client.clone(), head })
+    }
+
+    fn get_claim(&self) -> Option<(BlockId, Option<Claim>)> {
+        let head = self.head.as_ref()?;
+        let claim = Claim { gateway: self.gateway.clone(), proof: Proof::Finality(head.clone()) };
+        Some((head.get_proven_header().compute_id(), Some(claim)))
+    }
+}
+
+/// Final blocks with their proofs. The contract's own block has none.
+type KnownBlocks = BTreeMap<BlockId, Option<Claim>>;
+
+impl Source {
+    /// Compares the gateway's chain with each of `blocks` that is not above its head.
+    async fn find_fork(
+        &self,
+        state: &BridgeState,
+        gateway: &Arc<Gateway>,
+        blocks: &KnownBlocks,
+    ) -> Result<Option<Fork>, RelayError> {
+        let head_id = self.head.get_proven_header().compute_id();
+        let compare_block = async |(id, claim): (&BlockId, &Option<Claim>)| {
+            let proof = match (Planner { state, gateway }).fetch_finality(id.height).await {
+                // A gateway that lacks the block shows no fork.
+                Err(RelayError::Gateway(GatewayError::Refused(error))) if error.code == ErrorCode::Pruned => {
+                    return Ok(None);
+                }
+                result => result?,
+            };
+            let block = self.client.clone().verify_finality(&proof, get_unix_time_ms());
+            let is_rival = block.map_err(GatewayError::InvalidProof)?.get_id() != *id;
+            let rival = Claim { gateway: gateway.clone(), proof: Proof::Finality(proof) };
+            Ok(is_rival.then(|| Fork { height: id.height, known: claim.clone(), rival }))
+        };
+        let lower_blocks = blocks.iter().filter(|(id, _)| id.height <= head_id.height && **id != head_id);
+        let results = join_all(lower_blocks.map(compare_block)).await;
+        results.into_iter().filter_map(Result::transpose).min_by_key(Result::is_err).transpose()
+    }
+}
+
+impl Views {
+    pub(crate) fn new(pool: &GatewayPool) -> Self {
+        let create_view = |gateway: &Arc<Gateway>| View { gateway: gateway.clone(), client: None, head: None };
+        Self { views: pool.get_gateways().iter().map(create_view).collect(), trusted: None, fork: None }
+    }
+
+    /// Restarts every view from the contract's finalized block, if that has changed.
+    pub(crate) async fn load_trusted_state(&mut self, state: &BridgeState) -> Result<LightClient, RelayError> {
+        if let Some(trusted) = self.trusted.as_ref().filter(|client| client.get_finalized().get_id() == state.finalized)
+        {
+            return Ok(trusted.clone());
+        }
+        let fetch_client = async |view: &View| Planner { state, gateway: &view.gateway }.fetch_trusted_client().await;
+        let trusted = select_ok(self.views.iter().map(|view| Box::pin(fetch_client(view)))).await?.0;
+        for view in &mut self.views {
+            view.client = None;
+            view.head.take_if(|head| head.get_signer_term(&state.parameters) < trusted.get_term());
+        }
+        Ok(self.trusted.insert(trusted).clone())
+    }
+
+    /// Verifies and compares the chains of all gateways, and returns a result for each. It sets `fork` if they differ.
+    pub(crate) async fn update_sources(
+        &mut self,
+        state: &BridgeState,
+        trusted: &LightClient,
+    ) -> Vec<Result<Source, RelayError>> {
+        let mut blocks = KnownBlocks::from([(state.finalized, None)]);
+        blocks.extend(self.views.iter().filter_map(View::get_claim));
+        let sources = join_all(self.views.iter_mut().map(|view| view.update_head(state, trusted))).await;
+        blocks.extend(self.views.iter().filter_map(View::get_claim));
+        let check_source = async |(view, source): (&mut View, Result<Source, RelayError>)| match source {
+            Ok(source) => match source.find_fork(state, &view.gateway, &blocks).await {
+                Ok(fork) => (Ok(source), fork),
+                Err(cause) => (Err(cause), None),
+            },
+            Err(cause @ RelayError::Gateway(GatewayError::InvalidProof(_))) => {
+                let conflict = view.client.take().and_then(|client| client.get_conflict().cloned());
+                let fork = conflict.and_then(|conflict| {
+                    let known = blocks.get(&conflict.trusted.header.compute_id()).cloned().flatten();
+                    let rival = Claim { gateway: view.gateway.clone(), proof: conflict.conflicting_proof? };
+                    Some(Fork { height: conflict.conflicting.header.height, known, rival })
+                });
+                (Err(cause), fork)
+            }
+            Err(cause) => (Err(cause), None),
+        };
+        let (sources, forks): (_, Vec<_>) =
+            join_all(self.views.iter_mut().zip(sources).map(check_source)).await.into_iter().unzip();
+        self.fork = forks.into_iter().flatten().min_by_key(|fork| fork.known.is_some());
+        sources
+    }
+}

@@ -1,0 +1,244 @@
+//! The transactions that a relayer sends for scripted gateways.
+
+use alloy::primitives::{Address as EvmAddress, U256};
+use alloy::providers::Provider;
+use serde_json::json;
+use tilbury_api::paths;
+use tilbury_client::{GatewayPool, get_unix_time_ms};
+use tilbury_light::{CatchUpPage, CatchUpStep};
+use tilbury_relay::contract::TilburyBridge::{freezeClientCall, withdrawTokensCall};
+use tilbury_relay::{RelayError, Relayer, set_asset};
+use tilbury_types::*;
+
+use crate::mock_gateway::{LaneChain, MockGateway};
+use crate::support::*;
+
+const RECIPIENT: EvmAddress = EvmAddress::repeat_byte(0xab);
+
+/// A relayer with two gateways, which fail until they are given a chain.
+struct Setup {
+    fixture: Fixture,
+    token: Token,
+    lane: LaneChain,
+    gateways: [MockGateway; 2],
+    relayer: Relayer,
+}
+
+fn create_relayer(fixture: &Fixture, gateways: &[MockGateway]) -> Relayer {
+    let pool = GatewayPool::without_proxy(gateways.iter().map(|gateway| &gateway.url)).unwrap();
+    Relayer::new(connect_partner(&fixture.node, 1), *fixture.bridge.address(), pool)
+}
+
+async fn create_setup() -> Setup {
+    let mut fixture = Fixture::create().await;
+    let gateways = [MockGateway::start_server().await, MockGateway::start_server().await];
+    let lane = LaneChain { chain: fixture.chain.clone(), positions: Vec::new() };
+    Setup {
+        token: fixture.add_token(0, 2).await,
+        relayer: create_relayer(&fixture, &gateways),
+        fixture,
+        lane,
+        gateways,
+    }
+}
+
+fn append_payment(lane: &mut LaneChain, amount: u64) {
+    lane.append_receipts(vec![build_payment(lane.positions.len() as u64 + 1, 0, amount, &RECIPIENT.to_string())]);
+}
+
+/// Runs `step_count` steps, and returns the kinds of the mined transactions.
+async fn run_steps(relayer: &mut Relayer, step_count: usize) -> Vec<&'static str> {
+    let mut kinds = Vec::new();
+    for _ in 0..step_count {
+        let step = relayer.run_step().await.inspect_err(|cause| println!("{cause}"));
+        kinds.extend(step.ok().flatten().map(|step| step.kind));
+    }
+    kinds
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_pays_on_an_idle_partner_chain() {
+    let Setup { fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    let now_ms = get_unix_time_ms();
+    let slot = Slot((now_ms - lane.chain.get_genesis().parameters.genesis_time_ms) / 750);
+    lane.chain.append_edited_block(Vec::new(), |header| header.slot = slot);
+    append_payment(&mut lane, 1);
+    gateways[0].serve_chain(&mut lane, 6);
+    fixture.call_node("evm_setTime", json!([now_ms / 1000 - 300])).await;
+    fixture.call_node("evm_mine", json!([])).await;
+    fixture.call_node("evm_setTime", json!([now_ms / 1000])).await;
+    assert_eq!(run_steps(&mut relayer, 2).await, ["payout"]);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_pays_the_last_final_block_of_a_halted_chain() {
+    let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    lane.chain.extend_to(Height(5));
+    append_payment(&mut lane, 1);
+    gateways[0].serve_chain(&mut lane, 6);
+    assert_eq!(run_steps(&mut relayer, 2).await, ["payout"]);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_pays_although_each_transaction_takes_two_terms() {
+    let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    lane.chain.extend_to(Height(16));
+    append_payment(&mut lane, 1);
+    let mut kinds = Vec::new();
+    for height in [20, 44, 68] {
+        gateways.iter().for_each(|gateway| gateway.serve_chain(&mut lane, height));
+        kinds.extend(run_steps(&mut relayer, 1).await);
+    }
+    assert_eq!(kinds, ["set_change", "payout"]);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_shrinks_a_batch_that_exceeds_the_block_gas_limit() {
+    let Setup { fixture, token, mut lane, gateways, mut relayer } = create_setup().await;
+    lane.append_receipts((1..=32).map(|sequence| build_payment(sequence, 0, 1, &RECIPIENT.to_string())).collect());
+    gateways[0].serve_chain(&mut lane, 6);
+    fixture.call_node("evm_setBlockGasLimit", json!([U256::from(1_300_000)])).await;
+    fixture.call_node("evm_mine", json!([])).await;
+    assert!(run_steps(&mut relayer, 10).await.len() > 1);
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 32);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_refused_transactions_do_not_raise_the_fee() {
+    let mut fixture = Fixture::create().await;
+    fixture.chain.extend_to(Height(2));
+    let update = build_update(&fixture.chain, &Proof::Finality(fixture.chain.prove_finality(Height(1))));
+    let market_price = fixture.admin.get_provider().get_gas_price().await.unwrap();
+    fixture.call_node("anvil_setBalance", json!([fixture.relayer.get_sender(), U256::ZERO])).await;
+    for _ in 0..20 {
+        assert!(matches!(fixture.send_call(&update).await, Err(RelayError::Partner(_))));
+    }
+    let balance = U256::from(3 * market_price * 400_000);
+    fixture.call_node("anvil_setBalance", json!([fixture.relayer.get_sender(), balance])).await;
+    assert!(fixture.send_call(&update).await.unwrap().effective_gas_price <= market_price);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_survives_an_oversized_receipt() {
+    let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    let signers = SignerSet { threshold: 1, keys: (1..=8).map(|byte| Address([byte; 32])).collect() };
+    let payment = build_payment(1, 0, 1, &RECIPIENT.to_string());
+    let oversized = Receipt {
+        detail: ReceiptDetail::Governance(Box::new(GovernanceRequest {
+            fee_asset: AssetId(0),
+            action: GovernanceAction::SetSigners(signers),
+        })),
+        ..payment.clone()
+    };
+    assert!(encode(&oversized).len() > 255);
+    lane.append_receipts(vec![oversized, payment]);
+    gateways[0].serve_chain(&mut lane, 6);
+    lane.positions.remove(0);
+    gateways[1].serve_chain(&mut lane, 6);
+    assert!(matches!(relayer.run_step().await, Err(RelayError::UnexpectedAnswer(_))));
+    assert_eq!(run_steps(&mut relayer, 1).await, ["payout"]);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_sends_nothing_for_a_replayed_or_invented_payment() {
+    let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    append_payment(&mut lane, 1);
+    let mut invented = lane.clone();
+    gateways[1].serve_chain(&mut lane, 6);
+    assert_eq!(run_steps(&mut relayer, 2).await, ["payout"]);
+    gateways[1].serve_chain(&mut lane, 20);
+    append_payment(&mut invented, 2);
+    invented.chain.extend_to(Height(21));
+    let replayed = LaneChain { positions: lane.positions.repeat(2), ..lane.clone() };
+    for false_lane in [replayed, invented] {
+        let lane = lane.clone();
+        gateways[0].set_handler(move |url| match url.path() {
+            paths::RECEIPT_PROOFS => false_lane.answer_request(url),
+            paths::CATCH_UP => Some(encode(&CatchUpPage {
+                steps: vec![CatchUpStep::Handoff(lane.chain.prove_handoff(Term(1)))],
+                head: Some(lane.chain.prove_finality(Height(20))),
+            })),
+            _ => lane.answer_request(url),
+        });
+        assert_eq!(run_steps(&mut relayer, 4).await, [""; 0]);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_freezes_an_idle_contract_before_it_pays_from_a_fork() {
+    // The term of heights 15 to 26 has its handoff at 24.
+    for (fork_height, short_height, long_height, has_other_sets) in
+        [(17, 20, 20, false), (17, 20, 45, false), (25, 25, 45, false), (17, 42, 45, true)]
+    {
+        let Setup { fixture, token, mut lane, gateways, mut relayer } = create_setup().await;
+        lane.chain.extend_to(Height(fork_height - 1));
+        let mut short_lane = lane.clone();
+        append_payment(&mut lane, 1);
+        if has_other_sets {
+            lane.chain.set_next_members((0..40).map(|index| (index, Stake(7))).collect());
+        }
+        gateways[0].serve_chain(&mut lane, long_height);
+        gateways[1].serve_chain(&mut short_lane, short_height);
+        let mut kinds = run_steps(&mut relayer, 1).await;
+        if !has_other_sets {
+            gateways[1].set_handler(|_| None);
+        }
+        kinds.extend(run_steps(&mut relayer, 4).await);
+        let outcome = (kinds.last(), fixture.fetch_state().await.is_frozen, fetch_balance(&token, RECIPIENT).await);
+        assert_eq!(outcome, (Some(&"conflict"), true, 0), "short_height {short_height}: {kinds:?}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_freezes_a_contract_whose_block_no_gateway_has() {
+    let Setup { mut fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    fixture.chain.extend_to(Height(14));
+    let update = build_update(&fixture.chain, &Proof::Finality(fixture.chain.prove_finality(Height(5))));
+    fixture.send_as_admin(&update).await.unwrap();
+    append_payment(&mut lane, 1);
+    gateways[0].serve_chain(&mut lane, 45);
+    assert_eq!(run_steps(&mut relayer, 2).await, ["conflict"]);
+    assert!(fixture.fetch_state().await.is_frozen);
+}
+
+/// The steps of "Move a lane to a new contract" in docs/evm-bridge.md.
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_lane_moves_from_the_released_contract_without_a_repeated_or_skipped_payout() {
+    let Setup { mut fixture, mut lane, gateways, .. } = create_setup().await;
+    let released_bytecode = hex::decode(include_str!("../fixtures/bridge-7d4f95d.hex").trim()).unwrap();
+    fixture.replace_bridge(&released_bytecode, 1, &lane.chain.create_client()).await;
+    let (token, mut old_relayer) = (fixture.add_token(0, 2).await, create_relayer(&fixture, &gateways));
+    lane.chain.extend_to(Height(16));
+    append_payment(&mut lane, 1);
+    gateways[0].serve_chain(&mut lane, 20);
+    assert_eq!(run_steps(&mut old_relayer, 3).await, ["set_change", "payout"]);
+
+    append_payment(&mut lane, 10);
+    gateways[0].serve_chain(&mut lane, 30);
+    fixture.send_as_admin(&freezeClientCall).await.unwrap();
+    let (old_bridge, next_sequence) = (*fixture.bridge.address(), fixture.fetch_state().await.next_sequence);
+    let mut client = lane.chain.create_client();
+    client.verify_checkpoint(&lane.chain.prove_checkpoint(Term(0), Term(2)), get_unix_time_ms()).unwrap();
+    client.verify_finality(&lane.chain.prove_finality(Height(30)), get_unix_time_ms()).unwrap();
+    fixture.replace_bridge(&tilbury_relay::contract::TilburyBridge::BYTECODE, next_sequence, &client).await;
+    let new_bridge = *fixture.bridge.address();
+    set_asset(&mut fixture.admin, new_bridge, (AssetId(0), 2), *token.address(), Amount(LIMIT)).await.unwrap();
+    let withdrawal = withdrawTokensCall { token: *token.address(), recipient: new_bridge, amount: U256::from(1000) };
+    fixture.admin.send_transaction(fixture.build_request(&withdrawal).to(old_bridge)).await.unwrap();
+
+    append_payment(&mut lane, 100);
+    gateways[0].serve_chain(&mut lane, 34);
+    assert_eq!(run_steps(&mut create_relayer(&fixture, &gateways), 2).await, ["payout"]);
+    assert_eq!(run_steps(&mut old_relayer, 2).await, [""; 0]);
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 111);
+}
