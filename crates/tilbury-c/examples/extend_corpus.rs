@@ -45,12 +45,15 @@ fn add_verdict(genesis: &Genesis, case: &mut Value) {
     case["is_valid"] = json!(proven_height.is_some());
     case["proven_height"] = json!(proven_height);
     case["finalized_height"] = json!(client.get_finalized_height());
+    case["is_frozen"] = json!(client.get_conflict().is_some());
 }
 
 fn main() {
     let genesis: Genesis = serde_json::from_value(read_vectors("chain")["genesis"].take()).unwrap();
     let (mut corpus, mut rng) = (read_vectors("proofs"), StdRng::seed_from_u64(1));
+    let mut byzantine_cases = corpus["byzantine_cases"].take();
     let cases = corpus["cases"].as_array_mut().unwrap();
+    cases.append(byzantine_cases.as_array_mut().unwrap());
     let originals = cases.clone();
     for case in originals.iter().cycle().take(MUTATION_COUNT * originals.len()) {
         let mut mutated = mutate_case(case, originals.choose(&mut rng).unwrap(), &mut rng);

@@ -22,6 +22,8 @@
 #include "tilbury_verifier.h"
 
 enum { PAYMENT_CAPACITY = 16, AUDIT_INTERVAL_MS = 10000, MAX_BLOCK_AGE_MS = 30000 };
+/* The time for one response, and after which the next gateway continues a catch-up or a backlog. */
+enum { GATEWAY_TIMEOUT_MS = 30000 };
 
 static const struct timespec POLL_INTERVAL = {.tv_nsec = 250000000};
 
@@ -133,9 +135,12 @@ static TilburyStatus get_status(void) {
     return status;
 }
 
-static TilburyCode catch_up(CURL *curl, const char *gateway) {
+/* Sets is_current if the gateway completes the catch-up in time, and has the later set that it has claimed. */
+static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
     TilburyCode code = TILBURY_CODE_OK;
-    for (bool is_complete = false; code == TILBURY_CODE_OK && !is_complete;) {
+    uint64_t start_time_ms = get_time_ms(), known_term = get_status().known_term;
+    bool is_complete = false;
+    while (code == TILBURY_CODE_OK && !is_complete && get_time_ms() - start_time_ms < GATEWAY_TIMEOUT_MS) {
         char url[1024];
         TilburyStatus status = get_status();
         snprintf(url, sizeof url, "%s/v1/proofs/catch-up?term=%" PRIu64 "&height=%" PRIu64, gateway, status.known_term,
@@ -143,6 +148,7 @@ static TilburyCode catch_up(CURL *curl, const char *gateway) {
         fetch_url(curl, url);
         code = tilbury_verify_catch_up_page(client, buffer, buffer_size, get_time_ms(), &is_complete);
     }
+    *is_current = is_complete && get_status().known_term > known_term;
     return code;
 }
 
@@ -182,9 +188,11 @@ static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool *is_curre
     TilburyCode code = tilbury_verify_lane(client, buffer, buffer_size, get_time_ms(), &lane, &payment_count, &block);
     if (code != TILBURY_CODE_OK) return code;
     save_state();
-    while (code == TILBURY_CODE_OK && count > 0 && payment_count >= lane.next_sequence)
+    uint64_t start_time_ms = get_time_ms();
+    while (code == TILBURY_CODE_OK && count == PAYMENT_CAPACITY && payment_count >= lane.next_sequence &&
+           get_time_ms() - start_time_ms < GATEWAY_TIMEOUT_MS)
         code = process_payments(curl, gateway, &count);
-    *is_current = payment_count < lane.next_sequence && block.timestamp_ms + MAX_BLOCK_AGE_MS > get_time_ms();
+    *is_current = payment_count < lane.next_sequence && block.timestamp_ms + MAX_BLOCK_AGE_MS > start_time_ms;
     return code;
 }
 
@@ -194,6 +202,7 @@ static void run_terminal(char **gateways, int gateway_count) {
     curl_easy_setopt(curl, CURLOPT_WRITEFUNCTION, append_response);
     curl_easy_setopt(curl, CURLOPT_FAILONERROR, 1L);
     curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, 10L);
+    curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)GATEWAY_TIMEOUT_MS);
     curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, 1000L);
     curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, 10L);
     uint64_t audit_time_ms = 0;
@@ -205,10 +214,7 @@ static void run_terminal(char **gateways, int gateway_count) {
             code = audit_gateway(curl, gateways[index], &is_current);
             if (code == TILBURY_CODE_OK) audit_time_ms = get_time_ms();
         }
-        if (code == TILBURY_CODE_CATCH_UP) {
-            is_current = true;
-            code = catch_up(curl, gateways[index]);
-        }
+        if (code == TILBURY_CODE_CATCH_UP) code = catch_up(curl, gateways[index], &is_current);
         if (code == TILBURY_CODE_IMPORT_CHECKPOINT) {
             save_state();
             check_code(code);

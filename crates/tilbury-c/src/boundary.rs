@@ -1,7 +1,7 @@
 //! The conversion of pointers to Rust values, and of errors and panics to result codes.
 
 use std::cell::RefCell;
-use std::ffi::{CString, c_char};
+use std::ffi::c_char;
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -57,14 +57,18 @@ impl From<VerifyError> for CallError {
     }
 }
 
+/// The size of the longest message, with its terminator.
+const MESSAGE_CAPACITY: usize = 512;
+
 thread_local! {
-    static ERROR_MESSAGE: RefCell<CString> = RefCell::default();
+    /// It has no destructor, so that an exit handler, or the destructor of another thread-local value, can still use it.
+    static ERROR_MESSAGE: RefCell<[u8; MESSAGE_CAPACITY]> = const { RefCell::new([0; MESSAGE_CAPACITY]) };
 }
 
 /// Returns the UTF-8 message of this thread's latest failed call. It is valid until the thread's next failed call.
 #[unsafe(no_mangle)]
 pub extern "C" fn tilbury_get_error_message() -> *const c_char {
-    ERROR_MESSAGE.with_borrow(|message| message.as_ptr())
+    ERROR_MESSAGE.with_borrow(|message| message.as_ptr().cast())
 }
 
 /// Runs the body of an exported function.
@@ -74,7 +78,10 @@ pub(crate) fn run_call(body: impl FnOnce() -> Result<(), CallError>) -> TilburyC
         Ok(Err(error)) => error,
         Err(_) => CallError { code: TilburyCode::InternalError, message: "the verifier panicked".into() },
     };
-    ERROR_MESSAGE.set(CString::new(error.message.replace('\0', " ")).unwrap_or_default());
+    let mut message = error.message.replace('\0', " ");
+    message.truncate(message.floor_char_boundary(MESSAGE_CAPACITY - 1));
+    message.push('\0');
+    ERROR_MESSAGE.with_borrow_mut(|buffer| buffer[..message.len()].copy_from_slice(message.as_bytes()));
     error.code
 }
 
@@ -121,6 +128,6 @@ mod tests {
     #[test]
     fn panic_becomes_an_internal_error() {
         assert_eq!(run_call(|| panic!("defect")), TilburyCode::InternalError);
-        assert_eq!(ERROR_MESSAGE.take().to_str(), Ok("the verifier panicked"));
+        assert!(ERROR_MESSAGE.with_borrow(|message| message.starts_with(b"the verifier panicked\0")));
     }
 }

@@ -2,11 +2,13 @@
  *
  *   client MAX_CLOCK_DRIFT_MS ACCEPTS_COMMIT_CERTIFICATES    starts a new client
  *   setup NOW_MS SIZE HEX                                    verifies a proof that must be valid
- *   proof NOW_MS SIZE HEX                                    prints: PROVEN_HEIGHT or "refused", FINALIZED_HEIGHT
+ *   proof NOW_MS SIZE HEX                                    prints: PROVEN_HEIGHT or "refused", FINALIZED_HEIGHT,
+ * IS_FROZEN
  */
 #include <err.h>
 #include <inttypes.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 
 #include "tilbury_verifier.h"
@@ -25,10 +27,18 @@ static void verify_proof(TilburyClient *client, uint64_t now_ms, size_t size, bo
         errx(1, "%s", tilbury_get_error_message());
     if (code == TILBURY_CODE_OK) printf("%" PRIu64, block.height);
     else printf("refused");
-    printf(" %" PRIu64 "\n", status.finalized.height);
+    printf(" %" PRIu64 " %s\n", status.finalized.height, status.is_frozen ? "true" : "false");
+}
+
+/* An exit handler runs after the destructors of thread-local values. */
+static void check_failure_at_exit(void) {
+    if (tilbury_get_status(NULL, NULL) != TILBURY_CODE_INVALID_ARGUMENT ||
+        strcmp(tilbury_get_error_message(), "client is null") != 0)
+        abort();
 }
 
 int main(int argc, char **argv) {
+    atexit(check_failure_at_exit);
     FILE *file = argc == 2 ? fopen(argv[1], "rb") : NULL;
     if (file == NULL) errx(1, "cannot open the genesis file");
     size_t genesis_size = fread(genesis, 1, sizeof genesis, file);

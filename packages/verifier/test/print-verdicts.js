@@ -16,5 +16,5 @@ for (const testCase of corpus.cases) {
   } catch (error) {
     if (!(error instanceof VerifierError)) throw error;
   }
-  console.log(`${verdict} ${client.getStatus().finalized_height}`);
+  console.log(`${verdict} ${client.getStatus().finalized_height} ${client.getStatus().is_frozen}`);
 }

@@ -39,6 +39,8 @@ fn convert_value<T: SolValue + From<<T::SolType as alloy::sol_types::SolType>::R
 /// The two verifiers, in the state of one case.
 struct Verifiers {
     client: LightClient,
+    /// The only set that a case drops.
+    first_set: std::sync::Arc<ValidatorSet>,
     harness: VerifierHarness::VerifierHarnessInstance<DynProvider>,
     partner: Partner,
     now_ms: u64,
@@ -59,7 +61,8 @@ impl Verifiers {
         );
         trust_header(&mut partner, *harness.address(), &client).await.unwrap();
         partner.send_transaction(harness.setTime(now_ms.try_into().unwrap()).into_transaction_request()).await.unwrap();
-        let mut verifiers = Self { client, harness, partner, now_ms, last_proof: None };
+        let first_set = client.get_validator_set(Term(0)).unwrap().clone();
+        let mut verifiers = Self { client, first_set, harness, partner, now_ms, last_proof: None };
         for bytes in case["setup"].as_array().unwrap().iter().map(decode_hex) {
             let proof = decode(&bytes).unwrap();
             verifiers
@@ -79,7 +82,7 @@ impl Verifiers {
 
     fn build_update(&self, bytes: Vec<u8>, proof: &Proof) -> submitProofCall {
         let set = get_signature(proof).and_then(|(term, _)| self.client.get_validator_set(term));
-        let set = set.or(self.client.get_validator_set(self.client.get_term())).unwrap();
+        let set = set.unwrap_or(&self.first_set);
         submitProofCall { proof: bytes.into(), witness: build_witness(set, proof) }
     }
 
@@ -101,9 +104,10 @@ impl Verifiers {
         VerifierHarness::verifyReceiptsCall { proof, witness, receipts }.abi_encode()
     }
 
-    /// Returns the proven height, or `None` for a refusal.
+    /// Returns the proven height, or `None` for a refusal or a freeze.
     async fn call_contract(&self, calldata: Vec<u8>) -> Option<u64> {
         match self.partner.get_provider().call(self.build_request(calldata)).await {
+            Ok(output) if output.get(63) == Some(&1) => None,
             Ok(output) => Some(u64::from_be_bytes(output[24..32].try_into().unwrap())),
             Err(error) => error.as_error_resp().map(|_| None).expect("the node answers"),
         }
@@ -116,7 +120,8 @@ impl Verifiers {
 
 /// The contract reads no account proofs, and has no setting that accepts commit certificates.
 fn list_cases() -> Vec<(Value, Vec<u8>, Proof)> {
-    let cases: Vec<Value> = serde_json::from_value(read_vectors("proofs")["cases"].take()).unwrap();
+    let cases =
+        ["cases", "byzantine_cases"].map(|key| read_vectors("proofs")[key].as_array().unwrap().clone()).concat();
     let decode_case = |case: Value| {
         let bytes = decode_hex(&case["proof"]);
         let proof = decode(&bytes).or_else(|_| decode(&bytes[..bytes.len() - 1])).unwrap();
@@ -138,8 +143,10 @@ async fn evm_verdicts_equal_the_test_vectors() {
         let _ = verifiers.partner.send_transaction(verifiers.build_request(calldata)).await;
         let progress = verifiers.harness.getTrustedState().call().await.unwrap().progress;
         assert_eq!(
-            (Value::from(progress.finalizedHeight), progress.isFrozen),
-            (case["finalized_height"].clone(), false)
+            (Some(progress.finalizedHeight), Some(progress.isFrozen)),
+            (case["finalized_height"].as_u64(), case["is_frozen"].as_bool()),
+            "{}",
+            case["name"]
         );
     }
 }

@@ -7,9 +7,9 @@ use tilbury_types::merkle::{MerkleTree, hash_history_leaf};
 use tilbury_types::state::StateLeaf;
 use tilbury_types::{
     AccountProof, Amount, AncestryProof, Attestation, BlsPublicKey, BlsSignature, ChainId, Checkpoint,
-    CheckpointCertificate, CommitVote, Domain, FinalityCertificate, FinalityProof, HandoffProof, Hash, HeaderProof,
-    PaymentProof, Proof, QuorumSignature, ReceiptProof, Seat, SeatIndex, SetDifference, Statement, Term, Vote, decode,
-    encode, hash_value,
+    CheckpointCertificate, CommitVote, Domain, FinalityCertificate, FinalityProof, HandoffProof, Hash, Header,
+    HeaderProof, PaymentProof, Proof, QuorumSignature, ReceiptProof, Seat, SeatIndex, SetDifference, SignerBitmap,
+    Stake, Statement, Term, Vote, decode, encode, hash_bytes, hash_value,
 };
 
 use super::encode_hex;
@@ -53,6 +53,7 @@ impl CaseWriter<'_> {
             "is_valid": is_valid,
             "proven_height": verified.map(|verified| verified.get_block().get_height()),
             "finalized_height": client.get_finalized_height(),
+            "is_frozen": client.get_conflict().is_some(),
         }));
     }
 
@@ -62,6 +63,31 @@ impl CaseWriter<'_> {
 
     fn add_invalid(&mut self, name: &str, proof: Proof) {
         self.add_encoded_case(name, false, &encode(&proof));
+    }
+
+    fn add_freezing(&mut self, name: &str, proof: Proof) {
+        self.add_invalid(name, proof);
+        assert_eq!(self.cases.last().unwrap()["is_frozen"], true, "{name}");
+    }
+
+    /// Returns the proof, by the first set, of the header at `height` after `edit` has changed it.
+    fn prove_edited_header(&self, height: u64, edit: impl FnOnce(&mut Header)) -> FinalityProof {
+        let mut header = self.chain.get_header(height);
+        edit(&mut header);
+        let vote = Vote { term: Term(0), source: header.compute_id(), target: self.chain.get_id(height + 1) };
+        let attestation = Attestation { vote, signature: self.chain.sign_as_set(0, &[], Statement::Vote(vote)) };
+        FinalityProof {
+            header,
+            certificate: FinalityCertificate::from_attestation(&attestation).unwrap(),
+            ancestor: None,
+        }
+    }
+
+    fn certify_root(&self, root: Header, silent_seats: &[u16]) -> Proof {
+        let statement = Statement::Checkpoint(Checkpoint::from_root(Term(2), &root));
+        let (difference, signature) =
+            (self.compute_difference(0, 2), self.chain.sign_as_set(0, silent_seats, statement));
+        Proof::Checkpoint(CheckpointCertificate { signer_term: Term(0), root, difference, signature })
     }
 
     /// Returns the proof of block `height` by the set of `term`, after `edit` changes the signature.
@@ -98,15 +124,12 @@ impl CaseWriter<'_> {
     }
 
     /// Returns a handoff that the old set has signed, although `edit` has changed the elected seats.
-    fn prove_edited_handoff(&self, edit: ProofEdit<Vec<Seat>>) -> HandoffProof {
-        let (mut seats, mut header) = (self.chain.get_set(1).get_seats().to_vec(), self.chain.get_header(12));
+    fn prove_edited_handoff(&self, edit: impl FnOnce(&mut Vec<Seat>)) -> HandoffProof {
+        let mut seats = self.chain.get_set(1).get_seats().to_vec();
         edit(&mut seats);
-        header.elected_set_hash = hash_value(Domain::ValidatorSet, &seats);
-        let vote = Vote { term: Term(0), source: header.compute_id(), target: self.chain.get_id(13) };
-        let attestation = Attestation { vote, signature: self.chain.sign_as_set(0, &[], Statement::Vote(vote)) };
-        let certificate = FinalityCertificate::from_attestation(&attestation).unwrap();
-        let difference = SetDifference::compute(self.chain.get_set(0).get_seats(), &seats);
-        HandoffProof { finality: FinalityProof { header, certificate, ancestor: None }, difference }
+        let finality =
+            self.prove_edited_header(12, |header| header.elected_set_hash = hash_value(Domain::ValidatorSet, &seats));
+        HandoffProof { finality, difference: SetDifference::compute(self.chain.get_set(0).get_seats(), &seats) }
     }
 
     fn prove_payment(&self, header: HeaderProof, indices: &[u32]) -> PaymentProof {
@@ -161,6 +184,12 @@ impl CaseWriter<'_> {
         for (name, edit) in edits {
             self.add_invalid(name, Proof::Finality(self.prove_with(0, 5, edit)));
         }
+        let other_parent = self.prove_edited_header(5, |header| header.body_root = hash_bytes(Domain::Ceremony, &[]));
+        let other_link = FinalityProof { header: chain.get_header(5), ..other_parent };
+        self.add_invalid("finality by a link from another parent", Proof::Finality(other_link));
+        self.setup = vec![valid_proof];
+        self.add_valid("one certificate in a second wrapper", Proof::Finality(self.prove_ancestor(0, 4, 5)));
+        self.setup.clear();
         let statement = Statement::Commit(CommitVote { term: Term(0), block: chain.get_id(5) });
         let certificate = FinalityCertificate::Commit(chain.sign_as_set(0, &[2], statement));
         let commit_proof = Proof::Finality(FinalityProof { certificate, ..self.prove_finality(0, 5) });
@@ -202,13 +231,7 @@ impl CaseWriter<'_> {
         for (name, edit) in edits {
             self.add_invalid(name, Proof::Handoff(self.prove_edited_handoff(edit)));
         }
-        let certify = |height, silent_seats: &[u16]| {
-            let root = self.chain.get_header(height);
-            let statement = Statement::Checkpoint(Checkpoint::from_root(Term(2), &root));
-            let (difference, signature) =
-                (self.compute_difference(0, 2), self.chain.sign_as_set(0, silent_seats, statement));
-            Proof::Checkpoint(CheckpointCertificate { signer_term: Term(0), root, difference, signature })
-        };
+        let certify = |height, silent_seats: &[u16]| self.certify_root(self.chain.get_header(height), silent_seats);
         let [checkpoint, minority_checkpoint, non_root_checkpoint] =
             [certify(26, &[3]), certify(26, &[3, 4]), certify(25, &[])];
         self.add_valid("checkpoint certificate across two terms", checkpoint.clone());
@@ -281,6 +304,63 @@ impl CaseWriter<'_> {
         }
     }
 
+    fn add_conflict_cases(&mut self) {
+        let prove_rival = |writer: &Self, height| {
+            Proof::Finality(writer.prove_edited_header(height, |header| header.body_root = Hash::ZERO))
+        };
+        let source = self.chain.get_id(4);
+        self.setup = vec![Proof::Finality(self.prove_edited_header(7, |header| header.source = source))];
+        for (name, height) in [("finalized block", 7), ("finalized block's parent", 6), ("finalized block's source", 4)]
+        {
+            self.add_freezing(&format!("rival of the {name}"), prove_rival(self, height));
+        }
+        self.add_valid("rival of a block that the finalized header does not name", prove_rival(self, 2));
+        let child = self.prove_edited_header(8, |header| header.parent_hash = Hash::ZERO);
+        self.add_freezing("child of a rival of the finalized block", Proof::Finality(child));
+        let other_set = self.prove_edited_header(10, |header| header.validator_set_hash = Hash::ZERO);
+        self.add_freezing("header that names another set", Proof::Finality(other_set));
+        self.setup = vec![Proof::Finality(self.prove_finality(0, 14))];
+        let handoff = self.prove_edited_handoff(|seats| seats.swap(0, 1));
+        self.add_freezing("handoff to another set than the finalized header names", Proof::Handoff(handoff));
+        self.setup = vec![self.certify_root(self.chain.get_header(26), &[])];
+        let rival_root = Header { body_root: Hash::ZERO, ..self.chain.get_header(26) };
+        self.add_freezing("rival checkpoint by the dropped set", self.certify_root(rival_root, &[]));
+    }
+
+    fn add_signed_forgery_cases(&mut self) {
+        let seats = self.chain.get_set(1).get_seats().to_vec();
+        let (mut negated_key, mut outside_key) = (seats[0].vote_key, BlsPublicKey::ZERO);
+        negated_key.0[0] ^= 0x20;
+        (outside_key.0[0], outside_key.0[47]) = (0x80, 4);
+        for (name, vote_key) in [("keys that cancel", negated_key), ("a key outside the subgroup", outside_key)] {
+            let elected = [seats[0], Seat { vote_key, ..seats[0] }, Seat { stake: Stake(1), ..seats[1] }];
+            self.setup = vec![Proof::Handoff(self.prove_edited_handoff(|seats| *seats = elected.to_vec()))];
+            let proof = self.prove_with(1, 15, |signature, vote| {
+                *signature = self.chain.sign_as_set(1, &[1, 2, 3, 4, 5], Statement::Vote(vote));
+                signature.signers = SignerBitmap::from_signers(3, [SeatIndex(0), SeatIndex(1)]);
+                if vote_key == negated_key {
+                    signature.aggregate = BlsSignature::ZERO;
+                    signature.aggregate.0[0] = 0xc0;
+                }
+            });
+            self.add_invalid(&format!("finality by {name}"), Proof::Finality(proof));
+        }
+        self.setup.clear();
+        let receipt = &self.chain.get_block(1).executed.receipts[0];
+        let inner_node = hash_bytes(Domain::MerkleNode, &[&encode(receipt)]);
+        for (name, leaf, index, is_valid) in [
+            ("payment in a tree of one leaf", receipt.compute_leaf(), 0, true),
+            ("payment with an index past the count in a tree of one leaf", receipt.compute_leaf(), 1, false),
+            ("payment whose receipt is the content of an inner node", inner_node, 0, false),
+        ] {
+            let root = MerkleTree::new(vec![leaf]).compute_root();
+            let header = HeaderProof::Finality(self.prove_edited_header(1, |header| header.receipts_root = root));
+            let receipts = vec![ReceiptProof { receipt: receipt.clone(), index, path: Vec::new() }];
+            let proof = Proof::Payment(PaymentProof { header, receipt_count: 1, receipts });
+            self.add_encoded_case(name, is_valid, &encode(&proof));
+        }
+    }
+
     fn add_time_cases(&mut self) {
         let parameters = self.chain.genesis.parameters;
         let proof = self.prove_finality(0, 5);
@@ -307,5 +387,10 @@ pub(super) fn build_vectors(chain: &TestChain) -> Value {
     writer.add_payment_cases();
     writer.add_account_cases();
     writer.add_time_cases();
-    json!({ "max_clock_drift_ms": Settings::default().max_clock_drift_ms, "cases": writer.cases })
+    let cases = std::mem::take(&mut writer.cases);
+    writer.now_ms = now_ms;
+    writer.add_conflict_cases();
+    writer.add_signed_forgery_cases();
+    let max_clock_drift_ms = Settings::default().max_clock_drift_ms;
+    json!({ "max_clock_drift_ms": max_clock_drift_ms, "cases": cases, "byzantine_cases": writer.cases })
 }
