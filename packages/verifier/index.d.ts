@@ -4,7 +4,7 @@ export type Bytes = Uint8Array | ArrayBuffer;
 export class VerifierError extends Error {
   /** What to do next. `null` if the caller's own input is invalid. */
   recovery: "catch_up" | "request_ancestry" | "import_checkpoint" | "change_gateway" | null;
-  /** `unpaid` for a valid proof of a receipt that is no payment, or else the code of a gateway's refusal. */
+  /** `unpaid` for a valid proof of a receipt that is no payment, `too_slow` after 15 s, `high_fee`, or the code of a gateway's refusal. */
   code: string | null;
 }
 
@@ -26,6 +26,7 @@ export interface Status {
   finalized_height: number;
   finalized_hash: string;
   finalized_timestamp_ms: number;
+  protocol_version: number;
   known_term: number;
   expiry_ms: number;
   operator_key: string | null;
@@ -84,7 +85,7 @@ export interface VerifiedBlock {
   hash: string;
   timestamp_ms: number;
   receipts?: Receipt[];
-  governance?: { authority: string; assets: { code: string; decimals: number; supply: string; fee: string }[] };
+  governance?: { authority: string; assets: { code: string; decimals: number; supply: string; fee: string; account_price: string }[] };
   /** The account after all earlier blocks. An absent account has no balances and no lanes. */
   account?: {
     address: string;
@@ -94,7 +95,7 @@ export interface VerifiedBlock {
   };
 }
 
-/** A light client. `nowMs` defaults to `Date.now()`. Await each asynchronous call before the next call. */
+/** A light client. `nowMs` defaults to `Date.now()`. The `fetch` methods learn the assets that were added after genesis. */
 export class LightClient {
   private constructor();
   static create(options: Options): Promise<LightClient>;
@@ -114,6 +115,8 @@ export class LightClient {
   catchUp(gatewayUrl: string | URL): Promise<Status>;
   /** As `importCheckpoint`, with the operator's latest file at the gateway. */
   fetchCheckpoint(gatewayUrl: string | URL): Promise<Status>;
+  /** As `fetchCheckpoint`, if the client is new and its genesis block has expired. It refuses a state that is about to expire. */
+  startFromCheckpoint(gatewayUrl: string | URL): Promise<void>;
   /** Returns the gateway's finalized block with the `account` of `address`. The block can be of any age. */
   fetchAccount(gatewayUrl: string | URL, address: string): Promise<VerifiedBlock>;
   /** Returns the gateway's finalized block with the assets, whose codes and precisions the client then knows. */
@@ -126,8 +129,14 @@ export class LightClient {
   formatAddress(publicKey: Bytes): string;
   /** Returns a payment's ID, the bytes to sign and, given their signature, the transaction; see `signPayment`. */
   buildPayment(fields: PaymentFields): { id: string; message: number[]; transaction: string | null };
-  /** Returns the payment from which the gateway claims to retain the lane. All lower ones are proven to exist. */
-  fetchFirstRetainedSequence(gatewayUrl: string | URL, lane: { address: string; lane: number }): Promise<number>;
+  /**
+   * Returns the start of the first range after `fromSequence` that the gateway claims to retain, by default of its last range.
+   * All lower receipts are proven to exist. Without `lane`, they are the account's outgoing receipts.
+   */
+  fetchFirstRetainedSequence(
+    gatewayUrl: string | URL,
+    stream: { address: string; lane?: number; fromSequence?: number },
+  ): Promise<number>;
   /** Returns the account's next final receipts as a sender, checked to be consecutive from `fromSequence`. */
   fetchOutgoingReceipts(gatewayUrl: string | URL, stream: { address: string; fromSequence: number }): Promise<Receipt[]>;
   /** Returns the lane's next final payments, checked to be successful and consecutive from `fromSequence`. */

@@ -3,6 +3,14 @@
 const MAX_CATCH_UP_PAGE_SIZE = 48 * 1024;
 const MAX_RESPONSE_SIZE = 2 * 1024 * 1024;
 const SILENCE_TIMEOUT_MS = 5_000;
+/** Time for a whole response. A full catch-up page needs 26 kbit/s, and a page of receipts shrinks until it fits. */
+const RESPONSE_TIMEOUT_MS = 15_000;
+/** Time after which a request that waits for a catch-up fails, so that another gateway can continue it. */
+const CATCH_UP_TIMEOUT_MS = 15_000;
+/** Time that a new client has at least for the catch-up from its checkpoint. */
+const CHECKPOINT_MARGIN_MS = 3_600_000;
+const MIN_PAGE_LENGTH = 16;
+const MAX_PAGE_LENGTH = 256;
 
 export class VerifierError extends Error {
   name = "VerifierError";
@@ -51,7 +59,8 @@ async function fetchBytes(url, maxSize, jsonBody) {
   const { publicUrl, headers } = splitCredentials(url);
   const controller = new AbortController();
   let timer;
-  // The timeout measures silence, so that a slow link still completes a large response.
+  const deadlineError = new Error(`the response is incomplete after ${RESPONSE_TIMEOUT_MS} ms`);
+  const deadlineTimer = setTimeout(() => controller.abort(deadlineError), RESPONSE_TIMEOUT_MS);
   const restartTimer = () => {
     clearTimeout(timer);
     timer = setTimeout(() => controller.abort(new Error(`no answer for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);
@@ -69,10 +78,12 @@ async function fetchBytes(url, maxSize, jsonBody) {
       if (size > maxSize) throw new Error(`the response exceeds ${maxSize} bytes`);
     }
   } catch (error) {
+    const code = controller.signal.reason === deadlineError ? "too_slow" : null;
     controller.abort();
-    throw buildGatewayError(`${publicUrl}: ${error.cause?.message ?? error.message}`);
+    throw buildGatewayError(`${publicUrl}: ${error.cause?.message ?? error.message}`, code);
   } finally {
     clearTimeout(timer);
+    clearTimeout(deadlineTimer);
   }
   const body = new Blob(chunks);
   if (response.ok) return new Uint8Array(await body.arrayBuffer());
@@ -88,12 +99,21 @@ function checkPaid(block, { acceptsUnpaid = false } = {}) {
   throw new VerifierError({ message: `transaction ${receipt.id} is final, but ${cause}`, recovery: null, code: "unpaid" });
 }
 
+/** A failed transaction can name an asset that does not exist, so only the amounts of balances and successes count. */
+function hasUnknownAsset(blocks) {
+  const listAmounts = ({ receipts = [], account }) =>
+    account?.balances ?? receipts.filter(({ result }) => result === "success").map(({ transfer }) => transfer?.amount);
+  return [blocks].flat().flatMap(listAmounts).some((amount) => amount?.asset.startsWith("#"));
+}
+
 function buildUrl(gatewayUrl, path, query) {
   return `${String(gatewayUrl).replace(/\/$/, "")}${path}${query ? `?${new URLSearchParams(query)}` : ""}`;
 }
 
 export class LightClient {
   #exports;
+  /** By gateway URL, the number of receipts that the next page asks for. */
+  #pageLengths = new Map();
 
   constructor(instance) {
     this.#exports = instance.exports;
@@ -136,11 +156,34 @@ export class LightClient {
     return this.#callJson("verify_catch_up_page", page, nowMs);
   }
 
-  async catchUp(gatewayUrl) {
-    for (;;) {
+  catchUp(gatewayUrl) {
+    return this.#catchUpWithin(gatewayUrl, Infinity);
+  }
+
+  async #catchUpWithin(gatewayUrl, timeoutMs) {
+    for (const deadline = performance.now() + timeoutMs; performance.now() < deadline; ) {
       const { known_term: term, finalized_height: height } = this.getStatus();
-      const url = buildUrl(gatewayUrl, "/v1/proofs/catch-up", { term, height });
-      if (this.verifyCatchUpPage(await fetchBytes(url, MAX_CATCH_UP_PAGE_SIZE)).is_complete) return this.getStatus();
+      const page = await fetchBytes(buildUrl(gatewayUrl, "/v1/proofs/catch-up", { term, height }), MAX_CATCH_UP_PAGE_SIZE);
+      // A concurrent call can have learned the page's first set.
+      if (this.getStatus().known_term === term && this.verifyCatchUpPage(page).is_complete) return this.getStatus();
+    }
+    throw buildGatewayError(`the catch-up is incomplete after ${timeoutMs} ms`);
+  }
+
+  async startFromCheckpoint(gatewayUrl) {
+    const { finalized_height, finalized_timestamp_ms, expiry_ms, operator_key } = this.getStatus();
+    if (finalized_height > 0 || expiry_ms >= Date.now() || !operator_key) return;
+    const genesisState = this.getState();
+    try {
+      await this.fetchCheckpoint(gatewayUrl);
+      // Only a new client imports a file by itself, so it must not keep one that is about to expire.
+      const marginMs = Math.min(CHECKPOINT_MARGIN_MS, (expiry_ms - finalized_timestamp_ms) / 10);
+      const expiresSoon = () => this.getStatus().expiry_ms < Date.now() + marginMs;
+      if (expiresSoon()) await this.#catchUpWithin(gatewayUrl, CATCH_UP_TIMEOUT_MS).catch(() => {});
+      if (expiresSoon()) throw buildGatewayError("the gateway's checkpoint is about to expire, and it proves no recent block");
+    } catch (error) {
+      if (!this.getStatus().is_frozen) this.#callJson("restore_state", genesisState);
+      throw error;
     }
   }
 
@@ -161,19 +204,33 @@ export class LightClient {
     return block;
   }
 
-  async fetchFirstRetainedSequence(gatewayUrl, { address, lane }) {
-    const body = await fetchBytes(buildUrl(gatewayUrl, "/v1/stream-range", { address, lane }), MAX_RESPONSE_SIZE);
-    const match = /"first_sequence":\s*(\d+)/.exec(new TextDecoder().decode(body));
-    if (!match) throw buildGatewayError("answer has no first_sequence");
+  async fetchFirstRetainedSequence(gatewayUrl, { address, lane, fromSequence = Infinity }) {
+    const url = buildUrl(gatewayUrl, "/v1/stream-range", lane === undefined ? { address } : { address, lane });
+    const text = new TextDecoder().decode(await fetchBytes(url, MAX_RESPONSE_SIZE));
+    let sequence;
+    try {
+      const range = JSON.parse(text);
+      sequence = (range.earlier_ranges?.find(({ first_sequence }) => first_sequence > fromSequence) ?? range).first_sequence;
+    } catch {
+      // It is refused below.
+    }
+    if (!Number.isSafeInteger(sequence)) throw buildGatewayError("answer has no first_sequence");
     const { account } = await this.fetchAccount(gatewayUrl, address);
-    return Math.min(Number(match[1]), (account.lanes.find((entry) => entry.lane === lane)?.incoming_sequence ?? 0) + 1);
+    const counter = lane === undefined ? account.outgoing_sequence : account.lanes.find((it) => it.lane === lane)?.incoming_sequence;
+    return Math.min(sequence, (counter ?? 0) + 1);
   }
 
   async #fetchReceipts(gatewayUrl, stream, fromSequence) {
-    const blocks = await this.#fetchVerified(gatewayUrl, "verify_receipt_page", () => {
-      const query = { ...stream, from_sequence: fromSequence, anchor_height: this.getStatus().finalized_height };
-      return buildUrl(gatewayUrl, "/v1/proofs/receipts", query);
+    const [length, startTimeMs] = [this.#pageLengths.get(String(gatewayUrl)) ?? MAX_PAGE_LENGTH, performance.now()];
+    const scaleLength = (factor) =>
+      this.#pageLengths.set(String(gatewayUrl), Math.min(Math.max(length * factor, MIN_PAGE_LENGTH), MAX_PAGE_LENGTH));
+    const query = { ...stream, from_sequence: fromSequence, ...(length < MAX_PAGE_LENGTH && { to_sequence: fromSequence + length - 1 }) };
+    const getUrl = () => buildUrl(gatewayUrl, "/v1/proofs/receipts", { ...query, anchor_height: this.getStatus().finalized_height });
+    const blocks = await this.#fetchVerified(gatewayUrl, "verify_receipt_page", getUrl).catch((error) => {
+      if (error.code === "too_slow") scaleLength(1 / 2);
+      throw error;
     });
+    if (performance.now() - startTimeMs < RESPONSE_TIMEOUT_MS / 4 && blocks.length > 0) scaleLength(2);
     return blocks.flatMap(({ receipts, timestamp_ms }) => receipts.map((receipt) => ({ ...receipt, timestamp_ms })));
   }
 
@@ -226,14 +283,40 @@ export class LightClient {
     return this.#callJson("build_payment", new TextEncoder().encode(JSON.stringify(fields)));
   }
 
-  /** Verifies the response at `getUrl()` with `method`, and catches up first if a later set has signed it. */
-  async #fetchVerified(gatewayUrl, method, getUrl) {
-    const fetchOnce = async () => this.#callJson(method, await fetchBytes(getUrl(), MAX_RESPONSE_SIZE));
-    return fetchOnce().catch(async (error) => {
+  /** Verifies the response at `getUrl()` with `method`. It first learns the sets and the assets that the response needs. */
+  async #fetchVerified(gatewayUrl, method, getUrl, hasCurrentAssets = false) {
+    const fetchOnce = async () => {
+      const [url, state] = [getUrl(), this.getState()];
+      const body = await fetchBytes(url, MAX_RESPONSE_SIZE);
+      try {
+        return this.#callJson(method, body);
+      } catch (error) {
+        if (url === getUrl() || !["change_gateway", "request_ancestry"].includes(error.recovery)) throw error;
+        return this.#callWithState(state, method, body);
+      }
+    };
+    const result = await fetchOnce().catch(async (error) => {
       if (error.recovery !== "catch_up") throw error;
-      await this.catchUp(gatewayUrl);
+      await this.#catchUpWithin(gatewayUrl, CATCH_UP_TIMEOUT_MS);
       return fetchOnce();
     });
+    if (!hasUnknownAsset(result)) return result;
+    if (hasCurrentAssets) throw buildGatewayError("the governance proof lacks an asset of the gateway's other proof");
+    await this.fetchGovernance(gatewayUrl);
+    return this.#fetchVerified(gatewayUrl, method, getUrl, true);
+  }
+
+  /** Verifies proofs that lead to the finalized header of an earlier `state`, which a concurrent call has replaced. */
+  #callWithState(state, method, input) {
+    const currentState = this.getState();
+    this.#callJson("restore_state", state);
+    try {
+      return this.#callJson(method, input);
+    } catch (error) {
+      throw buildGatewayError(error.message);
+    } finally {
+      this.#callJson("restore_state", currentState);
+    }
   }
 
   #callJson(method, input, nowMs) {

@@ -10,6 +10,11 @@ export interface Signer {
 export interface PaymentOptions extends Pick<PaymentFields, "recipient" | "asset" | "amount" | "reference" | "lane"> {
   /** For how long the payment can execute. The default is 30,000, and the maximum 240,000. */
   validityMs?: number;
+  /**
+   * Sign even if the asset's fee and account price together exceed 10 whole units, 1,000 base units and a tenth of the amount.
+   * By default that is refused as `high_fee`.
+   */
+  acceptsHighFee?: boolean;
 }
 
 /** A signed payment, which executes at most once. It can be stored as JSON. */
@@ -30,7 +35,7 @@ export interface SignedPayment {
 export type PaymentResult = { status: "paid" | "failed"; receipt: Receipt } | { status: "expired" | "unknown" };
 
 export interface SettleOptions {
-  /** The time after which no further gateway is tried. By default it ends 60 s after the payment's expiry. */
+  /** The time after which no gateway is tried again. By default it ends 60 s after the payment's expiry. */
   timeoutMs?: number;
   /** Receives each refusal or failure of a gateway. They are unproven, and do not end the call. */
   onError?: (error: VerifierError) => void;

@@ -1,8 +1,12 @@
 // Signs a payment and proves its result. pay.d.ts documents it.
+import { parseAmount, toBaseUnits } from "./amounts.js";
 import { VerifierError } from "./index.js";
+import { isGatewayError, sleep, tryGateways } from "./search.js";
 
 const DEFAULT_VALIDITY_MS = 30_000;
 const MAX_VALIDITY_MS = 240_000;
+/** Time from the block that publishes a higher fee to the first that charges it. */
+const FEE_NOTICE_MS = 300_000;
 /** Time after a payment's expiry for which gateways are asked for a proof of its result. */
 const PROOF_TIMEOUT_MS = 60_000;
 const POLL_INTERVAL_MS = 100;
@@ -11,10 +15,8 @@ const RESUBMISSION_INTERVAL_MS = 2_000;
 /** The PKCS #8 encoding of an Ed25519 private key before its seed (RFC 8410, section 10.3). */
 const PKCS8_PREFIX = "302e020100300506032b657004220420";
 
-const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
 const encodeHex = (bytes) => Array.from(new Uint8Array(bytes), (byte) => byte.toString(16).padStart(2, "0")).join("");
 const decodeHex = (text) => Uint8Array.from(text.match(/../g), (digits) => parseInt(digits, 16));
-const isGatewayError = (error) => error instanceof VerifierError && ![null, "import_checkpoint"].includes(error.recovery);
 
 function parseKeyFile(text) {
   try {
@@ -34,76 +36,91 @@ export async function importKeyFile(keyFileText) {
   return { publicKey, sign: (message) => crypto.subtle.sign("Ed25519", key, message) };
 }
 
-/** Returns the result of `request` with the first of `gatewayUrls` that does not fail. */
-async function tryGateways([gatewayUrl, ...otherUrls], request) {
-  return request(gatewayUrl).catch((error) => {
-    if (!isGatewayError(error) || otherUrls.length === 0) throw error;
-    return tryGateways(otherUrls, request);
-  });
+/** Returns the sender's account and the assets, from blocks that publish every fee that can apply within `validityMs`. */
+async function fetchTerms(client, gatewayUrl, sender, validityMs) {
+  await client.startFromCheckpoint(gatewayUrl);
+  const accountBlock = await client.fetchAccount(gatewayUrl, sender);
+  // Protocol version 1 has only the assets and the fees of its genesis document.
+  const block = client.getStatus().protocol_version >= 2 ? await client.fetchGovernance(gatewayUrl) : accountBlock;
+  const ageMs = Date.now() - block.timestamp_ms;
+  if (ageMs + validityMs >= FEE_NOTICE_MS) {
+    throw new VerifierError({ message: `gateway's finalized block is ${ageMs} ms old`, recovery: "change_gateway" });
+  }
+  return { account: accountBlock.account, assets: block.governance?.assets ?? [] };
 }
 
-export async function signPayment(client, gatewayUrls, signer, { validityMs = DEFAULT_VALIDITY_MS, ...payment }) {
+function checkFee(assets, { asset, amount }) {
+  const record = assets.find(({ code }) => code === asset.toUpperCase());
+  if (!record) return;
+  const { code, decimals, fee, account_price: price } = record;
+  const limits = [10n * 10n ** BigInt(decimals), 1_000n, parseAmount(amount, decimals) / 10n];
+  if (limits.some((limit) => toBaseUnits(fee) + toBaseUnits(price) <= limit)) return;
+  const message = `${code} has the fee ${fee} and the account price ${price}; acceptsHighFee confirms them`;
+  throw new VerifierError({ message, recovery: null, code: "high_fee" });
+}
+
+export async function signPayment(client, gatewayUrls, signer, { validityMs = DEFAULT_VALIDITY_MS, acceptsHighFee, ...payment }) {
   if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
   if (!(validityMs > 0 && validityMs <= MAX_VALIDITY_MS)) {
     throw new RangeError(`validityMs ${validityMs} is not in 1 to ${MAX_VALIDITY_MS}`);
   }
   const sender = client.formatAddress(signer.publicKey);
-  const { account } = await tryGateways(gatewayUrls, async (gatewayUrl) => {
-    const { finalized_height, expiry_ms } = client.getStatus();
-    if (finalized_height === 0 && expiry_ms < Date.now()) await client.fetchCheckpoint(gatewayUrl);
-    return client.fetchAccount(gatewayUrl, sender);
-  });
+  const { account, assets } = await tryGateways(client, gatewayUrls, (url) => fetchTerms(client, url, sender, validityMs));
   // The 53 bits of a safe integer never have the prefix of a single-use salt.
   const salt = Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);
   const validUntilMs = Date.now() + validityMs;
   const fields = { ...payment, reference: payment.reference?.normalize("NFC"), sender, salt, validUntilMs };
-  try {
-    client.buildPayment(fields);
-  } catch {
-    // The asset can have been added after genesis. Any other cause is thrown again below.
-    await tryGateways(gatewayUrls, (gatewayUrl) => client.fetchGovernance(gatewayUrl)).catch(() => {});
-  }
-  const signature = encodeHex(await signer.sign(new Uint8Array(client.buildPayment(fields).message)));
+  const { message } = client.buildPayment(fields);
+  if (!acceptsHighFee) checkFee(assets, payment);
+  const signature = encodeHex(await signer.sign(new Uint8Array(message)));
   const { id, transaction } = client.buildPayment({ ...fields, signature });
   return { id, transaction, sender, validUntilMs, fromSequence: account.outgoing_sequence + 1 };
 }
 
-/** Returns the payment's receipt, `null` if it is proven never to execute, or `undefined` before its proven expiry. */
-async function auditPayment(client, gatewayUrl, { id, sender, validUntilMs, fromSequence }) {
+/**
+ * Returns the payment's receipt, `null` if it is proven never to execute, or else `undefined`. It reads the sender's receipts
+ * until `deadline`, and moves `payment.fromSequence` past them, so that the next gateway continues.
+ */
+async function auditPayment(client, gatewayUrl, payment, deadline) {
+  const { id, sender, validUntilMs } = payment;
   const { timestamp_ms, account } = await client.fetchAccount(gatewayUrl, sender);
   if (timestamp_ms <= validUntilMs) return undefined;
-  for (let sequence = fromSequence; sequence <= account.outgoing_sequence; ) {
-    const receipts = await client.fetchOutgoingReceipts(gatewayUrl, { address: sender, fromSequence: sequence });
+  for (let pageCount = 0; payment.fromSequence <= account.outgoing_sequence; pageCount += 1) {
+    if (pageCount > 0 && performance.now() > deadline) return undefined;
+    const { fromSequence } = payment;
+    const receipts = await client.fetchOutgoingReceipts(gatewayUrl, { address: sender, fromSequence });
     if (receipts.length === 0) {
-      throw new VerifierError({ message: `gateway withheld receipt ${sequence} of ${sender}`, recovery: "change_gateway" });
+      throw new VerifierError({ message: `gateway withheld receipt ${fromSequence} of ${sender}`, recovery: "change_gateway" });
     }
     const receipt = receipts.find((it) => it.id === id);
     if (receipt) return receipt;
-    sequence += receipts.length;
+    payment.fromSequence += receipts.length;
   }
   return null;
 }
 
 /** Submits `payment` to one gateway, and polls it. The result is that of `auditPayment`. */
 async function pollGateway(client, gatewayUrl, payment, reportError) {
+  await client.startFromCheckpoint(gatewayUrl);
   // A refusal proves nothing: another gateway, or an earlier call, can have passed the payment on.
   if (Date.now() <= payment.validUntilMs) await client.submitTransaction(gatewayUrl, payment.transaction).catch(reportError);
   for (const deadline = performance.now() + RESUBMISSION_INTERVAL_MS; performance.now() < deadline; ) {
     const receipt = await client.fetchReceipt(gatewayUrl, payment.id);
     if (receipt) return receipt;
-    if (Date.now() > payment.validUntilMs) return auditPayment(client, gatewayUrl, payment);
+    if (Date.now() > payment.validUntilMs) return auditPayment(client, gatewayUrl, payment, deadline);
     await sleep(POLL_INTERVAL_MS);
   }
 }
 
-export async function settlePayment(client, gatewayUrls, payment, { timeoutMs, onError } = {}) {
+export async function settlePayment(client, gatewayUrls, { ...payment }, { timeoutMs, onError } = {}) {
   if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
   const deadline = performance.now() + (timeoutMs ?? Math.max(payment.validUntilMs - Date.now(), 0) + PROOF_TIMEOUT_MS);
   const reportError = (error) => {
     if (!isGatewayError(error)) throw error;
     onError?.(error);
   };
-  for (let index = 0; performance.now() < deadline; index += 1) {
+  // Each gateway has a turn, so that a slow first one cannot use up the time of every call.
+  for (let index = 0; index < gatewayUrls.length || performance.now() < deadline; index += 1) {
     const gatewayUrl = gatewayUrls[index % gatewayUrls.length];
     const receipt = await pollGateway(client, gatewayUrl, payment, reportError).catch(reportError);
     if (receipt === null) return { status: "expired" };

@@ -4,7 +4,7 @@ import type { LightClient, VerifierError } from "./index.js";
 export class InvoiceError extends Error {}
 
 export interface TillOptions {
-  /** The text of the genesis document. Invoices can be in its assets. */
+  /** The text of the genesis document. Invoices can be in its assets and, while `followLane` runs, in later ones. */
   genesis: string;
   address: string;
   lane: number;
@@ -47,7 +47,7 @@ export interface Invoice {
   parkedPayments: Payment[];
 }
 
-/** It includes `sinceMs`, which by default follows the last pruned payment, and excludes `untilMs`. */
+/** It includes `sinceMs`, which must follow the last pruned payment, and excludes `untilMs`. By default it has every stored payment. */
 export interface Period {
   sinceMs?: number;
   untilMs?: number;
@@ -65,8 +65,13 @@ export class Till {
   waitForOutcome(reference: string, options?: { signal?: AbortSignal }): Promise<Invoice>;
   /** Rejects if a payment came first. */
   cancelInvoice(reference: string): Promise<Invoice>;
-  /** Settles an open invoice with the parked payments `sequences`, or else with all that have its reference. */
-  acceptPayments(reference: string, sequences?: number[]): Promise<Invoice>;
+  /**
+   * Settles an open invoice with the parked payments `sequences`, or else with all that have its reference. It waits until
+   * `followLane` has proven that none was refunded before the call, and rejects after `timeoutMs`, by default 15,000.
+   */
+  acceptPayments(reference: string, sequences?: number[], options?: { timeoutMs?: number }): Promise<Invoice>;
+  /** Ends the search for refunds in outgoing receipts that no gateway retains. First check in your own records that they have none. */
+  skipOutgoingReceipts(firstSequence: number, lastSequence: number): Promise<void>;
   listPayments(period?: Period): Payment[];
   /** Returns the amounts by asset code. */
   computeTotals(period?: Period): Record<string, { released: string; parked: string; refunded: string }>;

@@ -1,23 +1,18 @@
 // Runs the sales of one lane. till.d.ts documents it, and docs/checkout.md has the rules.
+import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
+import { ChainClock } from "./clock.js";
+import { VerifierError } from "./index.js";
+import { countOutgoingReceipts, examinePage, findUnexaminedRange, matchRefunds } from "./refunds.js";
+import { ReceiptSearch, isGatewayError, sleep, subtractRange, tryGateways } from "./search.js";
 import { watchPayments } from "./watch.js";
 
 const MAX_REFERENCE_SIZE = 64;
-/** Age of the latest audit above which an open invoice is unknown. */
-const MAX_AUDIT_AGE_MS = 9_500;
-/** The usual age of the latest final block. */
-const FINALITY_DELAY_MS = 1_500;
+/** Time for which an acceptance waits for the proof that its payments are not refunded. */
+const ACCEPTANCE_TIMEOUT_MS = 15_000;
 const POLL_INTERVAL_MS = 25;
 
 export class InvoiceError extends Error {
   name = "InvoiceError";
-}
-
-/** Amounts of one asset have equally many decimal places, so their digits are base units. */
-const toBaseUnits = (value) => BigInt(value.replace(".", ""));
-
-function formatAmount(baseUnits, decimals) {
-  const digits = String(baseUnits).padStart(decimals + 1, "0");
-  return decimals > 0 ? `${digits.slice(0, -decimals)}.${digits.slice(-decimals)}` : digits;
 }
 
 const isUnresolved = (payment) => payment.parkedReason !== null && !payment.acceptedFor && !payment.refund;
@@ -29,8 +24,10 @@ export class Till {
   #saveState;
   #state;
   #lastChange = Promise.resolve();
-  /** The time of the latest audited block, and when it arrived on the monotonic clock if it showed progress. */
-  #audit = { blockTimeMs: 0, arrivalTimeMs: -Infinity };
+  #clock = new ChainClock();
+  /** The gateways of `followLane` while it runs. */
+  #gatewayUrls = null;
+  #waitingAcceptanceCount = 0;
 
   constructor(client, { genesis, address, lane, state, saveState }) {
     [this.#client, this.#lane, this.#saveState] = [client, { address: address.toLowerCase(), lane }, saveState];
@@ -39,6 +36,8 @@ export class Till {
     const position = { fromSequence: 1, gaps: [] };
     this.#state = state ?? { identity, position, invoices: [], payments: [], nextOutgoingSequence: 1, listedSinceMs: 0 };
     if (this.#state.identity !== identity) throw new RangeError(`state is of ${state.identity}, expected ${identity}`);
+    // A state without these ranges has passed over receipts that it could not examine, so its search starts again.
+    if (!this.#state.unexaminedRanges) this.#state = { ...this.#state, nextOutgoingSequence: 1, unexaminedRanges: [], unmatchedRefunds: [] };
   }
 
   /** Applies `change` to a copy of the state, which takes effect once it is saved. Changes run one at a time. */
@@ -54,59 +53,73 @@ export class Till {
     return result;
   }
 
-  #estimateChainTimeMs() {
-    const { blockTimeMs, arrivalTimeMs } = this.#audit;
-    return Number.isFinite(arrivalTimeMs) ? blockTimeMs + FINALITY_DELAY_MS + performance.now() - arrivalTimeMs : Date.now();
-  }
-
   async *followLane(gatewayUrls) {
-    const isOverdue = ({ status, expiresMs }) => status === "open" && (expiresMs ?? Infinity) < this.#estimateChainTimeMs();
-    const options = { ...this.#lane, ...this.#state.position, isAuditDue: () => this.#state.invoices.some(isOverdue) };
+    const isOverdue = ({ status, expiresMs }) => status === "open" && (expiresMs ?? Infinity) < this.#clock.estimateTimeMs();
+    const isAuditDue = () => this.#waitingAcceptanceCount > 0 || this.#state.invoices.some(isOverdue);
+    const search = new ReceiptSearch(this.#client, gatewayUrls, { address: this.#lane.address });
+    const task = { search, errors: [], isRunning: false, isStopped: false };
+    this.#gatewayUrls = gatewayUrls;
     try {
-      for await (const { payments, position, audit, error } of watchPayments(this.#client, gatewayUrls, options)) {
-        const refunds = audit && position.gaps.length === 0 ? await this.#fetchRefunds(audit) : null;
+      for await (const update of watchPayments(this.#client, gatewayUrls, { ...this.#lane, ...this.#state.position, isAuditDue })) {
+        const { payments, position, audit, error } = update;
         const records = await this.#changeState((state) => {
           state.position = position;
-          if (audit) applyAudit(state, audit.timestampMs, refunds);
-          return payments.map((receipt) => applyPayment(state, receipt));
+          const newRecords = payments.map((receipt) => applyPayment(state, receipt));
+          if (audit) applyAudit(state, audit);
+          matchRefunds(state);
+          return newRecords;
         });
-        if (audit) this.#recordAudit(audit);
+        this.#clock.recordUpdate(update, gatewayUrls.length);
+        if (audit && !task.isRunning) this.#searchRefunds(task);
         yield { payments: structuredClone(records), error };
+        for (const searchError of task.errors.splice(0)) {
+          if (!isGatewayError(searchError)) throw searchError;
+          yield { payments: [], error: searchError };
+        }
       }
     } finally {
+      [task.isStopped, this.#gatewayUrls] = [true, null];
       // A frozen state holds the evidence.
       await this.#changeState(() => {});
     }
   }
 
-  /** A block that is old by the local clock counts as progress only if it is newer than the previous one. */
-  #recordAudit({ timestampMs, isStale }) {
-    const { blockTimeMs, arrivalTimeMs } = this.#audit;
-    const hasAdvanced = timestampMs > blockTimeMs && (!isStale || blockTimeMs > 0);
-    this.#audit = { blockTimeMs: Math.max(blockTimeMs, timestampMs), arrivalTimeMs: hasAdvanced ? performance.now() : arrivalTimeMs };
+  /** Examines the outgoing receipts that gateways serve. It runs in the background, so that a slow gateway delays no payment. */
+  async #searchRefunds(task) {
+    task.isRunning = true;
+    try {
+      if (this.#state.payments.some(({ asset }) => asset.startsWith("#"))) {
+        await this.#fetchAssets();
+        if (!task.isStopped) await this.#changeState((state) => convertBaseUnits(state, this.#assets));
+      }
+      while (!task.isStopped) {
+        const page = await task.search.findPage(this.#state.unexaminedRanges, (error) => task.errors.push(error));
+        if (!page || task.isStopped) break;
+        await this.#changeState((state) => examinePage(state, page));
+      }
+    } catch (error) {
+      task.errors.push(error);
+    }
+    task.isRunning = false;
   }
 
-  /** Returns the next outgoing receipts that can refund a parked payment, and the sequence number after them. */
-  async #fetchRefunds({ gatewayUrl, outgoingSequence }) {
-    const { payments, nextOutgoingSequence: fromSequence } = this.#state;
-    const hasParked = payments.some((payment) => payment.parkedReason !== null && !payment.refund);
-    const endSequence = Math.max(fromSequence, outgoingSequence + 1);
-    if (!hasParked || fromSequence === endSequence) return { receipts: [], nextSequence: endSequence };
-    try {
-      const page = await this.#client.fetchOutgoingReceipts(gatewayUrl, { address: this.#lane.address, fromSequence });
-      const receipts = page.slice(0, endSequence - fromSequence);
-      return { receipts, nextSequence: fromSequence + receipts.length };
-    } catch (error) {
-      if (error.recovery === "import_checkpoint" || error.name !== "VerifierError") throw error;
-      return { receipts: [], nextSequence: fromSequence + (error.code === "pruned" ? 1 : 0) };
-    }
+  async #fetchAssets() {
+    const { governance } = await tryGateways(this.#client, this.#gatewayUrls, (url) => this.#client.fetchGovernance(url));
+    if (governance.assets.length > this.#assets.length) this.#assets = governance.assets;
+  }
+
+  #findAsset(asset) {
+    return this.#assets.find(({ code }) => code === asset.toUpperCase());
+  }
+
+  #checkUnfrozen() {
+    if (this.#client.getStatus().is_frozen) throw new InvoiceError("two conflicting proofs have frozen the client");
   }
 
   #parseAmount(asset, amount) {
-    const record = this.#assets.find(({ code }) => code === asset.toUpperCase());
-    if (!record) throw new InvoiceError(`asset ${asset} is not one of the genesis document`);
-    const [, whole, fraction = ""] = (typeof amount === "string" && /^(\d+)(?:\.(\d+))?$/.exec(amount)) || [];
-    const baseUnits = whole && fraction.length <= record.decimals ? BigInt(whole + fraction.padEnd(record.decimals, "0")) : 0n;
+    const record = this.#findAsset(asset);
+    if (!record) throw new InvoiceError(`asset ${asset} is not one of the genesis document, and no gateway has proven it`);
+    const baseUnits = parseAmount(amount, record.decimals);
     if (baseUnits <= 0n || baseUnits >= 1n << 64n) {
       throw new InvoiceError(`amount ${amount} is not a positive decimal string with at most ${record.decimals} places`);
     }
@@ -114,6 +127,7 @@ export class Till {
   }
 
   async openInvoice({ asset, amount, reference = `INV-${crypto.randomUUID()}`, expiresInS }) {
+    if (!this.#findAsset(asset) && this.#gatewayUrls) await this.#fetchAssets().catch(() => {});
     const terms = { reference: reference.normalize("NFC"), ...this.#parseAmount(asset, amount) };
     const size = new TextEncoder().encode(terms.reference).length;
     if (size === 0 || size > MAX_REFERENCE_SIZE || /[\p{Cc}\p{Cs}\uFFFD]/u.test(reference)) {
@@ -123,8 +137,9 @@ export class Till {
       throw new InvoiceError(`expiresInS ${expiresInS} is not a positive integer`);
     }
     // A payer's transfer is valid until a whole second.
-    const expiresMs = expiresInS ? (Math.ceil(this.#estimateChainTimeMs() / 1000) + expiresInS) * 1000 : null;
+    const expiresMs = expiresInS ? (Math.ceil(this.#clock.estimateTimeMs() / 1000) + expiresInS) * 1000 : null;
     await this.#changeState((state) => {
+      this.#checkUnfrozen();
       if (!state.invoices.some((invoice) => invoice.reference === terms.reference)) {
         state.invoices.push({ ...terms, expiresMs, status: "open", firstSequence: state.position.fromSequence });
       }
@@ -144,15 +159,14 @@ export class Till {
     invoice.request = `tilbury:${this.#lane.address}?${entries.map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
     invoice.parkedPayments = structuredClone(this.#state.payments.filter((it) => it.reference === reference && isUnresolved(it)));
     if (invoice.status !== "open") return invoice;
-    const isCurrent = performance.now() - this.#audit.arrivalTimeMs <= MAX_AUDIT_AGE_MS;
-    if (!isCurrent || !isCompleteFrom(this.#state, firstSequence)) return { ...invoice, status: "unknown" };
-    return { ...invoice, unpaidUntilMs: this.#audit.blockTimeMs };
+    if (!this.#clock.isCurrent() || !isCompleteFrom(this.#state, firstSequence)) return { ...invoice, status: "unknown" };
+    return { ...invoice, unpaidUntilMs: this.#clock.blockTimeMs };
   }
 
   async waitForOutcome(reference, { signal } = {}) {
     while (findInvoice(this.#state, reference).status === "open") {
       signal?.throwIfAborted();
-      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+      await sleep(POLL_INTERVAL_MS);
     }
     return this.getInvoice(reference);
   }
@@ -164,26 +178,51 @@ export class Till {
     return this.getInvoice(reference);
   }
 
-  async acceptPayments(reference, sequences = []) {
+  /** Returns why a refund of one of `payments` before the monotonic `startTimeMs` could be unknown. */
+  #findMissingProof(state, payments, startTimeMs) {
+    if (this.#clock.blockTimeMs < this.#clock.estimateTimeMs() - (performance.now() - startTimeMs)) {
+      return "no gateway has proven a current block to followLane";
+    }
+    const range = payments.map((payment) => findUnexaminedRange(state, payment)).find(Boolean);
+    return range && `no gateway has proven the account's outgoing receipts ${range[0]} to ${range[1]}`;
+  }
+
+  async acceptPayments(reference, sequences = [], { timeoutMs = ACCEPTANCE_TIMEOUT_MS } = {}) {
+    const startTimeMs = performance.now();
+    const findRefusal = (state) => {
+      this.#checkUnfrozen();
+      return this.#findMissingProof(state, selectPayments(state, reference, sequences), startTimeMs);
+    };
+    this.#waitingAcceptanceCount += 1;
+    try {
+      await this.#lastChange;
+      while (findRefusal(this.#state) && performance.now() < startTimeMs + timeoutMs) await sleep(POLL_INTERVAL_MS);
+    } finally {
+      this.#waitingAcceptanceCount -= 1;
+    }
     await this.#changeState((state) => {
-      const invoice = findOpenInvoice(state, reference);
-      const isSelected = (it) => (sequences.length > 0 ? sequences.includes(it.sequence) : it.reference === invoice.reference);
-      const payments = state.payments.filter((it) => isSelected(it) && isUnresolved(it) && it.asset === invoice.asset);
-      const unusable = sequences.find((sequence) => !payments.some((payment) => payment.sequence === sequence));
-      if (unusable !== undefined) throw new InvoiceError(`payment ${unusable} is not parked in ${invoice.asset}, or is resolved`);
-      if (payments.reduce((sum, { amount }) => sum + toBaseUnits(amount), 0n) < toBaseUnits(invoice.amount)) {
-        throw new InvoiceError(`the parked payments are below the price of ${invoice.amount}`);
-      }
+      const refusal = findRefusal(state);
+      if (refusal) throw new InvoiceError(`the payments may be refunded: ${refusal}`);
+      const [invoice, payments] = [findOpenInvoice(state, reference), selectPayments(state, reference, sequences)];
       for (const payment of payments) payment.acceptedFor = invoice.reference;
       Object.assign(invoice, { status: "paid", sequence: payments.at(-1).sequence });
     });
     return this.getInvoice(reference);
   }
 
-  listPayments({ sinceMs = this.#state.listedSinceMs, untilMs = Infinity } = {}) {
+  skipOutgoingReceipts(firstSequence, lastSequence) {
+    if (![firstSequence, lastSequence].every(Number.isSafeInteger) || firstSequence > lastSequence) {
+      throw new RangeError(`${firstSequence} to ${lastSequence} is not a range of sequence numbers`);
+    }
+    return this.#changeState((state) => {
+      state.unexaminedRanges = subtractRange(state.unexaminedRanges, firstSequence, lastSequence + 1 - firstSequence);
+    });
+  }
+
+  listPayments({ sinceMs, untilMs = Infinity } = {}) {
     const { listedSinceMs, payments } = this.#state;
     if (sinceMs < listedSinceMs) throw new RangeError(`sinceMs ${sinceMs} is below ${listedSinceMs}, before which payments are pruned`);
-    return structuredClone(payments.filter(({ timestampMs }) => timestampMs >= sinceMs && timestampMs < untilMs));
+    return structuredClone(payments.filter(({ timestampMs }) => timestampMs >= (sinceMs ?? 0) && timestampMs < untilMs));
   }
 
   computeTotals(period) {
@@ -221,6 +260,29 @@ function findOpenInvoice(state, reference) {
   throw new InvoiceError(`invoice "${reference}" is already ${invoice.status}; a new sale needs a new reference`);
 }
 
+/** Returns the parked payments `sequences`, or else those with `reference`, if they can settle that invoice. */
+function selectPayments(state, reference, sequences) {
+  const invoice = findOpenInvoice(state, reference);
+  const isSelected = (it) => (sequences.length > 0 ? sequences.includes(it.sequence) : it.reference === invoice.reference);
+  const payments = state.payments.filter((it) => isSelected(it) && isUnresolved(it) && it.asset === invoice.asset);
+  const unusable = sequences.find((sequence) => !payments.some((payment) => payment.sequence === sequence));
+  if (unusable !== undefined) throw new InvoiceError(`payment ${unusable} is not parked in ${invoice.asset}, or is resolved`);
+  if (payments.reduce((sum, { amount }) => sum + toBaseUnits(amount), 0n) < toBaseUnits(invoice.amount)) {
+    throw new InvoiceError(`the parked payments are below the price of ${invoice.amount}`);
+  }
+  return payments;
+}
+
+/** Converts the records that an earlier version stored in base units, under the index of an asset that it did not know. */
+function convertBaseUnits({ payments }, assets) {
+  for (const payment of payments.filter(({ asset }) => asset.startsWith("#"))) {
+    const record = assets[payment.asset.slice(1)];
+    if (!record) throw new VerifierError({ message: `governance proof lacks asset ${payment.asset}`, recovery: "change_gateway" });
+    payment.asset = record.code;
+    for (const it of [payment, payment.refund].filter(Boolean)) it.amount = formatAmount(it.amount, record.decimals);
+  }
+}
+
 const isCompleteFrom = ({ position }, sequence) => position.gaps.every(([, last]) => last < sequence);
 
 function findParkedReason(invoice, { reference, asset, amount, timestampMs }) {
@@ -243,16 +305,10 @@ function applyPayment(state, { id, sender, timestamp_ms: timestampMs, transfer }
   return payment;
 }
 
-function applyAudit(state, blockTimeMs, refunds) {
+function applyAudit(state, audit) {
   for (const invoice of state.invoices) {
-    const hasExpired = invoice.status === "open" && (invoice.expiresMs ?? Infinity) < blockTimeMs;
+    const hasExpired = invoice.status === "open" && (invoice.expiresMs ?? Infinity) < audit.timestampMs;
     if (hasExpired && isCompleteFrom(state, invoice.firstSequence)) invoice.status = "expired";
   }
-  for (const { id, result, transfer } of refunds?.receipts ?? []) {
-    const payment = transfer?.reference?.kind === "refund" && state.payments.find((it) => it.id === transfer.reference.hex);
-    if (result === "success" && payment?.parkedReason && payment.sender === transfer.recipient && payment.asset === transfer.amount.asset) {
-      payment.refund ??= { id, amount: transfer.amount.value };
-    }
-  }
-  state.nextOutgoingSequence = refunds?.nextSequence ?? state.nextOutgoingSequence;
+  countOutgoingReceipts(state, audit);
 }

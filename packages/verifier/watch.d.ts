@@ -22,8 +22,8 @@ export interface Update {
   payments: Receipt[];
   /** The position after `payments`. Store it with their effect and with the client's state. */
   position: Position;
-  /** A proof that every payment of a block before `timestampMs` has been yielded, or is in a gap. */
-  audit?: { gatewayUrl: string | URL; timestampMs: number; outgoingSequence: number; isStale: boolean };
+  /** A proof that every payment of a block before `timestampMs` has been yielded, or is in a gap. `arrivalTimeMs` is by `performance.now`. */
+  audit?: { gatewayUrl: string | URL; timestampMs: number; arrivalTimeMs: number; outgoingSequence: number; isStale: boolean };
   /** Why a gateway was left. */
   error?: VerifierError;
 }

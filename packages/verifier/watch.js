@@ -1,24 +1,23 @@
 // Follows a lane across gateways. watch.d.ts documents it.
 import { VerifierError } from "./index.js";
+import { MIN_FULL_PAGE_LENGTH, ReceiptSearch, isGatewayError, sleep, subtractRange } from "./search.js";
 
 const POLL_INTERVAL_MS = 500;
 const AUDIT_INTERVAL_MS = 5_000;
+/** Time in which a gateway must serve the payments that its audit counts. The next gateway then continues. */
+const BACKLOG_TIMEOUT_MS = 30_000;
 const DEFAULT_MAX_AGE_MS = 8_000;
 /** Range of the delay after every gateway has failed, before jitter. */
 const MIN_ROUND_DELAY_MS = 100;
 const MAX_ROUND_DELAY_MS = 1_500;
 
-const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
+const buildError = (message) => new VerifierError({ message, recovery: "change_gateway" });
 
 /** Returns the result of `request`, or `undefined` if its gateway fails. */
 function ignoreGatewayError(request) {
   return request.catch((error) => {
     if (!isGatewayError(error)) throw error;
   });
-}
-
-function isGatewayError(error) {
-  return error instanceof VerifierError && error.recovery !== "import_checkpoint";
 }
 
 class Watcher {
@@ -29,6 +28,9 @@ class Watcher {
   #fromSequence;
   #gaps;
   #isAuditDue;
+  #gapSearch;
+  /** The search for the payments of gaps that runs in the background. It gets `page` or `error` when it ends. */
+  #gapTask = null;
 
   constructor(client, gatewayUrls, options) {
     const { address, lane, fromSequence = 1, gaps = [], maxAgeMs = DEFAULT_MAX_AGE_MS } = options;
@@ -36,6 +38,7 @@ class Watcher {
     if (gatewayUrls.length === 0) throw new RangeError("gatewayUrls is empty");
     [this.#client, this.#gatewayUrls, this.#lane] = [client, gatewayUrls, { address, lane }];
     [this.#maxAgeMs, this.#fromSequence, this.#gaps] = [maxAgeMs, fromSequence, gaps];
+    this.#gapSearch = new ReceiptSearch(client, gatewayUrls, this.#lane);
   }
 
   async *watchLane() {
@@ -63,75 +66,83 @@ class Watcher {
 
   /** Yields the payments that `gatewayUrl` serves, and an empty update after each audit, until the gateway fails. */
   async *#followGateway(gatewayUrl) {
-    const { finalized_height, expiry_ms, operator_key } = this.#client.getStatus();
-    if (finalized_height === 0 && expiry_ms < Date.now() && operator_key) await this.#client.fetchCheckpoint(gatewayUrl);
-    for (let auditTimeMs = 0; ; await sleep(POLL_INTERVAL_MS)) {
-      // The audit comes first, so the receipts that it counts are due. It also renews the trusting period.
-      const isAuditDue = performance.now() >= auditTimeMs || this.#isAuditDue();
-      const audit = isAuditDue ? await this.#client.fetchAccount(gatewayUrl, this.#lane.address) : null;
-      const ageMs = Date.now() - audit?.timestamp_ms;
-      for (let payments; (payments = await this.#fetchPayments(gatewayUrl, this.#fromSequence)).length > 0; ) {
-        this.#fromSequence += payments.length;
-        yield this.#buildUpdate(payments);
-      }
-      if (audit) {
-        const summary = this.#checkAudit(gatewayUrl, audit, ageMs);
+    await this.#client.startFromCheckpoint(gatewayUrl);
+    for (let auditTimeMs = 0; ; ) {
+      const hasFilledGap = yield* this.#fillGap();
+      const fromSequence = this.#fromSequence;
+      if (performance.now() >= auditTimeMs || this.#isAuditDue()) {
         auditTimeMs = performance.now() + AUDIT_INTERVAL_MS;
-        yield* this.#fillGaps();
-        yield { ...this.#buildUpdate([]), audit: summary };
+        yield* this.#auditGateway(gatewayUrl);
+      } else {
+        yield* this.#readPage(gatewayUrl);
       }
+      if (fromSequence === this.#fromSequence && !hasFilledGap) await sleep(POLL_INTERVAL_MS);
     }
   }
 
-  #checkAudit(gatewayUrl, { account, timestamp_ms: timestampMs }, ageMs) {
+  /** Yields the next page of payments, and returns its length. */
+  async *#readPage(gatewayUrl) {
+    const payments = await this.#fetchPayments(gatewayUrl, this.#fromSequence);
+    this.#fromSequence += payments.length;
+    if (payments.length > 0) yield this.#buildUpdate(payments);
+    return payments.length;
+  }
+
+  /** Yields the payments that an account proof counts, and then the audit. The proof also renews the trusting period. */
+  async *#auditGateway(gatewayUrl) {
+    const { account, timestamp_ms: timestampMs } = await this.#client.fetchAccount(gatewayUrl, this.#lane.address);
+    const [ageMs, arrivalTimeMs] = [Date.now() - timestampMs, performance.now()];
     const counter = account.lanes.find(({ lane }) => lane === this.#lane.lane)?.incoming_sequence ?? 0;
-    const buildError = (message) => new VerifierError({ message, recovery: "change_gateway" });
-    if (counter >= this.#fromSequence) throw buildError(`gateway withheld payments ${this.#fromSequence} to ${counter}`);
-    const audit = { gatewayUrl, timestampMs, outgoingSequence: account.outgoing_sequence, isStale: ageMs > this.#maxAgeMs };
+    // A page can end early at a range that the gateway lacks. The next request then gets `pruned`.
+    for (let isShort = false; ; ) {
+      const length = yield* this.#readPage(gatewayUrl);
+      if (this.#fromSequence > counter) break;
+      if (length === 0 || isShort || performance.now() > arrivalTimeMs + BACKLOG_TIMEOUT_MS) {
+        throw buildError(`gateway withheld or delayed payments ${this.#fromSequence} to ${counter}`);
+      }
+      isShort = length < MIN_FULL_PAGE_LENGTH;
+    }
+    this.#startGapSearch();
+    const isStale = ageMs > this.#maxAgeMs;
+    const audit = { gatewayUrl, timestampMs, arrivalTimeMs, outgoingSequence: account.outgoing_sequence, isStale };
     // An old block still proves the lane up to its own time.
-    if (audit.isStale) throw Object.assign(buildError(`gateway's finalized block is ${ageMs} ms old`), { audit });
-    return audit;
+    if (isStale) throw Object.assign(buildError(`gateway's finalized block is ${ageMs} ms old`), { audit });
+    yield { ...this.#buildUpdate([]), audit };
   }
 
-  /** Moves to the lowest payment that one of `prunedUrls` retains. No other gateway has served the next payment. */
+  /** Moves to the lowest payment that one of `prunedUrls` serves, or else past all that they prove to exist. */
   async #recordGap(prunedUrls) {
-    let firstSequence = Infinity;
+    const [stream, servedSequences, claimedSequences] = [{ ...this.#lane, fromSequence: this.#fromSequence }, [], []];
     for (const gatewayUrl of prunedUrls) {
-      const sequence = await ignoreGatewayError(this.#client.fetchFirstRetainedSequence(gatewayUrl, this.#lane));
-      if (sequence > this.#fromSequence) firstSequence = Math.min(firstSequence, sequence);
+      const sequence = await ignoreGatewayError(this.#client.fetchFirstRetainedSequence(gatewayUrl, stream));
+      if (!(sequence > this.#fromSequence)) continue;
+      const payments = await ignoreGatewayError(this.#fetchPayments(gatewayUrl, sequence));
+      (payments?.length > 0 ? servedSequences : claimedSequences).push(sequence);
     }
-    if (firstSequence === Infinity) return;
+    const firstSequence = servedSequences.length > 0 ? Math.min(...servedSequences) : Math.max(...claimedSequences);
+    if (firstSequence === -Infinity) return;
     this.#gaps = [...this.#gaps, [this.#fromSequence, firstSequence - 1]];
     this.#fromSequence = firstSequence;
   }
 
-  async *#fillGaps() {
-    for (const gatewayUrl of this.#gatewayUrls) {
-      for (const [first, last] of this.#gaps) {
-        if (yield* this.#fillRange(gatewayUrl, first, last)) continue;
-        const retained = await ignoreGatewayError(this.#client.fetchFirstRetainedSequence(gatewayUrl, this.#lane));
-        if (retained > first) yield* this.#fillRange(gatewayUrl, retained, last);
-      }
-    }
+  #startGapSearch() {
+    if (this.#gapTask || this.#gaps.length === 0) return;
+    const task = (this.#gapTask = {});
+    this.#gapSearch.findPage(this.#gaps).then(
+      (page) => (page ? (task.page = page) : (this.#gapTask = null)),
+      (error) => (task.error = error),
+    );
   }
 
-  /** Yields what `gatewayUrl` has of the missing payments from `first` to `last`, and returns whether it had any. */
-  async *#fillRange(gatewayUrl, first, last) {
-    let next = first;
-    while (next <= last) {
-      const page = (await ignoreGatewayError(this.#fetchPayments(gatewayUrl, next))) ?? [];
-      const payments = page.slice(0, last + 1 - next);
-      if (payments.length === 0) break;
-      const [start, end] = [next, next + payments.length];
-      const splitGap = ([low, high]) => [
-        [low, Math.min(high, start - 1)],
-        [Math.max(low, end), high],
-      ];
-      this.#gaps = this.#gaps.flatMap(splitGap).filter(([low, high]) => low <= high);
-      next = end;
-      yield this.#buildUpdate(payments);
-    }
-    return next > first;
+  /** Yields the payments that the search has found, and returns whether it has found any. */
+  *#fillGap() {
+    const { page, error } = this.#gapTask ?? {};
+    if (error) throw error;
+    if (!page) return false;
+    [this.#gaps, this.#gapTask] = [subtractRange(this.#gaps, page.fromSequence, page.receipts.length), null];
+    yield this.#buildUpdate(page.receipts);
+    this.#startGapSearch();
+    return true;
   }
 
   #fetchPayments(gatewayUrl, fromSequence) {

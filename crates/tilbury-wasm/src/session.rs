@@ -92,6 +92,7 @@ impl Session {
             "finalized_height": finalized.get_height(),
             "finalized_hash": finalized.get_id().hash,
             "finalized_timestamp_ms": finalized.get_timestamp_ms(),
+            "protocol_version": finalized.get_header().protocol_version,
             "known_term": self.client.get_known_term(),
             "expiry_ms": self.client.get_expiry_ms(),
             "operator_key": self.client.get_settings().operator_key,

@@ -1,7 +1,8 @@
 // Payments on a running cluster, which crates/tilbury/tests/client_commands/npm_payer.rs starts. The working directory
 // has genesis.json, payer.key with 1,000,000.00 USD, and issuer.key with 5.00 EUR, an asset that genesis lacks.
+// The asset FEE has a fee of 50.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
@@ -30,9 +31,14 @@ async function startProxy(context, editPath) {
   return `http://127.0.0.1:${server.address().port}`;
 }
 
-test("the example pays once when it runs twice", () => {
+test("the example pays once, although it is killed at each step of storing the payment", () => {
   const path = fileURLToPath(new URL("../examples/pay.js", import.meta.url));
   const parameters = [path, "genesis.json", "payer.key", "payment.json", recipient, "12.50", "usd", gatewayUrl];
+  const hookUrl = new URL("crash-hook.js", import.meta.url).href;
+  for (const step of ["writeFileSync", "fsyncSync", "linkSync", "fetch"]) {
+    const { signal, stderr } = spawnSync(process.execPath, ["--import", `${hookUrl}?${step}`, ...parameters], { encoding: "utf8" });
+    assert.equal(signal, "SIGKILL", `${step}: ${stderr}`);
+  }
   const [output, repeatedOutput] = [0, 1].map(() => execFileSync(process.execPath, parameters, { encoding: "utf8" }));
   assert.match(output, /^[0-9a-f]{64}: paid\n$/);
   assert.equal(repeatedOutput, output);
@@ -45,6 +51,9 @@ test("pays an asset that was added after genesis, past a gateway that denies eve
   const { status, receipt } = await settlePayment(client, gatewayUrls, await signPayment(client, gatewayUrls, issuer, options));
   const { amount, lane, reference } = receipt.transfer;
   assert.deepEqual([status, amount, lane, reference.text], ["paid", { asset: "EUR", value: "2.50" }, 3, "caf\u00e9"]);
+  const newClient = await LightClient.create({ genesis: readFileSync("genesis.json", "utf8") });
+  const [payment] = await newClient.fetchPayments(gatewayUrl, { address: recipient, lane, fromSequence: 1 });
+  assert.deepEqual(payment.transfer.amount, amount);
 });
 
 test("a lying gateway makes no payment appear paid or expired", async (context) => {
@@ -69,6 +78,12 @@ test("a lying gateway makes no payment appear paid or expired", async (context) 
 test("reports a failed payment with its cause", async () => {
   const { status, receipt } = await settlePayment(client, [gatewayUrl], await signDollars({ amount: "2000000" }));
   assert.deepEqual([status, receipt.result], ["failed", "insufficient_funds"]);
+});
+
+test("signs at an excessive fee only with a confirmation", async () => {
+  await assert.rejects(signDollars({ asset: "FEE" }), { code: "high_fee" });
+  await signDollars({ asset: "FEE", acceptsHighFee: true });
+  await signDollars({ asset: "FEE", amount: "500" });
 });
 
 test("refuses invalid input before signing", async () => {

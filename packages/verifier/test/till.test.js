@@ -1,53 +1,33 @@
 // Tests the till's rules against a scripted lane. verifier.test.js covers the proofs.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Till } from "@tilbury/verifier/till";
+import { createLane } from "./scripted-lane.js";
 
-const genesis = JSON.stringify({ assets: [{ code: "USD", decimals: 2 }] });
+const HOUR_MS = 3_600_000;
 
-/** Returns a till, its scripted lane, and a function that processes the lane up to the next audit or failure. */
-function createTill({ state, lane = { timeMs: Date.now(), incoming: [], outgoing: [], withheldCount: 0 } } = {}) {
-  const client = {
-    getStatus: () => ({ chain_id: "c1", finalized_height: 1 }),
-    getState: () => new Uint8Array(),
-    fetchAccount: async () => ({
-      timestamp_ms: lane.timeMs,
-      account: { outgoing_sequence: lane.outgoing.length, lanes: [{ lane: 0, incoming_sequence: lane.incoming.length }] },
-    }),
-    fetchPayments: async (_, { fromSequence }) => lane.incoming.slice(fromSequence - 1, lane.incoming.length - lane.withheldCount),
-    fetchOutgoingReceipts: async (_, { fromSequence }) => lane.outgoing.slice(fromSequence - 1),
-  };
-  const saveState = (value) => void (lane.savedState = JSON.parse(JSON.stringify(value)));
-  const till = new Till(client, { genesis, address: "til1shop", lane: 0, state, saveState });
-  const payInvoice = (text, value) => {
-    const sequence = lane.incoming.length + 1;
-    const transfer = { incoming_sequence: sequence, amount: { asset: "USD", value }, reference: { kind: "invoice", text } };
-    lane.incoming.push({ id: `id${sequence}`, sender: "til1payer", timestamp_ms: lane.timeMs++, transfer });
-  };
-  const processLane = async () => {
-    for await (const { payments } of till.followLane(["gateway"])) if (payments.length === 0) return;
-  };
-  return { till, lane, payInvoice, processLane };
+/** Returns the time for which a new invoice with `expiresInS` 60 can be paid, in seconds. */
+async function measureLifetime(till, lane) {
+  return Math.floor(((await till.openInvoice({ asset: "USD", amount: "5", expiresInS: 60 })).expiresMs - lane.timeMs + 10) / 1000);
 }
 
-test("each invoice has one outcome, and expires only once the lane is complete", async () => {
-  const { till, lane, payInvoice, processLane } = createTill();
-  const references = ["a b", "late", "cancelled"];
+test("each invoice has one outcome, and expires only once the lane is complete", async (context) => {
+  const [{ startTill, payInvoice, advanceTime }, gateway] = [createLane(context), {}];
+  const [till, references] = [startTill([gateway]), ["a b", "late", "cancelled"]];
   const openInvoice = (reference) => till.openInvoice({ asset: "usd", amount: "5", reference, expiresInS: 60 });
   const [{ request, expiresMs, status }] = await Promise.all(references.map(openInvoice));
   assert.equal(request, `tilbury:til1shop?chain=c1&lane=0&asset=USD&amount=5.00&reference=a%20b&expires_ms=${expiresMs}`);
-  await processLane();
+  await advanceTime(1_000);
   assert.deepEqual([status, till.getInvoice("late").status], ["unknown", "open"]);
   await till.cancelInvoice("cancelled");
+  gateway.pageLength = 0;
   payInvoice("a b", "5.00");
   payInvoice("cancelled", "5.00");
-  lane.timeMs = expiresMs + 5000;
+  await advanceTime(65_000);
   payInvoice("late", "5.00");
-  lane.withheldCount = 3;
-  await processLane();
-  assert.notEqual(till.getInvoice("a b").status, "expired");
-  lane.withheldCount = 0;
-  await processLane();
+  assert.equal(till.getInvoice("a b").status, "unknown");
+  delete gateway.pageLength;
+  await advanceTime(5_000);
   const outcomes = await Promise.all(references.map((reference) => till.waitForOutcome(reference)));
   assert.deepEqual(outcomes.map((invoice) => invoice.status), ["paid", "expired", "cancelled"]);
   assert.deepEqual(till.listPayments().map((payment) => payment.parkedReason), [null, "invoice_cancelled", "invoice_expired"]);
@@ -56,38 +36,162 @@ test("each invoice has one outcome, and expires only once the lane is complete",
   await assert.rejects(till.openInvoice({ asset: "USD", amount: "1.000" }), /at most 2 places/);
 });
 
-test("an invoice expires on a till whose clock is an hour ahead", async () => {
-  const { till, lane, processLane } = createTill();
-  for (const timeMs of [Date.now() - 3_600_000, Date.now() - 3_599_000]) {
-    lane.timeMs = timeMs;
-    await processLane();
-  }
-  const { reference, expiresMs } = await till.openInvoice({ asset: "USD", amount: "5", expiresInS: 60 });
-  assert.ok(expiresMs < Date.now() - 3_000_000);
-  lane.timeMs = expiresMs + 1;
-  await processLane();
+test("an invoice expires on a till whose clock is an hour ahead, and a suspension shortens none", async (context) => {
+  const { lane, startTill, advanceTime } = createLane(context);
+  lane.clockErrorMs = HOUR_MS;
+  const till = startTill([{}, { isDown: true }]);
+  await advanceTime(8_000);
+  const { reference, status } = await till.openInvoice({ asset: "USD", amount: "5", expiresInS: 10 });
+  assert.deepEqual([status, await measureLifetime(till, lane)], ["open", 60]);
+  await advanceTime(17_000);
   assert.equal(till.getInvoice(reference).status, "expired");
+  [lane.timeMs, lane.suspendedMs] = [lane.timeMs + HOUR_MS, HOUR_MS];
+  assert.ok((await measureLifetime(till, lane)) >= 60);
 });
 
-test("parked payments are accepted or refunded, and pruning releases nothing again", async () => {
-  const { till, lane, payInvoice, processLane } = createTill();
+test("neither a lagging gateway nor a stall shortens an invoice", async (context) => {
+  const { lane, startTill, advanceTime } = createLane(context);
+  const stalledGateway = {};
+  const tills = [startTill([{ lagMs: 6_000 }, {}]), startTill([{ lagMs: 30_000 }, { delayMs: 4_000 }]), startTill([stalledGateway])];
+  await advanceTime(1_000);
+  [lane.stallTimeMs, stalledGateway.isDown] = [lane.timeMs, true];
+  for (let second = 0; second < 40; second += 1) {
+    stalledGateway.isDown = second < 30;
+    for (const till of tills) assert.equal(await measureLifetime(till, lane), 60);
+    await advanceTime(1_000);
+  }
+  assert.equal((await tills[2].openInvoice({ asset: "USD", amount: "5" })).status, "unknown");
+});
+
+test("a busy lane is audited on a slow link, and leaves a gateway that rations payments", async (context) => {
+  const { startTill, payInvoice, advanceTime } = createLane(context);
+  const tills = [startTill([{ delayMs: 900 }]), startTill([{ delayMs: 3_000, pageLength: 1 }, {}])];
+  for (const till of tills) await till.openInvoice({ asset: "USD", amount: "5", reference: "A", expiresInS: 10 });
+  for (let count = 0; count < 50; count += 1) {
+    payInvoice("other", "1.00");
+    await advanceTime(500);
+  }
+  assert.deepEqual(tills.map((till) => till.getInvoice("A").status), ["expired", "expired"]);
+});
+
+test("payments between gaps arrive, and a hung spare gateway delays no payment", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, spareGateway] = [createLane(context), { isDown: true }];
+  for (let count = 0; count < 4; count += 1) payInvoice("old", "1.00");
+  const till = startTill([{ missingIncoming: [1, 3] }, spareGateway]);
+  await advanceTime(5_000);
+  assert.deepEqual(lane.savedState.position, { fromSequence: 5, gaps: [[1, 1], [3, 3]] });
+  spareGateway.delayMs = 5_000;
+  for (let count = 3; count < 20; count += 1) {
+    payInvoice("new", "1.00");
+    await advanceTime(1_000);
+    assert.equal(till.listPayments().length, count);
+  }
+});
+
+test("parked payments are accepted or refunded, and pruning releases nothing again", async (context) => {
+  const [{ lane, startTill, payInvoice, refundPayment, advanceTime, waitForResult }, gateway] = [createLane(context), {}];
+  const till = startTill([gateway]);
   await till.openInvoice({ asset: "USD", amount: "10", reference: "A" });
   payInvoice("A", "4.00");
   payInvoice("other", "1.00");
-  await processLane();
+  await advanceTime(1_000);
   await assert.rejects(till.acceptPayments("A"), /below the price/);
   payInvoice("A", "7.00");
-  const refund = { recipient: "til1payer", amount: { asset: "USD", value: "0.50" }, reference: { kind: "refund", hex: "id2" } };
-  lane.outgoing.push({ id: "refund", result: "success", transfer: refund });
-  await processLane();
+  refundPayment(2, "0.50");
+  await advanceTime(6_000);
   await assert.rejects(till.acceptPayments("A", [1, 2, 3]), /payment 2 is not parked/);
-  assert.equal((await till.acceptPayments("A")).status, "paid");
+  assert.equal((await waitForResult(till.acceptPayments("A"))).status, "paid");
   assert.deepEqual(till.computeTotals(), { USD: { released: "11.00", parked: "1.00", refunded: "0.50" } });
   assert.equal(await till.prunePayments(Infinity), 3);
   assert.throws(() => till.listPayments({ sinceMs: 0 }), /pruned/);
 
-  const restarted = createTill({ state: lane.savedState, lane });
+  const restartedTill = startTill([gateway], lane.savedState);
   payInvoice("A", "10.00");
-  await restarted.processLane();
-  assert.deepEqual(restarted.till.listPayments().map((it) => [it.sequence, it.parkedReason]), [[4, "invoice_already_paid"]]);
+  await advanceTime(1_000);
+  assert.deepEqual(restartedTill.listPayments().map((it) => [it.sequence, it.parkedReason]), [[4, "invoice_already_paid"]]);
+});
+
+/** Returns a till that has parked payment 2, an overpayment of its open invoice A. Payment 1 names no invoice. */
+async function parkOverpayment(context, gateways, clockErrorMs = 0) {
+  const fixture = createLane(context);
+  fixture.lane.clockErrorMs = clockErrorMs;
+  fixture.payInvoice("old", "20.00");
+  const till = fixture.startTill(gateways);
+  await till.openInvoice({ asset: "USD", amount: "10", reference: "A" });
+  await fixture.advanceTime(6_000);
+  fixture.payInvoice("A", "100.00");
+  await fixture.advanceTime(6_000);
+  return { ...fixture, till, acceptPayment: (sequence) => fixture.waitForResult(till.acceptPayments("A", [sequence])) };
+}
+
+for (const [name, gateways, clockErrorMs, delayMs] of [
+  ["just before the acceptance", [{}], 0, 0],
+  ["that only the second gateway retains", [{ missingOutgoing: [1] }, {}], 0, 15_000],
+  ["beside a permanent gap", [{ missingIncoming: [1] }], 0, 15_000],
+  ["with a clock that is ahead", [{ missingIncoming: [1] }], 15_000, 15_000],
+]) {
+  test(`finds a refund ${name}`, async (context) => {
+    const { refundPayment, advanceTime, acceptPayment } = await parkOverpayment(context, gateways, clockErrorMs);
+    refundPayment(2, "100.00");
+    await advanceTime(delayMs);
+    await assert.rejects(acceptPayment(2), /payment 2 is not parked in USD, or is resolved/);
+  });
+}
+
+test("an unexamined receipt prevents an acceptance until a gateway serves it, or it is skipped", async (context) => {
+  const gateways = [{ missingOutgoing: [1, 2] }, { isDown: true, missingOutgoing: [2] }];
+  const { till, refundPayment, advanceTime, acceptPayment } = await parkOverpayment(context, gateways);
+  refundPayment(2, "100.00");
+  refundPayment(9, "1.00");
+  await advanceTime(15_000);
+  await assert.rejects(acceptPayment(2), /outgoing receipts 1 to 2/);
+  gateways[1].isDown = false;
+  await assert.rejects(acceptPayment(2), /is resolved/);
+  await assert.rejects(acceptPayment(1), /outgoing receipts 2 to 2/);
+  await till.skipOutgoingReceipts(2, 2);
+  assert.equal((await acceptPayment(1)).status, "paid");
+});
+
+test("a refund applies to a payment that later fills a gap, and an older missing receipt blocks no later payment", async (context) => {
+  const gateway = { missingIncoming: [1], missingOutgoing: [2] };
+  const { payInvoice, refundPayment, advanceTime, acceptPayment } = await parkOverpayment(context, [gateway]);
+  refundPayment(1, "20.00");
+  refundPayment(9, "1.00");
+  await advanceTime(6_000);
+  Object.assign(gateway, { missingIncoming: [], missingOutgoing: [1, 2] });
+  payInvoice("A", "11.00");
+  await advanceTime(12_000);
+  await assert.rejects(acceptPayment(1), /is resolved/);
+  assert.equal((await acceptPayment(3)).status, "paid");
+});
+
+test("a frozen till opens and accepts nothing", async (context) => {
+  const { lane, till, acceptPayment } = await parkOverpayment(context, [{}]);
+  lane.isFrozen = true;
+  await assert.rejects(acceptPayment(2), /frozen/);
+  await assert.rejects(till.openInvoice({ asset: "USD", amount: "1" }), /frozen/);
+});
+
+test("an unresolved parked payment stays listed after later ones are pruned", async (context) => {
+  const { till, acceptPayment } = await parkOverpayment(context, [{}]);
+  await acceptPayment(2);
+  assert.equal(await till.prunePayments(Infinity), 1);
+  assert.deepEqual(till.listPayments().map(({ sequence }) => sequence), [1]);
+});
+
+// That release skipped the refund of payment 1, and stored payment 2, of 12.50 EUR, in base units.
+test("a state of release 7d4f95d continues, with its skipped refund and its later asset", async (context) => {
+  const { startTill, payInvoice, refundPayment, advanceTime, waitForResult } = createLane(context);
+  ["A", "B"].forEach((reference) => payInvoice(reference, "100.00"));
+  await advanceTime(1_000);
+  refundPayment(1, "100.00");
+  payInvoice("A", "10.00");
+  const till = startTill([{}], JSON.parse(readFileSync(new URL("till-7d4f95d.json", import.meta.url))));
+  await advanceTime(6_000);
+  assert.equal(till.getInvoice("A").sequence, 3);
+  assert.deepEqual(till.computeTotals(), {
+    USD: { released: "10.00", parked: "100.00", refunded: "100.00" },
+    EUR: { released: "0.00", parked: "12.50", refunded: "0.00" },
+  });
+  assert.equal((await waitForResult(startTill([{}]).openInvoice({ asset: "eur", amount: "1" }))).amount, "1.00");
 });

@@ -10,6 +10,7 @@ import { createInterface } from "node:readline";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { LightClient } from "@tilbury/verifier";
+import { settlePayment } from "@tilbury/verifier/pay";
 import { watchPayments } from "@tilbury/verifier/watch";
 
 const packageDirectory = fileURLToPath(new URL("..", import.meta.url));
@@ -44,6 +45,14 @@ function getHonestBody({ pathname, searchParams }) {
   if (pathname === "/v1/proofs/catch-up") return readTestFile("catch-up-page");
   if (pathname.startsWith("/v1/proofs/account/")) return readTestFile("account-proof");
   return readTestFile(searchParams.get("from_sequence") === "1" ? "receipt-page" : "empty-receipt-page");
+}
+
+/** Answers as a gateway that lacks payment 1. */
+function getPrunedBody(url, response) {
+  const fromSequence = url.searchParams.get("from_sequence");
+  if (fromSequence !== "1") return fromSequence === "2" ? readTestFile("receipt-page-2") : getHonestBody(url);
+  response.statusCode = 410;
+  return JSON.stringify({ code: "pruned", message: "" });
 }
 
 test("crosses 1,728 elections and verifies payments with exact amounts", async () => {
@@ -160,16 +169,51 @@ test("leaves a gateway that hangs, withholds or is behind", { timeout: 60_000 },
 
 test("continues after a pruned payment, and fills the gap once", { timeout: 60_000 }, async (context) => {
   const prunedUrl = await startGateway(context, (url, _request, response) => {
-    const fromSequence = url.searchParams.get("from_sequence");
     if (url.pathname === "/v1/stream-range") return JSON.stringify({ first_sequence: 2, last_sequence: 2 });
-    if (fromSequence !== "1") return fromSequence === "2" ? readTestFile("receipt-page-2") : getHonestBody(url);
-    response.statusCode = 410;
-    return JSON.stringify({ code: "pruned", message: "" });
+    return getPrunedBody(url, response);
   });
   const first = await watchSequences([prunedUrl], 1);
   assert.deepEqual([first.sequences, first.position], [[2], { fromSequence: 3, gaps: [[1, 1]] }]);
   const second = await watchSequences([prunedUrl, await startGateway(context, getHonestBody)], 1, first.position);
   assert.deepEqual([second.sequences, second.position], [[1], { fromSequence: 3, gaps: [] }]);
+});
+
+test("leaves a gateway that sends a byte per second, and asks it for a smaller page", { timeout: 120_000 }, async (context) => {
+  const limits = [];
+  const gatewayUrl = await startGateway(context, (url, _request, response) => {
+    if (limits.push(url.searchParams.get("to_sequence")) > 1) return getHonestBody(url);
+    const timer = setInterval(() => response.write("0"), 1_000);
+    response.on("close", () => clearInterval(timer));
+    return null;
+  });
+  const [client, lane] = [await createCurrentClient(), { address: merchant, lane: 0, fromSequence: 1 }];
+  await assert.rejects(client.fetchPayments(gatewayUrl, lane), { code: "too_slow", recovery: "change_gateway" });
+  await client.fetchPayments(gatewayUrl, lane);
+  assert.deepEqual(limits, [null, "128"]);
+});
+
+test("finds a payment that a gateway retains below its last missing range", { timeout: 60_000 }, async (context) => {
+  const gatewayUrl = await startGateway(context, (url, _request, response) => {
+    const range = { first_sequence: 3, last_sequence: 2, earlier_ranges: [{ first_sequence: 2, last_sequence: 2 }] };
+    if (url.pathname === "/v1/stream-range") return JSON.stringify(range);
+    return getPrunedBody(url, response);
+  });
+  for (const position of [{}, { fromSequence: 3, gaps: [[1, 2]] }]) {
+    assert.deepEqual((await watchSequences([gatewayUrl], 1, position)).position, { fromSequence: 3, gaps: [[1, 1]] });
+  }
+});
+
+test("a new client of an old chain settles a stored payment, and keeps no checkpoint that is about to expire", async (context) => {
+  const gatewayUrl = await startGateway(context, ({ pathname }) =>
+    readTestFile(pathname.startsWith("/v1/checkpoints/") ? "checkpoint-file" : "payment-proof"),
+  );
+  const client = await LightClient.create({ genesis, operatorKey: operator });
+  let nowMs = (await createCurrentClient()).getStatus().expiry_ms - 1_000;
+  context.mock.method(Date, "now", () => nowMs);
+  const settle = () => settlePayment(client, [gatewayUrl], { id: "01".repeat(32), validUntilMs: 0 }, { timeoutMs: 1 });
+  assert.deepEqual([(await settle()).status, client.getStatus().finalized_height], ["unknown", 0]);
+  nowMs = client.getStatus().expiry_ms + 1;
+  assert.equal((await settle()).status, "paid");
 });
 
 test("starts from the checkpoint file at a gateway", async (context) => {

@@ -8,9 +8,11 @@ use crate::cluster::Cluster;
 fn npm_package_pays_and_proves_the_result() {
     let cluster = Cluster::start(40);
     let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
-    let asset =
-        format!("--code EUR --decimals 2 --fee 0.01 --account-price 0 --issuer {}", cluster.generate_key("issuer.key"));
-    workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
+    let issuer = cluster.generate_key("issuer.key");
+    for (code, fee) in [("FEE", "50"), ("EUR", "0.01")] {
+        let asset = format!("--code {code} --decimals 2 --fee {fee} --account-price 0 --issuer {issuer}");
+        workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
+    }
     workspace.run_command(&format!("issuer mint {chain} --key issuer.key --asset EUR --amount 5"));
 
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packages/verifier/test/pay-on-cluster.js");

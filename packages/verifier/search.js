@@ -1,0 +1,124 @@
+// Searches gateways for the receipts of missing ranges. It is internal to the package.
+import { VerifierError } from "./index.js";
+
+/**
+ * @typedef {import("./index.js").LightClient} LightClient
+ * @typedef {import("./index.js").Receipt} Receipt
+ * @typedef {[number, number, ...number[]]} Range The first and the last sequence number, and the owner's values.
+ * @typedef {{ fromSequence: number, receipts: Receipt[] }} Page
+ */
+
+/** An honest gateway's page has fewer receipts only if it has no more. */
+export const MIN_FULL_PAGE_LENGTH = 16;
+
+/** @param {unknown} error */
+export const isGatewayError = (error) => error instanceof VerifierError && ![null, "import_checkpoint"].includes(error.recovery);
+
+/** @param {number} delayMs */
+export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, delayMs));
+
+/**
+ * Returns the result of `request` with the first of `gatewayUrls` that does not fail.
+ * @template T
+ * @param {LightClient} client
+ * @param {(string | URL)[]} gatewayUrls
+ * @param {(gatewayUrl: string | URL) => Promise<T>} request
+ * @returns {Promise<T>}
+ */
+export async function tryGateways(client, gatewayUrls, request) {
+  for (let index = 0, failureCount = 0; ; index += 1) {
+    const { known_term: knownTerm } = client.getStatus();
+    try {
+      return await request(gatewayUrls[index % gatewayUrls.length]);
+    } catch (error) {
+      // A long catch-up ends its gateway's turn, and is no failure.
+      failureCount = client.getStatus().known_term > knownTerm ? 0 : failureCount + 1;
+      if (!isGatewayError(error) || failureCount === gatewayUrls.length) throw error;
+    }
+  }
+}
+
+/**
+ * Returns `ranges` without the `count` sequence numbers from `fromSequence`.
+ * @param {Range[]} ranges
+ * @param {number} fromSequence
+ * @param {number} count
+ * @returns {Range[]}
+ */
+export function subtractRange(ranges, fromSequence, count) {
+  const splitRange = ([first, last, ...values]) => [
+    [first, Math.min(last, fromSequence - 1), ...values],
+    [Math.max(first, fromSequence + count), last, ...values],
+  ];
+  return ranges.flatMap(splitRange).filter(([first, last]) => first <= last);
+}
+
+/** The search in one stream: a lane or, without `lane`, an account's outgoing receipts. */
+export class ReceiptSearch {
+  #client;
+  #gatewayUrls;
+  #stream;
+  #gatewayIndex = 0;
+
+  /**
+   * @param {LightClient} client
+   * @param {(string | URL)[]} gatewayUrls
+   * @param {{ address: string, lane?: number }} stream
+   */
+  constructor(client, gatewayUrls, stream) {
+    [this.#client, this.#gatewayUrls, this.#stream] = [client, gatewayUrls, stream];
+  }
+
+  /**
+   * Returns consecutive receipts within one of `ranges`, or `null` if no gateway serves any now.
+   * @param {Range[]} ranges
+   * @param {(error: VerifierError) => void} [reportError]
+   * @returns {Promise<Page | null>}
+   */
+  async findPage(ranges, reportError) {
+    let page = null;
+    for (let count = 0; !page && count < this.#gatewayUrls.length; count += 1) {
+      try {
+        page = await this.#searchGateway(this.#gatewayUrls[this.#gatewayIndex % this.#gatewayUrls.length], ranges);
+      } catch (error) {
+        if (!isGatewayError(error)) throw error;
+        reportError?.(error);
+      }
+      if (!page || page.receipts.length < MIN_FULL_PAGE_LENGTH) this.#gatewayIndex += 1;
+    }
+    return page;
+  }
+
+  /**
+   * @param {string | URL} gatewayUrl
+   * @param {Range[]} ranges
+   * @returns {Promise<Page | null>}
+   */
+  async #searchGateway(gatewayUrl, ranges) {
+    for (const [first, last] of ranges) {
+      let [fromSequence, receipts] = [first, await this.#fetchRetained(gatewayUrl, first, last)];
+      if (receipts.length === 0 && first < last) {
+        fromSequence = await this.#client.fetchFirstRetainedSequence(gatewayUrl, { ...this.#stream, fromSequence });
+        if (fromSequence > first && fromSequence <= last) receipts = await this.#fetchRetained(gatewayUrl, fromSequence, last);
+      }
+      if (receipts.length > 0) return { fromSequence, receipts };
+    }
+    return null;
+  }
+
+  /**
+   * @param {string | URL} gatewayUrl
+   * @param {number} fromSequence
+   * @param {number} toSequence
+   * @returns {Promise<Receipt[]>}
+   */
+  async #fetchRetained(gatewayUrl, fromSequence, toSequence) {
+    const method = this.#stream.lane === undefined ? "fetchOutgoingReceipts" : "fetchPayments";
+    try {
+      return (await this.#client[method](gatewayUrl, { ...this.#stream, fromSequence })).slice(0, toSequence + 1 - fromSequence);
+    } catch (error) {
+      if (error.code !== "pruned") throw error;
+      return [];
+    }
+  }
+}

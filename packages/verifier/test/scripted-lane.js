@@ -1,0 +1,99 @@
+// A till that follows a scripted chain in virtual time.
+import { setImmediate } from "node:timers/promises";
+import { VerifierError } from "@tilbury/verifier";
+import { Till } from "@tilbury/verifier/till";
+
+/**
+ * @typedef {object} Gateway Its faults. Tests use the object in place of its URL.
+ * @property {boolean} [isDown]
+ * @property {number} [delayMs] The time of each answer.
+ * @property {number} [lagMs] The age of its finalized block, beyond the usual.
+ * @property {number} [pageLength]
+ * @property {number[]} [missingIncoming]
+ * @property {number[]} [missingOutgoing]
+ */
+
+const STEP_MS = 25;
+const genesis = JSON.stringify({ assets: [{ code: "USD", decimals: 2 }] });
+
+/** @param {object} lane */
+function createClient(lane) {
+  const answer = (getResult) => async (gateway, request) => {
+    await new Promise((resolve) => setTimeout(resolve, gateway.delayMs ?? STEP_MS));
+    if (gateway.isDown) throw new VerifierError({ message: "gateway is down", recovery: "change_gateway" });
+    return getResult(gateway, request);
+  };
+  const readPage = (receipts, missing = [], fromSequence, pageLength = 256) => {
+    if (missing.includes(fromSequence)) throw new VerifierError({ message: "pruned", recovery: "change_gateway", code: "pruned" });
+    return receipts.slice(fromSequence - 1, Math.min(fromSequence + pageLength, ...missing.filter((it) => it > fromSequence)) - 1);
+  };
+  return {
+    getStatus: () => ({ chain_id: "c1", finalized_height: 1, is_frozen: lane.isFrozen }),
+    getState: () => new Uint8Array(),
+    startFromCheckpoint: async () => {},
+    fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
+    fetchAccount: answer(({ lagMs = 0 }) => {
+      const timeMs = (lane.stallTimeMs ?? lane.timeMs) - 1_500 - lagMs;
+      const countReceipts = (receipts) => receipts.filter((it) => it.timestamp_ms < timeMs).length;
+      const lanes = [{ lane: 0, incoming_sequence: countReceipts(lane.incoming) }];
+      return { timestamp_ms: timeMs, account: { outgoing_sequence: countReceipts(lane.outgoing), lanes } };
+    }),
+    fetchPayments: answer((it, { fromSequence }) => readPage(lane.incoming, it.missingIncoming, fromSequence, it.pageLength)),
+    fetchOutgoingReceipts: answer((it, { fromSequence }) => readPage(lane.outgoing, it.missingOutgoing, fromSequence)),
+    fetchFirstRetainedSequence: answer((gateway, stream) => {
+      const missing = gateway[stream.lane === undefined ? "missingOutgoing" : "missingIncoming"] ?? [];
+      let sequence = stream.fromSequence ?? Math.max(1, ...missing);
+      while (missing.includes(sequence)) sequence += 1;
+      return sequence;
+    }),
+  };
+}
+
+/**
+ * Replaces the clocks, and returns the chain and the functions that drive it.
+ * @param {import("node:test").TestContext} context
+ */
+export function createLane(context) {
+  const lane = { timeMs: 1_800_000_000_000, clockErrorMs: 0, suspendedMs: 0, incoming: [], outgoing: [] };
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(Date, "now", () => lane.timeMs + lane.clockErrorMs);
+  context.mock.method(performance, "now", () => lane.timeMs - lane.suspendedMs);
+  /** @param {number} durationMs */
+  const advanceTime = async (durationMs) => {
+    for (const endTimeMs = lane.timeMs + durationMs; lane.timeMs < endTimeMs; await setImmediate()) {
+      lane.timeMs += STEP_MS;
+      context.mock.timers.tick(STEP_MS);
+    }
+  };
+  return {
+    lane,
+    advanceTime,
+    /** @param {Gateway[]} gateways @param {object} [state] */
+    startTill(gateways, state) {
+      const saveState = (value) => void (lane.savedState = JSON.parse(JSON.stringify(value)));
+      const till = new Till(createClient(lane), { genesis, address: "til1shop", lane: 0, state, saveState });
+      (async (updates) => {
+        while (!(await updates.next()).done);
+      })(till.followLane(gateways));
+      return till;
+    },
+    /** Advances the time until `promise` has settled, and returns it. @param {Promise<unknown>} promise */
+    async waitForResult(promise) {
+      let isSettled = false;
+      Promise.allSettled([promise]).then(() => (isSettled = true));
+      while (!isSettled) await advanceTime(STEP_MS);
+      return promise;
+    },
+    /** @param {string} text @param {string} value */
+    payInvoice(text, value) {
+      const sequence = lane.incoming.length + 1;
+      const transfer = { incoming_sequence: sequence, amount: { asset: "USD", value }, reference: { kind: "invoice", text } };
+      lane.incoming.push({ id: `id${sequence}`, sender: "til1payer", timestamp_ms: lane.timeMs - 1_500, transfer });
+    },
+    /** @param {number} sequence @param {string} value */
+    refundPayment(sequence, value) {
+      const transfer = { recipient: "til1payer", amount: { asset: "USD", value }, reference: { kind: "refund", hex: `id${sequence}` } };
+      lane.outgoing.push({ id: "refund", result: "success", timestamp_ms: lane.timeMs - 1_500, transfer });
+    },
+  };
+}
