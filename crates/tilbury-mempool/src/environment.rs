@@ -16,6 +16,8 @@ use crate::verification::{Task, VerificationJob};
 
 /// Age of the finalized block, in slots, above which finality counts as stalled. It is 2 or 3 in normal operation.
 const MAX_NORMAL_AGE_SLOTS: u64 = 4;
+/// Number of slots without a finalization from which it does so on a node that follows the head.
+const STALLED_SLOT_COUNT: u64 = 4;
 /// Number of finalizations by which [`FeeCheck::earlier`] precedes the latest.
 const EARLIER_VIEW_DISTANCE: usize = 2;
 /// Time for which a node ignores the gossip of a peer that sent an invalid signature.
@@ -43,6 +45,7 @@ pub(crate) struct Environment {
     pub(crate) effects: Vec<MempoolEffect>,
     /// The most recent final states, the latest first. It is never empty.
     views: VecDeque<FinalView>,
+    last_finalization_us: Option<u64>,
     penalty_end_times_us: BTreeMap<NetworkKey, u64>,
 }
 
@@ -58,6 +61,7 @@ impl Environment {
             metrics: MempoolMetrics::default(),
             effects: Vec::new(),
             views: [FinalView { genesis: config.genesis.clone(), state }].into(),
+            last_finalization_us: None,
             penalty_end_times_us: BTreeMap::new(),
             config,
         }
@@ -76,6 +80,7 @@ impl Environment {
     }
 
     pub(crate) fn set_finalized_state(&mut self, state: FinalizedState) {
+        self.last_finalization_us = self.is_caught_up.then_some(self.time.monotonic_us);
         self.views.truncate(EARLIER_VIEW_DISTANCE);
         self.views.push_front(FinalView { genesis: self.config.genesis.clone(), state });
     }
@@ -85,8 +90,14 @@ impl Environment {
         FeeCheck { latest, earlier, now_ms: self.time.slot_clock_ms, random_seed: self.config.random_seed }
     }
 
+    /// The age of the final block includes the error of the slot clock and the delay of the votes, so it counts only
+    /// until a block has become final at the head.
     pub(crate) fn is_stalled(&self) -> bool {
-        self.get_slot().0.saturating_sub(self.get_view().state.get_header().slot.0) > MAX_NORMAL_AGE_SLOTS
+        let max_silence_us = STALLED_SLOT_COUNT * self.get_parameters().slot_duration_ms * 1000;
+        match self.last_finalization_us {
+            Some(time_us) => time_us + max_silence_us <= self.time.monotonic_us,
+            None => self.get_slot().0.saturating_sub(self.get_view().state.get_header().slot.0) > MAX_NORMAL_AGE_SLOTS,
+        }
     }
 
     pub(crate) fn find_peer(&self, key: &NetworkKey) -> Option<&PeerInfo> {
@@ -137,7 +148,7 @@ impl Environment {
 
     /// Sends `batch` to all peers. A loss costs a voter a nearby fetch, but a proposer's loss costs the batch a slot.
     pub(crate) fn broadcast_batch(&mut self, batch: &Arc<Batch>) {
-        let protected_count = if batch.get_entries().len() < MIN_RELAYED_COUNT { PROTECTED_PROPOSER_COUNT } else { 0 };
+        let protected_count = if batch.count_signatures() < MIN_RELAYED_COUNT { PROTECTED_PROPOSER_COUNT } else { 0 };
         let is_protected = |key: &NetworkKey| self.next_proposers.iter().take(protected_count).any(|(_, it)| it == key);
         let (proposers, others): (Vec<_>, Vec<_>) = self.peers.iter().map(|peer| peer.key).partition(is_protected);
         let (expiry_us, payload) = (self.time.monotonic_us + BATCH_LIFETIME_US, Gossip::Batch(batch.clone()).encode());

@@ -122,7 +122,7 @@ pub enum MempoolEffect {
 /// Counters and gauges.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MempoolMetrics {
-    /// Number of pending transactions that no block names.
+    /// Number of signatures of the pending transactions that no block names.
     pub backlog_count: u64,
     /// The current maximum transaction count of a proposal.
     pub block_limit: u64,
@@ -158,9 +158,9 @@ pub enum SubmitError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidBlock {
     /// The batches exceed the chain's limit.
-    #[error("block has at least {count} transactions, above the limit of {limit}")]
+    #[error("block has at least {count} signatures, above the limit of {limit}")]
     TooManyTransactions {
-        /// Number of transactions in the batches that have arrived.
+        /// Number of signatures in the batches that have arrived.
         count: usize,
         /// The limit that the block's parent sets.
         limit: usize,

@@ -11,7 +11,7 @@ use crate::environment::Environment;
 use crate::forwarding::Forwarder;
 use crate::gossip::Gossip;
 use crate::interface::{BlockWithResult, MempoolConfig, MempoolEffect, MempoolInput, MempoolMetrics};
-use crate::operations::{self, OperationPool};
+use crate::operations::OperationPool;
 use crate::origin::Origin;
 use crate::pins::PinnedBlocks;
 use crate::pool::BatchPool;
@@ -114,7 +114,7 @@ impl Mempool {
             MempoolInput::NextProposers(proposers) => environment.next_proposers = proposers,
             MempoolInput::CaughtUp(is_caught_up) => environment.is_caught_up = is_caught_up,
             MempoolInput::Submit(id, entries) => origin.submit_entries(environment, pool, capacity, id, entries),
-            MempoolInput::SubmitEvidence(id, evidence) => operations::submit_evidence(environment, id, evidence),
+            MempoolInput::SubmitEvidence(id, evidence) => operations.submit_evidence(environment, id, evidence),
             MempoolInput::SubmitOperation(operation) => operations.submit_own_operation(environment, operation),
             MempoolInput::Received(peer, message) => self.receive_message(peer, message),
             MempoolInput::RequestBatches(peer, digests) => {
@@ -184,7 +184,7 @@ impl Mempool {
             }
             Gossip::Batch(batch) | Gossip::RelayRequest(batch) if !is_penalized => {
                 origin.record_echo(environment.time.monotonic_us, &peer, &batch.get_digest());
-                pool.add_pending(&batch, peer, environment.time.monotonic_us, |_| {});
+                pool.add_pending(environment, &batch, peer, |_| {});
                 pins.receive_batch(environment, pool, &batch);
             }
             // Its sender does not vouch for it, or is not trusted to, so it matters only to a block that lacks it.

@@ -17,6 +17,8 @@ use crate::verification::{OperationSource, SubmissionId, Task};
 
 /// Maximum number of unverified operations from one peer.
 const MAX_PEER_OPERATION_COUNT: usize = 32;
+/// Maximum number of clients' items of evidence that wait for their verification.
+const MAX_CLIENT_EVIDENCE_COUNT: usize = 32;
 /// Maximum number of verified checkpoint signatures and fence nonces of one vote key.
 const MAX_KEY_OPERATION_COUNT: usize = 8;
 /// Number of finalizations for which an operation that has no effect yet is kept.
@@ -39,6 +41,8 @@ pub(crate) struct OperationPool {
     /// The peer whose operation was verified last.
     last_peer: Option<NetworkKey>,
     is_verifying: bool,
+    client_evidence: VecDeque<(SubmissionId, Operation)>,
+    is_verifying_client: bool,
     /// This node's own operations, each with the time of its broadcast.
     delayed: Vec<(u64, Operation)>,
 }
@@ -174,17 +178,28 @@ impl OperationPool {
         let reply = result.as_ref().map(drop).map_err(|error| SubmitError::InvalidEvidence(error.to_string()));
         result.into_iter().flatten().for_each(|operation| self.broadcast_operation(environment, operation));
         environment.effects.push(MempoolEffect::EvidenceReply(id, reply));
+        self.is_verifying_client = false;
+        self.start_client_verification(environment);
     }
-}
 
-/// Starts the verification of a client's `evidence`, or refuses it if it would slash nobody.
-pub(crate) fn submit_evidence(environment: &mut Environment, id: SubmissionId, evidence: Evidence) {
-    let operation = Operation::Evidence(evidence);
-    match environment.get_view().state.check_operation(&operation) {
-        Ok(()) => environment.start_task(Task::Operations(OperationSource::Client(id), vec![operation])),
-        Err(rejection) => {
-            let error = SubmitError::InvalidEvidence(rejection.to_string());
-            environment.effects.push(MempoolEffect::EvidenceReply(id, Err(error)));
+    /// Queues the verification of a client's `evidence`, or refuses it if the queue is full or it would slash nobody.
+    pub(crate) fn submit_evidence(&mut self, environment: &mut Environment, id: SubmissionId, evidence: Evidence) {
+        let operation = Operation::Evidence(evidence);
+        let error = if self.client_evidence.len() >= MAX_CLIENT_EVIDENCE_COUNT {
+            SubmitError::Overloaded
+        } else if let Err(rejection) = environment.get_view().state.check_operation(&operation) {
+            SubmitError::InvalidEvidence(rejection.to_string())
+        } else {
+            self.client_evidence.push_back((id, operation));
+            return self.start_client_verification(environment);
+        };
+        environment.effects.push(MempoolEffect::EvidenceReply(id, Err(error)));
+    }
+
+    fn start_client_verification(&mut self, environment: &mut Environment) {
+        if let Some((id, operation)) = self.client_evidence.pop_front_if(|_| !self.is_verifying_client) {
+            self.is_verifying_client = true;
+            environment.start_task(Task::Operations(OperationSource::Client(id), vec![operation]));
         }
     }
 }

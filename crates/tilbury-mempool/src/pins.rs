@@ -27,7 +27,7 @@ struct PinnedBlock {
     held: Vec<Hash>,
     /// Those whose signatures are not known to be valid. It stays empty on a node without a vote key.
     unverified: Vec<Hash>,
-    /// Number of transactions in the held batches, with every repetition.
+    /// Number of signatures in the held batches, with every repetition.
     transaction_count: usize,
     executed: Option<Arc<ExecutedBlock>>,
     /// Whether `executed` waits for the signature checks.
@@ -67,7 +67,7 @@ impl PinnedBlock {
     fn pin_batch(&mut self, environment: &Environment, pool: &mut BatchPool, batch: &Arc<Batch>) -> bool {
         let digest = batch.get_digest();
         let Some(repetition_count) = self.missing.remove(&digest) else { return false };
-        self.transaction_count += repetition_count * batch.get_entries().len();
+        self.transaction_count += repetition_count * batch.count_signatures();
         self.held.push(digest);
         self.arrival_range_us.end = environment.time.monotonic_us;
         self.unverified.extend(environment.config.is_validator.then_some(digest));

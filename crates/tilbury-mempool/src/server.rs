@@ -69,7 +69,8 @@ impl BatchServer {
     ) {
         let now_us = environment.time.monotonic_us;
         let is_new = pool.get_batch(&batch.get_digest()).is_none();
-        pool.add_pending(batch, peer, now_us, |pooled| {
+        let (mut is_broadcast_due, mut is_echo_due) = (false, false);
+        pool.add_pending(environment, batch, peer, |pooled| {
             let may_relay = is_new || self.get_available_size(&peer, now_us) > 0;
             let is_proposable = pooled.is_proposable();
             match &mut pooled.pending {
@@ -83,15 +84,15 @@ impl BatchServer {
                     let size = if is_new { 0 } else { batch.as_bytes().len() * environment.peers.len() };
                     self.charge_size(peer, size, now_us);
                     pending.relay_status = if is_proposable { RelayStatus::Relayed } else { RelayStatus::Requested };
-                    if is_proposable {
-                        environment.broadcast_batch(batch);
-                    }
+                    is_broadcast_due = is_proposable;
                 }
-                _ if pooled.has_valid_signatures == Some(true) => {
-                    environment.send_message(vec![peer], &Gossip::Batch(batch.clone()))
-                }
-                _ => {}
+                _ => is_echo_due = pooled.has_valid_signatures == Some(true),
             }
         });
+        if is_broadcast_due {
+            environment.broadcast_batch(batch);
+        } else if is_echo_due {
+            environment.send_message(vec![peer], &Gossip::Batch(batch.clone()));
+        }
     }
 }

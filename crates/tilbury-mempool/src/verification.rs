@@ -35,7 +35,7 @@ impl Verifier for CryptoVerifier {
     }
 }
 
-/// The caller's identifier of a submission.
+/// The caller's identifier of a submission. A later submission has a higher one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SubmissionId(pub u64);
 
@@ -108,9 +108,11 @@ impl VerificationJob {
         match &self.0 {
             Task::Batches { tasks, .. } => {
                 let unverified = tasks.iter().filter(|task| task.has_valid_signatures.is_none());
-                unverified.map(|task| task.batch.get_entries().len()).sum()
+                unverified.map(|task| task.batch.count_signatures()).sum()
             }
-            Task::Submissions(_, submissions) => submissions.iter().map(|(_, entries)| entries.len()).sum(),
+            Task::Submissions(_, submissions) => {
+                submissions.iter().flat_map(|(_, entries)| entries).map(BatchEntry::count_signatures).sum()
+            }
             Task::Operations(..) => 0,
         }
     }
@@ -186,7 +188,7 @@ fn verify_batches(verifier: &dyn Verifier, tasks: &[BatchTask], fee_check: &FeeC
     for (verdict, is_valid) in unverified.into_iter().zip(verify_groups(verifier, &groups)) {
         verdict.has_valid_signatures = Some(is_valid);
     }
-    (groups.iter().map(|entries| entries.len()).sum(), verdicts)
+    (groups.into_iter().flatten().map(BatchEntry::count_signatures).sum(), verdicts)
 }
 
 /// Returns the validity of each group. It verifies all together, which is cheaper, and one by one if that fails.

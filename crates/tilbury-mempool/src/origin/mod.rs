@@ -1,6 +1,7 @@
 //! The part of the mempool that only a gateway uses: it admits clients' transactions, and is the origin of their batches.
 //!
 //! Every check that needs no signature comes first, so a refused or known transaction costs a few look-ups.
+//! Limits and rates count a transaction once per signature, as a block does.
 //! Accounts are read in the verification job, because a cache miss would delay consensus.
 
 mod accepted;
@@ -9,6 +10,7 @@ mod relays;
 mod send_queue;
 mod submissions;
 mod unsettled;
+mod waiting;
 
 use tilbury_types::{BatchEntry, Hash, Height, NetworkKey, Slot};
 
@@ -49,6 +51,10 @@ pub(crate) struct Origin {
     submissions: Submissions,
     /// The backlog ahead of this gateway's newest batch, or `None` if it must be counted again.
     batched_backlog_count: Option<usize>,
+}
+
+fn count_signatures(entries: &[BatchEntry]) -> usize {
+    entries.iter().map(BatchEntry::count_signatures).sum()
 }
 
 /// Returns the rate at which transactions enter batches: one block per slot.
@@ -117,6 +123,10 @@ impl Origin {
             + self.submissions.unverified_count
     }
 
+    fn count_siblings(&self, entry: &BatchEntry) -> usize {
+        self.accepted.count_siblings(entry) + self.submissions.count_siblings(entry)
+    }
+
     fn has_capacity(&self, view: &FinalView, entry: &BatchEntry) -> bool {
         self.queue.has_capacity(&entry.get_sender()) && self.accepted.has_capacity(view, entry)
     }
@@ -132,27 +142,24 @@ impl Origin {
     ) {
         let is_congested = self.unsettled.relays.is_congested(environment.time.monotonic_us);
         let max_backlog_count = if is_congested { 0 } else { compute_backlog_limit(environment, capacity) };
-        let free_count = max_backlog_count.saturating_sub(self.count_backlog(environment, pool));
+        let mut free_count = max_backlog_count.saturating_sub(self.count_backlog(environment, pool));
         let mut unverified = Vec::new();
         let screen_entry = |entry: BatchEntry| {
             if !environment.is_caught_up {
                 return Some(Err(SubmitError::NotCaughtUp));
             }
-            let (view, max_sibling_count) =
-                (environment.get_view(), SENDER_SHARE_FACTOR * (free_count - unverified.len()));
+            let (view, max_sibling_count) = (environment.get_view(), SENDER_SHARE_FACTOR * free_count);
             let result = match entry.check_window(environment.time.slot_clock_ms).and_then(|()| entry.check_keys()) {
                 Err(error) => Some(Err(error.into())),
-                Ok(()) if self.accepted.contains(entry.get_id()) || view.state.is_executed(&entry) => {
-                    Some(Ok(*entry.get_id()))
-                }
-                Ok(())
-                    if self.accepted.count_siblings(&entry) < max_sibling_count && self.has_capacity(view, &entry) =>
-                {
-                    None
-                }
+                Ok(()) if self.accepted.contains(&entry) || view.state.is_executed(&entry) => Some(Ok(*entry.get_id())),
+                Ok(()) if self.count_siblings(&entry) < max_sibling_count && self.has_capacity(view, &entry) => None,
                 Ok(()) => Some(Err(SubmitError::Overloaded)),
             };
-            unverified.extend(result.is_none().then_some(entry));
+            if result.is_none() {
+                free_count = free_count.saturating_sub(entry.count_signatures());
+                self.submissions.add_sibling(&entry);
+                unverified.push(entry);
+            }
             result
         };
         let results: Vec<_> = entries.into_iter().map(screen_entry).collect();
@@ -173,11 +180,12 @@ impl Origin {
         self.submissions.finish_job();
         let (limit, now_us) = (compute_total_limit(environment, capacity), environment.time.monotonic_us);
         for (id, checked) in submissions {
-            let (view, results) = (environment.get_view(), self.submissions.take_results(id, checked.len()));
+            let (view, results) = (environment.get_view(), self.submissions.take_results(id));
+            checked.iter().for_each(|(entry, _)| self.submissions.remove_sibling(entry));
             let is_current = view.state.get_header().height == checked_height;
             let accept_entry = |(entry, result): CheckedEntry| {
                 let (id, checked_quote) = (*entry.get_id(), result?);
-                if self.accepted.contains(&id) {
+                if self.accepted.contains(&entry) {
                     return Ok(id);
                 }
                 // A finalization has released the reservations of what the older balance had not yet paid.
@@ -200,7 +208,7 @@ impl Origin {
     /// Performs the settling, the verification and the transmissions that are due.
     pub(crate) fn send_due(&mut self, environment: &mut Environment, pool: &mut BatchPool, capacity: &Capacity) {
         self.settle_due(environment, pool, capacity);
-        self.submissions.start_due_job(environment);
+        self.submissions.start_due_jobs(environment);
         self.unsettled.relays.handle_timeouts(environment);
         let (now_us, now_ms) = (environment.time.monotonic_us, environment.time.slot_clock_ms);
         if self.queue.is_empty() || now_us < self.next_flush_us {

@@ -25,12 +25,40 @@ fn compute_sender_limit(total_limit: RateLimit) -> RateLimit {
     RateLimit { tokens_per_second, burst_count: MIN_SENDER_BURST_COUNT.max(tokens_per_second / 10) }
 }
 
+/// Transactions in the order of their arrival.
+#[derive(Debug, Default)]
+struct EntryQueue {
+    entries: VecDeque<BatchEntry>,
+    signature_count: usize,
+}
+
+impl EntryQueue {
+    fn push_entry(&mut self, entry: BatchEntry) {
+        self.signature_count += entry.count_signatures();
+        self.entries.push_back(entry);
+    }
+
+    /// Removes the oldest transactions while `bucket` has a token, and takes one token per signature.
+    fn take_entries(&mut self, bucket: &mut TokenBucket, limit: RateLimit, now_us: u64) -> Vec<BatchEntry> {
+        let (available_count, mut taken_count) = (bucket.count_available(limit, now_us), 0);
+        let take_entry = || {
+            let entry = self.entries.pop_front_if(|_| taken_count < available_count)?;
+            taken_count += entry.count_signatures();
+            Some(entry)
+        };
+        let entries = std::iter::from_fn(take_entry).collect();
+        bucket.take_tokens(limit, now_us, taken_count);
+        self.signature_count -= taken_count;
+        entries
+    }
+}
+
 /// Accepted transactions, in the order in which they enter batches.
 #[derive(Debug, Default)]
 pub(super) struct SendQueue {
     /// The transactions that only the limit of all senders delays.
-    ready: VecDeque<BatchEntry>,
-    delayed: BTreeMap<Address, VecDeque<BatchEntry>>,
+    ready: EntryQueue,
+    delayed: BTreeMap<Address, EntryQueue>,
     delayed_count: usize,
     sender_buckets: HashMap<Address, TokenBucket>,
     total_bucket: TokenBucket,
@@ -38,17 +66,17 @@ pub(super) struct SendQueue {
 
 impl SendQueue {
     pub(super) fn is_empty(&self) -> bool {
-        self.ready.is_empty() && self.delayed.is_empty()
+        self.ready.entries.is_empty() && self.delayed.is_empty()
     }
 
     pub(super) fn count_ready(&self) -> usize {
-        self.ready.len()
+        self.ready.signature_count
     }
 
     /// Returns whether there is room for another transaction of `sender`. There always is unless that sender is delayed.
     pub(super) fn has_capacity(&self, sender: &Address) -> bool {
-        let is_below_limits = |queue: &VecDeque<BatchEntry>| {
-            queue.len() < MAX_SENDER_DELAYED_COUNT && self.delayed_count < MAX_DELAYED_COUNT
+        let is_below_limits = |queue: &EntryQueue| {
+            queue.signature_count < MAX_SENDER_DELAYED_COUNT && self.delayed_count < MAX_DELAYED_COUNT
         };
         self.delayed.get(sender).is_none_or(is_below_limits)
     }
@@ -57,11 +85,11 @@ impl SendQueue {
         let (sender, limit) = (entry.get_sender(), compute_sender_limit(total_limit));
         let bucket = self.sender_buckets.entry(sender).or_default();
         if bucket.count_available(limit, now_us) > 0 && !self.delayed.contains_key(&sender) {
-            bucket.take_tokens(limit, now_us, 1);
-            self.ready.push_back(entry);
+            bucket.take_tokens(limit, now_us, entry.count_signatures());
+            self.ready.push_entry(entry);
         } else {
-            self.delayed.entry(sender).or_default().push_back(entry);
-            self.delayed_count += 1;
+            self.delayed_count += entry.count_signatures();
+            self.delayed.entry(sender).or_default().push_entry(entry);
         }
     }
 
@@ -69,17 +97,14 @@ impl SendQueue {
     pub(super) fn take_ready(&mut self, total_limit: RateLimit, now_us: u64) -> Vec<BatchEntry> {
         let limit = compute_sender_limit(total_limit);
         self.delayed.retain(|sender, queue| {
-            let bucket = self.sender_buckets.entry(*sender).or_default();
-            let released_count = queue.len().min(bucket.count_available(limit, now_us));
-            bucket.take_tokens(limit, now_us, released_count);
-            self.ready.extend(queue.drain(..released_count));
-            self.delayed_count -= released_count;
-            !queue.is_empty()
+            for entry in queue.take_entries(self.sender_buckets.entry(*sender).or_default(), limit, now_us) {
+                self.delayed_count -= entry.count_signatures();
+                self.ready.push_entry(entry);
+            }
+            !queue.entries.is_empty()
         });
         self.sender_buckets.retain(|_, bucket| !bucket.is_full(limit, now_us));
-        let taken_count = self.ready.len().min(self.total_bucket.count_available(total_limit, now_us));
-        self.total_bucket.take_tokens(total_limit, now_us, taken_count);
-        self.ready.drain(..taken_count).collect()
+        self.ready.take_entries(&mut self.total_bucket, total_limit, now_us)
     }
 }
 

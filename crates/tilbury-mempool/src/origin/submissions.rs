@@ -1,12 +1,16 @@
 //! The submissions that wait for their verification job or for its result.
 //!
-//! A signature costs less than half as much in a large group, so under load submissions share a job.
+//! A signature costs less than half as much in a large group, so under load submissions share a job. They wait here
+//! and not in the verifiers' queue, so that a small submission can pass the large ones of a client that pays nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use hashbrown::HashMap;
 use tilbury_types::BatchEntry;
 
+use super::count_signatures;
 use crate::environment::Environment;
+use crate::fees::{Holding, get_fee_holding};
 use crate::interface::SubmitResult;
 use crate::verification::{SubmissionId, Task};
 
@@ -16,15 +20,22 @@ const FULL_GROUP_SIZE: usize = 512;
 const MIN_BUSY_GROUP_SIZE: usize = 16;
 /// Time after such a job for which smaller groups accumulate.
 const ACCUMULATION_US: u64 = 3000;
+/// Number of jobs of full groups per verifier thread: one runs, and one is queued.
+const MAX_JOBS_PER_VERIFIER: usize = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Submissions {
-    /// The results of each submission. Those of the transactions that need verification are `None`.
-    results: BTreeMap<SubmissionId, Vec<Option<SubmitResult>>>,
-    waiting: Vec<(SubmissionId, Vec<BatchEntry>)>,
+    /// The signature count and the results of each submission. A transaction that needs verification has `None`.
+    results: BTreeMap<SubmissionId, (usize, Vec<Option<SubmitResult>>)>,
+    /// IDs ascend with the time of arrival.
+    waiting: BTreeMap<SubmissionId, Vec<BatchEntry>>,
+    /// The signature count of each waiting submission.
+    waiting_sizes: BTreeSet<(usize, SubmissionId)>,
     waiting_count: usize,
-    /// Number of transactions that wait or are in a job.
+    /// Number of signatures that wait or are in a job.
     pub(super) unverified_count: usize,
+    /// The same by the holding that pays their fees.
+    sibling_counts: HashMap<Holding, usize>,
     running_job_count: usize,
     next_job_us: u64,
 }
@@ -35,37 +46,72 @@ impl Submissions {
             .then_some(self.next_job_us)
     }
 
+    /// Returns the number of unverified signatures of the transactions that pay from the same holding as `entry`.
+    pub(super) fn count_siblings(&self, entry: &BatchEntry) -> usize {
+        self.sibling_counts.get(&get_fee_holding(entry)).copied().unwrap_or(0)
+    }
+
+    pub(super) fn add_sibling(&mut self, entry: &BatchEntry) {
+        *self.sibling_counts.entry(get_fee_holding(entry)).or_default() += entry.count_signatures();
+    }
+
+    pub(super) fn remove_sibling(&mut self, entry: &BatchEntry) {
+        let subtract = |_: &_, count| Some(count - entry.count_signatures()).filter(|count| *count > 0);
+        self.sibling_counts.entry(get_fee_holding(entry)).and_replace_entry_with(subtract);
+    }
+
     pub(super) fn add_submission(
         &mut self,
         id: SubmissionId,
         results: Vec<Option<SubmitResult>>,
         entries: Vec<BatchEntry>,
     ) {
-        self.waiting_count += entries.len();
-        self.unverified_count += entries.len();
-        self.results.insert(id, results);
-        self.waiting.push((id, entries));
+        let signature_count = count_signatures(&entries);
+        self.waiting_count += signature_count;
+        self.unverified_count += signature_count;
+        self.results.insert(id, (signature_count, results));
+        self.waiting.insert(id, entries);
+        self.waiting_sizes.insert((signature_count, id));
     }
 
-    pub(super) fn start_due_job(&mut self, environment: &mut Environment) {
+    pub(super) fn start_due_jobs(&mut self, environment: &mut Environment) {
         let now_us = environment.time.monotonic_us;
-        let is_due = self.get_next_deadline_us(environment).is_some_and(|deadline_us| deadline_us <= now_us);
-        if is_due || self.waiting_count >= FULL_GROUP_SIZE {
-            let is_busy = std::mem::take(&mut self.waiting_count) >= MIN_BUSY_GROUP_SIZE;
-            self.next_job_us = now_us + if is_busy { ACCUMULATION_US } else { 0 };
+        let max_job_count = MAX_JOBS_PER_VERIFIER * environment.config.verifier_count;
+        while self.get_next_deadline_us(environment).is_some_and(|deadline_us| deadline_us <= now_us)
+            || (self.waiting_count >= FULL_GROUP_SIZE && self.running_job_count < max_job_count)
+        {
+            self.next_job_us = now_us + if self.waiting_count >= MIN_BUSY_GROUP_SIZE { ACCUMULATION_US } else { 0 };
             self.running_job_count += 1;
             let view = Box::new(environment.get_view().clone());
-            environment.start_task(Task::Submissions(view, std::mem::take(&mut self.waiting)));
+            environment.start_task(Task::Submissions(view, self.take_group()));
         }
+    }
+
+    /// Removes the oldest submission, so that none starves, and the smallest others that fit a full group.
+    fn take_group(&mut self) -> Vec<(SubmissionId, Vec<BatchEntry>)> {
+        let mut group_size = 0;
+        let smallest_ids = self.waiting_sizes.iter().map_while(|(size, id)| {
+            group_size += size;
+            (group_size <= FULL_GROUP_SIZE).then_some(id)
+        });
+        let ids: BTreeSet<_> = self.waiting.keys().take(1).chain(smallest_ids).copied().collect();
+        let take_submission = |id| {
+            let size = self.results[&id].0;
+            self.waiting_sizes.remove(&(size, id));
+            self.waiting_count -= size;
+            self.waiting.remove_entry(&id)
+        };
+        ids.into_iter().filter_map(take_submission).collect()
     }
 
     pub(super) fn finish_job(&mut self) {
         self.running_job_count -= 1;
     }
 
-    /// Removes the submission `id`, of which `verified_count` transactions were in the job, and returns its results.
-    pub(super) fn take_results(&mut self, id: SubmissionId, verified_count: usize) -> Vec<Option<SubmitResult>> {
-        self.unverified_count -= verified_count;
-        self.results.remove(&id).expect("submission IDs are unique")
+    /// Removes the submission `id`, whose job has ended, and returns its results.
+    pub(super) fn take_results(&mut self, id: SubmissionId) -> Vec<Option<SubmitResult>> {
+        let (signature_count, results) = self.results.remove(&id).expect("submission IDs are unique");
+        self.unverified_count -= signature_count;
+        results
     }
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use tilbury_types::{Batch, BatchEntry, MAX_BATCH_TRANSACTION_COUNT};
 
 use super::accepted::AcceptedTransactions;
+use super::count_signatures;
 use super::relays::Relays;
 use crate::environment::{Environment, MIN_RELAYED_COUNT};
 use crate::pool::{BatchPool, FeeStatus};
@@ -18,8 +19,8 @@ use crate::rate_limit::{RateLimit, TokenBucket};
 const MAX_NEW_BATCH_LENGTH: usize = 512;
 /// The load above which small batches go through relays too. They precede each proposal, in quick succession.
 const BROADCAST_LIMIT: RateLimit = RateLimit { tokens_per_second: 4000, burst_count: 4 * MIN_RELAYED_COUNT };
-/// Number of slots from a batch's transmission to the final block whose lack of it causes another transmission.
-const REPEAT_SLOT_COUNT: u64 = 2;
+/// Number of slots after a batch's transmission from which a finalization without it causes another transmission.
+const REPEAT_SLOT_COUNT: u64 = 3;
 /// The rate of repeated broadcasts. Under overload a batch waits without being lost, and repeating all would add load.
 const REPEAT_LIMIT: RateLimit = RateLimit { tokens_per_second: 2000, burst_count: MAX_BATCH_TRANSACTION_COUNT };
 /// Number of transactions that are settled in one step of about 3 ms. A whole block's would delay consensus.
@@ -30,12 +31,18 @@ const SETTLEMENT_INTERVAL_US: u64 = 5000;
 #[derive(Debug)]
 struct UnsettledBatch {
     batch: Arc<Batch>,
-    /// The slot clock at its last transmission, or at its creation if it is a reserve.
-    sent_ms: u64,
+    /// The monotonic time of its last transmission, or of its creation if it is a reserve.
+    sent_us: u64,
     /// Number of its leading transactions that are settled.
     settled_count: usize,
     /// Whether it has not been sent, because peers' batches contain its transactions.
     is_reserve: bool,
+}
+
+impl UnsettledBatch {
+    fn count_signatures(&self) -> usize {
+        self.batch.count_signatures() - count_signatures(&self.batch.get_entries()[..self.settled_count])
+    }
 }
 
 /// Admission counts these batches as backlog, which bounds their number.
@@ -66,17 +73,18 @@ impl UnsettledBatches {
     ) {
         let (copies, originals): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|entry| pool.contains_transaction(entry.get_id()));
-        let part_length = originals.len().div_ceil(originals.len().div_ceil(MAX_NEW_BATCH_LENGTH).max(1));
+        let part_length = originals.len().div_ceil(count_signatures(&originals).div_ceil(MAX_NEW_BATCH_LENGTH).max(1));
         for chunk in originals.chunks(part_length.max(1)).flat_map(Batch::split_entries) {
             let now_us = environment.time.monotonic_us;
             let available_count = self.broadcast_bucket.count_available(BROADCAST_LIMIT, now_us);
-            let uses_relay = chunk.len() >= MIN_RELAYED_COUNT || chunk.len() > available_count;
-            self.broadcast_bucket.take_tokens(BROADCAST_LIMIT, now_us, chunk.len());
+            let signature_count = count_signatures(chunk);
+            let uses_relay = signature_count >= MIN_RELAYED_COUNT || signature_count > available_count;
+            self.broadcast_bucket.take_tokens(BROADCAST_LIMIT, now_us, signature_count);
             self.send_batch(environment, pool, build_batch(chunk.to_vec()), uses_relay);
         }
         for chunk in Batch::split_entries(&copies) {
-            let (batch, sent_ms) = (build_batch(chunk.to_vec()), environment.time.slot_clock_ms);
-            self.batches.push_back(UnsettledBatch { batch, sent_ms, settled_count: 0, is_reserve: true });
+            let (batch, sent_us) = (build_batch(chunk.to_vec()), environment.time.monotonic_us);
+            self.batches.push_back(UnsettledBatch { batch, sent_us, settled_count: 0, is_reserve: true });
         }
     }
 
@@ -86,18 +94,18 @@ impl UnsettledBatches {
         } else {
             environment.broadcast_batch(&batch);
         }
-        pool.add_pending(&batch, environment.config.own_key, environment.time.monotonic_us, |pooled| {
+        pool.add_pending(environment, &batch, environment.config.own_key, |pooled| {
             pooled.has_valid_signatures = Some(true);
             pooled.pending.iter_mut().for_each(|pending| pending.fee_status = FeeStatus::Passed);
         });
-        let sent_ms = environment.time.slot_clock_ms;
-        self.batches.push_back(UnsettledBatch { batch, sent_ms, settled_count: 0, is_reserve: false });
+        let sent_us = environment.time.monotonic_us;
+        self.batches.push_back(UnsettledBatch { batch, sent_us, settled_count: 0, is_reserve: false });
     }
 
     /// Returns the number of sent transactions that no block names.
     pub(super) fn count_backlog(&self, pool: &BatchPool) -> usize {
         let waiting = self.batches.iter().filter(|it| !it.is_reserve && !pool.is_named(&it.batch.get_digest()));
-        waiting.map(|unsettled| unsettled.batch.get_entries().len() - unsettled.settled_count).sum()
+        waiting.map(UnsettledBatch::count_signatures).sum()
     }
 
     /// Starts a pass of [`Self::settle_batches`] over all batches, for a new final state.
@@ -142,18 +150,22 @@ impl UnsettledBatches {
         pool: &mut BatchPool,
         accepted: &mut AcceptedTransactions,
     ) {
-        let repeat_delay_ms = REPEAT_SLOT_COUNT * environment.get_parameters().slot_duration_ms;
+        let repeat_delay_us = REPEAT_SLOT_COUNT * environment.get_parameters().slot_duration_ms * 1000;
         let (view, now_us) = (environment.get_view(), environment.time.monotonic_us);
         let mut repetitions = Vec::new();
         self.batches.retain(|unsettled| {
             let entries = &unsettled.batch.get_entries()[unsettled.settled_count..];
             let may_broadcast = self.repeat_bucket.count_available(REPEAT_LIMIT, now_us) > 0;
-            let is_due = unsettled.sent_ms + repeat_delay_ms < view.get_time_ms()
+            let is_due = unsettled.sent_us + repeat_delay_us < now_us
                 && !pool.is_pinned(&unsettled.batch.get_digest())
-                && (may_broadcast || entries.len() >= MIN_RELAYED_COUNT);
+                && (may_broadcast || unsettled.count_signatures() >= MIN_RELAYED_COUNT);
             if is_due {
                 let funded = accepted.renew_reservations(view, entries);
-                self.repeat_bucket.take_tokens(REPEAT_LIMIT, now_us, if may_broadcast { funded.len() } else { 0 });
+                self.repeat_bucket.take_tokens(
+                    REPEAT_LIMIT,
+                    now_us,
+                    if may_broadcast { count_signatures(&funded) } else { 0 },
+                );
                 repetitions.extend((!funded.is_empty()).then(|| (build_batch(funded), !may_broadcast)));
             }
             !is_due

@@ -18,6 +18,7 @@ use tilbury_types::{Batch, Hash, MAX_BLOCK_BATCH_COUNT, MAX_VALIDITY_MS, Network
 pub(crate) use self::entry::{FeeStatus, Pending, PooledBatch, RelayStatus};
 use self::queues::OriginQueues;
 use self::recent_ids::RecentIds;
+use crate::environment::Environment;
 use crate::fees::FinalView;
 use crate::interface::MempoolConfig;
 
@@ -81,9 +82,10 @@ impl BatchPool {
         self.get_batch(digest).is_some_and(|pooled| pooled.pin_count > 0)
     }
 
-    /// Returns whether a pinned or a recent final block names the batch `digest`.
+    /// Returns whether a pinned or a recent final block names the batch `digest`, and it does not wait for another block.
     pub(crate) fn is_named(&self, digest: &Hash) -> bool {
-        self.get_batch(digest).is_some_and(|pooled| pooled.pin_count + pooled.final_count > 0)
+        self.get_batch(digest)
+            .is_some_and(|pooled| pooled.pin_count > 0 || (pooled.final_count > 0 && pooled.pending.is_none()))
     }
 
     /// Returns whether a peer's recent batch contains the transaction `id`. Only a gateway knows that.
@@ -108,13 +110,13 @@ impl BatchPool {
         self.update_batch(&batch.get_digest(), change);
     }
 
-    /// Makes `batch` pending, unless it is pending, final or invalid already, and then applies `change`. A full pool
-    /// drops the newest batches of its largest origin.
+    /// Makes `batch` pending, unless it is pending, settled or invalid already, and then applies `change`. A final block
+    /// can have skipped its transactions. A full pool drops the newest batches of its largest origin.
     pub(crate) fn add_pending(
         &mut self,
+        environment: &Environment,
         batch: &Arc<Batch>,
         origin: NetworkKey,
-        now_us: u64,
         change: impl FnOnce(&mut PooledBatch),
     ) {
         if let Some(ids) = &mut self.recent_ids
@@ -127,15 +129,18 @@ impl BatchPool {
         let pending = Pending {
             origin,
             sequence: self.next_sequence,
-            arrival_us: now_us,
+            arrival_us: environment.time.monotonic_us,
             fee_status: FeeStatus::Unchecked,
             failed_check_count: 0,
             settled_count: 0,
             relay_status: RelayStatus::NotRequested,
         };
+        // A gateway repeats only what can execute, so a repetition has the old digest only if the whole batch can.
+        let (view, first_entry) = (environment.get_view(), &batch.get_entries()[0]);
+        let is_repeatable = || !view.is_settled(first_entry) && view.quote_fee(first_entry).is_some();
         self.insert_batch(batch, |pooled| {
             pooled.is_lost |= mutation::is_enabled(Mutation::LoseBatchOnSecondCopy) && pooled.pin_count > 0;
-            if pooled.final_count == 0 && pooled.has_valid_signatures != Some(false) {
+            if (pooled.final_count == 0 || is_repeatable()) && pooled.has_valid_signatures != Some(false) {
                 pooled.pending.get_or_insert(pending);
             }
             change(pooled);
@@ -143,7 +148,7 @@ impl BatchPool {
         while let Some(digest) = (self.queues.find_excess(|queue| queue.backlog_count, self.max_backlog_count))
             .or_else(|| self.queues.find_excess(|queue| queue.pending.len(), MAX_PENDING_BATCH_COUNT))
         {
-            self.evicted_count += self.batches[&digest].get_transaction_count() as u64;
+            self.evicted_count += self.batches[&digest].count_signatures() as u64;
             self.update_batch(&digest, |pooled| pooled.pending = None);
         }
     }
@@ -154,7 +159,7 @@ impl BatchPool {
         for digest in &digests {
             self.update_batch(digest, |pooled| {
                 (pooled.pending, pooled.final_count) = (None, pooled.final_count + 1);
-                transaction_count += pooled.get_transaction_count();
+                transaction_count += pooled.count_signatures();
             });
         }
         self.recent_blocks.push_back((transaction_count, digests));

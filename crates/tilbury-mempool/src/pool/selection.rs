@@ -18,7 +18,7 @@ pub(super) fn select_batches<'a>(
     for queue in queues {
         // A batch's turn is the number of transactions that its origin has up to and including it.
         candidates.extend(queue.scan(0, |turn, pooled| {
-            *turn += pooled.get_transaction_count();
+            *turn += pooled.count_signatures();
             Some((*turn, pooled))
         }));
     }
@@ -26,14 +26,14 @@ pub(super) fn select_batches<'a>(
     let mut preceding_count = 0;
     let is_among_oldest = |(_, pooled): &&(usize, &PooledBatch)| {
         let is_first = preceding_count == 0;
-        preceding_count += pooled.get_transaction_count();
+        preceding_count += pooled.count_signatures();
         is_first || preceding_count <= max_transaction_count / 2
     };
     let oldest_count = candidates.iter().take(MAX_BLOCK_BATCH_COUNT / 2).take_while(is_among_oldest).count();
     candidates[oldest_count..].sort_by_key(|(turn, _)| *turn);
     let mut remaining_count = max_transaction_count;
     let selected = candidates.into_iter().take(MAX_BLOCK_BATCH_COUNT).map_while(|(_, pooled)| {
-        remaining_count = remaining_count.checked_sub(pooled.get_transaction_count())?;
+        remaining_count = remaining_count.checked_sub(pooled.count_signatures())?;
         Some(pooled.batch.clone())
     });
     selected.collect()

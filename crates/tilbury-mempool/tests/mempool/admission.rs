@@ -6,6 +6,11 @@ use tilbury_types::{Address, BatchEntry, Transaction, TransactionError};
 
 use crate::node::*;
 
+/// Returns how many transactions of successive senders of 1,000 each fit `backlog_limit`. A sender gets 8/9 of the room.
+fn count_admitted(backlog_limit: usize, sender_count: usize) -> usize {
+    (0..sender_count).fold(0, |count, _| count + (8 * (backlog_limit - count)).div_ceil(9).min(1000))
+}
+
 #[test]
 fn each_transaction_of_a_submission_gets_its_own_result() {
     let (mut node, valid) = (Node::start_gateway(), build_entries(1, 0..2));
@@ -95,7 +100,7 @@ fn backlog_above_the_capacity_is_refused_before_verification_until_a_block_takes
     node.advance_time(SLOT_MS * 8 / 10);
     let entries: Vec<_> = (0..4).flat_map(|sender_index| build_entries(sender_index, 0..1000)).collect();
     let accepted_count = node.submit_entries(&entries).iter().flatten().count();
-    assert_eq!(accepted_count, BLOCK_LIMIT * 160 / 100);
+    assert_eq!(accepted_count, count_admitted(BLOCK_LIMIT * 160 / 100, 4));
     assert_eq!((node.submit_entries(&entries[3999..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 1));
     let first_block = node.take_sent_batches();
     assert_eq!(Vec::from_iter(first_block.iter().map(|batch| batch.get_entries().len())), [BLOCK_LIMIT / 4; 4]);
@@ -158,6 +163,41 @@ fn backlog_limit_grows_with_the_age_of_the_newest_block() {
         let mut node = Node::start_gateway();
         node.extend_head(&[]);
         node.advance_time(age_ms);
-        assert_eq!(node.submit_entries(&entries).iter().flatten().count(), BLOCK_LIMIT * expected_percent / 100);
+        assert_eq!(
+            node.submit_entries(&entries).iter().flatten().count(),
+            count_admitted(BLOCK_LIMIT * expected_percent / 100, 6)
+        );
     }
+}
+
+#[test]
+fn fast_clock_neither_limits_the_rate_nor_delays_a_repetition() {
+    let (mut node, entries) = (Node::start_gateway(), [build_entries(1, 0..1000), build_entries(2, 0..1000)].concat());
+    node.clock_offset_ms = 10 * SLOT_MS;
+    (0..8).for_each(|_| node.import_block(&[]));
+    node.submit_entries(&entries);
+    assert_eq!(node.count_sent_transactions(), entries.len());
+    (0..2).for_each(|_| node.import_block(&[]));
+    node.sent.clear();
+    (0..2).for_each(|_| node.import_block(&[]));
+    assert_eq!(node.count_sent_transactions(), entries.len());
+}
+
+#[test]
+fn small_submission_passes_the_large_ones_that_wait_for_verification() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..1));
+    node.advance_time(2 * SLOT_MS);
+    node.held_jobs = Some(Vec::new());
+    for index in 0..8 {
+        let template = &build_entries(FUNDED_COUNT + index, 0..1)[0];
+        let forged = (1..=512).map(|salt| forge_entry(template, salt)).collect();
+        node.submit_input(MempoolInput::Submit(SubmissionId(index as u64), forged));
+    }
+    node.submit_input(MempoolInput::Submit(SubmissionId(8), entries));
+    while !node.effects.iter().any(|effect| matches!(effect, MempoolEffect::Reply(SubmissionId(8), _))) {
+        node.advance_time(3);
+        let job = node.held_jobs.as_mut().unwrap().remove(0);
+        node.run_job(job);
+    }
+    assert_eq!(node.job_count, 5, "only the four jobs that had started may precede it");
 }

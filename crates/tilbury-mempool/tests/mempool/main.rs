@@ -6,3 +6,4 @@ mod dissemination;
 mod node;
 mod operations;
 mod selection;
+mod waiting;

@@ -1,5 +1,6 @@
 //! One mempool with its ledger. Verification jobs complete at once, unless a test holds them.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
@@ -72,6 +73,10 @@ pub(crate) struct Node {
     pub(crate) mempool: Mempool,
     pub(crate) ledger: Ledger,
     pub(crate) now_ms: u64,
+    /// Time by which the slot clock is ahead of `now_ms`.
+    pub(crate) clock_offset_ms: u64,
+    /// The version of the next block.
+    pub(crate) protocol_version: u16,
     /// The parent of the next block.
     pub(crate) head: BlockId,
     /// While this is `Some`, jobs wait in it.
@@ -107,6 +112,8 @@ impl Node {
             mempool,
             ledger,
             now_ms: 0,
+            clock_offset_ms: 0,
+            protocol_version: PROTOCOL_VERSION_1,
             head,
             held_jobs,
             job_count,
@@ -126,7 +133,7 @@ impl Node {
     }
 
     pub(crate) fn submit_input(&mut self, input: MempoolInput) {
-        let time = Time { monotonic_us: self.now_ms * 1000, slot_clock_ms: self.now_ms };
+        let time = Time { monotonic_us: self.now_ms * 1000, slot_clock_ms: self.now_ms + self.clock_offset_ms };
         for effect in self.mempool.handle(time, input) {
             match (effect, &mut self.held_jobs) {
                 (MempoolEffect::Verify(job), Some(held_jobs)) => held_jobs.push(job),
@@ -190,6 +197,11 @@ impl Node {
         self.take_sent_batches().iter().flat_map(|batch| batch.get_entries().to_vec()).collect()
     }
 
+    /// Removes the sent messages, and counts each transaction once, however many relays got it.
+    pub(crate) fn count_sent_transactions(&mut self) -> usize {
+        HashSet::<_>::from_iter(self.take_sent_entries().iter().map(BatchEntry::get_id)).len()
+    }
+
     pub(crate) fn is_serving(&mut self, batch: &Arc<Batch>) -> bool {
         self.receive_message(5, Gossip::BatchRequest(vec![batch.get_digest()]));
         let end_marker = self.sent.pop();
@@ -201,7 +213,7 @@ impl Node {
     pub(crate) fn build_template(&self) -> BlockTemplate {
         let (parent, slot) = (self.head, GENESIS.0.parameters.get_slot(self.now_ms));
         let (proposer, attestations) = (SeatIndex(0), Vec::new());
-        BlockTemplate { protocol_version: PROTOCOL_VERSION_1, parent, slot, source: parent, proposer, attestations }
+        BlockTemplate { protocol_version: self.protocol_version, parent, slot, source: parent, proposer, attestations }
     }
 
     /// Returns the content that this node would propose.

@@ -128,3 +128,18 @@ fn gateway_broadcasts_only_valid_evidence() {
     assert!(matches!(results, [Err(SubmitError::InvalidEvidence(_)), Err(SubmitError::InvalidEvidence(_)), Ok(())]));
     assert_eq!(node.sent.len(), 1);
 }
+
+#[test]
+fn evidence_of_clients_has_one_job_and_a_bounded_queue() {
+    let (mut node, evidence) = (Node::start_gateway(), Evidence::Conflict(Box::new(sign_double_proposal(0, 1))));
+    node.held_jobs = Some(Vec::new());
+    (0..40).for_each(|id| node.submit_input(MempoolInput::SubmitEvidence(SubmissionId(id), evidence.clone())));
+    assert_eq!(node.held_jobs.as_ref().unwrap().len(), 1);
+    node.release_jobs();
+    let get_result = |effect| match effect {
+        MempoolEffect::EvidenceReply(_, result) => result,
+        other => panic!("expected a reply, got {other:?}"),
+    };
+    let expected = [vec![Err(SubmitError::Overloaded); 7], vec![Ok(()); 33]].concat();
+    assert_eq!(Vec::from_iter(node.effects.drain(..).map(get_result)), expected);
+}

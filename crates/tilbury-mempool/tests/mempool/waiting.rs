@@ -1,0 +1,114 @@
+//! Accepted transactions that a block skips, or would skip.
+
+use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key, derive_authority_key};
+use tilbury_mempool::SubmitError;
+use tilbury_types::{
+    Action, Amount, BatchEntry, Ed25519SecretKey, GovernanceAction, GovernanceRequest, PROTOCOL_VERSION_2, SignerSet,
+    Transaction, TransactionBody,
+};
+
+use crate::node::*;
+
+fn import_action(node: &mut Node, key: &Ed25519SecretKey, action: GovernanceAction) {
+    let action = Action::Governance(Box::new(GovernanceRequest { fee_asset: PAYMENT_ASSET, action }));
+    let entry = BatchEntry::new(&CHAIN_ID, Transaction::sign(&CHAIN_ID, key, 0, 200_000, action)).unwrap();
+    node.protocol_version = PROTOCOL_VERSION_2;
+    node.import_block(&[to_batch(&[entry])]);
+}
+
+/// Lets any one of the accounts `key_indices` sign for account 1.
+fn set_signers(node: &mut Node, key_indices: &[usize]) {
+    let signers = SignerSet::new(1, key_indices.iter().copied().map(get_address).collect()).unwrap();
+    import_action(node, &derive_account_key(1), GovernanceAction::SetSigners(signers));
+}
+
+fn sign_jointly(key_indices: &[usize], body: TransactionBody) -> BatchEntry {
+    let keys = Vec::from_iter(key_indices.iter().copied().map(derive_account_key));
+    BatchEntry::new(&CHAIN_ID, Transaction::sign_with_keys(&CHAIN_ID, &Vec::from_iter(&keys), body)).unwrap()
+}
+
+fn import_empty_blocks(node: &mut Node, block_count: usize) {
+    (0..block_count).for_each(|_| node.import_block(&[]));
+}
+
+#[test]
+fn transactions_that_lose_their_funds_count_against_the_waiting_limit() {
+    let mut node = Node::start_gateway();
+    node.advance_time(2 * SLOT_MS);
+    assert!(node.submit_entries(&build_entries(1, 0..4500)).iter().all(Result::is_ok));
+    node.import_block(&[to_batch(&[sign_transfer(1, 0, get_address(2), BALANCE - 1)])]);
+    import_empty_blocks(&mut node, 12);
+    node.sent.clear();
+    node.import_block(&[to_batch(&[sign_transfer(2, 0, get_address(1), BALANCE)])]);
+    node.advance_time(10 * SLOT_MS);
+    assert_eq!(node.count_sent_transactions(), 4096);
+}
+
+#[test]
+fn sender_with_the_most_waiting_transactions_makes_room_for_another() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(FUNDED_COUNT + 1, 0..1));
+    build_entries(FUNDED_COUNT, 0..4096).chunks(512).for_each(|chunk| _ = node.submit_entries(chunk));
+    assert_eq!(node.submit_entries(&entries), [Ok(*entries[0].get_id())]);
+    node.import_block(&[to_batch(&[sign_transfer(1, 0, get_address(FUNDED_COUNT + 1), 100)])]);
+    assert_eq!(node.take_sent_entries(), entries);
+}
+
+#[test]
+fn offline_transaction_that_would_wait_is_refused() {
+    let mut node = Node::start_gateway();
+    set_signers(&mut node, &[1]);
+    let sign_offline = |amount| {
+        let body = sign_transfer(2, 0, get_address(0), amount).to_transaction().body;
+        sign_jointly(&[2], TransactionBody { offline_max_fee: Some(Amount(1)), ..body })
+    };
+    let entries = [BALANCE - 1, 1].map(sign_offline);
+    assert_eq!(node.submit_entries(&entries), [Ok(*entries[0].get_id()), Err(SubmitError::Overloaded)]);
+}
+
+#[test]
+fn accepted_transaction_waits_for_the_end_of_a_freeze() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..1));
+    node.submit_entries(&entries);
+    import_action(&mut node, &derive_authority_key(), GovernanceAction::Freeze(PAYMENT_ASSET, get_address(1)));
+    import_empty_blocks(&mut node, 5);
+    assert_eq!(node.take_sent_entries(), entries);
+    import_action(&mut node, &derive_authority_key(), GovernanceAction::Unfreeze(PAYMENT_ASSET, get_address(1)));
+    assert_eq!(node.take_sent_entries(), entries);
+}
+
+#[test]
+fn copy_with_other_signers_replaces_one_whose_signer_is_revoked() {
+    for is_submitted_before_revocation in [false, true] {
+        let (mut node, body) = (Node::start_gateway(), build_entries(1, 0..1)[0].to_transaction().body);
+        let copies = [2, 1].map(|key_index| sign_jointly(&[key_index], body.clone()));
+        set_signers(&mut node, &[1, 2]);
+        let (early_copies, late_copies) = copies.split_at(1 + usize::from(is_submitted_before_revocation));
+        assert!(node.submit_entries(early_copies).iter().all(Result::is_ok));
+        set_signers(&mut node, &[1]);
+        assert!(node.submit_entries(late_copies).iter().all(Result::is_ok));
+        import_empty_blocks(&mut node, 4);
+        assert_eq!(node.take_sent_entries(), copies);
+    }
+}
+
+#[test]
+fn batch_that_a_final_block_skipped_is_proposed_again_once_it_is_funded() {
+    let (mut node, batches) = (Node::start_validator(), [to_batch(&build_entries(FUNDED_COUNT, 0..1))]);
+    node.extend_head(&batches);
+    node.finalize_head();
+    node.receive_batch(4, &batches[0]);
+    assert_eq!(node.select_batches(), []);
+    node.import_block(&[to_batch(&[sign_transfer(1, 0, get_address(FUNDED_COUNT), 100)])]);
+    node.receive_batch(4, &batches[0]);
+    assert_eq!(node.select_batches(), batches);
+}
+
+#[test]
+fn shared_account_is_limited_by_its_signatures_and_excludes_no_other_sender() {
+    let (mut node, key_indices) = (Node::start_gateway(), Vec::from_iter(1..=10));
+    set_signers(&mut node, &key_indices);
+    let flood = build_entries(1, 0..400).into_iter().map(|it| sign_jointly(&key_indices, it.to_transaction().body));
+    let accepted_count = node.submit_entries(&Vec::from_iter(flood)).iter().flatten().count();
+    assert!((BLOCK_LIMIT / 10..=2 * BLOCK_LIMIT / 10).contains(&accepted_count), "{accepted_count}");
+    assert!(node.submit_entries(&build_entries(2, 0..1))[0].is_ok());
+}
