@@ -65,7 +65,12 @@ type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 impl CeremonyDocument {
     pub(crate) fn read_file(path: &Path) -> Result<Self> {
-        let mut document: Self = toml::from_str(&std::fs::read_to_string(path)?)?;
+        let text = std::fs::read_to_string(path)?;
+        // The error's own text quotes the line, which is a secret if `path` is a key file.
+        let mut document: Self = toml::from_str(&text).map_err(|error| {
+            let preceding_bytes = text.bytes().take(error.span().map_or(0, |span| span.start));
+            format!("line {}: {}", 1 + preceding_bytes.filter(|byte| *byte == b'\n').count(), error.message())
+        })?;
         if document.network_name.trim().is_empty() {
             return Err("network_name is empty".into());
         }

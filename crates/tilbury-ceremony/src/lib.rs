@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use tilbury_ledger::{InitialState, Ledger, LedgerError};
 use tilbury_types::{
     Address, Amount, AssetId, Domain, GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisValidator, Hash, Stake,
-    compute_weight_cap, hash_value, is_small_order_key,
+    compute_allocations_hash, compute_weight_cap, hash_value, is_small_order_key,
 };
 
 use crate::document::CeremonyDocument;
@@ -128,7 +128,6 @@ impl Ceremony {
                 asset.supply.checked_add(amount).ok_or_else(|| CeremonyError::SupplyOverflow(asset.code.clone()))?;
         }
         verify_genesis(&genesis, &self.initial_state)?;
-        check_seat_weights(&genesis)?;
         Ok(genesis)
     }
 }
@@ -148,7 +147,9 @@ pub fn verify_genesis(genesis: &Genesis, initial_state: &InitialState) -> Result
     genesis.validate()?;
     check_account_keys(genesis, initial_state)?;
     Ledger::from_initial_state(genesis, initial_state)?;
-    Ok(())
+    // The ceremony of a chain that started with protocol version 1 had no such limit.
+    let is_version_1 = genesis.allocations_hash == compute_allocations_hash(&initial_state.allocations);
+    if is_version_1 { Ok(()) } else { check_seat_weights(genesis) }
 }
 
 fn check_account_keys(genesis: &Genesis, initial_state: &InitialState) -> Result<(), CeremonyError> {

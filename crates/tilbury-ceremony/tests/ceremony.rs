@@ -78,7 +78,10 @@ fn rejects_a_seat_with_a_third_of_the_stake() {
         let registrations = stakes.map(|(index, stake)| sign_with_stake(&ceremony.draft.ceremony_id, index, stake));
         ceremony.assemble_genesis(registrations.collect())
     };
-    assemble_genesis(149).unwrap();
+    let mut genesis = assemble_genesis(149).unwrap();
+    genesis.validators[0] = sign_with_stake(&ceremony.draft.ceremony_id, 3, 150);
+    genesis.assets[0].supply.0 += 1;
+    assert!(matches!(verify_genesis(&genesis, &ceremony.initial_state), Err(CeremonyError::SeatTooLarge { .. })));
     assert!(matches!(assemble_genesis(150), Err(CeremonyError::SeatTooLarge { limit: Stake(149), .. })));
 }
 
@@ -88,4 +91,10 @@ fn rejects_a_small_order_account() {
     ceremony.initial_state.allocations[0].address = Address([0; 32]);
     let error = ceremony.assemble_genesis(vec![sign_registration(&ceremony.draft.ceremony_id, 0)]);
     assert!(matches!(error, Err(CeremonyError::SmallOrderKey { role: "account", .. })));
+}
+
+#[test]
+fn syntax_error_names_its_line_without_quoting_it() {
+    let message = read_ceremony(r#"{"secret": "0123abcd"}"#, &[]).unwrap_err().to_string();
+    assert!(message.contains("line 6") && !message.contains("0123abcd"), "{message}");
 }
