@@ -12,10 +12,11 @@ const MAX_THREAD_COUNT: usize = 8;
 /// Number of items whose cache misses [`warm_cache`] should overlap.
 pub(crate) const WARM_GROUP_LENGTH: usize = 64;
 
-static THREAD_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+/// `None` if the operating system refuses the threads.
+static THREAD_POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT);
     let builder = ThreadPoolBuilder::new().num_threads(thread_count).thread_name(|index| format!("ledger-{index}"));
-    builder.build().expect("the operating system starts the ledger's worker threads")
+    builder.build().ok()
 });
 
 /// Maps `tasks` in order, on the worker threads if they cover a large `work_count` of transactions or accounts.
@@ -24,11 +25,11 @@ pub(crate) fn map_tasks<T: Send, U: Send>(
     work_count: usize,
     run_task: impl Fn(T) -> U + Send + Sync,
 ) -> Vec<U> {
-    if work_count < MIN_PARALLEL_WORK_COUNT {
+    let Some(pool) = (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| THREAD_POOL.as_ref()).flatten() else {
         return tasks.into_iter().map(run_task).collect();
-    }
+    };
     let tasks: Vec<T> = tasks.into_iter().collect();
-    THREAD_POOL.install(|| tasks.into_par_iter().with_max_len(1).map(run_task).collect())
+    pool.install(|| tasks.into_par_iter().with_max_len(1).map(run_task).collect())
 }
 
 /// Performs the independent `loads` in one short loop, so that their cache misses overlap. Unlike a prefetch
