@@ -33,14 +33,16 @@ struct PoolState {
 
 struct Entry {
     bytes: Vec<u8>,
+    /// Size of the bytes that the buffer's owner holds, and frees at the eviction.
+    external_size: usize,
     /// Dropping it wakes [`EvictableBuffer::wait_for_eviction`].
     _eviction_sender: oneshot::Sender<()>,
 }
 
 impl PoolState {
     fn remove_entry(&mut self, id: u64) -> Option<Vec<u8>> {
-        let Entry { bytes, .. } = self.entries.remove(&id)?;
-        self.evictable_size -= bytes.len();
+        let Entry { bytes, external_size, .. } = self.entries.remove(&id)?;
+        self.evictable_size -= bytes.len() + external_size;
         Some(bytes)
     }
 }
@@ -72,7 +74,7 @@ impl BufferPool {
         let id = state.next_id;
         state.next_id += 1;
         state.evictable_size += bytes.len();
-        state.entries.insert(id, Entry { bytes, _eviction_sender: eviction_sender });
+        state.entries.insert(id, Entry { bytes, external_size: 0, _eviction_sender: eviction_sender });
         Ok(EvictableBuffer { pool: self.clone(), id, eviction })
     }
 
@@ -118,11 +120,19 @@ pub(crate) struct EvictableBuffer {
 impl EvictableBuffer {
     /// Appends `chunk`. It evicts no newer buffer.
     pub(crate) fn append_chunk(&self, chunk: &[u8]) -> Result<()> {
+        self.grow_entry(chunk.len(), |entry| entry.bytes.extend_from_slice(chunk))
+    }
+
+    /// Counts `size` further bytes that the caller holds, and must free at the eviction. It evicts no newer buffer.
+    pub(crate) fn count_external_bytes(&self, size: usize) -> Result<()> {
+        self.grow_entry(size, |entry| entry.external_size += size)
+    }
+
+    fn grow_entry(&self, size: usize, add_bytes: impl FnOnce(&mut Entry)) -> Result<()> {
         let mut state = self.pool.state.lock();
-        self.pool.free_bytes(&mut state, chunk.len(), self.id)?;
-        let entry = state.entries.get_mut(&self.id).ok_or_else(|| self.pool.build_eviction_failure())?;
-        entry.bytes.extend_from_slice(chunk);
-        state.evictable_size += chunk.len();
+        self.pool.free_bytes(&mut state, size, self.id)?;
+        add_bytes(state.entries.get_mut(&self.id).ok_or_else(|| self.pool.build_eviction_failure())?);
+        state.evictable_size += size;
         Ok(())
     }
 

@@ -7,9 +7,12 @@ use std::path::{Path, PathBuf};
 use parking_lot::{Mutex, RwLock};
 use tilbury_api::ErrorCode;
 use tilbury_light::CheckpointFile;
-use tilbury_storage::{FileFormat, FileLock, StorageError, lock_directory, read_atomic_file, write_atomic_file};
-use tilbury_types::{Address, ChainId};
+use tilbury_storage::{
+    FileFormat, FileLock, IoContext, StorageError, lock_directory, read_atomic_file, write_atomic_file,
+};
+use tilbury_types::{Address, ChainId, Slot};
 
+use crate::ChainNode;
 use crate::failure::{Failure, Result};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYCKPT", version: 1 };
@@ -17,26 +20,32 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TLBYCKPT", version: 1 };
 pub(crate) struct CheckpointStore {
     directory: PathBuf,
     chain_id: ChainId,
-    files: HashMap<Address, RwLock<Option<CheckpointFile>>>,
+    /// The operators besides the chain's current authority.
+    configured_operators: Vec<Address>,
+    /// It includes the files of former operators.
+    files: RwLock<HashMap<Address, CheckpointFile>>,
     /// Its mutex orders the writes. Reads never wait for it.
     directory_lock: Mutex<Option<FileLock>>,
 }
 
 impl CheckpointStore {
-    /// Loads the files of `operators` from `directory`. An unusable file is ignored until its operator publishes again.
+    /// Loads the files in `directory`. An unusable file is ignored until its operator publishes again.
     pub(crate) fn open(
         directory: &Path,
         chain_id: ChainId,
-        operators: impl Iterator<Item = Address>,
+        configured_operators: Vec<Address>,
     ) -> std::result::Result<Self, StorageError> {
         let directory_lock = Mutex::new(Some(lock_directory(directory)?));
-        let mut store = Self { directory: directory.into(), chain_id, files: HashMap::new(), directory_lock };
-        for operator in operators {
+        let files = RwLock::default();
+        let store = Self { directory: directory.into(), chain_id, configured_operators, files, directory_lock };
+        for entry in std::fs::read_dir(directory).add_context("list", directory)? {
+            let name = entry.add_context("list", directory)?.file_name();
+            let Ok(operator) = name.to_string_lossy().parse() else { continue };
             let file = store.load_file(&operator).unwrap_or_else(|failure| {
                 tracing::warn!(%operator, error = %failure.0, "ignoring a stored checkpoint");
                 None
             });
-            store.files.insert(operator, RwLock::new(file));
+            store.files.write().extend(file.map(|file| (operator, file)));
         }
         Ok(store)
     }
@@ -62,28 +71,39 @@ impl CheckpointStore {
         }
     }
 
-    fn get_entry(&self, operator: &Address) -> Result<&RwLock<Option<CheckpointFile>>> {
-        self.files.get(operator).ok_or_else(|| {
-            let message = format!("{operator} is neither the chain's authority nor in gateway.checkpoint_operators");
-            Failure::new(ErrorCode::NotFound, message)
-        })
+    /// Checks that `operator` is configured, or is the authority in the finalized state of `node`.
+    fn check_operator(&self, node: &dyn ChainNode, operator: &Address) -> Result<()> {
+        if self.configured_operators.contains(operator) {
+            return Ok(());
+        }
+        match node.get_proven_state() {
+            None => Err(Failure::new(ErrorCode::NotCaughtUp, "gateway has not loaded the state yet")),
+            Some((state, _)) if state.get_governance().authority == *operator => Ok(()),
+            Some(_) => {
+                let message =
+                    format!("{operator} is neither the chain's authority nor in gateway.checkpoint_operators");
+                Err(Failure::new(ErrorCode::NotFound, message))
+            }
+        }
     }
 
-    pub(crate) fn get_file(&self, operator: &Address) -> Result<CheckpointFile> {
-        let file = self.get_entry(operator)?.read().clone();
+    pub(crate) fn get_file(&self, node: &dyn ChainNode, operator: &Address) -> Result<CheckpointFile> {
+        self.check_operator(node, operator)?;
+        let file = self.files.read().get(operator).cloned();
         file.ok_or_else(|| Failure::new(ErrorCode::NotFound, format!("{operator} has published no checkpoint here")))
     }
 
     /// Stores the encoded file `bytes` durably, unless `operator` has published a newer one. It blocks.
-    pub(crate) fn publish_file(&self, operator: &Address, bytes: &[u8]) -> Result<()> {
-        let (entry, file) = (self.get_entry(operator)?, self.verify_file(operator, bytes)?);
+    pub(crate) fn publish_file(&self, node: &dyn ChainNode, operator: &Address, bytes: &[u8]) -> Result<()> {
+        self.check_operator(node, operator)?;
+        let file = self.verify_file(operator, bytes)?;
         let directory_lock = self.directory_lock.lock();
         if directory_lock.is_none() {
             return Err(Failure::new(ErrorCode::Internal, "the gateway is shutting down"));
         }
-        if entry.read().as_ref().is_none_or(|stored| file.get_header().height > stored.get_header().height) {
+        if self.files.read().get(operator).is_none_or(|stored| file.get_header().height > stored.get_header().height) {
             write_atomic_file(&self.get_path(operator), FORMAT, bytes)?;
-            *entry.write() = Some(file);
+            self.files.write().insert(*operator, file);
         }
         Ok(())
     }
@@ -93,7 +113,10 @@ impl CheckpointStore {
         *self.directory_lock.lock() = None;
     }
 
-    pub(crate) fn list_files(&self) -> impl Iterator<Item = CheckpointFile> {
-        self.files.values().filter_map(|entry| entry.read().clone())
+    /// Returns the slot of the newest file that is served.
+    pub(crate) fn find_newest_slot(&self, node: &dyn ChainNode) -> Option<Slot> {
+        let files = self.files.read();
+        let served = files.iter().filter(|(operator, _)| self.check_operator(node, operator).is_ok());
+        served.map(|(_, file)| file.get_header().slot).max()
     }
 }

@@ -100,11 +100,10 @@ impl Gateway {
             imported: Default::default(),
         });
         let imported_stores = Some(ImportedStores::open(&receipt_directory, retention, receipts.clone())?);
-        let operators = config.checkpoint_operators.iter().copied().chain([genesis.authority]);
         let checkpoints = Arc::new(CheckpointStore::open(
             &data_directory.join("checkpoints"),
             genesis.compute_chain_id(),
-            operators,
+            config.checkpoint_operators.clone(),
         )?);
         let tips = Arc::new(ChainTips::new(genesis.build_header()));
         let subscribers = Arc::new(SubscriberRegistry::default());

@@ -23,6 +23,7 @@ mod gateway;
 mod http;
 mod imported_stores;
 mod limits;
+mod metered_stream;
 mod prover;
 mod push;
 mod read_queue;

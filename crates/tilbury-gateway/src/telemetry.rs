@@ -52,7 +52,7 @@ pub(crate) fn sample_gauges(prover: &Prover, limits: &Limits, checkpoints: &Chec
     gauge!("tilbury_gateway_first_receipt_height").set(prover.get_first_receipt_height().0 as f64);
     let parameters = &prover.parameters;
     // Until an operator publishes, new clients start from the genesis block.
-    let times_ms = checkpoints.list_files().map(|file| parameters.get_slot_start_ms(file.get_header().slot));
-    let age_ms = tilbury_node::get_time_ms().saturating_sub(times_ms.max().unwrap_or(parameters.genesis_time_ms));
+    let time_ms = checkpoints.find_newest_slot(&*prover.node).map(|slot| parameters.get_slot_start_ms(slot));
+    let age_ms = tilbury_node::get_time_ms().saturating_sub(time_ms.unwrap_or(parameters.genesis_time_ms));
     gauge!("tilbury_gateway_checkpoint_age_ratio").set(age_ms as f64 / parameters.trusting_period_ms as f64);
 }

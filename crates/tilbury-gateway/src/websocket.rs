@@ -20,6 +20,7 @@ use tokio_tungstenite::tungstenite::protocol::{CloseFrame, Role, WebSocketConfig
 use tokio_tungstenite::tungstenite::{Error, Message};
 
 use crate::buffer_pool::BufferPool;
+use crate::metered_stream::{MeteredStream, ReadMeter};
 
 /// Maximum time for which a client may leave its socket's buffer full.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -84,7 +85,7 @@ pub(crate) struct ReadLimits {
 }
 
 pub(crate) struct Socket {
-    stream: WebSocketStream<TcpStream>,
+    stream: WebSocketStream<MeteredStream>,
     write_buffers: Arc<BufferPool>,
 }
 
@@ -102,8 +103,14 @@ impl Socket {
             .max_write_buffer_size(MAX_CONTROL_BUFFER_SIZE)
             .max_frame_size(Some(limits.max_message_size))
             .max_message_size(Some(limits.max_message_size));
+        let stream = MeteredStream { connection: stream, meter: None };
         let stream = WebSocketStream::from_partially_read(stream, read_bytes, Role::Server, Some(config)).await;
         Self { stream, write_buffers }
+    }
+
+    /// Counts what an incomplete message has beyond `free_size` bytes against `pool`.
+    pub(crate) fn count_incomplete_messages(&mut self, pool: Arc<BufferPool>, free_size: usize) {
+        self.stream.get_mut().meter = Some(Box::new(ReadMeter::new(pool, free_size)));
     }
 
     /// Returns the next data message, or `None` for a ping or a pong. It is safe to cancel.
@@ -111,7 +118,13 @@ impl Socket {
         match self.stream.next().await {
             Some(Ok(Message::Ping(_) | Message::Pong(_))) => Ok(None),
             Some(Ok(Message::Close(_))) => Err(Closure::ByClient),
-            Some(Ok(message)) => Ok(Some(message)),
+            Some(Ok(message)) => {
+                self.stream.get_mut().meter.iter_mut().for_each(|meter| meter.end_message());
+                Ok(Some(message))
+            }
+            Some(Err(Error::Io(error))) if error.kind() == io::ErrorKind::OutOfMemory => {
+                Err(ErrorCode::Overloaded.into())
+            }
             Some(Err(Error::Capacity(_))) => Err(Closure::ByGateway(CloseCode::Size)),
             Some(Err(Error::Utf8(_))) => Err(Closure::ByGateway(CloseCode::Invalid)),
             Some(Err(Error::Protocol(_))) => Err(Closure::ByGateway(CloseCode::Protocol)),
@@ -134,7 +147,7 @@ impl Socket {
 
     /// Writes as much of `bytes` as the socket takes now, and returns that size.
     fn write_bytes(&self, bytes: &[u8]) -> Result<usize, Closure> {
-        match self.stream.get_ref().try_write(bytes) {
+        match self.stream.get_ref().connection.try_write(bytes) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
             result => result.map_err(|_| Closure::Aborted),
         }
@@ -144,8 +157,9 @@ impl Socket {
         let (size, mut offset) = (bytes.len(), 0);
         let mut buffer = self.write_buffers.insert_buffer(bytes).map_err(|_| Closure::Aborted)?;
         while offset < size {
-            let wait_until_writable =
-                async { self.stream.flush().await.is_ok() && self.stream.get_ref().writable().await.is_ok() };
+            let wait_until_writable = async {
+                self.stream.flush().await.is_ok() && self.stream.get_ref().connection.writable().await.is_ok()
+            };
             tokio::select! {
                 result = timeout(WRITE_TIMEOUT, wait_until_writable) => if result != Ok(true) {
                     return Err(Closure::Aborted);
@@ -166,7 +180,7 @@ impl Socket {
         let frame = match closure {
             Closure::Aborted => {
                 // The reset frees the kernel's unsent bytes too.
-                let _ = self.stream.get_ref().set_zero_linger();
+                let _ = self.stream.get_ref().connection.set_zero_linger();
                 return;
             }
             Closure::ByClient => None,
@@ -181,7 +195,7 @@ impl Socket {
         };
         let _ = timeout(WRITE_TIMEOUT, send_close).await;
         // Closing with unread bytes would send a reset, which can discard the last messages at the client.
-        let stream = self.stream.get_mut();
+        let stream = &mut self.stream.get_mut().connection;
         let _ = tokio::io::AsyncWriteExt::shutdown(stream).await;
         let _ = timeout(CLOSE_TIMEOUT, tokio::io::copy(stream, &mut tokio::io::sink())).await;
     }

@@ -89,7 +89,8 @@ function renderValidators(view) {
 /** Shows the seats with problems first. */
 function renderSeats(seats) {
   const sickCount = seats.filter((seat) => seat.problems.length > 0).length;
-  setText("seat-summary", `This gateway sees problems with ${sickCount} of ${seats.length} seats.`);
+  const summary = `This gateway sees problems with ${sickCount} of ${seats.length} seats.`;
+  setText("seat-summary", seats.length > 0 ? summary : "The health of the seats is unknown.");
   const formatMs = (value) => (value === null ? "–" : `${formatInteger(value)} ms`);
   const toCells = (seat) => [
     { text: `${seat.seat}: ${seat.address}`, title: seat.owner },
@@ -109,28 +110,45 @@ function renderGovernance(view) {
   setText("protocol-version", `Protocol version ${view.protocol_version}. ${schedule ?? ""}`);
 }
 
+/**
+ * Returns nothing for a block from before the snapshot that a new gateway has loaded.
+ * @param {number} height
+ */
+function fetchBlock(height) {
+  return fetchJson(`v1/blocks/${height}`).catch((error) => {
+    if (error.code !== "pruned") throw error;
+  });
+}
+
+function renderFailure() {
+  renderHealth(UNAVAILABLE);
+  renderSeats([]);
+  if (chain) chain.nextSeatsTimeMs = 0;
+}
+
 async function refreshPage() {
   const { body: status, headers } = await fetchResponse("v1/status", (response) => response.json());
   if (chain?.id !== status.chain_id) {
     const { parameters } = await fetchJson("v1/genesis");
     chain = { id: status.chain_id, parameters, health: new HealthTracker(parameters.slot_duration_ms), blocks: [] };
   }
-  const health = chain.health.assessStatus(status, Date.parse(headers.get("date")));
+  const health = chain.health.assessStatus(status, Date.parse(headers.get("date")), chain.seats ?? []);
   // The tables come first, so that no health is shown above tables that could not be updated.
   if (status.is_caught_up && status.finalized_hash !== chain.blocks[0]?.hash) {
     const length = Math.min(SHOWN_BLOCK_COUNT, status.finalized_height + 1);
     const heights = Array.from({ length }, (_, index) => status.finalized_height - index);
-    const getBlock = (height) => chain.blocks.find((block) => block.height === height) ?? fetchJson(`v1/blocks/${height}`);
+    const getBlock = (height) => chain.blocks.find((block) => block.height === height) ?? fetchBlock(height);
     const views = ["v1/validators", "v1/governance"].map(fetchJson);
     const [validators, governance, ...blocks] = await Promise.all([...views, ...heights.map(getBlock)]);
-    chain.blocks = blocks;
-    renderBlocks(blocks);
+    chain.blocks = blocks.filter(Boolean);
+    renderBlocks(chain.blocks);
     renderValidators(validators);
     renderGovernance(governance);
   }
   // In a stall no block arrives, and the seats matter most.
   if (performance.now() >= (chain.nextSeatsTimeMs ?? 0)) {
-    renderSeats(await fetchJson("v1/seats"));
+    chain.seats = await fetchJson("v1/seats").catch(() => []);
+    renderSeats(chain.seats);
     chain.nextSeatsTimeMs = performance.now() + SEAT_POLL_INTERVAL_MS;
   }
   renderStatus(status, health);
@@ -138,7 +156,7 @@ async function refreshPage() {
 
 async function pollGateway() {
   if (document.hidden) renderHealth({ ...CHECKING, isStale: true });
-  else await refreshPage().catch(() => renderHealth(UNAVAILABLE));
+  else await refreshPage().catch(renderFailure);
   setTimeout(pollGateway, POLL_INTERVAL_MS);
 }
 

@@ -26,8 +26,8 @@ export class HealthTracker {
     this.#stallLimitMs = Math.max(MIN_STALL_MS, STALLED_SLOT_COUNT * slotDurationMs);
   }
 
-  /** Returns the health after `status`, which the gateway sent at `gatewayTimeMs` by its own clock. */
-  assessStatus(status, gatewayTimeMs) {
+  /** Returns the health after `status`, which the gateway sent at `gatewayTimeMs` by its own clock, and its `seats`. */
+  assessStatus(status, gatewayTimeMs, seats) {
     const nowMs = performance.now();
     // After a pause, as in a hidden tab, a higher block does not show that the chain still advances.
     const isContinuous = this.#height !== null && nowMs - this.#sampleTimeMs <= this.#stallLimitMs;
@@ -38,7 +38,8 @@ export class HealthTracker {
 
     const block = `block ${formatInteger(status.finalized_height)}, of ${formatTime(status.finalized_timestamp_ms)}`;
     const describe = (label, level, notice) => ({ label, level, isStale: true, notice });
-    if (!status.is_caught_up) {
+    const isIsolated = seats.length > 0 && seats.every((seat) => seat.problems.includes("disconnected"));
+    if (!status.is_caught_up && !isIsolated) {
       return describe("Syncing", "warning", `This gateway is behind the chain, at ${block}.`);
     }
     if (!status.is_ready) {

@@ -12,6 +12,14 @@ const FAILURE_CAUSES = {
   recipient_frozen: "The asset's issuer has frozen the recipient's account.",
   fee_above_maximum: "The fee was above the maximum that the sender signed.",
 };
+/** The title and the cause of each refusal that a later request can overcome. */
+const REFUSAL_TEXTS = {
+  not_caught_up: ["Gateway unavailable", "is behind the chain"],
+  not_final: ["Not verified yet", "cannot prove it yet"],
+  overloaded: ["Gateway busy", "is overloaded"],
+  rate_limited: ["Gateway busy", "gets too many requests from your address"],
+  internal: ["Gateway failure", "cannot read its data"],
+};
 const REFERENCE_LABELS = { invoice: "Invoice", partner_address: "Partner account", refund: "Refund of" };
 
 /** Counts the changes of the form. A look-up that began before the last change shows nothing. */
@@ -71,9 +79,13 @@ async function describeUnknownTransaction() {
 function describeError(error) {
   if (error instanceof ExplainedError) return { level: "warning", title: "Not verified", detail: error.message };
   if (!(error instanceof RequestError)) console.warn(error);
-  const cause = error.code === "not_caught_up" ? "is behind the chain" : "does not answer";
+  if (error.code === "pruned") {
+    const detail = "This gateway lacks that part of the chain, so the result is unknown. Ask another gateway.";
+    return { level: "warning", title: "Not on this gateway", detail };
+  }
+  const [title, cause] = REFUSAL_TEXTS[error.code] ?? ["Gateway unavailable", "does not answer"];
   const detail = `This gateway ${cause}, so the result is unknown. The page keeps trying.`;
-  return { level: "warning", title: "Gateway unavailable", detail, isProvisional: true };
+  return { level: "warning", title, detail, isProvisional: true };
 }
 
 async function lookUpTransaction(id, trust) {

@@ -103,19 +103,40 @@ function explainProofError({ message, recovery }) {
   return recovery === "import_checkpoint" && !message.includes("frozen") ? TOO_OLD : INVALID_PROOF;
 }
 
+/** @param {LightClient} client */
+async function catchUp(client) {
+  for (let isComplete = false; !isComplete; ) {
+    const { known_term: term, finalized_height: height } = client.getStatus();
+    const page = await fetchBytes(`v1/proofs/catch-up?term=${term}&height=${height}`);
+    isComplete = client.verifyCatchUpPage(page).is_complete;
+  }
+}
+
+/**
+ * The verifier names an asset that it does not know by its number, as "#2", and gives its amounts in base units.
+ * @param {{ fee: { asset: string }, governance?: string }} receipt
+ */
+function hasUnknownAsset({ fee, governance = "" }) {
+  return /#\d/.test(`${fee.asset} ${governance}`);
+}
+
 /** Returns the verified `receipt` of transaction `id`, and its `block`. */
 export function verifyReceipt(client, id) {
-  const verify = async () => {
-    for (let isComplete = false; !isComplete; ) {
-      const { known_term: term, finalized_height: height } = client.getStatus();
-      const page = await fetchBytes(`v1/proofs/catch-up?term=${term}&height=${height}`);
-      isComplete = client.verifyCatchUpPage(page).is_complete;
-    }
+  const fetchReceipt = async () => {
     const proof = await fetchBytes(`v1/proofs/payment/${id}?anchor_height=${client.getStatus().finalized_height}`);
     const block = client.verifyProof(proof, undefined, { acceptsUnpaid: true });
     const receipt = block.receipts?.find((candidate) => candidate.id === id);
     if (!receipt) throw new ExplainedError(INVALID_PROOF);
     return { receipt, block };
+  };
+  const verify = async () => {
+    await catchUp(client);
+    const result = await fetchReceipt();
+    if (!hasUnknownAsset(result.receipt)) return result;
+    // This proof teaches the verifier the assets after the parent of its block.
+    const { height } = client.verifyProof(await fetchBytes("v1/proofs/governance"));
+    if (height <= result.block.height) throw new RequestError("not_final");
+    return fetchReceipt();
   };
   return explainFailure(verify, explainProofError);
 }

@@ -35,7 +35,7 @@ pub(super) async fn export_receipts(State(state): SharedState, Query(query): Que
 #[utoipa::path(get, path = paths::CHECKPOINT, tag = "checkpoints", params(("operator" = String, Path)),
     responses((status = 200, description = "A checkpoint file", body = BinaryBody, content_type = "application/octet-stream")))]
 pub(super) async fn get_checkpoint(State(state): SharedState, Path(operator): Path<Address>) -> Result<Binary> {
-    Ok(Binary(state.checkpoints.get_file(&operator)?.to_bytes()))
+    Ok(Binary(state.checkpoints.get_file(&*state.prover.node, &operator)?.to_bytes()))
 }
 
 /// Publishes a checkpoint file that the operator has signed. A file that is not newer has no effect.
@@ -47,7 +47,7 @@ pub(super) async fn publish_checkpoint(
     Path(operator): Path<Address>,
     body: BufferedBody,
 ) -> Result<()> {
-    let checkpoints = state.checkpoints.clone();
-    let publish_file = move || checkpoints.publish_file(&operator, body.get_bytes());
+    let (checkpoints, node) = (state.checkpoints.clone(), state.prover.node.clone());
+    let publish_file = move || checkpoints.publish_file(&*node, &operator, body.get_bytes());
     state.limits.background_jobs.run_read(publish_file).await
 }

@@ -19,6 +19,17 @@ use super::state::{GatewayState, SharedState};
 use super::{chain, governance, openapi, proofs, retention, status_page, submission, subscription, transactions};
 use crate::failure::{Failure, Result};
 
+/// The routes whose handler parses the query, and refuses unknown parameters itself.
+const QUERY_PATHS: [&str; 7] = [
+    paths::CATCH_UP,
+    paths::FINALITY_PROOF,
+    paths::PAYMENT_PROOF,
+    paths::RECEIPT_EXPORT,
+    paths::RECEIPT_PROOFS,
+    paths::STREAM_RANGE,
+    paths::SUBSCRIPTION,
+];
+
 pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
     let submission_routes = Router::new()
         .route(paths::TRANSACTIONS, post(submission::submit_transactions))
@@ -57,6 +68,7 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::CHECKPOINT, get(retention::get_checkpoint).post(retention::publish_checkpoint))
         .merge(submission_routes)
         .merge(chain_routes)
+        .route_layer(middleware::from_fn(refuse_unknown_query))
         .merge(status_page::build_routes())
         .fallback(async |uri: Uri| Failure::new(ErrorCode::NotFound, format!("no such path: {}", uri.path())))
         .method_not_allowed_fallback(async |method: Method, uri: Uri| {
@@ -85,6 +97,19 @@ async fn admit_request(
             .record(start_time.elapsed());
     }
     buffer_response(response, &state.limits.read_buffers).await
+}
+
+/// Refuses a query on a route whose handler reads none.
+async fn refuse_unknown_query(path: MatchedPath, request: Request, next: Next) -> Result<Response> {
+    let is_read = QUERY_PATHS.contains(&path.as_str())
+        || request.uri().path_and_query().is_some_and(|it| *it == paths::SUBMISSION_STREAM_WITH_DELAY);
+    if !is_read && request.uri().query().is_some_and(|query| !query.is_empty()) {
+        return Err(Failure::new(
+            ErrorCode::MalformedRequest,
+            format!("unknown query parameter for {}", path.as_str()),
+        ));
+    }
+    Ok(next.run(request).await)
 }
 
 async fn require_caught_up(State(state): SharedState, request: Request, next: Next) -> Result<Response> {

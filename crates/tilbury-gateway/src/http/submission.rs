@@ -14,7 +14,7 @@ use tilbury_api::{
     ApiError, BINARY_MEDIA_TYPE, DELIVERY_DELAY_HEADER, ErrorCode, MAX_SUBMIT_MESSAGE_SIZE, MAX_SUBMIT_PIPELINE_DEPTH,
     MAX_SUBMIT_TRANSACTION_COUNT, Refusal, SubmitReply, SubmitRequest, SubmitResponse, SubmitResult, paths,
 };
-use tilbury_types::{Transaction, decode, encode};
+use tilbury_types::{Evidence, MAX_SEAT_COUNT, Transaction, decode, encode};
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
 use super::connection::Connection;
@@ -107,7 +107,13 @@ pub(super) async fn submit_transactions(
     request_body(description = "Borsh `Evidence`", content = BinaryBody, content_type = "application/octet-stream"),
     responses((status = 200, description = "The gateway passed the evidence to its peers")))]
 pub(super) async fn submit_evidence(State(state): SharedState, body: BufferedBody) -> Result<()> {
-    Ok(state.prover.node.submit_evidence(decode(body.get_bytes())?).await?)
+    let evidence = decode(body.get_bytes())?;
+    let statements = match &evidence {
+        Evidence::Conflict(pair) => &pair[..],
+        Evidence::FalseCheckpoint(signed) => std::slice::from_ref(&**signed),
+    };
+    statements.iter().try_for_each(|it| check_item_count("signers", it.signers.len(), MAX_SEAT_COUNT.into()))?;
+    Ok(state.prover.node.submit_evidence(evidence).await?)
 }
 
 /// Opens a WebSocket on which each binary `SubmitMessage` is answered by a binary `SubmitReply`. With the query
@@ -123,6 +129,7 @@ pub(super) async fn open_submission_stream(
     let reports_delay = request.uri().path_and_query().is_some_and(|it| *it == paths::SUBMISSION_STREAM_WITH_DELAY);
     let limits = ReadLimits { buffer_size: READ_BUFFER_SIZE, max_message_size: MAX_SUBMIT_MESSAGE_SIZE };
     Ok(upgrade_connection(request, limits, state.limits.write_buffers.clone(), async move |mut socket| {
+        socket.count_incomplete_messages(state.limits.request_buffers.clone(), READ_BUFFER_SIZE);
         let Err(closure) = serve_submission_stream(&state, &connection, reports_delay, &mut socket).await;
         socket.close_connection(closure).await;
         drop(permit);

@@ -28,7 +28,7 @@ use crate::websocket::{Closure, Frames, Socket};
 /// The Borsh tags of [`ServerMessage::Payment`] and [`HeaderProof::Ancestry`].
 const PAYMENT_TAG: u8 = 1;
 const ANCESTRY_TAG: u8 = 1;
-/// Number of pushed blocks that a power loss can remove from the node's log. A client that is further ahead fails over.
+/// Number of blocks by which other gateways can be ahead after a restart. A client that is further ahead fails over.
 const MAX_LOST_BLOCK_COUNT: u64 = 16;
 
 static PUSH_DELAY: LazyLock<metrics::Histogram> = LazyLock::new(|| metrics::histogram!("tilbury_gateway_push_seconds"));
@@ -254,8 +254,8 @@ impl Subscription {
         })
     }
 
-    /// Waits until this gateway can prove blocks against the client's header. A gateway pushes before it writes, so
-    /// after a restart it can be below a client until the validators have restarted too.
+    /// Waits until this gateway can prove blocks against the client's header. After a restart of all nodes, it can
+    /// be below the client of another gateway until the validators have restarted too.
     async fn wait_for_anchor(&mut self) -> Result<()> {
         let (prover, height) = (self.prover.clone(), self.client.height);
         while height.0 <= prover.tips.get_finalized_height().0 + MAX_LOST_BLOCK_COUNT {

@@ -24,6 +24,8 @@ async fn bad_path_or_query_is_refused_with_its_cause() {
         ("/v1/blocks/-1".into(), "-1"),
         ("/v1/blocks/18446744073709551616".into(), "18446744073709551616"),
         ("/v1/proofs/finality?heigth=1".into(), "unknown field `heigth`"),
+        (format!("/v1/accounts/{address}?at_height=1"), "unknown query parameter"),
+        ("/v1/submit?delay".into(), "unknown query parameter"),
         ("/v1/proofs/catch-up".into(), "missing field `term`"),
         (format!("{receipts}&from_sequence=0"), "from_sequence must be at least 1"),
         (format!("{receipts}&from_sequence=1&lane=256"), "lane 256 is not below 256"),
@@ -54,8 +56,11 @@ async fn bad_body_is_refused_and_submits_nothing() {
     let key = tilbury_types::fixtures::derive_vote_key(0);
     let signed =
         SignedStatement::new(Statement::FenceNonce(tilbury_types::Hash::ZERO), key.get_public_key(), key.sign(b""));
+    let long_list = SignedStatement { signers: vec![key.get_public_key(); 513], ..signed.clone() };
+    let long_evidence = encode(&Evidence::FalseCheckpoint(Box::new(long_list)));
     let submit = |body: Vec<u8>| chain.build_binary_post(paths::TRANSACTIONS, body);
     for (request, expected_code) in [
+        (chain.build_binary_post(paths::EVIDENCE, long_evidence), ErrorCode::RequestTooLarge),
         (submit(Vec::new()), ErrorCode::MalformedRequest),
         (submit(valid_body[..valid_body.len() - 1].to_vec()), ErrorCode::MalformedRequest),
         (submit([&valid_body[..], &[0]].concat()), ErrorCode::MalformedRequest),

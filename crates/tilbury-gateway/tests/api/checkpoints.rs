@@ -1,6 +1,7 @@
 use tilbury_api::{ErrorCode, paths};
 use tilbury_gateway::GatewayConfig;
-use tilbury_ledger::fixture::derive_account_key;
+use tilbury_ledger::fixture::{derive_account_key, derive_authority_key};
+use tilbury_types::{GovernanceAction, PROTOCOL_VERSION_2};
 
 use crate::scripted_chain::{NOW_MS, ScriptedChain, get_address, send_request};
 
@@ -40,4 +41,19 @@ async fn gateway_serves_the_newest_checkpoint_that_the_operator_signed() {
     std::fs::write(chain.directory.path().join(format!("checkpoints/{}", get_address(2))), b"damaged").unwrap();
     chain.restart_gateway().await;
     assert_eq!(chain.get_error_code(&path).await, ErrorCode::NotFound);
+}
+
+#[tokio::test]
+async fn hand_over_of_the_authority_passes_the_right_to_publish() {
+    let mut chain = ScriptedChain::start();
+    chain.protocol_version = PROTOCOL_VERSION_2;
+    let hand_over = chain.sign_as_authority(GovernanceAction::SetAuthority(get_address(2)));
+    let old_file = chain.create_light_client().export_checkpoint(&derive_authority_key(), NOW_MS).unwrap().to_bytes();
+    let old_path = paths::fill_path(paths::CHECKPOINT, chain.genesis.authority);
+    send_request(chain.build_binary_post(&old_path, old_file.clone())).await.unwrap();
+    chain.execute_block(&[hand_over]).await;
+    chain.finalize_blocks(1).await;
+    assert_eq!(publish_checkpoint(&chain, 2, &sign_checkpoint(&chain, 2)).await, Ok(()));
+    assert_eq!(send_request(chain.build_binary_post(&old_path, old_file)).await.unwrap_err().code, ErrorCode::NotFound);
+    assert_eq!(chain.get_error_code(&old_path).await, ErrorCode::NotFound);
 }

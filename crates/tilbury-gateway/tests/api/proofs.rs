@@ -1,6 +1,7 @@
 use tilbury_api::{ErrorCode, ReceiptPage, Status, paths};
 use tilbury_light::{CatchUpPage, LightClient};
-use tilbury_types::{HeaderProof, Height, Lane, Proof, Term, TransactionId};
+use tilbury_types::merkle::{MerkleTree, hash_history_leaf};
+use tilbury_types::{AncestryProof, FinalityProof, HeaderProof, Height, Lane, Proof, Term, TransactionId};
 
 use crate::scripted_chain::{EPOCH_LENGTH, NOW_MS, ScriptedChain, get_address, get_lane_stream};
 
@@ -133,4 +134,19 @@ async fn restart_never_lowers_the_finalized_height_and_keeps_every_receipt() {
     chain.produce_blocks(1, 3).await;
     let client = &mut catch_up(&chain).await;
     assert_eq!(verify_receipt_page(&chain, client, "from_sequence=1").await, Vec::from_iter(1..=18));
+}
+
+#[tokio::test]
+async fn old_payment_is_provable_while_the_certified_header_is_not_stored() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(1, 1).await;
+    chain.execute_block(&[]).await;
+    chain.execute_block(&[]).await;
+    let [proven, certified] = [0, 1].map(|index| chain.unfinalized_blocks[index].clone());
+    let hashes = [chain.genesis.build_header().compute_hash(), proven.header.parent_hash, proven.id.hash];
+    let path = MerkleTree::new(hashes.iter().map(hash_history_leaf).collect()).build_path(2);
+    let ancestor = Some(Box::new(AncestryProof { header: proven.header.clone(), path }));
+    chain.finalize_with_proof(FinalityProof { ancestor, ..chain.sign_direct_child_proof(&certified) }).await;
+    let path = paths::fill_path(paths::PAYMENT_PROOF, chain.finalizations[0].0[0].receipts[0].id);
+    chain.create_light_client().verify_proof(&chain.get_binary(&path).await, NOW_MS).unwrap();
 }

@@ -118,13 +118,15 @@ pub(crate) struct ScriptedChain {
     pub(crate) address: String,
     /// Whether the gateway gets events. Without them it sees a gap, as after a snapshot sync.
     pub(crate) sends_events: bool,
+    /// The version of the next block.
+    pub(crate) protocol_version: u16,
     /// The configuration of the next start.
     pub(crate) config: GatewayConfig,
     gateway: Option<Gateway>,
     ledger: Ledger,
     writer: ChainWriter,
     head: BlockId,
-    unfinalized_blocks: Vec<Arc<ExecutedBlock>>,
+    pub(crate) unfinalized_blocks: Vec<Arc<ExecutedBlock>>,
     /// The events that a restart repeats.
     pub(crate) finalizations: Vec<(Vec<Arc<ExecutedBlock>>, Arc<FinalityProof>)>,
     /// When the gateway was told of the latest finalization.
@@ -162,6 +164,7 @@ impl ScriptedChain {
             node,
             address: String::new(),
             sends_events: true,
+            protocol_version: PROTOCOL_VERSION_1,
             config: GatewayConfig { listen_address: ([127, 0, 0, 1], 0).into(), ..config },
             gateway: None,
             ledger,
@@ -197,7 +200,7 @@ impl ScriptedChain {
     }
 
     /// Sends `event` and waits until the gateway has processed it.
-    async fn send_event(&self, event: ChainEvent) {
+    pub(crate) async fn send_event(&self, event: ChainEvent) {
         if self.sends_events {
             let events = self.gateway.as_ref().unwrap().get_event_sender();
             let (reply, flushed) = tokio::sync::oneshot::channel();
@@ -225,6 +228,11 @@ impl ScriptedChain {
         self.next_salt += 1;
         let valid_until_ms = self.genesis.parameters.get_slot_start_ms(Slot(self.head.height.0)) + 60_000;
         Transaction::sign(&self.node.chain_id, &key, self.next_salt, valid_until_ms, action)
+    }
+
+    pub(crate) fn sign_as_authority(&mut self, action: GovernanceAction) -> Transaction {
+        let request = GovernanceRequest { fee_asset: STAKING_ASSET, action };
+        self.sign_action(fixtures::derive_authority_key(), Action::Governance(Box::new(request)))
     }
 
     /// Returns `count` transfers from account 0 to account 1.
@@ -259,7 +267,7 @@ impl ScriptedChain {
         let batches: Vec<_> = transactions.chunks(MAX_BATCH_TRANSACTION_COUNT).map(build_batch).collect();
         let (parent, slot) = (self.head, Slot(self.head.height.0 + 1));
         let template = BlockTemplate {
-            protocol_version: PROTOCOL_VERSION_1,
+            protocol_version: self.protocol_version,
             parent,
             slot,
             source: parent,
@@ -289,15 +297,24 @@ impl ScriptedChain {
         self.send_event(ChainEvent::Committed(Arc::new(proof))).await;
     }
 
+    pub(crate) fn sign_direct_child_proof(&self, block: &ExecutedBlock) -> FinalityProof {
+        let (term, child_hash) = (self.genesis.parameters.get_term(block.id.height), Hash([1; 32]));
+        let vote =
+            Vote { term, source: block.id, target: BlockId { height: block.id.height.next(), hash: child_hash } };
+        let signature = self.sign_statement(block, &Statement::Vote(vote));
+        let certificate = FinalityCertificate::DirectChild { term, child_hash, signature };
+        FinalityProof { header: block.header.clone(), certificate, ancestor: None }
+    }
+
     /// Finalizes the `count` lowest executed blocks with one direct-child proof.
     pub(crate) async fn finalize_blocks(&mut self, count: usize) {
-        let blocks: Vec<_> = self.unfinalized_blocks.drain(..count).collect();
+        self.finalize_with_proof(self.sign_direct_child_proof(&self.unfinalized_blocks[count - 1])).await;
+    }
+
+    pub(crate) async fn finalize_with_proof(&mut self, proof: FinalityProof) {
+        let (height, proof) = (proof.get_proven_header().height, Arc::new(proof));
+        let blocks: Vec<_> = self.unfinalized_blocks.extract_if(.., |block| block.id.height <= height).collect();
         let last = blocks.last().unwrap();
-        let (term, child_hash) = (self.genesis.parameters.get_term(last.id.height), Hash([1; 32]));
-        let vote = Vote { term, source: last.id, target: BlockId { height: last.id.height.next(), hash: child_hash } };
-        let signature = self.sign_statement(last, &Statement::Vote(vote));
-        let certificate = FinalityCertificate::DirectChild { term, child_hash, signature };
-        let proof = Arc::new(FinalityProof { header: last.header.clone(), certificate, ancestor: None });
         self.writer.log.append_finalized(&Vec::from_iter(blocks.iter().map(|block| block.id)), &proof).unwrap();
         self.writer.log.sync().unwrap();
         for block in &blocks {

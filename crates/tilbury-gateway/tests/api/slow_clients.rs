@@ -3,14 +3,18 @@
 use std::num::NonZeroUsize;
 
 use futures_util::future::select_all;
+use futures_util::{SinkExt, StreamExt};
 use tilbury_api::{BlockContents, MAX_REQUEST_BODY_SIZE, SubmitResponse, paths};
 use tilbury_gateway::GatewayConfig;
 use tilbury_types::{Transaction, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 
 use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
-use crate::subscriber::Subscriber;
+use crate::subscriber::{Subscriber, open_socket};
 
 /// The limit of `docs/gateway.md` on request bodies, and on block contents.
 const MAX_BUFFERED_SIZE: usize = 256 << 20;
@@ -126,4 +130,23 @@ async fn leaked_idle_connections_exclude_no_client_and_end_no_subscription() {
     connections[0].read_to_end(&mut Vec::new()).await.unwrap();
     chain.produce_blocks(1, 1).await;
     subscriber.verify_through(1).await;
+}
+
+#[tokio::test]
+async fn incomplete_stream_messages_count_against_the_limit() {
+    let max_buffered_bytes = NonZeroUsize::new(1_500_000).unwrap();
+    let chain = ScriptedChain::start_with(GatewayConfig { max_buffered_bytes, ..GatewayConfig::default() });
+    let mut sockets = Vec::new();
+    for _ in 0..2 {
+        let mut socket = open_socket(&chain, paths::SUBMISSION_STREAM).await.unwrap();
+        let fragment = Frame::message(vec![0; 1_000_000], OpCode::Data(Data::Binary), false);
+        // The write can fail if the gateway evicts this message.
+        let _ = socket.send(Message::Frame(fragment)).await;
+        sockets.push(socket);
+    }
+    let closure = select_all(sockets.iter_mut().map(StreamExt::next));
+    match tokio::time::timeout(TIMEOUT, closure).await.expect("no stream is closed").0 {
+        Some(Ok(Message::Close(Some(frame)))) => assert_eq!(frame.code, CloseCode::Again),
+        result => assert!(matches!(result, Some(Err(_))), "{result:?}"),
+    }
 }

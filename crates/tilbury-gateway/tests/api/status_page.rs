@@ -1,12 +1,15 @@
 use std::process::Stdio;
 
 use futures_util::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 use tilbury_gateway::GatewayConfig;
-use tilbury_ledger::fixture::derive_owner_key;
+use tilbury_ledger::fixture::{derive_authority_key, derive_owner_key};
 use tilbury_light::{CatchUpPage, LightClient};
 use tilbury_types::fixtures::derive_account_key;
-use tilbury_types::{Action, Genesis, Stake, StakingAction};
+use tilbury_types::{
+    Action, Amount, AssetFees, AssetId, Genesis, GovernanceAction, Lane, PROTOCOL_VERSION_2, Reference, Stake,
+    StakingAction, Transaction, Transfer,
+};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::scripted_chain::{ScriptedChain, get_address};
@@ -23,7 +26,7 @@ async fn page_allows_only_its_own_scripts() {
     assert!(policy.starts_with("default-src 'none'; script-src 'self' 'wasm-unsafe-eval';"), "{policy}");
 }
 
-/// Runs `script_name` of `tests/browser` in a window of `width` pixels. Each line that it prints advances the chain.
+/// Runs `script_name` of `tests/browser` in a window of `width` pixels, on a chain with each kind of transaction.
 async fn run_browser_script(script_name: &str, width: u32) {
     let config = GatewayConfig { checkpoint_operators: vec![get_address(3)], ..GatewayConfig::default() };
     let (mut chain, invoice, now_ms) = (ScriptedChain::start_with(config), "<img src=x onerror=alert(1)>", 100_000);
@@ -70,6 +73,11 @@ async fn run_browser_script(script_name: &str, width: u32) {
         "operator_address": get_address(3),
         "other_address": get_address(2),
     });
+    follow_script(&mut chain, script_name, &scenario, &pending).await;
+}
+
+/// Runs `script_name` with `scenario`. Each line that it prints advances `chain`.
+async fn follow_script(chain: &mut ScriptedChain, script_name: &str, scenario: &Value, pending: &[Transaction]) {
     let mut command = tokio::process::Command::new("node");
     command.arg(format!("{}/tests/browser/{script_name}", env!("CARGO_MANIFEST_DIR"))).arg(scenario.to_string());
     let mut script = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
@@ -77,7 +85,7 @@ async fn run_browser_script(script_name: &str, width: u32) {
     while let Some(line) = lines.next_line().await.unwrap() {
         match line.as_str() {
             "produce" => chain.produce_blocks(1, 0).await,
-            "execute" => chain.execute_block(&pending).await,
+            "execute" => chain.execute_block(pending).await,
             "finalize" => chain.finalize_blocks(1).await,
             _ => panic!("unknown command {line}"),
         }
@@ -95,4 +103,33 @@ async fn browser_shows_only_true_verdicts() {
 #[ignore = "needs Node.js, Chromium and `npm ci`"]
 async fn browser_shows_only_true_health() {
     join_all(WIDTHS.map(|width| run_browser_script("health.js", width))).await;
+}
+
+#[tokio::test]
+#[ignore = "needs Node.js, Chromium and `npm ci`"]
+async fn browser_shows_the_verified_amount_of_a_new_asset() {
+    let mut chain = ScriptedChain::start();
+    chain.protocol_version = PROTOCOL_VERSION_2;
+    let (asset, issuer) = (AssetId(2), derive_authority_key().get_address());
+    let fees = AssetFees { fee: Amount(1), account_price: Amount(0) };
+    let transfer =
+        Transfer { recipient: get_address(1), lane: Lane(0), asset, amount: Amount(1999), reference: Reference::None };
+    let transactions = [
+        chain.sign_as_authority(GovernanceAction::AddAsset { code: "EUR".into(), decimals: 2, fees, issuer }),
+        chain.sign_as_authority(GovernanceAction::Mint(asset, Amount(2000))),
+        chain.sign_action(derive_authority_key(), Action::Transfer(transfer)),
+    ];
+    chain.produce_blocks(1, 0).await;
+    chain.execute_block(&transactions).await;
+    chain.finalize_blocks(1).await;
+    let genesis_file = chain.directory.path().join("genesis.json");
+    std::fs::write(&genesis_file, serde_json::to_vec(&*chain.genesis).unwrap()).unwrap();
+    let scenario = json!({
+        "url": format!("http://{}/", chain.address),
+        "width": WIDTHS[0],
+        "now_ms": 100_000,
+        "paid_id": chain.get_id(&transactions[2]),
+        "genesis_file": genesis_file,
+    });
+    follow_script(&mut chain, "new_asset.js", &scenario, &[]).await;
 }

@@ -1,5 +1,6 @@
 use serde_json::{Value, json};
-use tilbury_api::{BlockContents, BlockView, Status, ValidatorsView, paths};
+use tilbury_api::{BlockContents, BlockView, ErrorCode, Status, ValidatorsView, paths};
+use tilbury_node::ChainEvent;
 use tilbury_types::{Genesis, Height, SeatIndex, Term, TransactionId, encode};
 
 use crate::scripted_chain::{EPOCH_LENGTH, ScriptedChain, get_address};
@@ -109,4 +110,24 @@ async fn openapi_document_has_only_served_paths_and_defined_schemas() {
         let body = request.send().await.unwrap().text().await.unwrap();
         assert!(!body.contains("no such path") && !body.contains("does not support"), "{body}");
     }
+}
+
+#[tokio::test]
+async fn status_shows_no_head_that_the_node_has_not_published() {
+    let mut chain = ScriptedChain::start();
+    for _ in 0..6 {
+        chain.execute_block(&[]).await;
+    }
+    let status: Status = chain.get_json(paths::STATUS).await;
+    assert_eq!((status.head_height, status.head_timestamp_ms), (Height(3), 2250));
+}
+
+#[tokio::test]
+async fn block_above_the_retained_ones_is_not_reported_as_pruned() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(1, 0).await;
+    chain.execute_block(&[]).await;
+    let proof = Some(chain.sign_direct_child_proof(&chain.unfinalized_blocks[0]).into());
+    chain.send_event(ChainEvent::Finalized { blocks: chain.unfinalized_blocks.clone(), proof }).await;
+    assert_eq!(chain.get_error_code("/v1/blocks/2/contents").await, ErrorCode::NotFinal);
 }

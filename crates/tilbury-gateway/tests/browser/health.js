@@ -58,12 +58,23 @@ await runWithPage(async (page) => {
   while (height < 24) await produceBlock();
   assert.equal(await page.locator("#validators td:has-text('not ready')").count(), 1);
 
+  await page.route("**/v1/seats", (route) => route.fulfill({ status: 429, json: { code: "rate_limited" } }));
+  await page.waitForSelector("#seat-summary:text-is('The health of the seats is unknown.')");
+  await produceBlock();
+  await waitForHealth("Live");
+  await page.unroute("**/v1/seats");
+
   await changeStatus({ is_ready: false });
   await waitForHealth("Disconnected");
-  await changeStatus({ is_caught_up: false });
+  await changeStatus({ is_caught_up: false, is_ready: false });
   await waitForHealth("Syncing");
+  const seats = await (await fetch(`${scenario.url}v1/seats`)).json();
+  const lostSeats = seats.map((seat) => ({ ...seat, problems: ["disconnected"] }));
+  await page.route("**/v1/seats", (route) => route.fulfill({ json: lostSeats }));
+  await waitForHealth("Disconnected");
   await page.route("**/v1/status", (route) => route.fulfill({ status: 502, body: "<html>Bad Gateway</html>" }));
   await waitForHealth("Unavailable");
   assert.equal(await page.getAttribute("body", "class"), "stale");
+  assert.equal(await page.innerText(".live #seat-summary"), "The health of the seats is unknown.");
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });

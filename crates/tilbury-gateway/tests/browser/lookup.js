@@ -116,4 +116,11 @@ await runWithPage(async (page) => {
     await page.unroute(pattern);
     await waitForTitle("Final and paid");
   }
+  for (const [status, code, title] of [
+    [410, "pruned", "Not on this gateway"],
+    [429, "rate_limited", "Gateway busy"],
+  ]) {
+    await page.route("**/v1/transactions/*", (refusedRoute) => refusedRoute.fulfill({ status, json: { code } }));
+    await assertVerdict(paidId, title, /the result is unknown/);
+  }
 });

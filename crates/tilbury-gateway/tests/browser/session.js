@@ -27,14 +27,24 @@ export async function runWithPage(test) {
   }
 }
 
-/** Asserts that nothing is cut off at the side. With `SCREENSHOT_DIRECTORY` set, it saves the page as `name`. */
+/** Asserts that nothing is cut off and no number is split. With `SCREENSHOT_DIRECTORY` set, it saves the page as `name`. */
 export async function checkLayout(page, name) {
   const overflowing = await page.evaluate(() =>
-    [...document.querySelectorAll("html, section, .scroll, .figures div")]
+    [...document.querySelectorAll("html, section, .figures div")]
       .filter((element) => element.scrollWidth > element.clientWidth)
       .map((element) => element.outerHTML.slice(0, 80)),
   );
   assert.deepEqual(overflowing, [], name);
+  const splitNumbers = await page.evaluate(() =>
+    [...document.querySelectorAll(".scroll td")].flatMap(({ firstChild: text }) => {
+      const [number = ""] = /^-?[\d,.]+(?= |$)/.exec(text.data) ?? [];
+      const range = new Range();
+      range.setStart(text, 0);
+      range.setEnd(text, number.length);
+      return range.getClientRects().length > 1 ? [number] : [];
+    }),
+  );
+  assert.deepEqual(splitNumbers, [], name);
   const directory = process.env.SCREENSHOT_DIRECTORY;
   if (directory) await page.screenshot({ path: `${directory}/${name}-${scenario.width}.png`, fullPage: true });
 }
