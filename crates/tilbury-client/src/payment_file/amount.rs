@@ -3,10 +3,8 @@
 use tilbury_api::{AmountError, parse_amount};
 use tilbury_types::{Amount, AssetRecord};
 
-/// Each ISO 4217 code with a symbol that spreadsheets display for it. Of two symbols, the longer comes first.
-const CURRENCY_SYMBOLS: &str = "AUD A$ AUD $ BDT ৳ BRL R$ CAD CA$ CAD $ CNY CN¥ CNY ¥ COP $ EGP E£ EUR € GBP £ GHS GH₵ \
-    GHS ₵ IDR Rp ILS ₪ INR ₹ JPY ¥ JPY ￥ KES KSh KES Ksh KRW ₩ MXN MX$ MXN $ NGN ₦ PHP ₱ PKR Rs PLN zł THB ฿ TRY ₺ \
-    TZS TSh UAH ₴ UGX USh USD US$ USD $ VND ₫ XAF FCFA XOF CFA ZAR R";
+use super::currency::strip_currency;
+
 /// Characters that can separate digit groups, but never the fraction.
 const GROUP_ONLY_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
@@ -74,17 +72,6 @@ fn split_digits(number: &str, separator: DecimalSeparator) -> Option<Digits<'_>>
     let integer = groups.concat();
     let has_only_digits = integer.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
     (is_grouping_valid && has_only_digits).then_some(Digits { integer, fraction })
-}
-
-/// Removes the code or symbol of `asset` from either end of `text`.
-fn strip_currency<'a>(text: &'a str, asset: &AssetRecord) -> &'a str {
-    let entries = CURRENCY_SYMBOLS.split(' ').zip(CURRENCY_SYMBOLS.split(' ').skip(1)).step_by(2);
-    let symbols = entries.filter(|(code, _)| *code == asset.code).map(|(_, symbol)| symbol);
-    // A code that starts or ends with a digit cannot be told apart from the amount.
-    let is_letter = |character: char| character.is_ascii_alphabetic();
-    let code = Some(asset.code.as_str()).filter(|code| code.starts_with(is_letter) && code.ends_with(is_letter));
-    let mut markers = code.into_iter().chain(symbols);
-    markers.find_map(|marker| text.strip_prefix(marker).or(text.strip_suffix(marker))).unwrap_or(text).trim()
 }
 
 /// Returns the decimal separator of `text` if it is a number with only one of the two.

@@ -22,8 +22,21 @@ pub(super) enum Column {
 }
 
 /// Returns the letters and digits of `name` in lower case.
-pub(super) fn normalize_name(name: &str) -> String {
+fn normalize_name(name: &str) -> String {
     name.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
+/// Returns whether the header cell `name` is one of the user's `ignored_names`.
+pub(super) fn is_ignored_name(name: &str, ignored_names: &[String]) -> bool {
+    ignored_names.iter().any(|ignored| normalize_name(ignored) == normalize_name(name))
+}
+
+/// Returns the symbol in `word` of the amounts' header, as in `Amount€`.
+pub(super) fn strip_column_name(word: &str) -> &str {
+    word.to_ascii_lowercase()
+        .rfind("amount")
+        .filter(|index| index + 6 < word.len())
+        .map_or(word, |index| &word[index + 6..])
 }
 
 impl Column {

@@ -27,6 +27,24 @@ pub enum RowProblem {
         /// Why it is invalid.
         cause: String,
     },
+    /// The cell with this name is a formula without a stored value.
+    #[error(
+        "{0} is a formula that is not calculated; open the workbook in a spreadsheet and save it, or enter the value"
+    )]
+    UncalculatedCell(&'static str),
+    /// The cell with this name is part of a merged range.
+    #[error("{0} is merged with another cell; unmerge the cells, and fill each")]
+    MergedCell(&'static str),
+    /// The header or the number format shows an amount with a symbol that is not that of its asset.
+    #[error("{origin} shows the amount with {label:?}, but it would be paid in {asset_code}")]
+    ForeignLabel {
+        /// Where the symbol is.
+        origin: &'static str,
+        /// The symbol.
+        label: String,
+        /// The row's asset.
+        asset_code: String,
+    },
     /// The row has more than one reference.
     #[error("only one of reference, partner_address and refund can be set")]
     MultipleReferences,

@@ -5,7 +5,9 @@
 
 mod amount;
 mod column;
+mod currency;
 mod error;
+mod number_format;
 mod table;
 mod totals;
 mod workbook;
@@ -14,7 +16,8 @@ use std::fmt;
 use std::io::Read;
 
 pub use amount::{AmountCellError, DecimalSeparator, parse_typed_amount};
-use column::{Column, is_descriptive_name, normalize_name};
+use column::{Column, is_descriptive_name, is_ignored_name, strip_column_name};
+use currency::{is_marker_of, iterate_markers};
 use error::quote_cell;
 pub use error::{MAX_FILE_SIZE, MAX_ROW_COUNT, PaymentFileError, RowProblem, RowProblems};
 use table::{AmountSplit, Row, RowKind, Table, contains_address};
@@ -22,8 +25,11 @@ use tilbury_types::{
     Address, Amount, AssetId, AssetRecord, Lane, MAX_LANE_COUNT, Reference, Transfer, is_small_order_key,
 };
 use totals::Totals;
+use workbook::CellType;
 
 use crate::{find_asset, parse_reference_text};
+
+const FORMULA_ERRORS: [&str; 7] = ["#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!"];
 
 /// How to read the cells that a file leaves open.
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,7 +70,7 @@ pub fn read_payment_file(
     read_payment_file_ignoring(input, assets, options, &[])
 }
 
-/// As [`read_payment_file`], but also ignores the unknown columns with `ignored_names`.
+/// As [`read_payment_file`], but also ignores the columns with `ignored_names`.
 ///
 /// # Errors
 /// As [`read_payment_file`].
@@ -78,13 +84,16 @@ pub fn read_payment_file_ignoring(
     if input.take(MAX_FILE_SIZE + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_SIZE {
         return Err(PaymentFileError::TooLarge);
     }
-    if bytes.starts_with(workbook::WORKBOOK_PREFIX) {
-        bytes = workbook::convert_workbook(&bytes)?.into_bytes();
-    }
-    let text = encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n").replace('\r', "\n");
+    let (sheet, text);
+    let table = if bytes.starts_with(workbook::WORKBOOK_PREFIX) {
+        sheet = workbook::read_workbook(&bytes)?;
+        Table::from_sheet(&sheet, ignored_names)?
+    } else {
+        text = encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n").replace('\r', "\n");
+        // The CSV reader would skip a repeated byte order mark without counting it as a cell's text.
+        Table::from_text(text.trim_start_matches('\u{feff}'), ignored_names)?
+    };
     drop(bytes);
-    // The CSV reader would skip a repeated byte order mark without counting it as a cell's text.
-    let table = Table::find_header(text.trim_start_matches('\u{feff}'))?;
     let mut parser = RowParser::new(&table, assets, options)?;
     let mut rows = Vec::new();
     table.visit_rows(|kind, row| {
@@ -94,7 +103,7 @@ pub fn read_payment_file_ignoring(
     })?;
     if parser.problems.is_empty() {
         check_unused_columns(&table, assets, ignored_names)?;
-        parser.problems = parser.totals.list_problems(assets, parser.options.decimal_separator);
+        parser.problems = parser.totals.list_problems(assets);
     }
     if !parser.problems.is_empty() {
         return Err(PaymentFileError::InvalidRows(RowProblems(parser.problems)));
@@ -104,24 +113,25 @@ pub fn read_payment_file_ignoring(
     if rows.is_empty() { Err(PaymentFileError::NoRows) } else { Ok(PaymentFile { rows, ignored_columns }) }
 }
 
-/// Refuses a value in an unknown column, and an asset or another address in a descriptive one.
+/// Refuses a value in an unknown column, and a currency or another address in a descriptive one.
 fn check_unused_columns(
     table: &Table,
     assets: &[AssetRecord],
     ignored_names: &[String],
 ) -> Result<(), PaymentFileError> {
     let columns: Vec<_> = (table.iterate_unused_columns())
-        .filter(|(_, name)| !ignored_names.iter().any(|ignored| normalize_name(ignored) == normalize_name(name)))
+        .filter(|(_, name)| !is_ignored_name(name, ignored_names))
         // Data-frame libraries write the row index as a first column without a name.
         .map(|(index, name)| (index, name, is_descriptive_name(name) || (index == 0 && name.is_empty())))
         .collect();
     table.visit_rows(|kind, row| {
         let present_columns = columns.iter().take(row.iterate_cells().count());
         for (index, name, is_descriptive) in present_columns.filter(|_| kind == RowKind::Payment) {
-            let Some(cell) = row.get_cell_at(*index) else { continue };
+            let is_formula = row.get_cell_type_at(*index) == Some(&CellType::Uncalculated);
+            let Some(cell) = row.get_cell_at(*index).or(is_formula.then_some("=")) else { continue };
             let is_other_address = cell.parse::<Address>().is_ok()
                 && row.get_cell(Column::Recipient).is_some_and(|recipient| !recipient.eq_ignore_ascii_case(cell));
-            if !is_descriptive || is_other_address || assets.iter().any(|asset| asset.code == cell) {
+            if !is_descriptive || is_other_address || iterate_markers(cell, assets).eq([cell]) {
                 let (name, line_number, value) = (quote_cell(name), row.line_number, quote_cell(cell));
                 return Err(PaymentFileError::UnknownColumn { column_number: index + 1, name, line_number, value });
             }
@@ -133,6 +143,8 @@ fn check_unused_columns(
 struct RowParser<'a> {
     assets: &'a [AssetRecord],
     options: ReadOptions,
+    /// The currency symbols in the header of the amounts.
+    header_labels: Vec<String>,
     /// Whether a row takes the default asset.
     uses_default_asset: bool,
     /// Whether the file shows that its author fills the column after the amount, and omits no cell. A split amount
@@ -146,8 +158,17 @@ impl<'a> RowParser<'a> {
     /// Creates a parser with the conventions that the rows of `table` have in common.
     fn new(table: &Table, assets: &'a [AssetRecord], options: ReadOptions) -> Result<Self, PaymentFileError> {
         let (totals, problems) = Default::default();
-        let mut parser =
-            Self { assets, options, uses_default_asset: false, is_next_column_filled: false, totals, problems };
+        let header_labels =
+            iterate_markers(table.get_amount_name(), &[]).map(strip_column_name).map(String::from).collect();
+        let mut parser = Self {
+            assets,
+            options,
+            header_labels,
+            uses_default_asset: false,
+            is_next_column_filled: false,
+            totals,
+            problems,
+        };
         let (mut separator, mut is_consistent, mut has_all_cells, mut row_count) = (None, true, true, 0);
         table.visit_rows(|kind, row| {
             row_count += usize::from(matches!(kind, RowKind::Payment | RowKind::Total));
@@ -156,6 +177,7 @@ impl<'a> RowParser<'a> {
                 parser.uses_default_asset |= row.get_cell(Column::Asset).is_none();
                 parser.is_next_column_filled |= row.detect_amount_split() == Some(AmountSplit::Impossible);
                 if let (Ok(asset), Some(cell)) = (parser.parse_asset(row), row.get_cell(Column::Amount))
+                    && row.get_cell_type(Column::Amount).is_none()
                     && let Some(detected) = amount::detect_separator(cell, &assets[usize::from(asset.0)])
                 {
                     is_consistent &= *separator.get_or_insert(detected) == detected;
@@ -187,12 +209,14 @@ impl<'a> RowParser<'a> {
             return Err(RowProblem::PaymentAboveHeader);
         }
         let Some(default_asset) = self.options.default_asset.filter(|_| self.uses_default_asset) else { return Ok(()) };
-        let default_code = &self.assets[usize::from(default_asset.0)].code;
-        let words = row.iterate_cells().flat_map(|cell| cell.split(|character: char| !character.is_alphanumeric()));
-        let codes: Vec<_> = words.filter(|word| self.assets.iter().any(|asset| asset.code == *word)).collect();
-        match codes.first().filter(|_| !codes.contains(&default_code.as_str())) {
+        if row.has_uncalculated_cell() {
+            return Err(RowProblem::UncalculatedCell("the title"));
+        }
+        let default_record = &self.assets[usize::from(default_asset.0)];
+        let codes: Vec<_> = row.iterate_cells().flat_map(|cell| iterate_markers(cell, self.assets)).collect();
+        match codes.first().filter(|_| !codes.iter().any(|code| is_marker_of(default_record, code))) {
             Some(code) => {
-                Err(RowProblem::TitleAsset { title_code: (*code).into(), default_code: default_code.clone() })
+                Err(RowProblem::TitleAsset { title_code: quote_cell(code), default_code: default_record.code.clone() })
             }
             None => Ok(()),
         }
@@ -201,7 +225,7 @@ impl<'a> RowParser<'a> {
     fn parse_total(&mut self, row: &Row) -> Result<(), RowProblem> {
         let asset = row.get_cell(Column::Asset).and_then(|cell| find_asset(self.assets, cell));
         match row.get_cell(Column::Amount) {
-            Some(cell) => self.totals.add_total(row.line_number, asset, cell),
+            Some(cell) => self.totals.add_total(row.line_number, asset, cell, self.get_separator(row)),
             None if row.iterate_cells().any(|cell| cell.contains(char::is_numeric)) => {
                 return Err(RowProblem::MissingCell("the amount of the total"));
             }
@@ -233,7 +257,22 @@ impl<'a> RowParser<'a> {
     }
 
     fn parse_amount(&self, row: &Row, asset: AssetId) -> Result<Amount, RowProblem> {
+        check_cell_type(row, Column::Amount, "amount")?;
         let cell = row.get_cell(Column::Amount).ok_or(RowProblem::MissingCell("amount"))?;
+        let record = &self.assets[usize::from(asset.0)];
+        let format_labels = match row.get_cell_type(Column::Amount) {
+            Some(CellType::Number(format)) => &format.labels[..],
+            _ => &[],
+        };
+        for (origin, labels) in [("the header", &self.header_labels[..]), ("the number format", format_labels)] {
+            if let Some(label) = labels.iter().find(|label| !is_marker_of(record, label)) {
+                return Err(RowProblem::ForeignLabel {
+                    origin,
+                    label: quote_cell(label),
+                    asset_code: record.code.clone(),
+                });
+            }
+        }
         let is_split = match row.detect_amount_split() {
             Some(AmountSplit::Likely) => true,
             Some(AmountSplit::Possible) => !self.is_next_column_filled,
@@ -242,9 +281,37 @@ impl<'a> RowParser<'a> {
         if is_split {
             return Err(RowProblem::SplitAmount(quote_cell(cell)));
         }
-        amount::parse_amount_cell(cell, &self.assets[usize::from(asset.0)], self.options.decimal_separator)
+        amount::parse_amount_cell(cell, record, self.get_separator(row))
             .map_err(|cause| RowProblem::from_invalid_cell("amount", cell, cause))
     }
+
+    /// Returns the decimal separator of the amount of `row`, if it is known.
+    fn get_separator(&self, row: &Row) -> Option<DecimalSeparator> {
+        match row.get_cell_type(Column::Amount) {
+            Some(CellType::Number(_)) => Some(DecimalSeparator::Point),
+            _ => self.options.decimal_separator,
+        }
+    }
+}
+
+/// Refuses the cell of `row` in `column` if its text is not what the sheet shows.
+fn check_cell_type(row: &Row, column: Column, column_name: &'static str) -> Result<(), RowProblem> {
+    let cell = row.get_cell(column).unwrap_or_default();
+    let cause = match row.get_cell_type(column) {
+        Some(CellType::Uncalculated) => return Err(RowProblem::UncalculatedCell(column_name)),
+        Some(CellType::Merged) => return Err(RowProblem::MergedCell(column_name)),
+        Some(CellType::Error) => "is the error of a formula",
+        // A spreadsheet saves these as text in a CSV file.
+        None if FORMULA_ERRORS.contains(&cell) => "is the error of a formula",
+        Some(CellType::Number(format))
+            if matches!(column, Column::Invoice | Column::PartnerAddress)
+                && (!format.labels.is_empty() || format.padded_digit_count > cell.find('.').unwrap_or(cell.len())) =>
+        {
+            "is a number whose format shows leading zeros or text; enter it as text"
+        }
+        _ => return Ok(()),
+    };
+    Err(RowProblem::from_invalid_cell(column_name, cell, cause))
 }
 
 /// Applies `parse` to the cell of `row` in `column`. Returns `None` if the cell is empty.
@@ -254,6 +321,9 @@ fn parse_cell<T, E: fmt::Display>(
     column_name: &'static str,
     parse: impl FnOnce(&str) -> Result<T, E>,
 ) -> Option<Result<T, RowProblem>> {
+    if let Err(problem) = check_cell_type(row, column, column_name) {
+        return Some(Err(problem));
+    }
     let cell = row.get_cell(column)?;
     Some(parse(cell).map_err(|cause| RowProblem::from_invalid_cell(column_name, cell, cause)))
 }

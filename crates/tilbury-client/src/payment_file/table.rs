@@ -1,17 +1,37 @@
-//! Finds the header of a delimited text file, and splits the rows below it into the columns of a payment.
+//! Finds the header of a delimited text file or a sheet, and splits the rows below it into the columns of a payment.
 
 use csv::{ReaderBuilder, StringRecord};
 
-use super::column::Column;
+use super::column::{Column, is_ignored_name};
 use super::error::{MAX_TITLE_ROW_COUNT, PaymentFileError, RowProblem};
+use super::workbook::{CellType, SheetRow};
 
 const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 
-/// A delimited text file whose header has been found.
+/// The content of a file.
+#[derive(Clone, Copy)]
+enum Content<'a> {
+    Text { text: &'a str, delimiter: u8 },
+    Sheet(&'a [SheetRow]),
+}
+
+/// Where a row is in its file.
+#[derive(Clone, Copy)]
+enum RowSource<'a> {
+    /// `text` is that of the file from the start of the row on.
+    Text {
+        text: &'a str,
+        delimiter: u8,
+    },
+    Sheet(&'a SheetRow),
+}
+
+/// A file whose header has been found.
 pub(super) struct Table<'a> {
-    text: &'a str,
-    delimiter: u8,
+    content: Content<'a>,
+    /// The byte offset of the header in a text, or its index in a sheet.
+    header_position: usize,
     header: StringRecord,
     columns: Vec<Option<Column>>,
 }
@@ -29,8 +49,7 @@ pub(super) enum RowKind {
 /// A non-empty row.
 pub(super) struct Row<'a> {
     pub(super) line_number: u64,
-    /// The file's text from the start of the row on.
-    source: &'a str,
+    source: RowSource<'a>,
     record: &'a StringRecord,
     table: &'a Table<'a>,
 }
@@ -66,10 +85,23 @@ pub(super) fn contains_address(text: &str) -> bool {
 
 impl<'a> Table<'a> {
     /// Finds the first row of `text` that names a recipient column and an amount column. Lines must end with `\n`.
-    pub(super) fn find_header(text: &'a str) -> Result<Self, PaymentFileError> {
-        let table = (DELIMITERS.into_iter().filter_map(|delimiter| Self::find_header_with(text, delimiter)))
-            .min_by_key(|table| get_offset(&table.header))
-            .ok_or(PaymentFileError::MissingHeader)?;
+    pub(super) fn from_text(text: &'a str, ignored_names: &[String]) -> Result<Self, PaymentFileError> {
+        let find_header = |delimiter| {
+            let records = create_reader(text, delimiter).into_records().map_while(Result::ok);
+            let records = records.filter(|record| !is_blank(record)).map(|record| (get_offset(&record), record));
+            Self::find_header(Content::Text { text, delimiter }, records, ignored_names)
+        };
+        Self::check_header(DELIMITERS.into_iter().filter_map(find_header).min_by_key(|table| table.header_position))
+    }
+
+    /// As [`Self::from_text`], for the `rows` of a sheet.
+    pub(super) fn from_sheet(rows: &'a [SheetRow], ignored_names: &[String]) -> Result<Self, PaymentFileError> {
+        let records = rows.iter().map(|row| row.record.clone()).enumerate();
+        Self::check_header(Self::find_header(Content::Sheet(rows), records, ignored_names))
+    }
+
+    fn check_header(table: Option<Self>) -> Result<Self, PaymentFileError> {
+        let table = table.ok_or(PaymentFileError::MissingHeader)?;
         for (index, column) in table.columns.iter().enumerate().filter(|(_, column)| column.is_some()) {
             if let Some(first_index) = table.columns[..index].iter().position(|other| other == column) {
                 let [first_name, second_name] = [first_index, index].map(|index| table.header[index].trim().into());
@@ -79,18 +111,27 @@ impl<'a> Table<'a> {
         Ok(table)
     }
 
-    fn find_header_with(text: &'a str, delimiter: u8) -> Option<Self> {
-        let records = create_reader(text, delimiter).into_records().map_while(Result::ok);
-        records.filter(|record| !is_blank(record)).take(MAX_TITLE_ROW_COUNT + 1).find_map(|header| {
-            let columns: Vec<_> = header.iter().map(Column::from_name).collect();
+    fn find_header(
+        content: Content<'a>,
+        records: impl Iterator<Item = (usize, StringRecord)>,
+        ignored_names: &[String],
+    ) -> Option<Self> {
+        records.take(MAX_TITLE_ROW_COUNT + 1).find_map(|(header_position, header)| {
+            let to_column = |name| Column::from_name(name).filter(|_| !is_ignored_name(name, ignored_names));
+            let columns: Vec<_> = header.iter().map(to_column).collect();
             let is_header = columns.contains(&Some(Column::Recipient)) && columns.contains(&Some(Column::Amount));
-            is_header.then_some(Self { text, delimiter, header, columns })
+            is_header.then_some(Self { content, header_position, header, columns })
         })
     }
 
     /// Iterates over the index and name of each column that is not part of a payment.
     pub(super) fn iterate_unused_columns(&self) -> impl Iterator<Item = (usize, &str)> {
         self.header.iter().map(str::trim).enumerate().filter(|(index, _)| self.columns[*index].is_none())
+    }
+
+    /// Returns the header's cell of the amounts.
+    pub(super) fn get_amount_name(&self) -> &str {
+        self.find_column(Column::Amount).map_or("", |index| &self.header[index])
     }
 
     fn find_column(&self, column: Column) -> Option<usize> {
@@ -102,29 +143,44 @@ impl<'a> Table<'a> {
         &self,
         mut visit_row: impl FnMut(RowKind, &Row) -> Result<(), PaymentFileError>,
     ) -> Result<(), PaymentFileError> {
-        let (mut reader, mut record) = (create_reader(self.text, self.delimiter), StringRecord::new());
+        let (text, delimiter) = match self.content {
+            Content::Text { text, delimiter } => (text, delimiter),
+            Content::Sheet(rows) => {
+                return rows.iter().enumerate().try_for_each(|(index, row)| {
+                    let (line_number, source) = (row.get_line_number(), RowSource::Sheet(row));
+                    let row = Row { line_number, source, record: &row.record, table: self };
+                    visit_row(self.classify_row(index, &row), &row)
+                });
+            }
+        };
+        let (mut reader, mut record) = (create_reader(text, delimiter), StringRecord::new());
         while reader.read_record(&mut record)? {
             if is_blank(&record) {
                 continue;
             }
             // The position precedes the empty lines that the reader skipped.
-            let following_text = &self.text[get_offset(&record)..];
+            let following_text = &text[get_offset(&record)..];
             let source = following_text.trim_start_matches('\n');
             let line_number =
                 record.position().map_or(0, csv::Position::line) + (following_text.len() - source.len()) as u64;
-            let row = Row { line_number, source, record: &record, table: self };
-            let kind = if get_offset(&record) < get_offset(&self.header) {
-                RowKind::Title
-            } else if row.iterate_cells().eq(self.header.iter().map(str::trim)) {
-                RowKind::Header
-            } else if row.is_total() {
-                RowKind::Total
-            } else {
-                RowKind::Payment
-            };
-            visit_row(kind, &row)?;
+            let row =
+                Row { line_number, source: RowSource::Text { text: source, delimiter }, record: &record, table: self };
+            visit_row(self.classify_row(get_offset(&record), &row), &row)?;
         }
         Ok(())
+    }
+
+    /// Returns the kind of `row`, whose `position` has the unit of the header's.
+    fn classify_row(&self, position: usize, row: &Row) -> RowKind {
+        if position < self.header_position {
+            RowKind::Title
+        } else if row.iterate_cells().eq(self.header.iter().map(str::trim)) {
+            RowKind::Header
+        } else if row.is_total() {
+            RowKind::Total
+        } else {
+            RowKind::Payment
+        }
     }
 }
 
@@ -141,6 +197,20 @@ impl Row<'_> {
     /// Returns the cell in `column`, or `None` if it is empty or absent.
     pub(super) fn get_cell(&self, column: Column) -> Option<&str> {
         self.get_cell_at(self.table.find_column(column)?)
+    }
+
+    /// Returns the type of the cell at `index`, or `None` if it is text.
+    pub(super) fn get_cell_type_at(&self, index: usize) -> Option<&CellType> {
+        if let RowSource::Sheet(row) = self.source { row.get_cell_type(index) } else { None }
+    }
+
+    /// Returns the type of the cell in `column`, or `None` if it is text.
+    pub(super) fn get_cell_type(&self, column: Column) -> Option<&CellType> {
+        self.get_cell_type_at(self.table.find_column(column)?)
+    }
+
+    pub(super) fn has_uncalculated_cell(&self) -> bool {
+        matches!(self.source, RowSource::Sheet(row) if row.has_uncalculated_cell())
     }
 
     fn is_total(&self) -> bool {
@@ -172,7 +242,9 @@ impl Row<'_> {
     /// Returns whether each cell is quoted, or `None` if the quotes are malformed. The CSV reader repairs those without
     /// an error, so this encodes each cell again and compares it with the source.
     fn list_quoted_cells(&self) -> Option<Vec<bool>> {
-        let mut source = self.source;
+        let RowSource::Text { text: mut source, delimiter } = self.source else {
+            return Some(vec![true; self.record.len()]);
+        };
         let match_cell = |cell: &str| {
             let is_quoted = source.starts_with('"');
             source = if is_quoted {
@@ -182,7 +254,7 @@ impl Row<'_> {
                 source.strip_prefix(cell).filter(|_| !cell.trim_start().starts_with('"'))?
             };
             if !source.is_empty() {
-                source = source.strip_prefix([char::from(self.table.delimiter), '\n'])?;
+                source = source.strip_prefix([char::from(delimiter), '\n'])?;
             }
             Some(is_quoted)
         };
@@ -194,7 +266,7 @@ impl Row<'_> {
         let index = self.table.find_column(Column::Amount)?;
         let (amount, next_cell) = (self.get_cell_at(index)?, self.get_cell_at(index + 1)?);
         let is_digits = |text: &str, length| text.len() == length && text.bytes().all(|byte| byte.is_ascii_digit());
-        let is_unquoted_integer = self.table.delimiter == b','
+        let is_unquoted_integer = matches!(self.source, RowSource::Text { delimiter: b',', .. })
             && !amount.contains('.')
             && self.record[index].ends_with(|character: char| character.is_ascii_digit())
             && self.record[index + 1].starts_with(|character: char| character.is_ascii_digit())

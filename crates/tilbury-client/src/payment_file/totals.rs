@@ -14,6 +14,7 @@ struct Total {
     line_number: u64,
     asset: Option<AssetId>,
     amount_cell: String,
+    separator: Option<DecimalSeparator>,
     /// The sums of the payments since the previous totals.
     section_sums: Sums,
 }
@@ -37,23 +38,25 @@ impl Totals {
         }
     }
 
-    pub(super) fn add_total(&mut self, line_number: u64, asset: Option<AssetId>, amount_cell: &str) {
+    pub(super) fn add_total(
+        &mut self,
+        line_number: u64,
+        asset: Option<AssetId>,
+        amount_cell: &str,
+        separator: Option<DecimalSeparator>,
+    ) {
         self.is_section_closed = true;
         let section_sums = self.section_sums.clone();
-        self.totals.push(Total { line_number, asset, amount_cell: amount_cell.into(), section_sums });
+        self.totals.push(Total { line_number, asset, amount_cell: amount_cell.into(), separator, section_sums });
     }
 
     /// Returns a problem for each total that is the sum neither of its section nor of the file.
-    pub(super) fn list_problems(
-        &self,
-        assets: &[AssetRecord],
-        separator: Option<DecimalSeparator>,
-    ) -> Vec<(u64, RowProblem)> {
+    pub(super) fn list_problems(&self, assets: &[AssetRecord]) -> Vec<(u64, RowProblem)> {
         let compare_total = |total: &Total, sums: &Sums| {
             let only_asset = sums.keys().next().copied().filter(|_| sums.len() == 1);
             let asset = total.asset.or(only_asset).ok_or(RowProblem::MissingCell("the asset of the total"))?;
             let (record, sum) = (&assets[usize::from(asset.0)], sums.get(&asset).copied().unwrap_or(0));
-            let stated = parse_amount_cell(&total.amount_cell, record, separator)
+            let stated = parse_amount_cell(&total.amount_cell, record, total.separator)
                 .map_err(|cause| RowProblem::from_invalid_cell("total", &total.amount_cell, cause))?;
             if u128::from(stated.0) == sum {
                 return Ok(());

@@ -1,10 +1,14 @@
-//! Converts an .xlsx workbook to quoted CSV text with the same row numbers, so that one parser checks both kinds of file.
+//! Reads the cells of an .xlsx workbook, each with its text and its type.
 
 use std::io::Cursor;
+use std::ops::RangeInclusive;
+use std::rc::Rc;
 
 use calamine::{DataRef, Reader, Xlsx, XlsxError};
+use csv::StringRecord;
 
 use super::error::{MAX_FILE_SIZE, PaymentFileError};
+use super::number_format::NumberFormat;
 
 /// The start of a ZIP archive.
 pub(super) const WORKBOOK_PREFIX: &[u8] = b"PK\x03\x04";
@@ -13,11 +17,56 @@ const MAX_UNPACKED_SIZE: u128 = 4 * MAX_FILE_SIZE as u128;
 /// A spreadsheet keeps 15 significant digits, so it has rounded any number from this one on.
 const MIN_ROUNDED_NUMBER: f64 = 1e15;
 
+/// Maximum size of a sheet in memory. A cell counts its text and [`CELL_SIZE`].
+const MAX_SHEET_SIZE: usize = 2 * MAX_FILE_SIZE as usize;
+/// Size of a cell without its text, also of an empty one before a row's last value, and of a row of a merged range.
+const CELL_SIZE: usize = 16;
+
+type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
+
+/// The type of a cell that is not plain text.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum CellType {
+    /// Its text has a decimal point, whatever the author's separator is.
+    Number(Rc<NumberFormat>),
+    /// An error value, such as `#N/A`.
+    Error,
+    /// A formula that no spreadsheet has calculated. Its text is empty.
+    Uncalculated,
+    /// A part of a merged range, whose value is in another cell.
+    Merged,
+}
+
+/// A row that has a value or an uncalculated formula.
+#[derive(Default)]
+pub(super) struct SheetRow {
+    index: u32,
+    pub(super) record: StringRecord,
+    /// The types by column index, in ascending order.
+    cell_types: Vec<(usize, CellType)>,
+    merged_columns: Vec<RangeInclusive<usize>>,
+}
+
+impl SheetRow {
+    pub(super) fn get_line_number(&self) -> u64 {
+        u64::from(self.index) + 1
+    }
+
+    pub(super) fn get_cell_type(&self, column_index: usize) -> Option<&CellType> {
+        if self.merged_columns.iter().any(|columns| columns.contains(&column_index)) {
+            return Some(&CellType::Merged);
+        }
+        Some(&self.cell_types[self.cell_types.binary_search_by_key(&column_index, |(index, _)| *index).ok()?].1)
+    }
+
+    pub(super) fn has_uncalculated_cell(&self) -> bool {
+        self.cell_types.iter().any(|(_, cell_type)| *cell_type == CellType::Uncalculated)
+    }
+}
+
 /// Returns the 15 digits that a spreadsheet displays at most, which omit the error of binary arithmetic.
 fn format_number(number: f64) -> Option<String> {
-    let text = format!("{number:.14e}").parse::<f64>().ok().filter(|it| it.abs() < MIN_ROUNDED_NUMBER)?.to_string();
-    // With a fourth decimal place, the point cannot be a thousands separator.
-    Some(if text.split_once('.').is_some_and(|(_, fraction)| fraction.len() == 3) { text + "0" } else { text })
+    Some(format!("{number:.14e}").parse::<f64>().ok().filter(|it| it.abs() < MIN_ROUNDED_NUMBER)?.to_string())
 }
 
 /// Returns the text of `value`, or `None` if it is a rounded number.
@@ -37,45 +86,89 @@ fn format_cell(value: &DataRef) -> Option<String> {
     })
 }
 
-fn convert_sheet(workbook: &mut Xlsx<Cursor<&[u8]>>, name: &str) -> Result<String, PaymentFileError> {
-    let mut cells = match workbook.worksheet_cells_reader(name) {
-        Err(XlsxError::NotAWorksheet(_)) => return Ok(String::new()),
-        result => result?,
-    };
-    let (mut text, mut last_position) = (String::new(), None);
-    while let Some(cell) = cells.next_cell()? {
-        let (row, column) = cell.get_position();
-        let value = format_cell(cell.get_value()).ok_or(PaymentFileError::RoundedNumber(u64::from(row) + 1))?;
-        if value.is_empty() {
-            continue;
+/// Returns the positions of the uncalculated formulas of the sheet `name`. A library that writes a workbook stores no
+/// value for a formula, or zero for every one.
+fn list_uncalculated_cells(workbook: &mut Workbook, name: &str) -> Result<Vec<(u32, u32)>, XlsxError> {
+    let (mut cells, mut positions, mut is_calculated) = (workbook.worksheet_cells_reader(name)?, Vec::new(), false);
+    while let Some(cell) = cells.next_cell_with_formula_metadata()? {
+        match cell.value {
+            _ if cell.formula.is_none() => {}
+            DataRef::Empty => positions.push((cell.pos, false)),
+            DataRef::Float(0.0) => positions.push((cell.pos, true)),
+            _ => is_calculated = true,
         }
-        if last_position.is_some_and(|last| last >= (row, column)) {
-            return Err(XlsxError::Unexpected("its cells are not in order").into());
-        }
-        let (last_row, last_column) = last_position.replace((row, column)).unwrap_or_default();
-        let (line_count, comma_count) = (row - last_row, if row == last_row { column - last_column } else { column });
-        if text.len() as u64 + u64::from(line_count) + u64::from(comma_count) > MAX_FILE_SIZE {
-            return Err(PaymentFileError::TooLarge);
-        }
-        text.extend(
-            std::iter::repeat_n('\n', line_count as usize).chain(std::iter::repeat_n(',', comma_count as usize)),
-        );
-        text += &format!("\"{}\"", value.replace('"', "\"\""));
     }
-    Ok(text)
+    Ok(positions
+        .into_iter()
+        .filter(|(_, is_zero)| !(*is_zero && is_calculated))
+        .map(|(position, _)| position)
+        .collect())
 }
 
-/// Returns the text of the only sheet of the workbook `bytes` that has content.
-pub(super) fn convert_workbook(bytes: &[u8]) -> Result<String, PaymentFileError> {
+fn read_sheet(workbook: &mut Workbook, name: &str) -> Result<Vec<SheetRow>, PaymentFileError> {
+    let uncalculated_positions = match list_uncalculated_cells(workbook, name) {
+        Err(XlsxError::NotAWorksheet(_)) => return Ok(Vec::new()),
+        result => result?,
+    };
+    let merged_ranges = workbook.merge_cells_by_sheet_name(name)?;
+    let (mut cells, mut rows, mut sheet_size) = (workbook.worksheet_cells_reader(name)?, Vec::<SheetRow>::new(), 0);
+    let mut count_cells = |cell_count: usize, text_size: usize| {
+        sheet_size += cell_count * CELL_SIZE + text_size;
+        if sheet_size > MAX_SHEET_SIZE { Err(PaymentFileError::TooLarge) } else { Ok(()) }
+    };
+    let format_codes = cells.styles().iter().map(|style| style.number_format.as_ref().map_or("", |it| &it.format_code));
+    let formats: Vec<_> = format_codes.map(NumberFormat::from_code).map(Rc::new).collect();
+    while let Some((cell, style_index)) = cells.next_cell_with_style_id()? {
+        let (position @ (index, column_index), mut value) = (cell.get_position(), cell.get_value());
+        let cell_type = match value {
+            _ if uncalculated_positions.binary_search(&position).is_ok() => {
+                value = &DataRef::Empty;
+                Some(CellType::Uncalculated)
+            }
+            DataRef::Int(_) | DataRef::Float(_) => {
+                Some(CellType::Number(formats.get(style_index).cloned().unwrap_or_default()))
+            }
+            DataRef::Error(_) => Some(CellType::Error),
+            _ => None,
+        };
+        let text = format_cell(value).ok_or(PaymentFileError::RoundedNumber(u64::from(index) + 1))?;
+        if text.trim().is_empty() && cell_type.is_none() {
+            continue;
+        }
+        let column_index = column_index as usize;
+        if rows.last().is_some_and(|last| (last.index, last.record.len()) > (index, column_index)) {
+            return Err(XlsxError::Unexpected("its cells are not in order").into());
+        }
+        let mut row =
+            rows.pop_if(|last| last.index == index).unwrap_or_else(|| SheetRow { index, ..SheetRow::default() });
+        let empty_count = column_index - row.record.len();
+        count_cells(empty_count + 1, text.len())?;
+        row.record.extend(std::iter::repeat_n("", empty_count).chain([&*text]));
+        row.cell_types.extend(cell_type.map(|cell_type| (column_index, cell_type)));
+        rows.push(row);
+    }
+    for range in merged_ranges {
+        let first_index = rows.partition_point(|row| row.index < range.start.0);
+        for row in rows[first_index..].iter_mut().take_while(|row| row.index <= range.end.0) {
+            count_cells(1, 0)?;
+            let first_column_index = range.start.1 as usize + usize::from(row.index == range.start.0);
+            row.merged_columns.push(first_column_index..=range.end.1 as usize);
+        }
+    }
+    Ok(rows)
+}
+
+/// Returns the rows of the only sheet of the workbook `bytes` that has content.
+pub(super) fn read_workbook(bytes: &[u8]) -> Result<Vec<SheetRow>, PaymentFileError> {
     let archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(XlsxError::from)?;
     if archive.decompressed_size().is_some_and(|size| size > MAX_UNPACKED_SIZE) {
         return Err(PaymentFileError::TooLarge);
     }
     let (mut workbook, mut filled_sheet) = (Xlsx::new(Cursor::new(bytes))?, None);
     for name in workbook.sheet_names() {
-        let text = convert_sheet(&mut workbook, &name)?;
-        if !text.is_empty()
-            && let Some((first_name, _)) = filled_sheet.replace((name.clone(), text))
+        let rows = read_sheet(&mut workbook, &name)?;
+        if !rows.is_empty()
+            && let Some((first_name, _)) = filled_sheet.replace((name.clone(), rows))
         {
             return Err(PaymentFileError::SeveralSheets(first_name, name));
         }

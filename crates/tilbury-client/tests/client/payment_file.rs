@@ -149,6 +149,12 @@ fn refuses_a_column_or_title_that_may_change_a_payment() {
     let text = fill_addresses("to,amount,Gross Pay\nADDRESS,1,2.00\n");
     let file = read_payment_file_ignoring(text.as_bytes(), &build_assets(), DEFAULT_OPTIONS, &["gross pay".into()]);
     assert_eq!(file.unwrap().ignored_columns, ["Gross Pay"]);
+    let text = fill_addresses("to,amount,Memo\nADDRESS,1,private\n");
+    let file = read_payment_file_ignoring(text.as_bytes(), &build_assets(), DEFAULT_OPTIONS, &["memo".into()]);
+    assert_eq!(file.unwrap().rows[0].transfer.reference, Reference::None);
+    assert_refused("to,amount,note\nADDRESS,1,€\n", "column 3, \"note\", has the value \"€\"");
+    assert_refused("to,amount,reference\nADDRESS,1,#N/A\n", "is the error of a formula");
+    assert_eq!(read_amounts("to,Amount$\nADDRESS,1\n"), Ok(vec![100]));
 }
 
 #[test]

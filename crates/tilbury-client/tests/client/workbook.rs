@@ -64,3 +64,68 @@ fn refuses_what_it_would_have_to_guess() {
     let error = read_payment_file(&b"PK\x03\x04 cut off"[..], &[], ReadOptions::default()).unwrap_err();
     assert!(error.to_string().starts_with("the file is not a readable .xlsx workbook"), "{error}");
 }
+
+#[test]
+fn numeric_reference_keeps_its_digits() {
+    let rows = read_workbook(2, |sheet, _| _ = sheet.write_row(4, 2, [99.5, 2027.001]).unwrap()).unwrap();
+    assert_eq!(rows[0].transfer.reference, Reference::Invoice(ShortBytes::new(b"2027.001").unwrap()));
+}
+
+#[test]
+fn number_does_not_decide_the_separator_of_text() {
+    let read_amounts = |other_text: &str| {
+        let fill_sheet = |sheet: &mut Worksheet, _: &mut Worksheet| {
+            sheet.write_column(5, 1, [1, 1].map(|index| get_address(index).to_string())).unwrap();
+            sheet.write(4, 2, 12.5).unwrap().write_column(5, 2, ["1.250", other_text]).unwrap();
+        };
+        read_workbook(2, fill_sheet).map(|rows| rows.iter().map(|row| row.transfer.amount.0).collect::<Vec<_>>())
+    };
+    assert!(read_amounts("7").unwrap_err().contains("line 6: amount \"1.250\" is ambiguous"));
+    assert_eq!(read_amounts("7,50"), Ok(vec![1250, 125_000, 750]));
+}
+
+#[test]
+fn number_format_must_not_change_the_meaning_of_a_cell() {
+    for (column_index, format_code, expected_error) in [
+        (2, "\"$\"#,##0.00", None),
+        (2, "#,##0.00 [$USD]", None),
+        (2, r"#,##0.00\ [$€-407]", Some("the number format shows the amount with \"€\"")),
+        (2, "0.00 \"CHF\"", Some("with \"CHF\"")),
+        (2, "0%", Some("with \"%\"")),
+        (3, "000", None),
+        (3, "00000", Some("shows leading zeros or text")),
+    ] {
+        let result = read_workbook(2, |sheet, _| {
+            let format = Format::new().set_num_format(format_code);
+            sheet.write(4, 2, 1).unwrap().write_with_format(4, column_index, 123, &format).unwrap();
+        });
+        match (result, expected_error) {
+            (Ok(_), None) => {}
+            (Err(error), Some(expected)) if error.contains(expected) => {}
+            (result, _) => panic!("{format_code}: {result:?}"),
+        }
+    }
+}
+
+#[test]
+fn refuses_cells_whose_value_is_not_stored_in_them() {
+    type FillSheets = fn(&mut Worksheet, &mut Worksheet);
+    let cases: [(FillSheets, &str); 6] = [
+        (|sheet, _| _ = sheet.merge_range(4, 3, 5, 3, "INV-1", &Format::new()).unwrap(), "line 6: reference is merged"),
+        (|sheet, _| _ = sheet.write(5, 3, Formula::new("=D5")).unwrap(), "line 6: reference is a formula that is not"),
+        (|sheet, _| _ = sheet.write(6, 1, Formula::new("=B5")).unwrap(), "line 7: recipient is a formula that is not"),
+        (
+            |sheet, _| _ = sheet.write(5, 3, Formula::new("=NA()").set_result("#N/A")).unwrap(),
+            "is the error of a formula",
+        ),
+        (|sheet, _| _ = sheet.write(2, 2, "Amount (€)").unwrap(), "the header shows the amount with \"€\""),
+        (|sheet, _| _ = sheet.write(0, 0, "Payroll in £").unwrap(), "the title names £"),
+    ];
+    for (fill_sheets, expected) in cases {
+        let result = read_workbook(2, |sheet, other_sheet| {
+            sheet.write(5, 1, get_address(2).to_string()).unwrap().write_column(4, 2, [1, 2]).unwrap();
+            fill_sheets(sheet, other_sheet);
+        });
+        assert!(result.as_ref().is_err_and(|error| error.contains(expected)), "{expected}: {result:?}");
+    }
+}

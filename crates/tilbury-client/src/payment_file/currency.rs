@@ -1,0 +1,48 @@
+//! The codes and symbols by which a sheet shows a currency.
+
+use tilbury_types::AssetRecord;
+
+/// Each ISO 4217 code with a symbol that spreadsheets display for it. Of two symbols, the longer comes first.
+const CURRENCY_SYMBOLS: &str = "AUD A$ AUD $ BDT ৳ BRL R$ CAD CA$ CAD $ CNY CN¥ CNY ¥ COP $ EGP E£ EUR € GBP £ GHS GH₵ \
+    GHS ₵ IDR Rp ILS ₪ INR ₹ JPY ¥ JPY ￥ KES KSh KES Ksh KRW ₩ MXN MX$ MXN $ NGN ₦ PHP ₱ PKR Rs PLN zł THB ฿ TRY ₺ \
+    TZS TSh UAH ₴ UGX USh USD US$ USD $ VND ₫ XAF FCFA XOF CFA ZAR R";
+
+/// Iterates over the pairs of [`CURRENCY_SYMBOLS`].
+fn iterate_currencies() -> impl Iterator<Item = (&'static str, &'static str)> {
+    CURRENCY_SYMBOLS.split(' ').zip(CURRENCY_SYMBOLS.split(' ').skip(1)).step_by(2)
+}
+
+fn iterate_symbols(asset: &AssetRecord) -> impl Iterator<Item = &str> {
+    iterate_currencies().filter(|(code, _)| *code == asset.code).map(|(_, symbol)| symbol)
+}
+
+/// Returns whether `character` is in Unicode's category of currency symbols, below U+10000.
+pub(super) fn is_currency_sign(character: char) -> bool {
+    matches!(character, '\u{20a0}'..='\u{20cf}')
+        || (!character.is_ascii_alphanumeric() && "$¢£¤¥֏؋߾߿৲৳৻૱௹฿៛꠸﷼﹩＄￠￡￥￦".contains(character))
+}
+
+/// Returns whether `marker` is the code or a symbol of `asset`.
+pub(super) fn is_marker_of(asset: &AssetRecord, marker: &str) -> bool {
+    marker == asset.code || iterate_symbols(asset).any(|symbol| symbol == marker)
+}
+
+/// Removes the code or symbol of `asset` from either end of `text`.
+pub(super) fn strip_currency<'a>(text: &'a str, asset: &AssetRecord) -> &'a str {
+    // A code that starts or ends with a digit cannot be told apart from the amount.
+    let is_letter = |character: char| character.is_ascii_alphabetic();
+    let code = Some(asset.code.as_str()).filter(|code| code.starts_with(is_letter) && code.ends_with(is_letter));
+    let mut markers = code.into_iter().chain(iterate_symbols(asset));
+    markers.find_map(|marker| text.strip_prefix(marker).or(text.strip_suffix(marker))).unwrap_or(text).trim()
+}
+
+/// Iterates over the words of `text` that name a currency: the code of one of `assets` or of a common currency, or a
+/// word with a currency sign.
+pub(super) fn iterate_markers<'a>(text: &'a str, assets: &'a [AssetRecord]) -> impl Iterator<Item = &'a str> {
+    let words = text.split(|character: char| !character.is_alphanumeric() && !is_currency_sign(character));
+    words.filter_map(move |word| {
+        let is_code = assets.iter().any(|asset| asset.code == word)
+            || (word.len() == 3 && iterate_currencies().any(|(code, _)| code == word));
+        if is_code { Some(word) } else { word.contains(is_currency_sign).then(|| word.trim_matches(char::is_numeric)) }
+    })
+}
