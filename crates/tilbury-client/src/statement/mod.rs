@@ -11,12 +11,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 pub use entry::{EntryKind, StatementEntry};
 pub use stream_reader::MissingRange;
 use stream_reader::{StreamReader, count_earlier_receipts};
 use tilbury_api::ReceiptStream;
 use tilbury_light::{VerifiedAccount, VerifyError};
-use tilbury_types::{AccountProof, Address, AssetId, HeaderProof, Height};
+use tilbury_types::{AccountProof, Address, AssetId, HeaderProof, Height, Lane};
 use tokio::sync::Semaphore;
 use totals::Totals;
 pub use totals::{AssetSummary, Reconciliation, Turnover};
@@ -34,9 +35,30 @@ pub struct StatementRequest {
     /// The account, from [`QueryClient::fetch_settled_account`].
     pub account: VerifiedAccount,
     /// The Unix times of the listed blocks. By default they reach from `earlier_proof`, or genesis, to `account`.
+    /// A start of 0 and an end of `u64::MAX` have those defaults too.
     pub period_ms: Option<Range<u64>>,
     /// A proof of the account from the start of the period or before it, against which the balances are checked.
     pub earlier_proof: Option<AccountProof>,
+}
+
+/// Where a statement ended. The next one continues there, even if the account proof is later.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PeriodEnd {
+    /// The first Unix time that the statement excludes.
+    pub time_ms: u64,
+    /// The number of receipts that are proven to precede that time, by lane. `None` is the account's own transactions.
+    pub counters: Vec<(Option<Lane>, u64)>,
+}
+
+/// What a caller of [`fetch_statement_with`] knows besides the proofs.
+#[derive(Clone, Debug, Default)]
+pub struct StatementContext {
+    /// The end of the statement whose account proof is [`StatementRequest::earlier_proof`].
+    pub previous_end: Option<PeriodEnd>,
+    /// Whether the account owns or has owned a validator, whose rewards have no receipts.
+    pub is_validator_owner: bool,
+    /// Whether the account is or was the issuer of the staking asset, which receives slashed stake without a receipt.
+    pub is_staking_issuer: bool,
 }
 
 /// What [`fetch_statement`] passes to its caller while it runs.
@@ -58,6 +80,8 @@ pub enum StatementEvent<'a> {
 pub struct Statement {
     /// The covered Unix times. They end at the block of the account proof at the latest.
     pub period_ms: Range<u64>,
+    /// The end of the period, for [`StatementContext::previous_end`].
+    pub end: PeriodEnd,
     /// Number of entries.
     pub entry_count: u64,
     /// Each asset that the account holds or has moved.
@@ -99,6 +123,16 @@ pub enum StatementError {
         /// The time of the block.
         timestamp_ms: u64,
     },
+    /// The period ends after the block of the account proof, so more receipts can follow in it.
+    #[error(
+        "the period has not ended: its end_ms {end_ms} is after the latest final block's timestamp_ms {timestamp_ms}"
+    )]
+    UnfinishedPeriod {
+        /// The end of the period.
+        end_ms: u64,
+        /// The time of the block.
+        timestamp_ms: u64,
+    },
     /// The caller's `handle_event` failed.
     #[error(transparent)]
     Output(#[from] std::io::Error),
@@ -111,25 +145,50 @@ pub enum StatementError {
 /// Returns [`StatementError`]. The entries before an error are proven, but incomplete.
 pub async fn fetch_statement(
     client: &mut QueryClient,
+    request: StatementRequest,
+    handle_event: impl FnMut(StatementEvent<'_>) -> std::io::Result<()>,
+) -> Result<Statement, StatementError> {
+    fetch_statement_with(client, request, StatementContext::default(), handle_event).await
+}
+
+/// As [`fetch_statement`], with what the caller knows of the account.
+///
+/// # Errors
+/// As [`fetch_statement`].
+pub async fn fetch_statement_with(
+    client: &mut QueryClient,
     StatementRequest { account, period_ms, earlier_proof }: StatementRequest,
+    context: StatementContext,
     mut handle_event: impl FnMut(StatementEvent<'_>) -> std::io::Result<()>,
 ) -> Result<Statement, StatementError> {
     let earlier_account = match earlier_proof {
         Some(proof) => Some(verify_earlier_proof(client, proof, account.get_address()).await?),
         None => None,
     };
-    let period_ms = limit_period(period_ms.unwrap_or(0..u64::MAX), &account, earlier_account.as_ref())?;
+    let earlier_time_ms = earlier_account.as_ref().map(|account| account.get_block().get_timestamp_ms());
+    let proof_time_ms = account.get_block().get_timestamp_ms();
+    if let Some(start_ms) = earlier_time_ms.filter(|time_ms| *time_ms > proof_time_ms) {
+        return Err(StatementError::FuturePeriod { start_ms, timestamp_ms: proof_time_ms });
+    }
+    let previous_end = context.previous_end.as_ref().filter(|end| Some(end.time_ms) < earlier_time_ms);
+    let first_time_ms = previous_end.map(|end| end.time_ms).or(earlier_time_ms).unwrap_or(0);
+    let period_ms = limit_period(period_ms.unwrap_or(0..u64::MAX), first_time_ms, proof_time_ms)?;
     let mut ranges = Vec::new();
     let lanes = account.get_record().into_iter().flat_map(|record| &record.incoming_sequences);
     for lane in lanes.map(|(lane, _)| Some(*lane)).chain([None]) {
         let stream = ReceiptStream::new(account.get_address(), lane);
         let counter = stream.get_counter(account.get_record());
         let skipped_count = match &earlier_account {
-            Some(earlier_account) => stream.get_counter(earlier_account.get_record()),
+            Some(earlier_account) => {
+                let find_counter = |end: &PeriodEnd| end.counters.iter().find(|it| it.0 == lane).map_or(0, |it| it.1);
+                stream.get_counter(earlier_account.get_record()).min(previous_end.map_or(counter, find_counter))
+            }
             None => count_earlier_receipts(client, stream, counter, period_ms.start).await?,
         };
         ranges.push((stream, skipped_count + 1..counter + 1));
     }
+    let mut counters: Vec<_> =
+        ranges.iter().map(|(stream, sequences)| (stream.get_lane(), sequences.start - 1)).collect();
     let total_count = ranges.iter().map(|(_, sequences)| sequences.end - sequences.start).sum();
     // Before its first receipt, an account holds only what has no receipt.
     let earlier_record = match earlier_account {
@@ -141,7 +200,8 @@ pub async fn fetch_statement(
         (Arc::new(Semaphore::new(MAX_REQUEST_COUNT)), PREFETCH_PAGE_COUNT.div_ceil(ranges.len()));
     let create_reader = |(stream, sequences)| StreamReader::new(client, stream, sequences, page_count, permits.clone());
     let mut readers: Vec<_> = ranges.into_iter().map(create_reader).collect();
-    let (mut totals, mut count, mut entry_count) = (Totals::new(period_ms.clone()), 0, 0);
+    let (mut totals, mut count, mut entry_count) =
+        (Totals::new(period_ms.clone(), (earlier_time_ms, proof_time_ms), &context), 0, 0);
     // The next receipts of each reader, in the order of the statement.
     let mut heads: BTreeMap<(Height, usize), _> = BTreeMap::new();
     let mut pending_indices = 0..readers.len();
@@ -156,6 +216,9 @@ pub async fn fetch_statement(
         for receipt in receipts.get_receipts() {
             let entry = StatementEntry::new(readers[index].get_stream(), receipts.get_block(), receipt);
             totals.add_entry(&entry);
+            if entry.block.get_timestamp_ms() < period_ms.end {
+                counters[index].1 = readers[index].get_stream().get_sequence(receipt).unwrap_or_default();
+            }
             if period_ms.contains(&entry.block.get_timestamp_ms()) {
                 entry_count += 1;
                 handle_event(StatementEvent::Entry(entry))?;
@@ -165,11 +228,16 @@ pub async fn fetch_statement(
         pending_indices = index..index + 1;
     }
 
-    let proof_time_ms = account.get_block().get_timestamp_ms();
     let missing_ranges: Vec<_> = readers.into_iter().flat_map(|it| it.into_missing_ranges(proof_time_ms)).collect();
     let record = account.get_record().cloned().unwrap_or_default();
     let assets = totals.summarize_assets(&record, earlier_record.as_ref(), &missing_ranges);
-    Ok(Statement { period_ms, entry_count, assets, missing_ranges })
+    Ok(Statement {
+        end: PeriodEnd { time_ms: period_ms.end, counters },
+        period_ms,
+        entry_count,
+        assets,
+        missing_ranges,
+    })
 }
 
 /// Verifies `proof` through a current proof of its block, because the client may no longer trust its signers.
@@ -183,19 +251,15 @@ async fn verify_earlier_proof(
         .map_err(StatementError::InvalidEarlierProof)
 }
 
-/// Returns the part of `period_ms` between the two proofs. Only an open start, 0, moves to the earlier one.
-fn limit_period(
-    period_ms: Range<u64>,
-    account: &VerifiedAccount,
-    earlier_account: Option<&VerifiedAccount>,
-) -> Result<Range<u64>, StatementError> {
-    let earlier_time_ms = earlier_account.map_or(0, |account| account.get_block().get_timestamp_ms());
+/// Returns `period_ms`, which must lie between `earlier_time_ms` and `timestamp_ms`. An open start or end moves there.
+fn limit_period(period_ms: Range<u64>, earlier_time_ms: u64, timestamp_ms: u64) -> Result<Range<u64>, StatementError> {
     let start_ms = if period_ms.start == 0 { earlier_time_ms.min(period_ms.end) } else { period_ms.start };
-    let timestamp_ms = account.get_block().get_timestamp_ms();
     if earlier_time_ms > start_ms {
         Err(StatementError::LateEarlierProof { timestamp_ms: earlier_time_ms, start_ms })
     } else if start_ms > timestamp_ms {
         Err(StatementError::FuturePeriod { start_ms, timestamp_ms })
+    } else if (timestamp_ms + 1..u64::MAX).contains(&period_ms.end) {
+        Err(StatementError::UnfinishedPeriod { end_ms: period_ms.end, timestamp_ms })
     } else {
         Ok(start_ms..period_ms.end.clamp(start_ms, timestamp_ms))
     }

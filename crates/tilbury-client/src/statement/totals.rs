@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tilbury_types::{AccountRecord, AssetId};
+use tilbury_types::{AccountRecord, AssetId, GovernanceAction, ReceiptDetail, ResultCode, STAKING_ASSET};
 
-use super::{EntryKind, MissingRange, StatementEntry};
+use super::{EntryKind, MissingRange, StatementContext, StatementEntry};
 
 /// The sums of an asset's entries. None is negative.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,8 +33,8 @@ impl Turnover {
 pub enum Reconciliation {
     /// They lead exactly from the earlier proof, or from an empty account, to the current proof.
     Reconciled,
-    /// The balance changed by this amount without a receipt, at unknown times. The derived balances assume that it did
-    /// so before the period, as with a genesis allocation.
+    /// The balance changed by this amount without a receipt, at unknown times. It is a genesis allocation, or the sum of
+    /// rewards and changes of stake.
     Difference(i128),
     /// There is no earlier balance to compare. The derived balances assume that every change has a receipt.
     Unchecked,
@@ -46,7 +46,7 @@ pub enum Reconciliation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AssetSummary {
     /// The balance at the start of the period. It is `None` if a missing receipt or a staking action can have followed,
-    /// or if the receipts lead to an impossible balance.
+    /// if a reward can have separated it from each proof, or if the receipts lead to an impossible balance.
     pub opening_balance: Option<u64>,
     /// The sums of the period's entries.
     pub turnover: Turnover,
@@ -60,47 +60,72 @@ pub struct AssetSummary {
 
 #[derive(Default)]
 struct AssetTotals {
-    before_period: Turnover,
     in_period: Turnover,
     after_period: Turnover,
+    /// The entries that follow the earlier proof, or all without one.
+    after_earlier_proof: Turnover,
     /// The latest time of an entry without an amount.
     unknown_change_time_ms: Option<u64>,
 }
 
 pub(super) struct Totals {
     period_ms: Range<u64>,
+    earlier_time_ms: Option<u64>,
+    proof_time_ms: u64,
+    is_validator_owner: bool,
+    is_staking_issuer: bool,
     assets: BTreeMap<AssetId, AssetTotals>,
 }
 
 impl Totals {
-    pub(super) fn new(period_ms: Range<u64>) -> Self {
-        Self { period_ms, assets: BTreeMap::new() }
+    /// `earlier_time_ms` and `proof_time_ms` are the times of the account's proofs.
+    pub(super) fn new(
+        period_ms: Range<u64>,
+        (earlier_time_ms, proof_time_ms): (Option<u64>, u64),
+        &StatementContext { is_validator_owner, is_staking_issuer, .. }: &StatementContext,
+    ) -> Self {
+        Self {
+            period_ms,
+            earlier_time_ms,
+            proof_time_ms,
+            is_validator_owner,
+            is_staking_issuer,
+            assets: BTreeMap::new(),
+        }
     }
 
     /// Adds `entry`. Entries must arrive in ascending order of time.
     pub(super) fn add_entry(&mut self, entry: &StatementEntry<'_>) {
-        let time_ms = entry.block.get_timestamp_ms();
-        self.get_turnover(entry.receipt.get_fee_asset(), time_ms).fees += i128::from(entry.fee.0);
+        let (time_ms, asset) = (entry.block.get_timestamp_ms(), entry.asset);
+        self.update_turnovers(entry.receipt.get_fee_asset(), time_ms, |it| it.fees += i128::from(entry.fee.0));
         match (entry.kind, entry.amount) {
-            (_, None) => self.assets.entry(entry.asset).or_default().unknown_change_time_ms = Some(time_ms),
+            (_, None) => {
+                self.is_validator_owner = true;
+                self.assets.entry(asset).or_default().unknown_change_time_ms = Some(time_ms);
+            }
             (_, Some(0)) | (EntryKind::Staking | EntryKind::Governance, _) => {}
-            (EntryKind::Incoming, Some(amount)) => self.get_turnover(entry.asset, time_ms).incoming += amount,
-            (EntryKind::Outgoing, Some(amount)) => self.get_turnover(entry.asset, time_ms).outgoing -= amount,
-            (EntryKind::Mint, Some(amount)) => self.get_turnover(entry.asset, time_ms).minted += amount,
-            (EntryKind::Burn, Some(amount)) => self.get_turnover(entry.asset, time_ms).burned -= amount,
+            (EntryKind::Incoming, Some(amount)) => self.update_turnovers(asset, time_ms, |it| it.incoming += amount),
+            (EntryKind::Outgoing, Some(amount)) => self.update_turnovers(asset, time_ms, |it| it.outgoing -= amount),
+            (EntryKind::Mint, Some(amount)) => self.update_turnovers(asset, time_ms, |it| it.minted += amount),
+            (EntryKind::Burn, Some(amount)) => self.update_turnovers(asset, time_ms, |it| it.burned -= amount),
+        }
+        if let (ReceiptDetail::Governance(request), ResultCode::SUCCESS) = (&entry.receipt.detail, entry.receipt.code) {
+            self.is_staking_issuer |= matches!(request.action, GovernanceAction::SetIssuer(STAKING_ASSET, _));
         }
     }
 
-    fn get_turnover(&mut self, asset: AssetId, time_ms: u64) -> &mut Turnover {
+    /// Applies `update` to each turnover of `asset` that includes `time_ms`.
+    fn update_turnovers(&mut self, asset: AssetId, time_ms: u64, update: impl Fn(&mut Turnover)) {
         let totals = self.assets.entry(asset).or_default();
-        match time_ms {
-            _ if time_ms < self.period_ms.start => &mut totals.before_period,
-            _ if time_ms < self.period_ms.end => &mut totals.in_period,
-            _ => &mut totals.after_period,
+        if time_ms >= self.period_ms.start {
+            update(if time_ms < self.period_ms.end { &mut totals.in_period } else { &mut totals.after_period });
+        }
+        if Some(time_ms) >= self.earlier_time_ms {
+            update(&mut totals.after_earlier_proof);
         }
     }
 
-    /// `record` follows the last entry, and `earlier_record` precedes the first.
+    /// `record` follows the last entry, and `earlier_record` is that of the earlier proof, or an empty one.
     pub(super) fn summarize_assets(
         mut self,
         record: &AccountRecord,
@@ -115,15 +140,26 @@ impl Totals {
             let current_balance = record.get_balance(asset).0;
             let closing_balance = i128::from(current_balance) - totals.after_period.compute_change();
             let opening_balance = closing_balance - totals.in_period.compute_change();
-            let earlier_balance = opening_balance - totals.before_period.compute_change();
-            let unknown_change_time_ms = totals.unknown_change_time_ms.max(missing_time_ms);
-            let check_balance =
-                |balance: i128, time_ms| u64::try_from(balance).ok().filter(|_| unknown_change_time_ms < Some(time_ms));
-            let reconciliation = match earlier_record.map(|it| earlier_balance - i128::from(it.get_balance(asset).0)) {
+            let earlier_balance = earlier_record.map(|record| record.get_balance(asset).0);
+            let derived_balance = i128::from(current_balance) - totals.after_earlier_proof.compute_change();
+            let reconciliation = match earlier_balance.map(|balance| derived_balance - i128::from(balance)) {
                 _ if missing_time_ms.is_some() => Reconciliation::Incomplete,
                 None => Reconciliation::Unchecked,
                 Some(0) => Reconciliation::Reconciled,
                 Some(difference) => Reconciliation::Difference(difference),
+            };
+            let unknown_change_time_ms = totals.unknown_change_time_ms.max(missing_time_ms);
+            let has_income = self.is_validator_owner || (self.is_staking_issuer && asset == STAKING_ASSET);
+            let check_balance = |balance: i128, time_ms| {
+                let can_lack_change = match reconciliation {
+                    _ if time_ms == self.proof_time_ms => false,
+                    Reconciliation::Reconciled => has_income && Some(time_ms) < self.earlier_time_ms,
+                    Reconciliation::Difference(_) => has_income || self.earlier_time_ms.is_some(),
+                    Reconciliation::Unchecked | Reconciliation::Incomplete => has_income,
+                };
+                let is_known = !can_lack_change && unknown_change_time_ms < Some(time_ms);
+                let proven_balance = earlier_balance.filter(|_| self.earlier_time_ms == Some(time_ms));
+                proven_balance.or(u64::try_from(balance).ok().filter(|_| is_known))
             };
             let summary = AssetSummary {
                 opening_balance: check_balance(opening_balance, self.period_ms.start),

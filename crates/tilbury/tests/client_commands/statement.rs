@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
+use crate::sender::Sender;
 
 fn select_fields(value: &Value, names: &str) -> String {
     let format_field = |name| value[name].as_str().map_or(value[name].to_string(), str::to_owned);
@@ -91,4 +92,65 @@ fn statements_reconcile_with_proven_balances_and_supply() {
 
     let summary = fetch_summary(&cluster.get_address(1).to_string(), "");
     assert_eq!(format_asset(&summary, "USD"), "difference 1000000.00 0.00 0.00 0.00 0.00 0.00 1000000.00 1000000.00");
+}
+
+#[test]
+fn statements_cover_exactly_their_periods_and_continue_where_the_last_ended() {
+    let sender = Sender::create();
+    let workspace = &sender.workspace;
+    let command = format!(
+        "statement --genesis genesis.json --gateway {} {} --output out.json",
+        sender.get_gateway_url(),
+        sender.recipient
+    );
+    let fetch_summary = |options: &str| workspace.run_command(&format!("{command} {options}")).remove(0);
+    assert!(
+        workspace.run_failing_command(&format!("{command} --until 2999-01-01")).starts_with("the period has not ended")
+    );
+    sender.run_transfer("--to TO --amount 1");
+    let until = format!("{:.3}", jiff::Timestamp::now() + std::time::Duration::from_secs(2));
+    assert_eq!(fetch_summary(&format!("--until {until}"))["until"], until);
+    sender.run_transfer("--to TO --amount 20");
+    let first = fetch_summary(&format!("--until {until} --proof first.proof"));
+    assert_eq!(format_asset(&first, "USD"), "reconciled 0.00 1.00 0.00 0.00 0.00 0.00 1.00 0.00");
+    sender.run_transfer("--to TO --amount 300");
+    for option in [String::new(), format!("--since {until}")] {
+        let second = fetch_summary(&format!("--earlier-proof first.proof {option}"));
+        assert_eq!(format_asset(&second, "USD"), "reconciled 1.00 320.00 0.00 0.00 0.00 0.00 321.00 0.00");
+        assert_eq!(second["since"], first["until"]);
+    }
+    workspace.run_command("light init --state light.state --genesis genesis.json");
+    workspace.run_command(&format!(
+        "light verify --state light.state --any-proof first.proof --gateway {}",
+        sender.get_gateway_url()
+    ));
+}
+
+#[test]
+fn balance_that_a_reward_can_have_changed_is_unknown_unless_it_is_proven() {
+    let cluster = Cluster::start(20);
+    let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
+    let owner = tilbury_keys::read_account_key(&workspace.get_path("devnet/keys/owner-0.key")).unwrap().get_address();
+    let fetch_asset = |options: &str| {
+        let summary =
+            workspace.run_command(&format!("statement {chain} {owner} --output out.json {options}")).remove(0);
+        summary["assets"].as_array().unwrap().iter().find(|asset| asset["asset"] == "EUR").unwrap().clone()
+    };
+    let asset = format!("--code EUR --decimals 2 --fee 5 --account-price 0 --issuer {}", cluster.get_address(1));
+    workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
+    workspace.run_command(&format!("issuer mint {chain} --key payer.key --asset EUR --amount 100000"));
+    let pay_owner =
+        || workspace.run_command(&format!("transfer {chain} --key payer.key --asset EUR --to {owner} --amount 1"));
+    pay_owner();
+    let (first, since) = (fetch_asset("--proof owner.proof"), jiff::Timestamp::now());
+    crate::workspace::wait_until("the owner has a reward", || {
+        pay_owner();
+        fetch_asset("--earlier-proof owner.proof")["status"] == "difference"
+    });
+    let second = fetch_asset("--earlier-proof owner.proof");
+    assert_eq!(
+        (&second["opening_balance"], &second["closing_balance"]),
+        (&first["closing_balance"], &second["current_balance"])
+    );
+    assert_eq!(fetch_asset(&format!("--since {since}"))["opening_balance"], Value::Null);
 }

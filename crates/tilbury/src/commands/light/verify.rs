@@ -7,11 +7,12 @@ use tilbury_client::{
     ClientError, GatewayPool, QueryClient, QueryConfig, get_unix_time_ms, open_state_store, read_small_file,
 };
 use tilbury_light::{Recovery, VerifyError};
-use tilbury_types::{HeaderProof, Proof, decode};
+use tilbury_types::{HeaderProof, Proof};
 
 use super::StateArguments;
 use super::report::print_verified;
 use crate::commands::client_arguments::{GenesisArguments, check_chain, explain_error};
+use crate::commands::statement::decode_proof_file;
 use crate::output::Output;
 
 /// Verify that a proof file shows a payment that was made. A valid proof of a higher block advances the state.
@@ -39,8 +40,8 @@ pub(super) struct Arguments {
 impl Arguments {
     pub(super) fn verify_proof(&self, output: Output) -> anyhow::Result<()> {
         let (path, state_path) = (&self.proof, &self.state.state);
-        let mut proof: Proof =
-            decode(&read_small_file(path)?).with_context(|| format!("{} is not a proof", path.display()))?;
+        let (mut proof, _) =
+            decode_proof_file(&read_small_file(path)?).with_context(|| format!("{} is not a proof", path.display()))?;
         let chain =
             self.genesis.clone().map(|genesis| GenesisArguments { genesis, assets: None }.read_chain()).transpose()?;
         chain.as_ref().map_or(Ok(()), |(genesis, _)| check_chain(state_path, genesis))?;

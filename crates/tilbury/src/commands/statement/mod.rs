@@ -1,16 +1,23 @@
 //! `tilbury statement`
 
+mod proof_file;
 mod views;
 mod writer;
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressStyle};
-use tilbury_client::statement::{StatementError, StatementEvent, StatementRequest, fetch_statement};
-use tilbury_client::{read_small_file, write_file_atomically};
-use tilbury_types::{AccountProof, Address, Proof, decode, encode};
+pub(super) use proof_file::decode_proof_file;
+use proof_file::{encode_proof_file, read_account_proof};
+use tilbury_api::{ValidatorsView, paths};
+use tilbury_client::statement::{
+    StatementContext, StatementError, StatementEvent, StatementRequest, fetch_statement_with,
+};
+use tilbury_client::{ClientError, QueryClient, get_unix_time_ms, write_file_atomically};
+use tilbury_light::VerifiedAccount;
+use tilbury_types::{Address, Proof};
 use views::{EntryView, SummaryView};
 use writer::{Format, StatementWriter};
 
@@ -21,6 +28,8 @@ use crate::output::{ExitError, Output};
 
 /// Threads that verify pages. More do not help, because one thread writes the file.
 const WORKER_THREAD_COUNT: usize = 4;
+/// Time by which the end of the period can be ahead of the local clock for the command to wait for it.
+const MAX_WAIT_MS: u64 = 10_000;
 
 /// Write an account's proven payments and fees for a period, with its opening and closing balances.
 ///
@@ -39,18 +48,26 @@ pub(crate) struct Arguments {
     /// The file to write. Its extension, .csv or .json, selects the format.
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// Write the current account proof to this file, for a later --earlier-proof.
+    /// Write the current account proof and the end of the period to this file, for a later --earlier-proof.
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
-    /// Check the balances against this account proof, from --since or before. Without --since, the period starts at it.
+    /// Check the balances against this account proof, from --since or before. Without --since, the period starts at it,
+    /// or where the statement that saved it ended.
     #[arg(long, value_name = "FILE")]
     earlier_proof: Option<PathBuf>,
 }
 
-fn read_account_proof(path: &Path) -> anyhow::Result<AccountProof> {
-    match decode(&read_small_file(path)?) {
-        Ok(Proof::Account(proof)) => Ok(proof),
-        _ => bail!("--earlier-proof {} is not an account proof", path.display()),
+/// Returns a proof of `address`. If the period has just ended at `end_ms`, it waits until its last block is final.
+async fn fetch_closing_account(
+    client: &mut QueryClient,
+    address: &Address,
+    end_ms: u64,
+) -> Result<(VerifiedAccount, Proof), ClientError> {
+    loop {
+        let (account, proof) = client.fetch_settled_account(address).await?;
+        if account.get_block().get_timestamp_ms() >= end_ms || end_ms > get_unix_time_ms() + MAX_WAIT_MS {
+            return Ok((account, proof));
+        }
     }
 }
 
@@ -60,18 +77,27 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let earlier_input = ("--earlier-proof", earlier_path.as_deref());
     check_output_path("--output", &path, &[earlier_input, ("--proof", proof_path.as_deref())])?;
     proof_path.iter().try_for_each(|path| check_output_path("--proof", path, &[earlier_input]))?;
-    let earlier_proof = earlier_path.as_deref().map(read_account_proof).transpose()?;
+    let (earlier_proof, previous_end) = earlier_path.as_deref().map(read_account_proof).transpose()?.unzip();
     let ((genesis, mut assets), pool) = (chain.genesis.read_chain()?, chain.gateways.create_pool()?);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(WORKER_THREAD_COUNT).enable_all().build()?;
 
     let state = chain.trust.load_state(&genesis, &pool)?;
     let mut client = state.create_client();
-    let result = runtime.block_on(client.fetch_settled_account(&address));
+    let end_ms = period_ms.as_ref().map_or(u64::MAX, |period_ms| period_ms.end);
+    let result = runtime.block_on(fetch_closing_account(&mut client, &address, end_ms));
     state.save_state(client.get_light_client(), output);
     let (account, proof) = result.map_err(|error| state.explain_error(error))?;
     // A version 1 chain has no such proof, and no new assets. An unknown asset is written by index, in base units.
     let _ = chain.fetch_governance(&genesis, &mut assets, Demand::Optional, output);
+    // This claim can only turn a derived balance into an unknown one.
+    let validators: ValidatorsView = runtime.block_on(client.fetch_json(paths::VALIDATORS))?;
+    let context = StatementContext {
+        previous_end: previous_end.flatten(),
+        is_validator_owner: genesis.validators.iter().any(|validator| validator.owner == address)
+            || validators.candidates.iter().any(|candidate| candidate.owner == address),
+        is_staking_issuer: [&genesis.assets, &assets.records].iter().any(|records| records[0].issuer == address),
+    };
 
     let progress_bar = if output.is_json { ProgressBar::hidden() } else { ProgressBar::no_length() };
     progress_bar.set_style(ProgressStyle::with_template("{wide_bar} {pos}/{len} receipts verified, {elapsed}")?);
@@ -86,20 +112,21 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
                 Ok(())
             }
         };
-        let statement = runtime.block_on(fetch_statement(&mut client, request, handle_event))?;
+        let statement = runtime.block_on(fetch_statement_with(&mut client, request, context, handle_event))?;
         let summary = SummaryView::new(&assets.records, &account, &statement);
         writer.finish(&summary)?;
-        Ok(summary)
+        Ok((summary, statement.end))
     };
     let result = tilbury_files::replace_file_with(&path, write_statement);
     progress_bar.finish_and_clear();
     state.save_state(client.get_light_client(), output);
-    let summary = match result {
+    let (summary, end) = match result {
         Err(StatementError::Client(error)) => return Err(state.explain_error(error)),
         Err(StatementError::Output(error)) => return Err(error).context(format!("--output {}", path.display())),
         result => result?,
     };
-    proof_path.iter().try_for_each(|path| write_file_atomically(path, &encode(&proof)))?;
+    let end = Some(&end).filter(|end| end.time_ms < account.get_block().get_timestamp_ms());
+    proof_path.iter().try_for_each(|path| write_file_atomically(path, &encode_proof_file(&proof, end)))?;
     output.print_result(&summary, &summary)?;
     if !summary.missing_ranges.is_empty() {
         bail!(ExitError { code: 3, message: "the statement is incomplete, because gateways have pruned receipts" });

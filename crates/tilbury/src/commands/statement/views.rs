@@ -127,7 +127,9 @@ impl fmt::Display for AssetView {
         write!(formatter, "{asset}: opening {opening}, incoming {incoming}, outgoing {outgoing}, minted {minted}, ")?;
         write!(formatter, "burned {burned}, fees {fees}, closing {closing}: {status}")?;
         match self.unexplained.as_ref().filter(|_| *status == "difference") {
-            Some(amount) => write!(formatter, " of {amount} without a receipt (genesis allocation, rewards or stake)"),
+            Some(amount) => {
+                write!(formatter, " of {amount} without a receipt (genesis allocation, or rewards and stake changes)")
+            }
             None => Ok(()),
         }
     }
