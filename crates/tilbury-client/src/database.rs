@@ -74,6 +74,13 @@ impl Database {
         Self(Connection::open_in_memory()?).apply_migrations(format, |_| Ok(()))
     }
 
+    /// Returns a copy in memory in the latest version of `format`. The original stays in its own version.
+    pub(crate) fn migrate_in_memory(&self, format: &DatabaseFormat) -> Result<Self, StorageError> {
+        let mut copy = Connection::open_in_memory()?;
+        rusqlite::backup::Backup::new(self, &mut copy)?.run_to_completion(i32::MAX, Duration::from_millis(10), None)?;
+        Self(copy).apply_migrations(format, |_| Ok(()))
+    }
+
     /// Checks the structure of every page and the constraints of every row. It reads the whole file.
     pub(crate) fn check_pages(&self) -> Result<(), StorageError> {
         let verdict: String = self.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;

@@ -24,6 +24,16 @@ pub(crate) enum Guard {
     ForeignPayment,
     /// An unnamed run continues an equal one that was interrupted.
     UnnamedResumption,
+    /// A batch recognizes the salts that version 0.2.0 derived from the secret key, or stops if it cannot test them.
+    SecretSalt,
+    /// A file is compared with single payments too.
+    SinglePayment,
+    /// The comparison with other payments is repeated in the transaction that stores the attempts.
+    AtomicComparison,
+    /// A run fetches the sender's receipts again if time has passed since it compared them.
+    RecentHistory,
+    /// The rerun of an interrupted payment with `--allow-repeat` is not another repetition.
+    InterruptedRepeat,
     /// A payment is refunded once.
     SingleRefund,
     /// A new or copied database processes no payment that is older than itself.

@@ -3,22 +3,24 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use rayon::prelude::*;
-use tilbury_types::{Action, Authorization, Ed25519Signature, ReceiptDetail, Transaction, TransactionId, encode};
+use tilbury_types::{Action, Transaction, TransactionId, encode};
 
 use super::identity::{BatchSigner, Recognition};
 use super::journal::{Attempt, ForeignReceipt, ReceiptSummary};
 use super::outcome::Fate;
 use super::row::{Row, get_refunded_id, get_transfer};
 
-/// Returns an attempt of `round` for each of `receipts` that belongs to the batch of `signer`, which has `rows`.
+/// Returns an attempt of `round` for each of `receipts` that belongs to the batch of `signer`, which has `rows`. It skips
+/// `tested_sequences`, and adds the receipts that it tests.
 ///
-/// A test costs about 1,000 hashes. So receipts that share neither a recipient nor an amount with a row are tested only
+/// A test costs up to 2,300 hashes. So receipts that share neither a recipient nor an amount with a row are tested only
 /// if the batch is known to have run elsewhere.
 pub(super) fn find_own_receipts(
     signer: &BatchSigner,
     rows: &[Row],
     receipts: &[ForeignReceipt],
     round: u64,
+    tested_sequences: &mut HashSet<u64>,
 ) -> Vec<Attempt> {
     if receipts.is_empty() {
         return Vec::new();
@@ -32,32 +34,33 @@ pub(super) fn find_own_receipts(
     let staking_action = rows.iter().map(|row| &row.action).find(|action| matches!(action, Action::Staking(_)));
     let has_governance_row = rows.iter().any(|row| matches!(row.action, Action::Governance(_)));
     let mut groups = BTreeMap::new();
-    for ForeignReceipt { summary, detail } in receipts {
-        let action = match detail {
-            ReceiptDetail::Transfer { transfer, .. } => Some(Action::Transfer(transfer.clone())),
-            ReceiptDetail::Staking => staking_action.cloned(),
-            ReceiptDetail::Governance(request) => has_governance_row.then(|| Action::Governance(request.clone())),
+    for receipt in receipts.iter().filter(|receipt| !tested_sequences.contains(&receipt.summary.sequence)) {
+        let action = receipt.to_action().or_else(|| staking_action.cloned());
+        let Some(action) = action.filter(|action| has_governance_row || !matches!(action, Action::Governance(_)))
+        else {
+            continue;
         };
-        let Some(action) = action else { continue };
         let key = encode(&action);
         let row_count = row_counts.get(&key).copied().unwrap_or(0);
         // The salt of a refund does not name its batch.
         if row_count > 0 || get_refunded_id(&action).is_none() {
             let group = groups.entry(key).or_insert(Group { action, row_count, receipts: HashMap::new() });
-            group.receipts.insert(summary.id, *summary);
+            group.receipts.insert(receipt.summary.id, receipt.summary);
         }
     }
     let (related_groups, other_groups): (Vec<_>, Vec<_>) = groups.into_values().partition(|group| {
         get_transfer(&group.action)
             .is_none_or(|transfer| recipients.contains(&transfer.recipient) || amounts.contains(&transfer.amount))
     });
-    let test_groups = |groups: &[Group]| -> Vec<_> {
+    let mut test_groups = |groups: &[Group]| -> Vec<_> {
+        tested_sequences.extend(groups.iter().flat_map(|group| group.receipts.values().map(|it| it.sequence)));
         groups.par_iter().flat_map_iter(|group| group.build_attempts(signer, round)).collect()
     };
     let mut attempts = test_groups(&related_groups);
     if !attempts.is_empty() {
         attempts.extend(test_groups(&other_groups));
     }
+    attempts.sort_unstable_by_key(|attempt| attempt.first_sequence);
     attempts
 }
 
@@ -74,8 +77,7 @@ impl Group {
         let timestamps_ms = self.receipts.values().map(|receipt| (receipt.id, receipt.timestamp_ms)).collect();
         let build_attempt = |Recognition { id, occurrence, body }| {
             let ReceiptSummary { sequence, height, code, .. } = self.receipts[&id];
-            // An attempt with a fate is never sent, so it needs no signature.
-            let transaction = Transaction { body, authorization: Authorization::Ed25519(Ed25519Signature::ZERO) };
+            let transaction = Transaction { body, authorization: Attempt::ADOPTED_AUTHORIZATION };
             Attempt {
                 id,
                 transaction,

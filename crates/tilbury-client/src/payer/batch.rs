@@ -9,6 +9,7 @@ use std::collections::HashMap;
 use tilbury_types::TransactionId;
 
 use super::chain::{Audit, FinalReceipt};
+use super::error::PayError;
 use super::journal::{Attempt, BatchRecord, Changes, Journal, ReceiptSummary};
 use super::outcome::Fate;
 use crate::StorageError;
@@ -61,25 +62,29 @@ impl<'a> Batch<'a> {
         self.attempts.extend(attempts);
     }
 
-    /// Adds attempts that are signed now. They may be sent after [`Self::commit_changes`].
-    pub(super) fn add_signed_attempts(&mut self, attempts: Vec<Attempt>) {
-        self.append_attempts(attempts);
-        self.set_reported(false);
+    /// Stores `attempts`, which are signed now, if `check_journal` passes in the same transaction. They may then be sent.
+    pub(super) fn commit_signed_attempts(
+        &mut self,
+        attempts: Vec<Attempt>,
+        check_journal: impl FnOnce(&Self) -> Result<(), PayError>,
+    ) -> Result<(), PayError> {
+        self.journal.run_transaction(|database| {
+            check_journal(self)?;
+            self.append_attempts(attempts);
+            self.changes.is_unreported = true;
+            Ok(self.write_changes(database)?)
+        })
     }
 
     /// Adds attempts that another run signed, and whose receipts have their `first_sequence`.
     pub(super) fn adopt_attempts(&mut self, attempts: Vec<Attempt>) {
-        self.changes.attributed_sequences.extend(attempts.iter().map(|attempt| attempt.first_sequence));
-        self.changes.is_adopted = true;
+        (self.record.is_adopted, self.changes.is_adopted) = (true, true);
         self.append_attempts(attempts);
     }
 
-    pub(super) fn set_reported(&mut self, is_reported: bool) {
-        self.changes.is_reported = Some(is_reported);
-    }
-
-    pub(super) fn set_complete_sequence(&mut self, sequence: u64) {
-        self.changes.complete_sequence = sequence;
+    /// Records that every receipt up to `complete_sequence` is stored, and that none up to `accepted_sequence` is needed.
+    pub(super) fn set_history_bounds(&mut self, complete_sequence: u64, accepted_sequence: u64) {
+        (self.changes.complete_sequence, self.changes.accepted_sequence) = (complete_sequence, accepted_sequence);
     }
 
     fn set_fate(&mut self, id: &TransactionId, fate: Fate) -> bool {
@@ -89,10 +94,8 @@ impl<'a> Batch<'a> {
         true
     }
 
-    fn apply_receipt(&mut self, ReceiptSummary { sequence, id, height, code, .. }: ReceiptSummary) -> bool {
-        let is_own = self.set_fate(&id, Fate::Executed { height, code });
-        self.changes.attributed_sequences.extend(is_own.then_some(sequence));
-        is_own
+    fn apply_receipt(&mut self, ReceiptSummary { id, height, code, .. }: ReceiptSummary) -> bool {
+        self.set_fate(&id, Fate::Executed { height, code })
     }
 
     /// Stores `receipts` at the next commit, and resolves the attempts among them.
@@ -129,7 +132,11 @@ impl<'a> Batch<'a> {
 
     /// Makes all changes durable. SQLite does not write a transaction that changes nothing.
     pub(super) fn commit_changes(&mut self) -> Result<(), StorageError> {
-        self.journal.commit_changes(&self.record, &self.attempts, &self.changes)?;
+        self.journal.run_transaction(|database| self.write_changes(database))
+    }
+
+    fn write_changes(&mut self, database: &rusqlite::Connection) -> Result<(), StorageError> {
+        Journal::write_changes(database, &self.record, &self.attempts, &self.changes)?;
         self.changes = Changes { stored_attempt_count: self.attempts.len(), ..Changes::default() };
         Ok(())
     }

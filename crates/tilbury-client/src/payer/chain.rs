@@ -1,6 +1,6 @@
 //! What the payer needs from the chain. Everything that an implementation returns is proven.
 
-use tilbury_types::{AccountRecord, Height, Receipt, Transaction, TransactionId};
+use tilbury_types::{AccountRecord, Address, GovernanceState, Height, Receipt, Transaction, TransactionId};
 
 use crate::ClientError;
 
@@ -48,6 +48,12 @@ pub(super) trait Chain {
 
     /// Returns the sender's account. With `is_settled`, it includes the effects of every block that is final now.
     async fn fetch_audit(&mut self, is_settled: bool) -> Result<Audit, ClientError>;
+
+    /// Returns the published fees, or `None` on a chain of protocol version 1, whose fees are those of genesis.
+    async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError>;
+
+    /// Returns the number of `addresses` that have no account.
+    async fn count_new_accounts(&mut self, addresses: &[Address]) -> Result<usize, ClientError>;
 
     /// Returns the sender's receipts from `first_sequence` on, up to `last_sequence` at most.
     async fn fetch_receipts(

@@ -20,6 +20,13 @@ pub struct PayerConfig {
     pub allows_repeats: bool,
     /// The user's confirmation that the pruned receipts which the journal lacks need no comparison. The journal keeps it.
     pub accepts_history_gap: bool,
+    /// The user's confirmation to sign although the published fee is excessive.
+    pub accepts_high_fee: bool,
+    /// Whether to stop if the chain has more assets than the payer. The rows of a payment file are only valid if it was
+    /// read with all of them.
+    pub requires_all_assets: bool,
+    /// Whether a batch counts as stopped until [`super::Payer::mark_reported`], and not only until its run returns.
+    pub defers_report: bool,
     /// Settings of the requests for the sender's account and earlier receipts.
     pub query: QueryConfig,
     /// Settings of the subscription to the sender's receipts.
@@ -35,6 +42,9 @@ impl Default for PayerConfig {
             is_balance_checked: true,
             allows_repeats: false,
             accepts_history_gap: false,
+            accepts_high_fee: false,
+            requires_all_assets: false,
+            defers_report: false,
             query: QueryConfig::default(),
             subscription: SubscriptionConfig::default(),
         }

@@ -49,8 +49,8 @@ pub enum PayError {
     /// A row equals a transaction of a run that stopped before it reported the result.
     #[error(
         "line {line_number} equals transaction {id} of batch {batch_name:?}, which stopped without a result, and has \
-         executed or still may. Use --batch {batch_name:?} to continue that batch, or pass --allow-repeat to send \
-         the row in addition"
+         executed or still may. Use --batch {batch_name:?} to continue that batch, or pass --allow-repeat and a \
+         new --batch name to send the row in addition"
     )]
     UnreportedPayment {
         /// The row.
@@ -60,10 +60,66 @@ pub enum PayError {
         /// Its batch.
         batch_name: String,
     },
+    /// A row can have been executed by a transaction that the payer cannot attribute to any batch.
+    #[error(
+        "line {line_number} may already have executed: transaction {id}, which this journal did not send, can be the \
+         same action of this batch. Use the journal and the key that sent it, or pass --allow-repeat to send the row in \
+         addition"
+    )]
+    UnrecognizedReceipt {
+        /// The row.
+        line_number: u64,
+        /// The other transaction.
+        id: TransactionId,
+    },
+    /// The journal of another chain has a payment of a row.
+    #[error(
+        "line {line_number} was paid by transaction {id} on another chain, whose balances this chain may continue. \
+         Remove the row, or pass --allow-repeat to pay it on this chain too"
+    )]
+    PaidOnOtherChain {
+        /// The row.
+        line_number: u64,
+        /// The transaction on the other chain.
+        id: TransactionId,
+    },
+    /// The chain has stopped a row's transaction as a repetition, and the receipt of the first one is unknown.
+    #[error(
+        "line {line_number} is probably paid: its transaction {id} failed with salt_used, so another one has executed \
+         the row. Add a --gateway that retains that receipt, or pass --allow-repeat to send the row in addition"
+    )]
+    SaltUsed {
+        /// The row.
+        line_number: u64,
+        /// The failed transaction.
+        id: TransactionId,
+    },
+    /// The published fee is out of proportion to a row.
+    #[error(
+        "line {line_number}: the issuer charges up to {fee} as the fee and account price, above the limit of {limit}; \
+         pass --accept-high-fee to pay that"
+    )]
+    HighFee {
+        /// The row.
+        line_number: u64,
+        /// The sum of the fee and the account price.
+        fee: String,
+        /// The highest sum that needs no confirmation.
+        limit: String,
+    },
+    /// The chain has the asset with this code, which was unknown when the rows were read.
+    #[error("the rows were read without the chain's asset {0}, which they may name; run the command again")]
+    OutdatedAssets(String),
+    /// The ledger can forget a salt that was used since the latest proven block before a new transaction expires.
+    #[error("cannot tell what is already paid: the latest proven block is {0} ms older than the local clock")]
+    StaleHistory(u64),
+    /// A row needs a signature, and [`super::Payer::refuse_signing`] has given this reason against it.
+    #[error("{0}")]
+    Refused(String),
     /// Neither the journal nor a gateway has some of the sender's receipts.
     #[error(
         "cannot tell what is already paid: the journal lacks the sender's receipts {first_sequence} to \
-         {last_sequence}, and every gateway has pruned them. Use the journal that sent them, add a --gateway that \
+         {last_sequence}, and no reachable gateway has them. Use the journal that sent them, add a --gateway that \
          retains them, or pass --accept-history-gap once to confirm that you will not repeat those payments"
     )]
     HistoryGap {
@@ -105,7 +161,7 @@ pub enum PayError {
         asset_code: String,
         /// The proven balance.
         balance: String,
-        /// The missing amount, limited to the largest amount.
+        /// The missing amount, limited to the largest amount. The prices of new accounts can add to it.
         shortfall: String,
     },
     /// A device or a program made no signature.

@@ -1,8 +1,9 @@
 //! The chain as a pool of untrusted gateways proves it.
 
+use futures_util::future::join_all;
 use tilbury_api::ReceiptStream;
 use tilbury_light::LightClient;
-use tilbury_types::{Address, Height, Receipt, Transaction, TransactionId};
+use tilbury_types::{Address, GovernanceState, Height, PROTOCOL_VERSION_2, Receipt, Transaction, TransactionId};
 use tokio::task::JoinHandle;
 
 use super::chain::{Audit, Chain, ReceiptPage, Update};
@@ -65,6 +66,28 @@ impl Chain for GatewayChain {
             false => client.fetch_account(&sender).await?,
         };
         Ok(to_audit(&account))
+    }
+
+    async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError> {
+        let client = self.end_settlement();
+        if client.get_light_client().get_finalized().get_header().protocol_version < PROTOCOL_VERSION_2 {
+            return Ok(None);
+        }
+        Ok(Some(client.fetch_governance(false).await?.0.get_state().clone()))
+    }
+
+    async fn count_new_accounts(&mut self, addresses: &[Address]) -> Result<usize, ClientError> {
+        let client = self.end_settlement();
+        let requests = addresses.iter().map(|address| {
+            let mut client = client.clone_without_store();
+            async move { (client.fetch_account(address).await, client) }
+        });
+        let mut new_count = 0;
+        for (result, request_client) in join_all(requests.collect::<Vec<_>>()).await {
+            client.adopt_light_client(request_client.get_light_client())?;
+            new_count += usize::from(result?.0.get_record().is_none());
+        }
+        Ok(new_count)
     }
 
     async fn fetch_receipts(

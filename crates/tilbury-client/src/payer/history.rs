@@ -13,6 +13,12 @@ const MAX_UNCOMMITTED_RECEIPT_COUNT: usize = 16_384;
 /// The state of the chain with which a journal is reconciled.
 pub(super) struct History {
     pub(super) audit: Audit,
+    /// The time of the local clock before the first request.
+    pub(super) request_time_ms: u64,
+    /// The time by which the local clock is proven to be behind.
+    pub(super) clock_lag_ms: u64,
+    /// The sequence number up to which no requested receipt is missing.
+    pub(super) complete_sequence: u64,
     /// The sequence number after the last receipt that is known to exist.
     pub(super) next_sequence: u64,
     /// The pruned receipts that the journal lacks and that the user has not accepted, from the first to the last.
@@ -37,27 +43,38 @@ pub(super) async fn reconcile_journal(
             pending_batches.push(Batch::load(journal, record.clone())?);
         }
     }
+    let request_time_ms = chain.get_time_ms();
     if is_complete {
         chain.prefetch_receipts(journal.read_last_sequence()? + 1);
     }
     let audit = chain.fetch_audit(false).await?;
     let (counter, (complete_sequence, accepted_sequence)) =
         (audit.record.outgoing_sequence, journal.read_history_bounds()?);
-    // Only its own batch asks again for the receipts of an attempt that are accepted as pruned.
+    // A single payment does not ask again for the receipts of other batches that are accepted as pruned.
     let first_sequence = (pending_batches.iter().filter_map(Batch::get_first_pending_sequence))
-        .chain(is_complete.then_some(1))
-        .map(|sequence| sequence.max(complete_sequence + 1))
+        .map(|sequence| sequence.max(accepted_sequence + 1))
+        .chain(is_complete.then_some(complete_sequence + 1))
         .chain(batch.get_first_pending_sequence())
         .min();
-    let mut history = History { audit, next_sequence: counter + 1, gap: None, stopped_batches };
+    let clock_lag_ms = audit.timestamp_ms.saturating_sub(chain.get_time_ms());
+    let mut history = History {
+        audit,
+        request_time_ms,
+        clock_lag_ms,
+        complete_sequence: counter,
+        next_sequence: counter + 1,
+        gap: None,
+        stopped_batches,
+    };
     let Some(first_sequence) = first_sequence else { return Ok(history) };
     let mut pruned_ranges = Vec::new();
-    for range in journal.list_missing_ranges(first_sequence..=counter)? {
+    for range in journal.list_unfetched_ranges(first_sequence..=counter)? {
         fetch_range(chain, batch, *range.start(), Some(*range.end()), &mut pruned_ranges).await?;
     }
     // An audit does not count the receipts of its own block, of which a run that has just ended is one.
     history.next_sequence = fetch_range(chain, batch, counter + 1, None, &mut pruned_ranges).await?;
-    pruned_ranges.retain(|range| *range.end() > complete_sequence.max(accepted_sequence));
+    history.complete_sequence = pruned_ranges.first().map_or(counter, |range| range.start() - 1);
+    pruned_ranges.retain(|range| *range.end() > accepted_sequence);
     history.gap = pruned_ranges.first().zip(pruned_ranges.last()).map(|(first, last)| *first.start()..=*last.end());
     batch.resolve_attempts(&history.audit)?;
     batch.commit_changes()?;

@@ -3,6 +3,9 @@
 //! A receipt has the transaction's ID and action, but not its salt, expiry or maximum fee. So the salt is derived from
 //! the batch and the row, and the expiry is a whole second. A row then has 301 possible IDs in a block, and the payer
 //! tries each. An offline transaction expires at midnight UTC and its maximum fee is a power of ten, which adds 160.
+//!
+//! Every signer derives the same salt. Version 0.2.0 derived that of a key file from its secret, so a key file tries
+//! those 301 IDs too.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -61,24 +64,21 @@ pub(super) struct Recognition {
 impl<'a> BatchSigner<'a> {
     pub(super) fn new(chain_id: &'a ChainId, signer: &'a Signer, batch_name: &str) -> Self {
         let rows = if let Signer::Offline(file) = signer { &file.rows[..] } else { &[] };
-        let signed_rows =
-            rows.iter().filter(|row| !row.signatures.is_empty()).map(|row| (row.body.salt, row)).collect();
+        let signed_rows = rows
+            .iter()
+            .filter(|row| !row.is_sent && !row.signatures.is_empty())
+            .map(|row| (row.body.salt, row))
+            .collect();
         Self { chain_id, signer, sender: signer.get_address(), batch_name: batch_name.into(), signed_rows }
     }
 
     /// Returns the salt of the row with `action` that has `occurrence` equal rows before it.
-    ///
-    /// The secret key keeps others from testing guesses of the batch's name. The signers of a shared account, and the
-    /// builder of an offline transaction, have no common secret.
-    fn derive_salt(&self, action: &Action, occurrence: usize, is_offline: bool) -> u64 {
+    /// `prefix` is the sender's address.
+    fn derive_salt(&self, prefix: [u8; 32], action: &Action, occurrence: usize) -> u64 {
         let input = match get_refunded_id(action) {
             // All refunds of one payment share a salt, so the chain stops the second of two simultaneous ones.
             Some(id) => encode(&("refund", id)),
             None => encode(&("row", &self.batch_name, action, occurrence as u64)),
-        };
-        let prefix = match self.signer {
-            Signer::Key(key) if !is_offline => key.to_seed(),
-            _ => self.sender.0,
         };
         let digest = Sha256::new_with_prefix(b"tilbury payer salt").chain_update(prefix).chain_update(input);
         let value = u64::from_le_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes"));
@@ -92,31 +92,39 @@ impl<'a> BatchSigner<'a> {
         valid_until_ms: u64,
         offline_max_fee: Option<Amount>,
     ) -> TransactionBody {
-        let salt = self.derive_salt(action, occurrence, offline_max_fee.is_some());
+        let salt = self.derive_salt(self.sender.0, action, occurrence);
         TransactionBody {
             offline_max_fee,
             ..TransactionBody::new(self.chain_id, self.sender, salt, valid_until_ms, action.clone())
         }
     }
 
-    /// Returns the row's transaction, or `None` if an offline file lacks it. An offline one keeps its own expiry.
+    /// Returns the signed row of [`Signer::Offline`] that has `action` and `occurrence`.
+    pub(super) fn find_signed_row(&self, action: &Action, occurrence: usize) -> Option<&FileRow> {
+        let row = self.signed_rows.get(&self.derive_salt(self.sender.0, action, occurrence));
+        row.copied().filter(|row| row.body.action == *action)
+    }
+
+    /// Returns the row's transaction. An offline one keeps its own expiry.
     pub(super) fn sign_row(
         &self,
         action: &Action,
         occurrence: usize,
         valid_until_ms: u64,
-    ) -> Result<Option<Transaction>, PayError> {
+    ) -> Result<Transaction, PayError> {
         let body = self.build_body(action, occurrence, valid_until_ms, None);
         let id = body.compute_id(self.chain_id);
         let authorization = match self.signer {
             Signer::Key(key) => Authorization::Ed25519(key.sign(&id.to_message())),
             Signer::External { sign_id, .. } => sign_id(&id).map_err(PayError::Signer)?,
             Signer::Offline(_) => {
-                let row = self.signed_rows.get(&body.salt).filter(|row| row.body.action == *action);
-                return Ok(row.map(|row| row.to_transaction()));
+                let row = self.find_signed_row(action, occurrence);
+                return row
+                    .map(FileRow::to_transaction)
+                    .ok_or_else(|| PayError::Signer("the file lacks the row".into()));
             }
         };
-        Ok(Some(Transaction { body, authorization }))
+        Ok(Transaction { body, authorization })
     }
 
     /// Returns the journal's `transaction`, with the signatures of the offline file if that has it too. The earlier
@@ -138,10 +146,20 @@ impl<'a> BatchSigner<'a> {
         let online_expiries_ms = list_expiries(&timestamps_ms, EXPIRY_STEP_MS, MAX_VALIDITY_MS);
         let offline_expiries_ms = list_expiries(&timestamps_ms, OFFLINE_EXPIRY_STEP_MS, MAX_OFFLINE_VALIDITY_MS);
         let (mut recognitions, mut occurrence, mut known_count) = (Vec::new(), 0, row_count);
+        let seed = match self.signer {
+            Signer::Key(key) if Guard::SecretSalt.is_enabled() => Some(key.to_seed()),
+            _ => None,
+        };
         while !receipts.is_empty() && occurrence < known_count + OCCURRENCE_LOOKAHEAD {
-            for max_fee in std::iter::once(None).chain(iterate_max_fees().map(Some)) {
-                let mut body = self.build_body(action, occurrence, 0, max_fee);
-                for expiry_ms in if max_fee.is_some() { &offline_expiries_ms } else { &online_expiries_ms } {
+            let max_fees = std::iter::once(None).chain(iterate_max_fees().map(Some));
+            let secret_body = seed.map(|seed| TransactionBody {
+                salt: self.derive_salt(seed, action, occurrence),
+                ..self.build_body(action, occurrence, 0, None)
+            });
+            for mut body in max_fees.map(|max_fee| self.build_body(action, occurrence, 0, max_fee)).chain(secret_body) {
+                let expiries_ms =
+                    if body.offline_max_fee.is_some() { &offline_expiries_ms } else { &online_expiries_ms };
+                for expiry_ms in if receipts.is_empty() { &[][..] } else { expiries_ms } {
                     body.valid_until_ms = *expiry_ms;
                     let id = body.compute_id(self.chain_id);
                     if receipts.remove(&id).is_some() {

@@ -21,6 +21,7 @@ mod journal;
 #[cfg(test)]
 mod model;
 mod offline;
+mod other_payments;
 mod outcome;
 mod plan;
 mod refund;
@@ -32,18 +33,20 @@ mod run;
 mod sender;
 mod settlement;
 mod signer;
+mod signing;
 mod transaction_file;
 
 pub use config::PayerConfig;
 pub use error::{PayError, RefundProblem};
 use gateway_chain::GatewayChain;
+use journal::BatchRecord;
 pub use journal::Journal;
 pub use offline::{MAX_OFFLINE_DAY_COUNT, OfflineTerms};
 pub use outcome::{Fate, Progress, RowResult};
 pub use result_file::{BYTE_ORDER_MARK, escape_formulas, format_results};
 pub use row::BatchName;
 use row::Row;
-use run::Run;
+use run::{FinishedBatch, Run};
 use sender::Sender;
 pub use signer::{SignError, SignFunction, Signer};
 use tilbury_light::LightClient;
@@ -57,6 +60,8 @@ use crate::payment_file::PaymentRow;
 pub struct Payer {
     sender: Sender,
     chain: GatewayChain,
+    /// The batch of the latest run, until it is marked as reported.
+    finished_batch: Option<FinishedBatch>,
 }
 
 fn convert_rows(rows: &[PaymentRow]) -> Vec<Row> {
@@ -77,7 +82,33 @@ impl Payer {
     ) -> Self {
         let (chain_id, signer) = (*light_client.get_chain_id(), signer.into());
         let chain = GatewayChain::new(pool, light_client, signer.get_address(), config);
-        Self { sender: Sender { chain_id, assets, signer, journal, config }, chain }
+        Self {
+            sender: Sender { chain_id, assets, signer, journal, config, refusal: None },
+            chain,
+            finished_batch: None,
+        }
+    }
+
+    /// Makes a run that needs a signature fail with `reason`. It still reports the rows that an earlier run has sent.
+    pub fn refuse_signing(&mut self, reason: String) {
+        self.sender.refusal = Some(reason);
+    }
+
+    /// Records that the user has the results of the latest run. With [`PayerConfig::defers_report`], call it once they
+    /// are written. Without that call, the next equal payment without a name continues that run.
+    ///
+    /// # Errors
+    /// Returns [`PayError::Storage`] if the journal is not writable.
+    pub fn mark_reported(&mut self) -> Result<(), PayError> {
+        self.finished_batch.take().map_or(Ok(()), |batch| batch.mark_reported(&self.sender.journal))
+    }
+
+    /// Returns whether the journal is from release 0.1.0, whose payer cannot read past the receipt of a governance action.
+    ///
+    /// # Errors
+    /// Returns [`PayError::Storage`] if the journal fails.
+    pub fn has_first_release_payments(&self) -> Result<bool, PayError> {
+        Ok(self.sender.journal.is_from_first_release()?)
     }
 
     /// Returns the trusted state.
@@ -85,8 +116,7 @@ impl Payer {
         self.chain.get_light_client()
     }
 
-    /// Pays those of `rows` that the batch `batch_name` has not paid, and returns the result of each row. Every row's
-    /// asset must be one of the payer's `assets`.
+    /// Pays those of `rows` that the batch `batch_name` has not paid, and returns the result of each row.
     ///
     /// # Errors
     /// Returns [`PayError`] if a row could be paid twice, the balance is insufficient, or the client cannot continue.
@@ -116,7 +146,7 @@ impl Payer {
     /// it reports a warning and relies on the journal.
     ///
     /// # Errors
-    /// Returns the [`PayError`] with which [`Self::pay_rows`] would refuse the rows. It does not check the balance.
+    /// Returns the [`PayError`] with which [`Self::pay_rows`] would refuse the rows.
     pub async fn check_rows(
         &mut self,
         batch_name: &BatchName,
@@ -138,7 +168,7 @@ impl Payer {
     /// that the batch has sent are marked, and need no signature.
     ///
     /// # Errors
-    /// As [`Self::check_rows`], and if no gateway answers.
+    /// As [`Self::check_rows`], and if no gateway answers. It does not check the balance.
     pub async fn build_file(
         &mut self,
         batch_name: BatchName,
@@ -146,7 +176,9 @@ impl Payer {
         terms: &OfflineTerms,
     ) -> Result<TransactionFile, PayError> {
         let batch_name = match batch_name {
-            BatchName::Unnamed => BatchName::Explicit(format!("offline-{:016x}", rand::random::<u64>())),
+            BatchName::Unnamed => {
+                BatchName::Explicit(format!("{}{:016x}", BatchRecord::OFFLINE_NAME_PREFIX, rand::random::<u64>()))
+            }
             name => name,
         };
         let rows: Vec<_> = rows.into_iter().map(|(line_number, action)| Row { line_number, action }).collect();
@@ -172,6 +204,7 @@ impl Payer {
         rows: &[Row],
         mut report_progress: impl FnMut(Progress),
     ) -> Result<Vec<RowResult>, PayError> {
+        self.finished_batch = None;
         let mut run = Run::start(&self.sender, batch_name, rows)?;
         let result = run.pay_rows(&mut self.chain, &mut report_progress).await;
         self.chain.end_settlement();
@@ -182,7 +215,14 @@ impl Payer {
                 report_progress(Progress::Warning(error.to_string()));
                 Ok(results)
             }
-            result => result.map(|()| results),
+            Err(error) => Err(error),
+            Ok(()) => {
+                self.finished_batch = run.into_finished_batch();
+                if !self.sender.config.defers_report {
+                    self.mark_reported()?;
+                }
+                Ok(results)
+            }
         }
     }
 }

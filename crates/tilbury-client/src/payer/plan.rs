@@ -21,6 +21,8 @@ pub(super) enum RowState {
         occurrence: usize,
         /// The index of the row's latest attempt, which is proven not to have paid.
         unpaid_attempt: Option<usize>,
+        /// The lowest [`Attempt::first_sequence`] of the row's attempts.
+        first_sequence: Option<u64>,
     },
 }
 
@@ -60,7 +62,8 @@ impl Plan {
         for index in resolved.into_iter().chain(pending) {
             let (attempt, group_index) = (&attempts[index], attempt_groups[index]);
             if !attempt.is_live() {
-                unpaid_attempts.insert((group_index, attempt.occurrence), index);
+                let entry = unpaid_attempts.entry((group_index, attempt.occurrence)).or_insert((index, u64::MAX));
+                *entry = (index, entry.1.min(attempt.first_sequence));
             } else if live_salts.insert((group_index, attempt.transaction.body.salt)) {
                 groups[group_index].live_attempts.push(index);
                 groups[group_index].live_occurrences.insert(attempt.occurrence);
@@ -79,7 +82,8 @@ impl Plan {
             }
             let occurrence = group.next_occurrence;
             group.next_occurrence += 1;
-            RowState::Payable { occurrence, unpaid_attempt: unpaid_attempts.get(&(group_index, occurrence)).copied() }
+            let (unpaid_attempt, first_sequence) = unpaid_attempts.get(&(group_index, occurrence)).copied().unzip();
+            RowState::Payable { occurrence, unpaid_attempt, first_sequence }
         };
         let rows = row_groups.into_iter().map(match_row).collect();
         let mut orphaned_attempts: Vec<_> =
@@ -97,9 +101,12 @@ impl Plan {
     pub(super) fn list_payable_rows<'a>(&self, rows: &'a [Row], attempts: &'a [Attempt]) -> Vec<PayableRow<'a>> {
         let to_payable_row = |(row, state): (&'a Row, &RowState)| match *state {
             RowState::Live(_) => None,
-            RowState::Payable { occurrence, unpaid_attempt } => {
-                Some(PayableRow { row, occurrence, unpaid_attempt: unpaid_attempt.map(|index| &attempts[index]) })
-            }
+            RowState::Payable { occurrence, unpaid_attempt, first_sequence } => Some(PayableRow {
+                row,
+                occurrence,
+                unpaid_attempt: unpaid_attempt.map(|index| &attempts[index]),
+                first_sequence,
+            }),
         };
         rows.iter().zip(&self.rows).filter_map(to_payable_row).collect()
     }
@@ -112,7 +119,9 @@ impl Plan {
         attempts: &'a [Attempt],
     ) -> Option<(&'a Attempt, &'a Row)> {
         let orphan = &attempts[*self.orphaned_attempts.last()?];
-        let is_later = |attempt: &Attempt| attempt.round >= orphan.round || !Guard::RevertedEdit.is_enabled();
+        let is_later = |attempt: &Attempt| {
+            (attempt.round >= orphan.round && !attempt.is_adopted()) || !Guard::RevertedEdit.is_enabled()
+        };
         let edited_row = payable_rows.iter().find(|payable| !payable.unpaid_attempt.is_some_and(is_later))?;
         Some((orphan, edited_row.row))
     }
@@ -124,4 +133,6 @@ pub(super) struct PayableRow<'a> {
     pub(super) occurrence: usize,
     /// The row's latest attempt, which is proven not to have paid.
     pub(super) unpaid_attempt: Option<&'a Attempt>,
+    /// The lowest [`Attempt::first_sequence`] of the row's attempts.
+    pub(super) first_sequence: Option<u64>,
 }

@@ -2,55 +2,57 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tilbury_types::{Address, AssetRecord, ReceiptDetail, Reference};
+use tilbury_types::{Address, AssetRecord, TransactionId, Transfer};
 
 use super::chain::Chain;
 use super::error::{PayError, RefundProblem};
 use super::journal::Attempt;
+use super::other_payments::OtherPayments;
 use super::plan::PayableRow;
-use super::repeats::OtherPayments;
 use super::row::{describe_amount, get_refunded_id, get_transfer};
 use crate::ClientError;
 use crate::guard::Guard;
 
-/// Checks the refunds among `payable_rows`. `sender` pays them, and `own_attempts` are those of their batch.
-pub(super) async fn check_refunds(
-    chain: &mut impl Chain,
-    assets: &[AssetRecord],
-    sender: Address,
+/// Iterates over the line number, the refunded transaction and the transfer of each refund among `payable_rows`.
+fn iterate_refunds<'a>(payable_rows: &[PayableRow<'a>]) -> impl Iterator<Item = (u64, TransactionId, &'a Transfer)> {
+    (payable_rows.iter().map(|payable| payable.row))
+        .filter_map(|row| Some((row.line_number, get_refunded_id(&row.action)?, get_transfer(&row.action)?)))
+}
+
+/// Refuses a second refund of one payment among `payable_rows`. `own_attempts` are those of their batch.
+pub(super) fn check_repeated_refunds(
     own_attempts: &[Attempt],
     others: &OtherPayments<'_>,
     payable_rows: &[PayableRow<'_>],
 ) -> Result<(), PayError> {
-    let refunds: Vec<_> = (payable_rows.iter().map(|payable| payable.row))
-        .filter_map(|row| Some((row.line_number, get_refunded_id(&row.action)?, get_transfer(&row.action)?)))
-        .collect();
-    if refunds.is_empty() {
-        return Ok(());
-    }
+    let recipients: BTreeSet<_> = iterate_refunds(payable_rows).map(|(.., refund)| refund.recipient).collect();
     let mut problems = HashMap::new();
-    let mut record_attempt = |attempt: &Attempt| {
-        let original_id = get_refunded_id(attempt.get_action()).filter(|_| attempt.is_live());
-        problems.extend(original_id.map(|id| (id, RefundProblem::AlreadyRefunded(attempt.id))));
+    let mut record_payment = |id, action: &_| {
+        problems.extend(get_refunded_id(action).map(|original_id| (original_id, RefundProblem::AlreadyRefunded(id))));
     };
-    own_attempts.iter().for_each(&mut record_attempt);
-    for recipient in refunds.iter().map(|(.., refund)| refund.recipient).collect::<BTreeSet<_>>() {
-        let other_attempts = others.journal.list_other_attempts(others.batch_name, &recipient.0)?;
-        other_attempts.iter().for_each(|(_, attempt)| record_attempt(attempt));
+    own_attempts.iter().filter(|it| it.is_live()).for_each(|it| record_payment(it.id, it.get_action()));
+    for recipient in recipients {
+        let payments = others.list_payments(&recipient.0)?;
+        payments.iter().filter(|it| it.is_live).for_each(|it| record_payment(it.id, &it.action));
     }
-    for receipt in others.foreign_receipts {
-        if let ReceiptDetail::Transfer { transfer, .. } = &receipt.detail
-            && let Reference::Refund(original_id) = transfer.reference
-        {
-            problems.insert(original_id, RefundProblem::AlreadyRefunded(receipt.summary.id));
-        }
-    }
-    for (line_number, original_id, refund) in refunds {
-        let to_error = |problem| PayError::InvalidRefund { line_number, original_id, problem };
+    for (line_number, original_id, _) in iterate_refunds(payable_rows) {
         let repetition = problems.insert(original_id, RefundProblem::RepeatedInInput(line_number));
         if let Some(problem) = repetition.filter(|_| Guard::SingleRefund.is_enabled()) {
-            return Err(to_error(problem));
+            return Err(PayError::InvalidRefund { line_number, original_id, problem });
         }
+    }
+    Ok(())
+}
+
+/// Compares each refund among `payable_rows`, which `sender` pays, with its proven original.
+pub(super) async fn check_originals(
+    chain: &mut impl Chain,
+    assets: &[AssetRecord],
+    sender: Address,
+    payable_rows: &[PayableRow<'_>],
+) -> Result<(), PayError> {
+    for (line_number, original_id, refund) in iterate_refunds(payable_rows).collect::<Vec<_>>() {
+        let to_error = |problem| PayError::InvalidRefund { line_number, original_id, problem };
         let receipt = chain.fetch_receipt(&original_id).await.map_err(|error| match error {
             ClientError::Unavailable(_) => to_error(RefundProblem::Unproven(error.to_string())),
             error => error.into(),

@@ -1,127 +1,179 @@
-//! Comparison of the rows that need a signature with the payments outside their batch.
+//! The comparison of the rows that need a signature with the payments outside their batch.
+//!
+//! A spreadsheet rewrites references when it saves a copy, so a payment *resembles* a row if it has its recipient, asset
+//! and amount. It *equals* the row if it has its whole action. A live payment stops a row in these cases:
+//!
+//! | the payment | and |
+//! |---|---|
+//! | equals the row | the row's batch is named by a path, so its file can be a copy |
+//! | resembles it | the same, and the payment is foreign or its batch is similar to the file |
+//! | equals it | the payment's run stopped without a result |
+//! | resembles it | it followed the row's first attempt, so the user has probably retried under another name |
+//! | equals it | it followed the batch's first attempt |
+//! | equals it | it is foreign, and the signer cannot test whether it belongs to the batch |
+//! | resembles it | it is on another chain, and the row's batch has its name or is named by a path |
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use tilbury_types::{ReceiptDetail, encode};
+use tilbury_types::{Action, encode};
 
 use super::error::PayError;
-use super::journal::{BatchRecord, ForeignReceipt, Journal, encode_action_key};
+use super::journal::BatchRecord;
+use super::other_payments::{OtherPayment, OtherPayments, encode_group_key};
 use super::plan::PayableRow;
-use super::row::{PaymentKey, Row, get_payment_key};
+use super::row::{Row, get_payment_key};
 use crate::guard::Guard;
 
-/// Everything that the sender has sent outside one batch.
-pub(super) struct OtherPayments<'a> {
-    pub(super) journal: &'a Journal,
-    pub(super) batch_name: &'a str,
+/// What decides which payments stop a batch's rows.
+pub(super) struct Comparison<'a> {
+    pub(super) others: &'a OtherPayments<'a>,
     /// The unreported batches that are not running.
     pub(super) stopped_batches: &'a [BatchRecord],
-    pub(super) foreign_receipts: &'a [ForeignReceipt],
+    /// Whether the batch's name comes from a file's path.
+    pub(super) is_derived: bool,
+    /// The lowest sequence number of an attempt that an earlier run of the batch made.
+    pub(super) start_sequence: Option<u64>,
+    /// Whether an earlier run can have left a row unpaid of which the journal has no attempt.
+    pub(super) has_unknown_rows: bool,
+    /// The foreign receipts below this sequence number can belong to the batch although it has not recognized them.
+    pub(super) recognizable_sequence: u64,
+}
+
+/// The rows that have one action, or that resemble each other.
+#[derive(Default)]
+struct RowGroup {
+    /// The first of them that needs a signature.
+    payable_line_number: Option<u64>,
+    /// The sequence number from which a payment can be the retry of one of them, and that row's line number.
+    retry_start: Option<(u64, u64)>,
+}
+
+impl RowGroup {
+    fn add_payable_row(&mut self, line_number: u64, first_sequence: Option<u64>) {
+        self.payable_line_number.get_or_insert(line_number);
+        let retry_start = first_sequence.filter(|_| Guard::LaterPayment.is_enabled()).map(|it| (it, line_number));
+        self.retry_start = self.retry_start.into_iter().chain(retry_start).min();
+    }
+
+    fn find_retried_row(&self, payment: &OtherPayment) -> Option<u64> {
+        self.retry_start.filter(|(sequence, _)| payment.sequence >= *sequence).map(|(_, line_number)| line_number)
+    }
 }
 
 /// What another batch has in common with a file.
 #[derive(Default)]
 struct Overlap {
-    keys: BTreeSet<PaymentKey>,
-    /// The first payable row whose recipient and amount that batch has paid or can pay.
-    repeated_line_number: Option<u64>,
+    keys: BTreeSet<Vec<u8>>,
+    /// The first payable row that a live payment of that batch resembles, and that payment.
+    repeated_row: Option<(u64, OtherPayment)>,
 }
 
-impl OtherPayments<'_> {
-    /// Refuses a row if a stopped run has sent an equal one, or if one was sent after the row's own attempt. In both
-    /// cases the user has probably retried under another name.
-    pub(super) fn check_retries(&self, payable_rows: &[PayableRow]) -> Result<(), PayError> {
-        let mut foreign_payments = HashMap::new();
-        for ForeignReceipt { summary, detail } in self.foreign_receipts {
-            if let ReceiptDetail::Transfer { transfer, .. } = detail {
-                foreign_payments.insert(encode(transfer), summary);
-            }
-        }
-        // Of equal rows, the one with the oldest attempt decides.
-        let mut actions = BTreeMap::new();
-        for PayableRow { row, unpaid_attempt, .. } in payable_rows {
-            let first_sequence =
-                unpaid_attempt.filter(|_| Guard::LaterPayment.is_enabled()).map(|own| own.first_sequence);
-            if first_sequence.is_some() || !self.stopped_batches.is_empty() {
-                let entry = actions.entry(encode_action_key(&row.action)).or_insert((row.line_number, u64::MAX));
-                entry.1 = entry.1.min(first_sequence.unwrap_or(u64::MAX));
-            }
-        }
-        for (key, (line_number, first_sequence)) in actions {
-            let other_attempts = self.journal.list_other_attempts(self.batch_name, &key)?;
-            for (batch, attempt) in other_attempts.into_iter().filter(|(_, attempt)| attempt.is_live()) {
-                let is_stopped = self.stopped_batches.iter().any(|stopped| stopped.name == batch.name);
-                if is_stopped && Guard::UnreportedPayment.is_enabled() {
-                    return Err(PayError::UnreportedPayment { line_number, id: attempt.id, batch_name: batch.name });
-                }
-                if attempt.first_sequence >= first_sequence {
-                    return Err(PayError::PaidElsewhere { line_number, id: attempt.id });
-                }
-            }
-            if let Some(summary) = foreign_payments.get(&key).filter(|summary| summary.sequence >= first_sequence) {
-                return Err(PayError::PaidElsewhere { line_number, id: summary.id });
-            }
-        }
-        Ok(())
-    }
+/// Returns the bytes that the actions which resemble `action` have in common.
+fn encode_resemblance(action: &Action) -> Vec<u8> {
+    get_payment_key(action).map_or_else(|| encode(action), |key| encode(&key))
+}
 
-    /// Dismisses the stopped batches that have a live attempt equal to one of `payable_rows`.
-    pub(super) fn dismiss_repeated_batches(&self, payable_rows: &[PayableRow]) -> Result<(), PayError> {
-        let actions: HashSet<_> = payable_rows.iter().map(|payable| encode(&payable.row.action)).collect();
-        for BatchRecord { name, .. } in self.stopped_batches {
-            let attempts = self.journal.load_attempts(name)?;
-            if attempts.iter().any(|attempt| attempt.is_live() && actions.contains(&encode(attempt.get_action()))) {
-                self.journal.dismiss_batch(name)?;
-            }
-        }
-        Ok(())
+/// Returns the error for a row of a file that can be a copy of `payment`.
+fn report_copy(line_number: u64, payment: &OtherPayment) -> PayError {
+    match payment.batch.as_ref().filter(|batch| batch.is_named) {
+        Some(batch) => PayError::RepeatedRow { line_number, batch_name: batch.name.clone() },
+        None => PayError::PaidElsewhere { line_number, id: payment.id },
     }
+}
 
-    /// Refuses a file with `rows` that can be a copy of an earlier one. A spreadsheet rewrites references when it saves
-    /// a copy, so recipients and amounts are compared too.
-    pub(super) fn check_copies(&self, rows: &[Row], payable_rows: &[PayableRow]) -> Result<(), PayError> {
-        let keys: BTreeSet<_> = rows.iter().filter_map(|row| get_payment_key(&row.action)).collect();
-        let (mut key_lines, mut action_lines) = (HashMap::new(), HashMap::new());
-        for PayableRow { row, .. } in payable_rows.iter().rev() {
-            key_lines.extend(get_payment_key(&row.action).map(|key| (key, row.line_number)));
-            action_lines.insert(encode(&row.action), row.line_number);
+impl Comparison<'_> {
+    /// Refuses `payable_rows`, which are among the batch's `rows`, if another payment can have paid one of them.
+    pub(super) fn check_rows(&self, rows: &[Row], payable_rows: &[PayableRow]) -> Result<(), PayError> {
+        let mut similar_rows: HashMap<_, _> =
+            rows.iter().map(|row| (encode_resemblance(&row.action), RowGroup::default())).collect();
+        let mut equal_rows = HashMap::<_, RowGroup>::new();
+        for &PayableRow { row: Row { line_number, action }, first_sequence, .. } in payable_rows {
+            let unknown_sequence = self.start_sequence.filter(|_| self.has_unknown_rows);
+            let retry_sequence = first_sequence.into_iter().chain(unknown_sequence).min();
+            similar_rows.entry(encode_resemblance(action)).or_default().add_payable_row(*line_number, retry_sequence);
+            equal_rows.entry(encode(action)).or_default().add_payable_row(*line_number, self.start_sequence);
         }
-        let mut overlaps = BTreeMap::<String, Overlap>::new();
-        for recipient in keys.iter().map(|key| key.0).collect::<BTreeSet<_>>() {
-            let other_attempts = self.journal.list_other_attempts(self.batch_name, &recipient.0)?;
-            for (batch, attempt) in other_attempts.into_iter().filter(|(batch, _)| batch.is_named) {
-                let Some(key) = get_payment_key(attempt.get_action()).filter(|key| keys.contains(key)) else {
+        let (mut overlaps, mut retry_error) = (BTreeMap::<Option<String>, Overlap>::new(), None);
+        for group_key in rows.iter().map(|row| encode_group_key(&row.action)).collect::<BTreeSet<_>>() {
+            self.check_other_chains(&group_key, &similar_rows)?;
+            for payment in self.others.list_payments(&group_key)? {
+                let key = encode_resemblance(&payment.action);
+                let Some(similar) = similar_rows.get(&key) else { continue };
+                let equal = equal_rows.get(&encode(&payment.action)).filter(|_| payment.is_live);
+                if payment.is_live && retry_error.is_none() {
+                    retry_error = self.detect_retry(&payment, similar, equal);
+                }
+                if !self.can_be_original(&payment) {
                     continue;
-                };
-                if let Some(line_number) = action_lines.get(&encode(attempt.get_action())).filter(|_| attempt.is_live())
-                {
-                    return Err(PayError::RepeatedRow { line_number: *line_number, batch_name: batch.name });
                 }
-                let overlap = overlaps.entry(batch.name).or_default();
+                if let Some(line_number) = equal.and_then(|group| group.payable_line_number) {
+                    return Err(report_copy(line_number, &payment));
+                }
+                let overlap = overlaps.entry(payment.batch.as_ref().map(|batch| batch.name.clone())).or_default();
                 overlap.keys.insert(key);
-                let line_number = key_lines.get(&key).copied().filter(|_| attempt.is_live());
-                overlap.repeated_line_number = overlap.repeated_line_number.into_iter().chain(line_number).min();
+                if let Some(line_number) = similar.payable_line_number.filter(|_| payment.is_live)
+                    && overlap.repeated_row.as_ref().is_none_or(|(first, _)| line_number < *first)
+                {
+                    overlap.repeated_row = Some((line_number, payment));
+                }
             }
         }
-        for (batch_name, overlap) in overlaps.into_iter().filter(|_| Guard::SimilarBatch.is_enabled()) {
+        for (batch_name, Overlap { keys, repeated_row }) in overlaps.into_iter().rev() {
+            let Some((line_number, payment)) = repeated_row else { continue };
             // Most of the smaller batch must match. One equal amount does not make a file the copy of a single payment.
-            // Of a batch that has run elsewhere, only the paid rows are known, so one match counts.
-            let is_similar = |action_count: usize| 2 * overlap.keys.len() > keys.len().min(action_count.max(2));
-            if let Some(line_number) = overlap.repeated_line_number
-                && self.journal.count_actions(&batch_name)?.is_none_or(is_similar)
-            {
-                return Err(PayError::RepeatedRow { line_number, batch_name });
+            // Of foreign receipts, and of a batch that has run elsewhere, the expired rows are unknown, so one match counts.
+            let is_majority = |action_count: usize| 2 * keys.len() > similar_rows.len().min(action_count.max(2));
+            let is_similar = match batch_name {
+                Some(name) => {
+                    Guard::SimilarBatch.is_enabled()
+                        && self.others.journal.count_actions(&name)?.is_none_or(is_majority)
+                }
+                None => true,
+            };
+            if is_similar {
+                return Err(report_copy(line_number, &payment));
             }
         }
-        // Foreign receipts have no batches to compare, and their expired transactions are unknown, so one match counts.
-        for ForeignReceipt { summary, detail } in self.foreign_receipts.iter().rev() {
-            if let ReceiptDetail::Transfer { transfer, .. } = detail
-                && let Some(line_number) = key_lines.get(&(transfer.recipient, transfer.asset, transfer.amount))
-                && Guard::ForeignPayment.is_enabled()
-            {
-                return Err(PayError::PaidElsewhere { line_number: *line_number, id: summary.id });
+        retry_error.map_or(Ok(()), Err)
+    }
+
+    fn check_other_chains(&self, group_key: &[u8], similar_rows: &HashMap<Vec<u8>, RowGroup>) -> Result<(), PayError> {
+        for journal in &self.others.journal.other_chains {
+            for (batch, attempt) in journal.list_other_attempts(None, group_key)? {
+                if let Some(&RowGroup { payable_line_number: Some(line_number), .. }) =
+                    similar_rows.get(&encode_resemblance(attempt.get_action()))
+                    && attempt.is_live()
+                    && (self.is_derived || batch.name == self.others.batch_name)
+                {
+                    return Err(PayError::PaidOnOtherChain { line_number, id: attempt.id });
+                }
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the batch counts as a copy if it repeats `payment`.
+    fn can_be_original(&self, payment: &OtherPayment) -> bool {
+        self.is_derived
+            && match &payment.batch {
+                Some(batch) => batch.is_named || Guard::SinglePayment.is_enabled(),
+                None => Guard::ForeignPayment.is_enabled(),
+            }
+    }
+
+    /// Returns the error if the live `payment` stops one of the `similar` or `equal` rows under any batch name.
+    fn detect_retry(&self, payment: &OtherPayment, similar: &RowGroup, equal: Option<&RowGroup>) -> Option<PayError> {
+        let id = payment.id;
+        let is_stopped = |batch: &BatchRecord| self.stopped_batches.iter().any(|stopped| stopped.name == batch.name);
+        match (equal.and_then(|group| group.payable_line_number), &payment.batch) {
+            (Some(line_number), Some(batch)) if is_stopped(batch) && Guard::UnreportedPayment.is_enabled() => {
+                Some(PayError::UnreportedPayment { line_number, id, batch_name: batch.name.clone() })
+            }
+            (Some(line_number), None) if payment.sequence < self.recognizable_sequence => {
+                Some(PayError::UnrecognizedReceipt { line_number, id })
+            }
+            _ => (equal.into_iter().chain([similar]).find_map(|group| group.find_retried_row(payment)))
+                .map(|line_number| PayError::PaidElsewhere { line_number, id }),
+        }
     }
 }

@@ -1,17 +1,22 @@
-//! The checks between reconciling a batch and signing its rows.
+//! The checks of a batch against the journal. They wait for nothing, so they can run inside its transaction.
 
-use tilbury_types::{Action, StakingAction, is_small_order_key};
+use std::collections::{HashMap, HashSet};
+
+use tilbury_types::{Action, GovernanceAction, ReceiptDetail, ResultCode, StakingAction, encode, is_small_order_key};
 
 use super::batch::Batch;
-use super::chain::Chain;
 use super::error::PayError;
 use super::history::History;
-use super::journal::ForeignReceipt;
+use super::journal::{Attempt, BatchRecord};
+use super::other_payments::OtherPayments;
+use super::outcome::Fate;
 use super::plan::{PayableRow, Plan};
-use super::refund::check_refunds;
-use super::repeats::OtherPayments;
-use super::row::{Row, describe_action};
+use super::refund::check_repeated_refunds;
+use super::repeats::Comparison;
+use super::row::{Row, describe_action, get_refunded_id};
 use super::sender::Sender;
+use super::signer::Signer;
+use crate::guard::Guard;
 
 /// Refuses a `row` that gives funds or a right to an account for which anyone can sign.
 pub(super) fn check_keys(row: &Row) -> Result<(), PayError> {
@@ -24,68 +29,137 @@ pub(super) fn check_keys(row: &Row) -> Result<(), PayError> {
     if is_small_order_key(&address.0) { Err(PayError::SmallOrderKey { line_number, address }) } else { Ok(()) }
 }
 
-/// A reconciled batch.
+/// The input of one run.
 pub(super) struct Review<'a> {
     pub(super) sender: &'a Sender,
     pub(super) rows: &'a [Row],
-    pub(super) batch: &'a Batch<'a>,
-    pub(super) history: &'a History,
     /// Whether the batch's name comes from a file's path.
     pub(super) is_derived: bool,
-    /// Whether the batch is compared with all of the sender's receipts, and not only with those since it first signed.
-    pub(super) needs_history: bool,
+    /// The indices of the attempts that this run has signed.
+    pub(super) signed_attempts: HashSet<usize>,
 }
 
 impl Review<'_> {
-    fn describe_others<'b>(&'b self, foreign_receipts: &'b [ForeignReceipt]) -> OtherPayments<'b> {
-        let (batch_name, stopped_batches) = (&self.batch.get_record().name, &self.history.stopped_batches);
-        OtherPayments { journal: &self.sender.journal, batch_name, stopped_batches, foreign_receipts }
+    /// Returns whether `batch` must be compared with everything that the sender has paid. A batch without a name has no
+    /// earlier payments, unless it is a refund.
+    pub(super) fn needs_history(&self, batch: &Batch) -> bool {
+        batch.get_record().is_named || self.rows.iter().any(|row| get_refunded_id(&row.action).is_some())
     }
 
-    /// Refuses `payable_rows`, which are those of `plan`, if one of them could be paid twice or is an invalid refund.
-    pub(super) async fn check_rows(
+    /// Refuses `payable_rows`, which are those of the `plan` for `batch`, if one of them could be paid twice.
+    pub(super) fn compare_rows(
         &self,
-        chain: &mut impl Chain,
+        (batch, history): (&Batch, &History),
         plan: &Plan,
         payable_rows: &[PayableRow<'_>],
     ) -> Result<(), PayError> {
-        let (Sender { assets, signer, journal, config, .. }, attempts) = (self.sender, self.batch.get_attempts());
-        if payable_rows.is_empty() {
-            return Ok(());
-        }
-        if let Some((orphan, Row { line_number, .. })) = plan.find_edit(payable_rows, attempts) {
-            let (batch_name, sent_payment) =
-                (self.batch.get_record().name.clone(), describe_action(assets, orphan.get_action()));
-            return Err(PayError::EditedRow {
-                batch_name,
-                sent_payment,
-                sent_id: orphan.id,
-                line_number: *line_number,
-            });
+        let (Sender { assets, journal, config, .. }, record, attempts) =
+            (self.sender, batch.get_record(), batch.get_attempts());
+        if let Some((orphan, &Row { line_number, .. })) = plan.find_edit(payable_rows, attempts) {
+            let (batch_name, sent_payment) = (record.name.clone(), describe_action(assets, orphan.get_action()));
+            return Err(PayError::EditedRow { batch_name, sent_payment, sent_id: orphan.id, line_number });
         }
         let first_sequence =
-            if self.needs_history { Some(1) } else { attempts.first().map(|first| first.first_sequence) };
-        let foreign_receipts = first_sequence.map(|sequence| journal.list_foreign_receipts(sequence)).transpose()?;
-        let others = self.describe_others(foreign_receipts.as_deref().unwrap_or_default());
+            if self.needs_history(batch) { Some(1) } else { attempts.first().map(|first| first.first_sequence) };
+        let others = OtherPayments::load(journal, &record.name, first_sequence)?;
+        check_repeated_refunds(attempts, &others, payable_rows)?;
         if !config.allows_repeats {
-            if self.is_derived {
-                others.check_copies(self.rows, payable_rows)?;
+            let earlier_attempts = (0..).zip(attempts).filter(|(index, _)| !self.signed_attempts.contains(index));
+            let comparison = Comparison {
+                others: &others,
+                stopped_batches: &history.stopped_batches,
+                is_derived: self.is_derived,
+                start_sequence: earlier_attempts.map(|(_, attempt)| attempt.first_sequence).min(),
+                has_unknown_rows: record.is_adopted || !record.is_reported,
+                recognizable_sequence: if record.has_chosen_name() {
+                    self.find_recognizable_sequence(&others)?
+                } else {
+                    0
+                },
+            };
+            comparison.check_rows(self.rows, payable_rows)?;
+            payable_rows.iter().try_for_each(|payable| check_hidden_execution(record, &others, payable))?;
+        } else if !record.is_named && Guard::InterruptedRepeat.is_enabled() {
+            // The confirmation of a stopped run is part of its command, so its rerun confirms nothing new.
+            let is_rerun = |stopped: &&BatchRecord| stopped.allows_repeats && !stopped.is_named && attempts.is_empty();
+            for BatchRecord { name, .. } in history.stopped_batches.iter().filter(is_rerun) {
+                if let Some((line_number, Attempt { id, .. })) = self.find_repeated_attempt(name, payable_rows)? {
+                    return Err(PayError::UnreportedPayment { line_number, id, batch_name: name.clone() });
+                }
             }
-            others.check_retries(payable_rows)?;
         }
-        check_refunds(chain, assets, signer.get_address(), attempts, &others, payable_rows).await?;
-        match &self.history.gap {
-            Some(gap) => Err(PayError::HistoryGap { first_sequence: *gap.start(), last_sequence: *gap.end() }),
-            None => Ok(()),
+        check_gap(history)
+    }
+
+    /// Returns the sequence number from which on no receipt can have a salt that the signer cannot test. Only a key
+    /// file that signs alone has used such salts.
+    fn find_recognizable_sequence(&self, others: &OtherPayments) -> Result<u64, PayError> {
+        if matches!(self.sender.signer, Signer::Key(_))
+            || others.foreign_receipts.is_empty()
+            || !Guard::SecretSalt.is_enabled()
+        {
+            return Ok(0);
         }
+        let address = self.sender.signer.get_address();
+        let excludes_own_key = |action: &Action| match action {
+            Action::Governance(request) => match &request.action {
+                GovernanceAction::SetSigners(set) => Some(set.threshold > 1 || !set.keys.contains(&address)),
+                _ => None,
+            },
+            _ => None,
+        };
+        let foreign_actions =
+            others.foreign_receipts.iter().filter_map(|it| Some((it.summary.sequence, it.to_action()?)));
+        let actions = foreign_actions.chain(others.journal.list_governance_actions()?);
+        let last_change = actions.filter_map(|(sequence, action)| Some((sequence, excludes_own_key(&action)?))).max();
+        Ok(if let Some((sequence, true)) = last_change { sequence + 1 } else { u64::MAX })
+    }
+
+    /// Returns a live attempt of the batch `name` that equals one of `payable_rows`, with that row's line number.
+    fn find_repeated_attempt(
+        &self,
+        name: &str,
+        payable_rows: &[PayableRow],
+    ) -> Result<Option<(u64, Attempt)>, PayError> {
+        let live_attempts = self.sender.journal.load_attempts(name)?.into_iter().filter(Attempt::is_live);
+        let mut attempts: HashMap<_, _> =
+            live_attempts.map(|attempt| (encode(attempt.get_action()), attempt)).collect();
+        Ok(payable_rows.iter().find_map(|it| Some((it.row.line_number, attempts.remove(&encode(&it.row.action))?))))
     }
 
     /// Keeps the user's confirmation of `payable_rows`, so that the stopped batches which they repeat ask only once.
-    pub(super) fn record_confirmation(&self, payable_rows: &[PayableRow]) -> Result<(), PayError> {
-        if self.sender.config.allows_repeats {
-            self.describe_others(&[]).dismiss_repeated_batches(payable_rows)
-        } else {
-            Ok(())
+    pub(super) fn record_confirmation(&self, history: &History, payable_rows: &[PayableRow]) -> Result<(), PayError> {
+        for BatchRecord { name, .. } in history.stopped_batches.iter().filter(|_| self.sender.config.allows_repeats) {
+            if self.find_repeated_attempt(name, payable_rows)?.is_some() {
+                self.sender.journal.mark_reported(name)?;
+            }
         }
+        Ok(())
+    }
+}
+
+/// Refuses a row of the batch `record` that a transaction can have executed which no comparison of actions finds.
+fn check_hidden_execution(record: &BatchRecord, others: &OtherPayments, payable: &PayableRow) -> Result<(), PayError> {
+    let line_number = payable.row.line_number;
+    if let Some(attempt) = payable.unpaid_attempt
+        && attempt.fate.and_then(Fate::get_code) == Some(ResultCode::SALT_USED)
+    {
+        return Err(PayError::SaltUsed { line_number, id: attempt.id });
+    }
+    // A staking receipt does not have its action, so it can be this batch's with another amount.
+    if record.has_chosen_name()
+        && matches!(payable.row.action, Action::Staking(StakingAction::Bond(_) | StakingAction::Unbond(_)))
+        && let Some(receipt) = others.foreign_receipts.iter().rfind(|receipt| receipt.detail == ReceiptDetail::Staking)
+    {
+        return Err(PayError::UnrecognizedReceipt { line_number, id: receipt.summary.id });
+    }
+    Ok(())
+}
+
+/// Fails if `history` lacks receipts that the user has not accepted as pruned.
+pub(super) fn check_gap(history: &History) -> Result<(), PayError> {
+    match &history.gap {
+        Some(gap) => Err(PayError::HistoryGap { first_sequence: *gap.start(), last_sequence: *gap.end() }),
+        None => Ok(()),
     }
 }

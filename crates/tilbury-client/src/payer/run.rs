@@ -1,44 +1,66 @@
 //! One run of a batch: reconcile with the chain, check, sign, and settle. It does no network I/O of its own.
+//!
+//! Rows are signed in chunks. A chunk is stored in the transaction that repeats its comparison, and only if the sender's
+//! receipts were requested just before. After a later pause of any length, its transactions have simply expired.
 
 use std::collections::HashSet;
-
-use rayon::prelude::*;
 
 use super::adoption::find_own_receipts;
 use super::batch::Batch;
 use super::chain::Chain;
 use super::error::PayError;
 use super::expiry::choose_expiry;
-use super::funds::check_balances;
+use super::funds::check_funds;
 use super::history::{History, reconcile_journal};
 use super::identity::BatchSigner;
 use super::journal::{Attempt, BatchLock, BatchRecord, Journal};
 use super::offline::OfflineTerms;
 use super::outcome::{Fate, Progress, RowResult};
 use super::plan::{PayableRow, Plan, RowState};
-use super::review::{Review, check_keys};
-use super::row::{BatchName, Row, get_refunded_id};
+use super::refund::check_originals;
+use super::review::{Review, check_gap, check_keys};
+use super::row::{BatchName, Row};
 use super::sender::Sender;
-use super::signer::Signer;
+use super::signing::{check_salt_lifetime, list_signable_rows, sign_chunk};
 use super::transaction_file::{FileRow, TransactionFile};
 use crate::guard::Guard;
+
+/// Time after which the sender's receipts are requested again before signed rows are stored.
+const MAX_HISTORY_AGE_MS: u64 = 2000;
 
 pub(super) struct Run<'a> {
     sender: &'a Sender,
     rows: &'a [Row],
     batch: Batch<'a>,
     signer: BatchSigner<'a>,
-    is_derived: bool,
-    /// The indices of the attempts that this run has signed.
-    signed_attempts: HashSet<usize>,
-    /// The receipts below this sequence number have been tested for adoption.
-    untested_sequence: u64,
+    review: Review<'a>,
+    /// The foreign receipts that are known not to belong to the batch.
+    tested_sequences: HashSet<u64>,
+    lock: BatchLock,
+}
+
+/// A batch in which every row has a fate. It counts as running until this is dropped, and then as stopped, unless it
+/// was marked as reported.
+pub(super) struct FinishedBatch {
+    name: String,
     _lock: BatchLock,
 }
 
-/// Returns the journal's latest batch if it is an unnamed run of `rows` that stopped without a result.
-fn find_interrupted_run(journal: &Journal, rows: &[Row]) -> Result<Option<(BatchRecord, BatchLock)>, PayError> {
-    let is_resumable = |record: &BatchRecord| !record.is_named && !record.is_reported;
+impl FinishedBatch {
+    pub(super) fn mark_reported(self, journal: &Journal) -> Result<(), PayError> {
+        Ok(journal.mark_reported(&self.name)?)
+    }
+}
+
+/// Returns the latest batch of `sender` if it is an unnamed run of `rows` that stopped without a result. A confirmed
+/// repetition continues only a run that had that confirmation too.
+fn find_interrupted_run(sender: &Sender, rows: &[Row]) -> Result<Option<(BatchRecord, BatchLock)>, PayError> {
+    let Sender { journal, config, .. } = sender;
+    let is_resumable = |record: &BatchRecord| {
+        let is_same_command =
+            !config.allows_repeats || (record.allows_repeats && Guard::InterruptedRepeat.is_enabled());
+        !record.is_named && !record.is_reported && is_same_command
+    };
     let latest_record = journal.find_batch(None)?.filter(|_| Guard::UnnamedResumption.is_enabled());
     let Some(BatchRecord { name, .. }) = latest_record.filter(is_resumable) else { return Ok(None) };
     let attempts = journal.load_attempts(&name)?;
@@ -56,26 +78,26 @@ impl<'a> Run<'a> {
         let open_batch = |name: String, is_named| {
             let lock = journal.lock_batch(&name)?;
             let record = journal.find_batch(Some(&name))?;
-            Ok::<_, PayError>((record.unwrap_or(BatchRecord { name, is_named, is_reported: false }), lock))
+            let allows_repeats = sender.config.allows_repeats;
+            let new_record = BatchRecord { name, is_named, is_reported: false, is_adopted: false, allows_repeats };
+            Ok::<_, PayError>((record.unwrap_or(new_record), lock))
         };
         let (record, lock) = match batch_name {
             BatchName::Explicit(name) | BatchName::Derived(name) => open_batch(name.clone(), true)?,
-            BatchName::Unnamed => {
-                match find_interrupted_run(journal, rows)?.filter(|_| !sender.config.allows_repeats) {
-                    Some(interrupted_run) => interrupted_run,
-                    None => open_batch(format!("unnamed-{:016x}", rand::random::<u64>()), false)?,
-                }
-            }
+            BatchName::Unnamed => match find_interrupted_run(sender, rows)? {
+                Some(interrupted_run) => interrupted_run,
+                None => open_batch(format!("unnamed-{:016x}", rand::random::<u64>()), false)?,
+            },
         };
+        let is_derived = matches!(batch_name, BatchName::Derived(_));
         Ok(Self {
             sender,
             rows,
             signer: BatchSigner::new(&sender.chain_id, &sender.signer, &record.name),
             batch: Batch::load(journal, record)?,
-            is_derived: matches!(batch_name, BatchName::Derived(_)),
-            signed_attempts: HashSet::new(),
-            untested_sequence: 1,
-            _lock: lock,
+            review: Review { sender, rows, is_derived, signed_attempts: HashSet::new() },
+            tested_sequences: HashSet::new(),
+            lock,
         })
     }
 
@@ -95,74 +117,99 @@ impl<'a> Run<'a> {
         if paid_count == self.rows.len() && paid_count > 0 && self.batch.get_record().is_reported {
             return Ok(());
         }
+        let mut max_chunk_length = usize::MAX;
         let history = loop {
             let mut history = self.reconcile_batch(chain).await?;
-            if !self.list_open_attempts(&history).is_empty() {
+            let open_attempts = self.list_open_attempts(&history);
+            if !open_attempts.is_empty() {
+                // An offline transaction outlives the salt of another one whose receipt can be in the gap.
+                if open_attempts.iter().any(|(index, _)| self.batch.get_attempts()[*index].is_offline()) {
+                    check_gap(&history)?;
+                }
                 if !self.settle_attempts(chain, &mut history, report_progress).await? {
                     break history;
                 }
                 continue;
             }
+            let revision = self.sender.journal.read_revision()?;
+            let attempts = {
+                let rows = self.check_payable_rows(chain, &history).await?;
+                if rows.is_empty() {
+                    break history;
+                }
+                let chunk = &rows[..rows.len().min(max_chunk_length)];
+                sign_chunk(chain, (self.sender, &self.signer), (&self.batch, &history), chunk)?
+            };
             let first_index = self.batch.get_attempts().len();
-            let attempts = self.sign_rows(chain, &history).await?;
-            if attempts.is_empty() {
-                break history;
+            let (indices, ids) = (first_index..first_index + attempts.len(), attempts.iter().map(|it| it.id).collect());
+            if Guard::RecentHistory.is_enabled() {
+                if chain.get_time_ms().abs_diff(history.request_time_ms) > MAX_HISTORY_AGE_MS {
+                    history = self.reconcile_batch(chain).await?;
+                    if self.batch.get_attempts().len() > first_index {
+                        continue;
+                    }
+                }
+                check_salt_lifetime(&history, &attempts, chain.get_time_ms())?;
             }
-            let ids = attempts.iter().map(|attempt| attempt.id).collect();
-            self.signed_attempts.extend(first_index..first_index + attempts.len());
-            self.batch.add_signed_attempts(attempts);
-            self.batch.commit_changes()?;
-            if let Signer::Offline(_) = self.sender.signer {
-                // Another machine can have submitted the file, and the adoption finds only what has succeeded.
-                self.batch.resolve_attempts(&history.audit)?;
-            }
+            self.commit_attempts(&history, attempts, revision)?;
             report_progress(Progress::Signed(ids));
             let is_settled = self.settle_attempts(chain, &mut history, report_progress).await?;
-            // On a slow link, the validity can end before the last transaction is sent. That is no reason to stop.
-            let fates = || self.batch.get_attempts()[first_index..].iter().filter_map(|attempt| attempt.fate);
-            if !(is_settled && fates().any(Fate::is_paid) && fates().any(|fate| fate.get_code().is_none())) {
+            let chunk = &self.batch.get_attempts()[indices];
+            let executed_count = chunk.iter().filter_map(|attempt| attempt.fate?.get_code()).count();
+            if !is_settled || executed_count == 0 || self.list_signable_rows(&self.create_plan()).is_empty() {
                 break history;
             }
+            // On a slow link, the validity can end before the last transaction is sent. That is no reason to stop, but
+            // signing all remaining rows each time would grow the journal quadratically.
+            let sendable_count = if executed_count < chunk.len() { executed_count } else { max_chunk_length };
+            max_chunk_length = sendable_count.saturating_mul(2);
         };
         let plan = self.create_plan();
         for index in &plan.duplicate_attempts {
             let id = self.batch.get_attempts()[*index].id;
             report_progress(Progress::Warning(format!("transaction {id} paid a row twice: two runs overlapped")));
         }
-        let live_attempts = plan.iterate_matched_attempts().chain(plan.orphaned_attempts.iter().copied());
-        let pending_attempts = live_attempts.map(|index| &self.batch.get_attempts()[index]);
-        let (open_attempts, pruned_attempts): (Vec<_>, Vec<_>) =
-            pending_attempts.filter(|attempt| attempt.fate.is_none()).partition(|attempt| is_open(attempt, &history));
-        if !pruned_attempts.is_empty() {
-            report_progress(Progress::Pruned(pruned_attempts.iter().map(|attempt| attempt.id).collect()));
+        let pruned_attempts = self.iterate_pending_attempts(&plan).filter(|attempt| !is_open(attempt, &history));
+        let pruned_ids: Vec<_> = pruned_attempts.map(|attempt| attempt.id).collect();
+        if !pruned_ids.is_empty() {
+            report_progress(Progress::Pruned(pruned_ids));
         }
-        self.batch.set_reported(open_attempts.is_empty() && pruned_attempts.is_empty());
         Ok(self.batch.commit_changes()?)
     }
 
-    /// Does what [`Self::pay_rows`] does before it signs, except that it waits for nothing and checks no balance.
-    pub(super) async fn check_rows(&mut self, chain: &mut impl Chain) -> Result<History, PayError> {
-        let history = self.reconcile_batch(chain).await?;
-        let plan = self.create_plan();
-        self.create_review(&history)
-            .check_rows(chain, &plan, &plan.list_payable_rows(self.rows, self.batch.get_attempts()))
-            .await?;
-        Ok(history)
+    /// Ends the run. Returns `None` if a row has no fate, or another attempt of the batch can still pay.
+    pub(super) fn into_finished_batch(self) -> Option<FinishedBatch> {
+        let is_finished = self.iterate_pending_attempts(&self.create_plan()).next().is_none()
+            && self.list_results().iter().all(|result| result.fate.is_some());
+        is_finished.then(|| FinishedBatch { name: self.batch.get_record().name.clone(), _lock: self.lock })
     }
 
-    /// Checks the rows of the named batch `batch`, and returns them as unsigned offline transactions.
+    /// Does what [`Self::pay_rows`] does before it signs, except that it waits for no attempt.
+    pub(super) async fn check_rows(&mut self, chain: &mut impl Chain) -> Result<(), PayError> {
+        let history = self.reconcile_batch(chain).await?;
+        self.check_payable_rows(chain, &history).await.map(drop)
+    }
+
+    /// Checks the rows of the named batch `batch`, and returns them as unsigned offline transactions. The funds can
+    /// arrive before they are submitted.
     pub(super) async fn build_file(
         &mut self,
         chain: &mut impl Chain,
         batch: BatchName,
         terms: &OfflineTerms,
     ) -> Result<TransactionFile, PayError> {
-        let (history, Sender { chain_id, signer, journal, .. }) = (self.check_rows(chain).await?, self.sender);
+        let (history, Sender { chain_id, signer, journal, .. }) = (self.reconcile_batch(chain).await?, self.sender);
+        let plan = self.create_plan();
+        let rows = plan.list_payable_rows(self.rows, self.batch.get_attempts());
+        if !rows.is_empty() {
+            self.check_refusal()?;
+            self.review.compare_rows((&self.batch, &history), &plan, &rows)?;
+            check_originals(chain, &self.sender.assets, signer.get_address(), &rows).await?;
+        }
         let used_ids: HashSet<_> = journal.list_receipts(1, u64::MAX)?.iter().map(|receipt| receipt.id).collect();
         let is_used = |row: &FileRow| used_ids.contains(&row.body.compute_id(chain_id));
         let mut file = TransactionFile::new(*chain_id, signer.get_address());
-        file.rows =
-            terms.build_rows(&self.signer, (self.rows, &self.create_plan()), history.audit.timestamp_ms, is_used)?;
+        file.rows = terms.build_rows(&self.signer, (self.rows, &plan), history.audit.timestamp_ms, is_used)?;
         (file.batch, file.first_sequence) = (batch, history.next_sequence);
         Ok(file)
     }
@@ -172,7 +219,7 @@ impl<'a> Run<'a> {
         let to_result = |state| match state {
             RowState::Live(index) | RowState::Payable { unpaid_attempt: Some(index), .. } => {
                 let Attempt { id, fate, .. } = self.batch.get_attempts()[index];
-                RowResult { id: Some(id), fate, is_from_earlier_run: !self.signed_attempts.contains(&index) }
+                RowResult { id: Some(id), fate, is_from_earlier_run: !self.review.signed_attempts.contains(&index) }
             }
             RowState::Payable { .. } => RowResult { id: None, fate: None, is_from_earlier_run: false },
         };
@@ -183,37 +230,34 @@ impl<'a> Run<'a> {
         Plan::new(self.rows, self.batch.get_attempts())
     }
 
-    /// Returns whether the run must be compared with everything that the sender has paid. A batch without a name has
-    /// no earlier payments, unless it is a refund.
-    fn needs_history(&self) -> bool {
-        self.batch.get_record().is_named || self.rows.iter().any(|row| get_refunded_id(&row.action).is_some())
+    /// Iterates over the live attempts of `plan` that have no fate.
+    fn iterate_pending_attempts(&self, plan: &Plan) -> impl Iterator<Item = &Attempt> {
+        let live_attempts = plan.iterate_matched_attempts().chain(plan.orphaned_attempts.iter().copied());
+        live_attempts.map(|index| &self.batch.get_attempts()[index]).filter(|attempt| attempt.fate.is_none())
     }
 
     async fn reconcile_batch(&mut self, chain: &mut impl Chain) -> Result<History, PayError> {
-        let needs_history = self.needs_history();
+        let needs_history = self.review.needs_history(&self.batch);
         let mut history = reconcile_journal(chain, &self.sender.journal, &mut self.batch, needs_history).await?;
         history.gap = history
             .gap
             .filter(|_| needs_history && !self.sender.config.accepts_history_gap && Guard::HistoryGap.is_enabled());
         if needs_history && history.gap.is_none() {
-            self.batch.set_complete_sequence(history.audit.record.outgoing_sequence);
+            self.batch.set_history_bounds(history.complete_sequence, history.audit.record.outgoing_sequence);
         }
         // A receipt that was unavailable at the previous call can have arrived.
-        self.untested_sequence = if self.batch.get_record().is_named { 1 } else { history.next_sequence };
-        self.adopt_receipts(history.next_sequence)?;
+        self.adopt_receipts(if self.batch.get_record().is_named { 1 } else { history.next_sequence })?;
         Ok(history)
     }
 
-    /// Adopts the batch's receipts that other runs caused, among the stored ones below `next_sequence` at least.
-    fn adopt_receipts(&mut self, next_sequence: u64) -> Result<(), PayError> {
-        let first_sequence = std::mem::replace(&mut self.untested_sequence, next_sequence);
+    /// Adopts the batch's receipts that other runs caused, among the stored ones from `first_sequence` on.
+    fn adopt_receipts(&mut self, first_sequence: u64) -> Result<(), PayError> {
         if Guard::Adoption.is_enabled() {
-            let receipts = self.sender.journal.list_foreign_receipts(first_sequence)?;
-            let attempts = find_own_receipts(&self.signer, self.rows, &receipts, self.batch.get_next_round());
+            let (receipts, round) =
+                (self.sender.journal.list_foreign_receipts(first_sequence)?, self.batch.get_next_round());
+            let attempts = find_own_receipts(&self.signer, self.rows, &receipts, round, &mut self.tested_sequences);
             if !attempts.is_empty() {
-                let known_ids: HashSet<_> = self.batch.get_attempts().iter().map(|attempt| attempt.id).collect();
-                self.batch
-                    .adopt_attempts(attempts.into_iter().filter(|attempt| !known_ids.contains(&attempt.id)).collect());
+                self.batch.adopt_attempts(attempts);
                 self.batch.commit_changes()?;
             }
         }
@@ -249,6 +293,7 @@ impl<'a> Run<'a> {
             }
             let Some(update) = chain.receive_update().await? else { return Ok(false) };
             update.warnings.into_iter().map(Progress::Warning).for_each(&mut *report_progress);
+            let first_sequence = history.next_sequence;
             if let Some(last) = update.receipts.last() {
                 history.next_sequence = last.receipt.outgoing_sequence + 1;
             }
@@ -263,7 +308,7 @@ impl<'a> Run<'a> {
             }
             self.batch.commit_changes()?;
             let attempt_count = self.batch.get_attempts().len();
-            self.adopt_receipts(history.next_sequence)?;
+            self.adopt_receipts(first_sequence)?;
             if self.batch.get_attempts().len() > attempt_count {
                 open_attempts = self.list_open_attempts(history);
             }
@@ -271,52 +316,65 @@ impl<'a> Run<'a> {
         }
     }
 
-    fn create_review<'b>(&'b self, history: &'b History) -> Review<'b> {
-        let (is_derived, needs_history) = (self.is_derived, self.needs_history());
-        Review { sender: self.sender, rows: self.rows, batch: &self.batch, history, is_derived, needs_history }
+    fn list_signable_rows(&self, plan: &Plan) -> Vec<PayableRow<'_>> {
+        list_signable_rows((&self.review, &self.signer), &self.batch, plan)
     }
 
-    /// Returns an attempt for each payable row that has not failed in this run. No attempt of the batch may be open.
-    async fn sign_rows(&self, chain: &mut impl Chain, history: &History) -> Result<Vec<Attempt>, PayError> {
-        let (Sender { chain_id, assets, config, .. }, plan) = (self.sender, self.create_plan());
-        let attempts = self.batch.get_attempts();
-        let signed_attempts = self.signed_attempts.iter().map(|index| &attempts[*index]);
-        let failed_ids: HashSet<_> =
-            signed_attempts.filter_map(|attempt| attempt.fate?.get_code().map(|_| attempt.id)).collect();
-        let mut rows = plan.list_payable_rows(self.rows, attempts);
-        rows.retain(|row| !row.unpaid_attempt.is_some_and(|attempt| failed_ids.contains(&attempt.id)));
+    fn check_refusal(&self) -> Result<(), PayError> {
+        self.sender.refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))
+    }
+
+    /// Returns the rows to sign, or the reason against one. The funds are checked once, for all chunks.
+    async fn check_payable_rows(
+        &self,
+        chain: &mut impl Chain,
+        history: &History,
+    ) -> Result<Vec<PayableRow<'_>>, PayError> {
+        let (Sender { assets, signer, journal, config, .. }, plan) = (self.sender, self.create_plan());
+        if plan.iterate_matched_attempts().count() < self.rows.len() {
+            self.check_refusal()?;
+        }
+        let rows = self.list_signable_rows(&plan);
         if rows.is_empty() {
-            return Ok(Vec::new());
+            return Ok(rows);
         }
-        let review = self.create_review(history);
-        review.check_rows(chain, &plan, &rows).await?;
-        let address = self.sender.signer.get_address();
-        if config.is_balance_checked && check_balances(assets, (address, &history.audit.record), &rows).is_err() {
-            // The funds can have arrived in the latest final block.
-            check_balances(assets, (address, &chain.fetch_audit(true).await?.record), &rows)?;
+        self.review.compare_rows((&self.batch, history), &plan, &rows)?;
+        if self.review.signed_attempts.is_empty() {
+            choose_expiry(config, self.batch.get_attempts(), chain.get_time_ms() + history.clock_lag_ms)?;
+            check_originals(chain, assets, signer.get_address(), &rows).await?;
+            // An audit lacks the receipts of its own block, of which a run that has just ended is one.
+            let record = &history.audit.record;
+            let is_outdated = config.is_balance_checked
+                && self.review.needs_history(&self.batch)
+                && journal.read_last_sequence()? > record.outgoing_sequence;
+            check_funds(chain, self.sender, (!is_outdated).then_some(record), &rows).await?;
         }
-        let (valid_until_ms, round) =
-            (choose_expiry(config, attempts, chain.get_time_ms())?, self.batch.get_next_round());
-        review.record_confirmation(&rows)?;
-        let first_sequence = match &self.sender.signer {
-            Signer::Offline(file) => file.first_sequence.clamp(1, history.next_sequence),
-            _ => history.next_sequence,
-        };
-        // An offline transaction cannot be signed anew, and its ID has only one fate.
-        let (signer, known_ids) = (&self.signer, attempts.iter().map(|attempt| attempt.id).collect::<HashSet<_>>());
-        let sign_row = |PayableRow { row, occurrence, .. }: PayableRow| {
-            let Some(transaction) = signer.sign_row(&row.action, occurrence, valid_until_ms)? else { return Ok(None) };
-            let id = transaction.body.compute_id(chain_id);
-            Ok((!known_ids.contains(&id)).then_some(Attempt {
-                id,
-                transaction,
-                occurrence,
-                round,
-                first_sequence,
-                fate: None,
-            }))
-        };
-        rows.into_par_iter().map(sign_row).filter_map(Result::transpose).collect()
+        Ok(rows)
+    }
+
+    /// Stores `attempts`, whose rows were compared with the journal at `revision`, if that comparison still holds.
+    fn commit_attempts(
+        &mut self,
+        history: &History,
+        attempts: Vec<Attempt>,
+        revision: (u64, u64),
+    ) -> Result<(), PayError> {
+        let Self { sender, rows, batch, signer, review, .. } = self;
+        let first_index = batch.get_attempts().len();
+        batch.commit_signed_attempts(attempts, |batch| {
+            check_gap(history)?;
+            let has_changed = sender.journal.read_revision()? != revision && Guard::AtomicComparison.is_enabled();
+            if has_changed || sender.config.allows_repeats {
+                let plan = Plan::new(rows, batch.get_attempts());
+                let rows = list_signable_rows((review, signer), batch, &plan);
+                review.compare_rows((batch, history), &plan, &rows)?;
+                review.record_confirmation(history, &rows)?;
+            }
+            Ok(())
+        })?;
+        review.signed_attempts.extend(first_index..batch.get_attempts().len());
+        // They can have expired during a pause, and another batch can have sent an identical refund.
+        Ok(batch.resolve_attempts(&history.audit)?)
     }
 }
 

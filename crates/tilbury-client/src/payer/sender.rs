@@ -13,4 +13,6 @@ pub(super) struct Sender {
     pub(super) signer: Signer,
     pub(super) journal: Journal,
     pub(super) config: PayerConfig,
+    /// The reason why no row may be signed. Rows that an earlier run sent are still reported.
+    pub(super) refusal: Option<String>,
 }

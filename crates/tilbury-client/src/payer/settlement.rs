@@ -100,7 +100,7 @@ impl Settlement {
                                 return Ok(Some(update));
                             }
                         }
-                        EventKind::Audited(account) => {
+                        EventKind::Audited(account) | EventKind::Stalled(_, Some(account)) => {
                             return Ok(Some(Update { audit: Some(to_audit(&account)), ..update }));
                         }
                         EventKind::Disconnected(error) => {

@@ -83,6 +83,9 @@ pub enum TransactionFileError {
     /// The row with this line number has an invalid signature of this key.
     #[error("line {0}: the signature of {1} is invalid, so the row was changed after it was signed")]
     InvalidSignature(u64, Address),
+    /// The row with this line number has signatures, although it is marked as sent.
+    #[error("line {0} has signatures and is_sent is true, so the row was changed after it was signed")]
+    SignedSentRow(u64),
     /// Two files are not copies of one build.
     #[error("the files hold different transactions")]
     DifferentTransactions,
@@ -98,6 +101,9 @@ impl FileRow {
         let Self { line_number, ref body, ref signatures, .. } = *self;
         if body.sender != account || body.offline_max_fee.is_none() {
             return Err(TransactionFileError::ForeignRow(line_number));
+        }
+        if self.is_sent && !signatures.is_empty() {
+            return Err(TransactionFileError::SignedSentRow(line_number));
         }
         let count_error =
             (signatures.len() > MAX_SIGNER_COUNT).then_some(TransactionError::InvalidKeyList("signatures"));

@@ -10,7 +10,7 @@ use tilbury_types::{
 use super::assets::AssetList;
 use super::authority::{FeeArguments, build_request};
 use super::client_arguments::{create_lane_parser, create_runtime};
-use super::sender_arguments::SenderArguments;
+use super::sender_arguments::{ProvenFailure, SenderArguments};
 use crate::output::Output;
 
 /// As an asset's issuer, take a deposit, redeem one, freeze an account, or set the fees.
@@ -155,8 +155,11 @@ fn take_deposit(
     let transfer = Transfer { recipient: to, lane, asset, amount, reference: Reference::Invoice(reference.clone()) };
     let mint = build_request(asset, GovernanceAction::Mint(asset, amount))?;
     sender.complete_action(name_batch("mint for deposit"), mint)?;
-    (sender.complete_action(name_batch("transfer of deposit"), Action::Transfer(transfer)))
-        .context("the deposit is minted but not paid; remove the cause, and run the same command again")
+    sender.complete_action(name_batch("transfer of deposit"), Action::Transfer(transfer)).map_err(|error| {
+        let state =
+            if error.is::<ProvenFailure>() { "but not paid; remove the cause, and" } else { "and may be paid;" };
+        error.context(format!("the deposit is minted {state} run the same command again"))
+    })
 }
 
 fn redeem_payment(id: TransactionId, arguments: &SenderArguments, output: Output) -> anyhow::Result<()> {

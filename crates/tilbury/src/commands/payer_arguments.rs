@@ -1,14 +1,14 @@
 //! The arguments and the steps of every command that runs a payer.
 
-use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use tilbury_api::{ControlsView, paths};
 use tilbury_client::payer::{Journal, PayError, Payer, PayerConfig, Progress, Signer};
 use tilbury_client::{QueryConfig, fetch_claim};
-use tilbury_types::{Address, Genesis};
+use tilbury_types::{Address, ChainId, Genesis};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::assets::AssetList;
@@ -45,8 +45,10 @@ pub(super) struct PayerSetup<'a> {
     /// The default of `--journal`.
     pub(super) journal_path: Option<PathBuf>,
     pub(super) config: PayerConfig,
-    /// Whether a journal that does not exist is held in memory.
+    /// Whether the journal is neither created nor migrated.
     pub(super) is_dry_run: bool,
+    /// The argument of [`Payer::refuse_signing`].
+    pub(super) refusal: Option<String>,
 }
 
 impl PayerArguments {
@@ -56,6 +58,7 @@ impl PayerArguments {
             timeout: Duration::from_secs(self.timeout_s.map_or(2 * validity.as_secs() + 30, u64::from)),
             allows_repeats: self.allow_repeat,
             accepts_history_gap: self.accept_history_gap,
+            defers_report: true,
             ..PayerConfig::default()
         }
     }
@@ -106,17 +109,23 @@ impl PayerArguments {
         let preferred_path =
             self.journal.clone().or_else(|| setup.journal_path.clone().filter(|path| !is_read_only(path)));
         let path = preferred_path.clone().or(fallback_path).context("this sender needs --journal")?;
-        if setup.is_dry_run && !path.exists() {
-            return Ok(Journal::open_in_memory(&chain_id)?);
-        }
-        if let (None, Some(directory)) = (preferred_path, path.parent()) {
+        let (path, other_paths) = find_journals(path, &chain_id, &sender);
+        if let (None, Some(directory), false) = (preferred_path, path.parent(), setup.is_dry_run) {
             tilbury_files::create_directory(directory)
                 .with_context(|| format!("cannot create {}", directory.display()))?;
         }
-        Journal::open(&path, &chain_id, &sender).with_context(|| format!("cannot open --journal {}", path.display()))
+        let open_journal = if setup.is_dry_run { Journal::open_unchanged } else { Journal::open };
+        let mut journal = open_journal(&path, &chain_id, &sender)
+            .with_context(|| format!("cannot open --journal {}", path.display()))?;
+        for path in other_paths {
+            (journal.attach_other_chain(&path, &sender))
+                .with_context(|| format!("cannot read {}, the journal of another chain", path.display()))?;
+        }
+        Ok(journal)
     }
 
-    /// Passes the payer of `setup` to `use_payer`, and saves the trusted state afterwards.
+    /// Passes the payer of `setup` to `use_payer`, and saves the trusted state afterwards. Returns the payer too,
+    /// for [`Payer::mark_reported`].
     ///
     /// SIGINT and SIGTERM end the run between two commits of the journal, so that its one file is complete.
     pub(super) async fn run_payer<T>(
@@ -124,7 +133,7 @@ impl PayerArguments {
         setup: PayerSetup<'_>,
         output: Output,
         use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
-    ) -> anyhow::Result<T> {
+    ) -> anyhow::Result<(T, Payer)> {
         let pool = self.chain.gateways.create_pool()?;
         let state = self.chain.trust.load_state(setup.genesis, &pool)?;
         let (mut interrupts, mut terminations) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
@@ -137,6 +146,7 @@ impl PayerArguments {
             journal,
             setup.config,
         );
+        setup.refusal.into_iter().for_each(|reason| payer.refuse_signing(reason));
         let result = tokio::select! {
             biased;
             _ = interrupts.recv() => None,
@@ -146,21 +156,40 @@ impl PayerArguments {
         state.save_state(payer.get_light_client(), output);
         match result {
             Some(Err(PayError::Client(error))) => Err(state.explain_error(error)),
-            Some(result) => Ok(result?),
+            Some(result) => Ok((result?, payer)),
             None => bail!("interrupted; run the same command again, which repeats nothing that was sent"),
         }
     }
 }
 
+/// Returns the journal of `sender` on the chain `chain_id`, and those beside it that it has on other chains. The journal
+/// is `path`, with the chain ID as an extension if `path` belongs to another chain.
+fn find_journals(path: PathBuf, chain_id: &ChainId, sender: &Address) -> (PathBuf, Vec<PathBuf>) {
+    let get_name = |path: &Path| path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let (prefix, suffix) = (format!("{}.", get_name(&path)), format!(".{sender}.journal"));
+    let is_of_other_chain = |path: &PathBuf| {
+        let name = get_name(path);
+        let id_text = name.strip_prefix(&prefix).or(name.strip_suffix(&suffix));
+        id_text.and_then(|text| text.parse::<ChainId>().ok()).is_some_and(|id| id != *chain_id)
+    };
+    let entries = std::path::absolute(&path).ok().and_then(|path| path.parent()?.read_dir().ok());
+    let mut other_paths: Vec<_> =
+        entries.into_iter().flatten().flatten().map(|it| it.path()).filter(is_of_other_chain).collect();
+    let is_other_chain = Journal::read_chain_id(&path).is_ok_and(|id| id != *chain_id);
+    let extended_path = path.with_added_extension(chain_id.to_string());
+    other_paths.extend(is_other_chain.then(|| path.clone()));
+    (if is_other_chain || extended_path.exists() { extended_path } else { path }, other_paths)
+}
+
 /// Prints what a user must know of `progress`, other than the counts.
 pub(super) fn print_progress(progress: Progress, output: Output) {
     match progress {
-        Progress::Signed(ids) if ids.len() == 1 && !output.is_json => eprintln!("sending transaction {}", ids[0]),
+        Progress::Signed(ids) if ids.len() == 1 && !output.is_json => _ = writeln!(std::io::stderr(), "sending transaction {}", ids[0]),
         Progress::Signed(_) | Progress::Proven { .. } => {}
         Progress::Pruned(ids) => output.print_warning(format_args!(
-            "the fate of {} expired transactions, such as {}, cannot be proven, because every gateway has pruned the \
+            "the fate of {} expired transactions, such as {}, cannot be proven, because no reachable gateway has the \
              sender's receipts of that time. Add a --gateway that retains them, or ask the recipients, and pay what they \
-             lack as a new batch with --allow-repeat",
+             lack with a new --batch name and --allow-repeat",
             ids.len(),
             ids[0]
         )),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tilbury_client::payer::{
     BatchName, Fate, MAX_OFFLINE_DAY_COUNT, OfflineTerms, PayError, Payer, PayerConfig, RowResult, Signer,
@@ -43,6 +43,9 @@ pub(super) struct SenderArguments {
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=MAX_VALIDITY_S))]
     validity_s: u64,
+    /// Confirm a fee and account price that together exceed 10 units, 1,000 base units and a tenth of the amount.
+    #[arg(long, conflicts_with = "unsigned")]
+    accept_high_fee: bool,
     /// Send nothing, and write the transactions to this file for `tilbury transaction sign`.
     #[arg(long, value_name = "FILE", requires = "account", conflicts_with_all = ["keys", "validity_s"])]
     pub(super) unsigned: Option<PathBuf>,
@@ -58,13 +61,25 @@ pub(super) struct Sender<'a> {
     pub(super) genesis: Genesis,
     pub(super) assets: AssetList,
     pub(super) output: Output,
+    /// The reason why nothing may be signed. A rerun still reports what an earlier run has sent.
+    pub(super) refusal: Option<String>,
     keys: OnceCell<Vec<Arc<AccountKey>>>,
+}
+
+/// An action is proven not to have succeeded.
+#[derive(Debug)]
+pub(super) struct ProvenFailure(String);
+
+impl std::fmt::Display for ProvenFailure {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
 }
 
 impl SenderArguments {
     pub(super) fn load_sender(&self, output: Output) -> anyhow::Result<Sender<'_>> {
         let (genesis, assets) = self.payer.chain.genesis.read_chain()?;
-        Ok(Sender { arguments: self, genesis, assets, output, keys: OnceCell::new() })
+        Ok(Sender { arguments: self, genesis, assets, output, refusal: None, keys: OnceCell::new() })
     }
 
     pub(super) fn get_explicit_batch(&self) -> Option<BatchName> {
@@ -72,7 +87,10 @@ impl SenderArguments {
     }
 
     pub(super) fn build_config(&self) -> PayerConfig {
-        self.payer.build_config(Duration::from_secs(self.validity_s))
+        PayerConfig {
+            accepts_high_fee: self.accept_high_fee,
+            ..self.payer.build_config(Duration::from_secs(self.validity_s))
+        }
     }
 
     /// Returns the journal beside the only key file. Resolving symbolic links gives all its names the same journal.
@@ -120,22 +138,10 @@ impl Sender<'_> {
         arguments.payer.chain.parse_with_assets(genesis, assets, *output, |assets| parse_input(genesis, assets))
     }
 
-    /// Updates the assets if a gateway answers. Returns whether a fee or an issuer has changed.
-    pub(super) fn refresh_assets(&mut self, demand: Demand) -> bool {
-        let terms: Vec<_> = self.assets.records.iter().map(|asset| (asset.fee, asset.issuer)).collect();
-        let _ = self.arguments.payer.chain.fetch_governance(&self.genesis, &mut self.assets, demand, self.output);
-        self.assets.records.iter().zip(terms).any(|(asset, terms)| (asset.fee, asset.issuer) != terms)
-    }
-
-    /// Runs `send_rows`, and again if it finds the balance insufficient by fees that are out of date.
-    pub(super) fn send_with_current_fees<T>(
-        &mut self,
-        send_rows: impl Fn(&Self) -> anyhow::Result<T>,
-    ) -> anyhow::Result<T> {
-        send_rows(self).or_else(|error| {
-            let is_underfunded = matches!(error.downcast_ref(), Some(PayError::InsufficientBalance { .. }));
-            if is_underfunded && self.refresh_assets(Demand::Settled) { send_rows(self) } else { Err(error) }
-        })
+    /// Updates the assets if a gateway answers.
+    pub(super) fn refresh_assets(&mut self) {
+        let _ =
+            self.arguments.payer.chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Settled, self.output);
     }
 
     /// Returns the keys. Each is opened once, because a key or a PIN can come from a pipe.
@@ -156,18 +162,20 @@ impl Sender<'_> {
         }
     }
 
-    /// With `--unsigned`, the signer has no keys.
-    fn open_signer(&self) -> anyhow::Result<Signer> {
-        let (account, mut keys) = (self.get_account()?, self.open_keys()?.to_vec());
+    /// Returns the signer, and why its keys cannot sign for the account now. With `--unsigned`, it has no keys.
+    fn open_signer(&self) -> anyhow::Result<(Signer, Option<String>)> {
+        let (account, mut keys, mut refusal) = (self.get_account()?, self.open_keys()?.to_vec(), None);
         let addresses: Vec<_> = keys.iter().map(|key| key.get_address()).collect();
         if keys.is_empty() {
-            return Ok(Signer::Offline(TransactionFile::new(self.genesis.compute_chain_id(), account)));
+            return Ok((Signer::Offline(TransactionFile::new(self.genesis.compute_chain_id(), account)), None));
         }
         if addresses != [account] {
-            let signers = self.arguments.payer.select_signers(&self.genesis, account, &addresses)?;
-            keys.retain(|key| signers.contains(&key.get_address()));
+            match self.arguments.payer.select_signers(&self.genesis, account, &addresses) {
+                Ok(signers) => keys.retain(|key| signers.contains(&key.get_address())),
+                Err(error) => refusal = Some(format!("{error:#}")),
+            }
         }
-        Ok(build_signer(account, keys))
+        Ok((build_signer(account, keys), refusal))
     }
 
     /// Passes the payer to `use_payer`. With `is_dry_run`, it creates no journal.
@@ -175,11 +183,19 @@ impl Sender<'_> {
         &self,
         (config, is_dry_run): (PayerConfig, bool),
         use_payer: impl AsyncFnOnce(&mut Payer) -> Result<T, PayError>,
-    ) -> anyhow::Result<T> {
-        let signer = self.open_signer()?;
+    ) -> anyhow::Result<(T, Payer)> {
+        let (signer, refusal) = self.open_signer()?;
+        let refusal = refusal.or_else(|| self.refusal.clone());
         let journal_path = self.arguments.get_key_journal_path().filter(|_| matches!(signer, Signer::Key(_)));
-        let setup =
-            PayerSetup { genesis: &self.genesis, assets: &self.assets, signer, journal_path, config, is_dry_run };
+        let setup = PayerSetup {
+            genesis: &self.genesis,
+            assets: &self.assets,
+            signer,
+            journal_path,
+            config,
+            is_dry_run,
+            refusal,
+        };
         create_runtime()?.block_on(self.arguments.payer.run_payer(setup, self.output, use_payer))
     }
 
@@ -187,15 +203,20 @@ impl Sender<'_> {
     pub(super) fn write_unsigned_file(
         &mut self,
         path: &Path,
+        config: PayerConfig,
         batch_name: BatchName,
         rows: Vec<(u64, Action)>,
     ) -> anyhow::Result<()> {
         let SenderArguments { payer, valid_days, .. } = self.arguments;
+        let known_count = self.assets.records.len();
         let (governance, _) =
             payer.chain.fetch_governance(&self.genesis, &mut self.assets, Demand::Required, self.output)?;
+        if let Some(asset) = self.assets.records.get(known_count).filter(|_| config.requires_all_assets) {
+            bail!(PayError::OutdatedAssets(asset.code.clone()));
+        }
         let terms = OfflineTerms { day_count: *valid_days, governance: governance.get_state().clone() };
         let build_file = async |payer: &mut Payer| payer.build_file(batch_name, rows, &terms).await;
-        let file = self.run_payer((self.arguments.build_config(), false), build_file)?;
+        let (file, _) = self.run_payer((config, false), build_file)?;
         ensure!(file.iterate_unsent_rows().next().is_some(), "nothing needs a signature: the batch has sent every row");
         write_output_file("--unsigned", path, &file.to_bytes())?;
         print_file(&file, &self.assets, self.output)
@@ -205,20 +226,35 @@ impl Sender<'_> {
     pub(super) fn complete_action(&mut self, batch_name: BatchName, action: Action) -> anyhow::Result<()> {
         if let Some(path) = &self.arguments.unsigned {
             self.arguments.check_output_path("--unsigned", path, None)?;
-            return self.write_unsigned_file(path, batch_name, vec![(1, action)]);
+            return self.write_unsigned_file(path, self.arguments.build_config(), batch_name, vec![(1, action)]);
         }
         let output = self.output;
-        let result = self.send_with_current_fees(|sender| {
-            sender.run_payer((sender.arguments.build_config(), false), async |payer: &mut Payer| {
-                payer.execute_action(&batch_name, action.clone(), |progress| print_progress(progress, output)).await
-            })
-        });
-        print_action_result(result?, output)
+        let execute_action = async |payer: &mut Payer| {
+            if matches!(action, Action::Governance(_)) && payer.has_first_release_payments()? {
+                output.print_warning("this journal has payments of release 0.1.0, whose payer cannot read this account's receipts after this action; upgrade every payer of the account");
+            }
+            payer.execute_action(&batch_name, action, |progress| print_progress(progress, output)).await
+        };
+        let (result, payer) = self.run_payer((self.arguments.build_config(), false), execute_action)?;
+        report_actions(payer, &[result], output)
     }
 }
 
-/// Prints the `result` of an action that has succeeded, and fails for any other.
-pub(super) fn print_action_result(result: RowResult, output: Output) -> anyhow::Result<()> {
+/// Records that the results of the run of `payer` are written. Until then, a rerun continues that run.
+pub(super) fn mark_reported(mut payer: Payer) -> anyhow::Result<()> {
+    payer.mark_reported().context("the journal did not record that the result was printed, so a rerun prints it again")
+}
+
+/// Prints the `results` of the actions that `payer` has executed, and fails unless all have succeeded.
+pub(super) fn report_actions(payer: Payer, results: &[RowResult], output: Output) -> anyhow::Result<()> {
+    let result = results.iter().try_for_each(|result| print_action_result(*result, output));
+    if result.as_ref().err().is_none_or(anyhow::Error::is::<ProvenFailure>) {
+        mark_reported(payer)?;
+    }
+    result
+}
+
+fn print_action_result(result: RowResult, output: Output) -> anyhow::Result<()> {
     let RowResult { id: Some(id), fate, is_from_earlier_run } = result else {
         bail!("not sent: an earlier transaction of the batch has no proven fate yet");
     };
@@ -228,8 +264,13 @@ pub(super) fn print_action_result(result: RowResult, output: Output) -> anyhow::
             &json!({ "id": id, "height": height, "is_from_earlier_run": is_from_earlier_run }),
             format_args!("Final at height {height}: {id}{origin}"),
         ),
-        Some(Fate::Executed { height, code }) => bail!("transaction {id} failed at height {height}: {code}"),
-        Some(Fate::NeverExecuted { .. }) => bail!("transaction {id} expired without executing"),
+        Some(Fate::Executed { code: ResultCode::SALT_USED, .. }) => {
+            bail!("transaction {id} failed with salt_used, so another transaction has probably executed the action")
+        }
+        Some(Fate::Executed { height, code }) => {
+            bail!(ProvenFailure(format!("transaction {id} failed at height {height}: {code}")))
+        }
+        Some(Fate::NeverExecuted { .. }) => bail!(ProvenFailure(format!("transaction {id} expired without executing"))),
         None => bail!("transaction {id} has no proven fate, and may have executed"),
     }
 }

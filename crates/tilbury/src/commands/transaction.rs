@@ -17,7 +17,7 @@ use super::client_arguments::{GenesisArguments, create_runtime};
 use super::governance::Demand;
 use super::output_file::{check_output_path, write_output_file};
 use super::payer_arguments::{PayerArguments, PayerSetup, print_progress};
-use super::sender_arguments::print_action_result;
+use super::sender_arguments::report_actions;
 use super::transfer::report_file;
 use crate::output::Output;
 
@@ -147,7 +147,12 @@ fn submit_file(path: &Path, payer: &PayerArguments, output: Output) -> anyhow::R
     let (genesis, mut assets) = payer.chain.genesis.read_chain()?;
     let (mut file, results_path) = (read_file(path, &genesis)?, path.with_extension("results.csv"));
     check_output_path("the results file", &results_path, &[("--journal", payer.journal.as_deref())])?;
-    file.retain_signers(&payer.select_signers(&genesis, file.account, &file.list_signers())?);
+    // The signers can have changed since the file was submitted, also through the file itself.
+    let (signers, refusal) = match payer.select_signers(&genesis, file.account, &file.list_signers()) {
+        Ok(signers) => (signers, None),
+        Err(error) => (Vec::new(), Some(format!("{error:#}"))),
+    };
+    file.retain_signers(&signers);
     payer.chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
     if let Some(row) =
         file.rows.iter().find(|row| usize::from(row.body.action.get_fee_asset().0) >= assets.records.len())
@@ -155,10 +160,17 @@ fn submit_file(path: &Path, payer: &PayerArguments, output: Output) -> anyhow::R
         bail!("line {}: asset {} does not exist", row.line_number, row.body.action.get_fee_asset());
     }
     let (signer, config) = (Signer::Offline(file.clone()), payer.build_config(PayerConfig::default().validity));
-    let setup =
-        PayerSetup { genesis: &genesis, assets: &assets, signer, journal_path: None, config, is_dry_run: false };
+    let setup = PayerSetup {
+        genesis: &genesis,
+        assets: &assets,
+        signer,
+        journal_path: None,
+        config,
+        is_dry_run: false,
+        refusal,
+    };
     let execute_file = async |payer: &mut Payer| payer.execute_file(&file, |it| print_progress(it, output)).await;
-    let results = create_runtime()?.block_on(payer.run_payer(setup, output, execute_file))?;
+    let (results, payer) = create_runtime()?.block_on(payer.run_payer(setup, output, execute_file))?;
     let to_payment = |FileRow { line_number, body, .. }: &FileRow| match &body.action {
         Action::Transfer(transfer) => Some(PaymentRow { line_number: *line_number, transfer: transfer.clone() }),
         _ => None,
@@ -166,10 +178,13 @@ fn submit_file(path: &Path, payer: &PayerArguments, output: Output) -> anyhow::R
     match file.rows.iter().map(to_payment).collect::<Option<Vec<_>>>().filter(|rows| rows.len() > 1) {
         Some(rows) => {
             tilbury_client::write_file_atomically(&results_path, &format_results(&assets.records, &rows, &results))?;
-            report_file(&results, &results_path, output)
-                .context("a row that has failed or expired needs a new --unsigned file")
+            let result = report_file(payer, &results, &results_path, output);
+            match results.iter().any(|row| row.fate.is_some_and(|fate| !fate.is_paid())) {
+                true => result.context("a row that has failed or expired needs a new --unsigned file"),
+                false => result,
+            }
         }
-        None => results.into_iter().try_for_each(|result| print_action_result(result, output)),
+        None => report_actions(payer, &results, output),
     }
 }
 

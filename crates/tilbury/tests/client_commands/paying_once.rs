@@ -1,10 +1,13 @@
 //! Ordinary accidents of a payments operator, none of which may pay twice.
 
+mod funds;
+mod reruns;
+
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use serde_json::json;
-use tilbury_client::get_unix_time_ms;
+use tilbury_client::{get_unix_time_ms, rusqlite};
 use tilbury_types::{Address, Genesis};
 
 use crate::faulty_proxy::ProxyFault;
@@ -176,21 +179,26 @@ fn interrupted_bond_is_not_repeated() {
         (&sender.workspace, sender.get_gateway_url(), sender.start_proxy(ProxyFault::LostReceipts));
     sender.copy_owner_key();
     let owner = tilbury_keys::read_account_key(&workspace.get_path("owner.key")).unwrap().get_address().to_string();
-    let fetch_stake = || {
-        let status = workspace.run_command(&format!("staking status --gateway {url}")).remove(0);
-        let candidate = status["candidates"].as_array().unwrap().iter().find(|candidate| candidate["owner"] == owner);
-        candidate.unwrap()["bonded_stake"].clone()
+    let list_signed_ids = || {
+        let journal = rusqlite::Connection::open(workspace.get_path("owner.key.journal"))?;
+        let mut statement = journal.prepare("SELECT lower(hex(transaction_id)) FROM attempts")?;
+        statement.query_map([], |row| row.get(0))?.collect::<rusqlite::Result<Vec<String>>>()
     };
-    let (initial_stake, bond) =
-        (fetch_stake(), "staking bond --amount 1 --genesis genesis.json --key owner.key --gateway");
+    // The cluster changes this owner's stake too, to rotate the validators, so only the ID identifies the bond.
+    let has_executed = |id: &String| {
+        workspace.run_command(&format!("statement --genesis genesis.json --gateway {url} {owner} --output owner.csv"));
+        let text = String::from_utf8(workspace.read_file("owner.csv")).unwrap();
+        text.lines().any(|row| row.contains(id) && row.contains(",success,"))
+    };
+    let bond = "staking bond --amount 1 --genesis genesis.json --key owner.key --gateway";
     let process = workspace.spawn_command(&format!("{bond} {}", proxy.url), "bond.out");
-    wait_until("the bond has executed", || fetch_stake() != initial_stake);
+    wait_until("the bond has executed", || list_signed_ids().is_ok_and(|ids| ids.iter().any(has_executed)));
     drop(process);
-    let bonded_stake = fetch_stake();
-    workspace.run_command(&format!("{bond} {url}"));
-    // This waits for the next final block.
-    sender.fetch_balance();
-    assert_eq!(fetch_stake(), bonded_stake);
+    let result = workspace.run_command(&format!("{bond} {url}")).remove(0);
+    assert_eq!(
+        (json!(list_signed_ids().unwrap()), &result["is_from_earlier_run"]),
+        (json!([result["id"]]), &json!(true))
+    );
 }
 
 #[test]
@@ -206,7 +214,9 @@ fn request_is_paid_once_and_only_on_its_chain_before_its_expiry() {
     };
     let request = format_request("a", get_unix_time_ms() + 600_000);
     sender.assert_refused(&request.replace(&chain_id, &"0".repeat(64)), "field chain is 0000");
-    sender.assert_refused(&format_request("a", get_unix_time_ms()), "the payment request expired");
+    for option in ["", " --dry-run"] {
+        sender.assert_refused(&(format_request("a", get_unix_time_ms()) + option), "the payment request expired");
+    }
     let id = sender.run_transfer(&request)["id"].clone();
     for arguments in [request.clone(), format!("--key copy.key {request}"), format_request("a", 1)] {
         assert_eq!(sender.run_transfer(&arguments)["id"], id);

@@ -1,23 +1,31 @@
 //! The payer's durable record of every signed transaction, and of the sender's proven receipts.
 
 mod lock;
+mod other_chains;
 mod receipts;
 mod schema;
+#[cfg(test)]
+mod tests;
 
 use std::path::{Path, PathBuf};
 
 pub(super) use lock::BatchLock;
 pub(super) use receipts::{ForeignReceipt, ReceiptSummary};
-use rusqlite::{OptionalExtension, params};
-use tilbury_types::{Action, Address, ChainId, Height, ResultCode, Transaction, TransactionId, decode, encode};
+use rusqlite::{Connection, OptionalExtension, params};
+use tilbury_types::{
+    Action, Address, AssetId, Authorization, ChainId, Ed25519Signature, GovernanceAction, GovernanceRequest, Height,
+    ResultCode, Transaction, TransactionId, decode, encode, is_single_use_salt,
+};
 
 use super::chain::FinalReceipt;
+use super::identity::EXPIRY_STEP_MS;
 use super::outcome::Fate;
 use super::row::get_transfer;
 use crate::StorageError;
 use crate::database::{Database, begin_write, check_field};
 
 const ATTEMPT_COLUMNS: &str = "signed_transaction, occurrence, round, first_sequence, height, result_code";
+const BATCH_COLUMNS: &str = "name, is_named, is_reported, is_adopted, allows_repeats";
 
 /// One signed transaction for one row.
 #[derive(Clone, Debug)]
@@ -34,8 +42,20 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
+    /// The signature of an attempt that was recognized by its receipt. It has a fate, so it is never sent.
+    pub(super) const ADOPTED_AUTHORIZATION: Authorization = Authorization::Ed25519(Ed25519Signature::ZERO);
+
+    /// Returns whether the attempt was signed without this journal. Its `round` is then that of its adoption.
+    pub(super) fn is_adopted(&self) -> bool {
+        self.transaction.authorization == Self::ADOPTED_AUTHORIZATION
+    }
+
     pub(super) fn get_action(&self) -> &Action {
         &self.transaction.body.action
+    }
+
+    pub(super) fn is_offline(&self) -> bool {
+        self.transaction.body.offline_max_fee.is_some()
     }
 
     /// Returns whether the attempt has paid, or is not proven not to.
@@ -49,8 +69,23 @@ impl Attempt {
 pub(super) struct BatchRecord {
     pub(super) name: String,
     pub(super) is_named: bool,
-    /// Whether a run has returned the fate of every row since the batch last signed.
+    /// Whether the user has got the fate of every row since the batch last signed.
     pub(super) is_reported: bool,
+    /// Whether the batch has also run without this journal.
+    pub(super) is_adopted: bool,
+    /// Whether its first run had [`super::PayerConfig::allows_repeats`].
+    pub(super) allows_repeats: bool,
+}
+
+impl BatchRecord {
+    /// The start of the name that an offline file without a batch name gets. 16 random hexadecimal digits follow.
+    pub(super) const OFFLINE_NAME_PREFIX: &str = "offline-";
+
+    /// Returns whether the name comes from the user, who can have used it with another signer or other rows.
+    pub(super) fn has_chosen_name(&self) -> bool {
+        let is_random = |suffix: &str| suffix.len() == 16 && u64::from_str_radix(suffix, 16).is_ok();
+        self.is_named && !self.name.strip_prefix(Self::OFFLINE_NAME_PREFIX).is_some_and(is_random)
+    }
 }
 
 /// The changes to one batch that a commit stores.
@@ -62,14 +97,14 @@ pub(super) struct Changes {
     pub(super) resolved_attempts: Vec<usize>,
     /// New receipts, each with whether it belongs to an attempt.
     pub(super) receipts: Vec<(FinalReceipt, bool)>,
-    /// The sequence numbers of the receipts that belong to an attempt.
-    pub(super) attributed_sequences: Vec<u64>,
-    /// A sequence number up to which every receipt is stored or accepted as pruned.
+    /// A sequence number up to which every receipt is stored.
     pub(super) complete_sequence: u64,
+    /// A sequence number up to which every receipt is stored or accepted as pruned.
+    pub(super) accepted_sequence: u64,
     /// Whether one of the new attempts was signed without this journal.
     pub(super) is_adopted: bool,
-    /// The batch's new [`BatchRecord::is_reported`].
-    pub(super) is_reported: Option<bool>,
+    /// Whether one of the new attempts is signed now, which clears [`BatchRecord::is_reported`].
+    pub(super) is_unreported: bool,
 }
 
 /// Returns the bytes by which attempts are indexed. Those of a transfer start with its recipient.
@@ -82,6 +117,7 @@ pub struct Journal {
     database: Database,
     chain_id: ChainId,
     path: Option<PathBuf>,
+    pub(super) other_chains: Vec<Self>,
 }
 
 impl Journal {
@@ -93,12 +129,33 @@ impl Journal {
         let database = Database::open_or_create(path, &schema::FORMAT, |database| {
             Ok(database.execute("INSERT INTO sender VALUES (?, ?, 0, 0)", [chain_id.0, sender.0]).map(drop)?)
         })?;
+        Self::from_database(database, path, chain_id, sender)
+    }
+
+    /// As [`Self::open`], for a dry run. A journal that does not exist or has an earlier format is held in memory, so
+    /// the release that wrote the file can still open it.
+    ///
+    /// # Errors
+    /// As [`Self::open`].
+    pub fn open_unchanged(path: &Path, chain_id: &ChainId, sender: &Address) -> Result<Self, StorageError> {
+        if !path.exists() {
+            return Self::open_in_memory(chain_id);
+        }
+        Self::from_database(open_without_migration(path)?, path, chain_id, sender)
+    }
+
+    fn from_database(
+        database: Database,
+        path: &Path,
+        chain_id: &ChainId,
+        sender: &Address,
+    ) -> Result<Self, StorageError> {
         let (stored_chain_id, stored_sender) =
             database.query_row("SELECT chain_id, address FROM sender", [], |row| <(_, _)>::try_from(row))?;
         check_field("chain ID", &ChainId(stored_chain_id), chain_id)?;
         check_field("sender", &Address(stored_sender), sender)?;
         let path = path.canonicalize().map_err(|cause| StorageError::Io { path: path.into(), cause })?;
-        Ok(Self { database, chain_id: *chain_id, path: Some(path) })
+        Ok(Self { database, chain_id: *chain_id, path: Some(path), other_chains: Vec::new() })
     }
 
     /// Creates a journal that is lost when it is dropped. The next run then relies on the chain alone.
@@ -108,7 +165,14 @@ impl Journal {
     pub fn open_in_memory(chain_id: &ChainId) -> Result<Self, StorageError> {
         let database = Database::open_in_memory(&schema::FORMAT)?;
         database.execute("INSERT INTO sender VALUES (?, x'', 0, 0)", [chain_id.0])?;
-        Ok(Self { database, chain_id: *chain_id, path: None })
+        Ok(Self { database, chain_id: *chain_id, path: None, other_chains: Vec::new() })
+    }
+
+    /// Returns a value that changes whenever an attempt or a foreign receipt is added.
+    pub(super) fn read_revision(&self) -> Result<(u64, u64), StorageError> {
+        let query = "SELECT (SELECT coalesce(max(rowid), 0) FROM attempts), \
+                     (SELECT count(*) FROM receipts INDEXED BY foreign_receipts WHERE detail IS NOT NULL)";
+        Ok(self.database.query_row(query, [], |row| row.try_into())?)
     }
 
     /// Marks the batch `name` as running.
@@ -122,9 +186,9 @@ impl Journal {
     /// Returns the unreported batches that are not running, oldest first.
     pub(super) fn list_stopped_batches(&self) -> Result<Vec<BatchRecord>, StorageError> {
         let transaction = begin_write(&self.database)?;
-        let query = "SELECT name, is_named, is_reported FROM batches WHERE NOT is_reported ORDER BY id";
+        let query = format!("SELECT {BATCH_COLUMNS} FROM batches WHERE NOT is_reported ORDER BY id");
         let mut stopped_batches = Vec::new();
-        for batch in transaction.prepare(query)?.query_map([], |row| read_batch(row, 0))? {
+        for batch in transaction.prepare(&query)?.query_map([], |row| read_batch(row, 0))? {
             let batch = batch?;
             stopped_batches.extend(BatchLock::try_acquire(self.path.as_deref(), &batch.name)?.map(|_| batch));
         }
@@ -133,14 +197,19 @@ impl Journal {
 
     /// Returns the batch `name`, or the newest one without a `name`.
     pub(super) fn find_batch(&self, name: Option<&str>) -> Result<Option<BatchRecord>, StorageError> {
-        let query = "SELECT name, is_named, is_reported FROM batches \
-                     WHERE name = coalesce(?, (SELECT name FROM batches ORDER BY id DESC LIMIT 1))";
-        Ok(self.database.query_row(query, [name], |row| read_batch(row, 0)).optional()?)
+        let query = format!(
+            "SELECT {BATCH_COLUMNS} FROM batches \
+                     WHERE name = coalesce(?, (SELECT name FROM batches ORDER BY id DESC LIMIT 1))"
+        );
+        Ok(self.database.query_row(&query, [name], |row| read_batch(row, 0)).optional()?)
     }
 
-    /// Records that the user has confirmed a repetition of the stopped batch `name`, so that it stops no later run.
-    pub(super) fn dismiss_batch(&self, name: &str) -> Result<(), StorageError> {
-        Ok(self.database.execute("UPDATE batches SET is_reported = TRUE WHERE name = ?", [name]).map(drop)?)
+    /// Records that the user has the results of the batch `name`, or has confirmed its repetition.
+    pub(super) fn mark_reported(&self, name: &str) -> Result<(), StorageError> {
+        Ok(self
+            .database
+            .execute("UPDATE batches SET is_reported = TRUE WHERE name = ? AND NOT is_reported", [name])
+            .map(drop)?)
     }
 
     /// Returns whether an attempt of the batch `name` has no fate.
@@ -159,17 +228,43 @@ impl Journal {
     /// Returns the attempts of batches other than `batch_name` whose action key starts with `key_prefix`, newest first.
     pub(super) fn list_other_attempts(
         &self,
-        batch_name: &str,
+        batch_name: Option<&str>,
         key_prefix: &[u8],
     ) -> Result<Vec<(BatchRecord, Attempt)>, StorageError> {
         let query = format!(
-            "SELECT {ATTEMPT_COLUMNS}, name, is_named, is_reported FROM attempts JOIN batches ON id = batch_id \
-             WHERE action_key BETWEEN ? AND ? AND name != ? ORDER BY id DESC"
+            "SELECT {ATTEMPT_COLUMNS}, {BATCH_COLUMNS} FROM attempts JOIN batches ON id = batch_id \
+             WHERE action_key BETWEEN ? AND ? AND name IS NOT ? ORDER BY id DESC"
         );
         let last_key = [key_prefix, &[u8::MAX; 4]].concat();
         let read_row = |row: &rusqlite::Row| Ok((read_batch(row, 6)?, self.read_attempt(row)?));
         let mut statement = self.database.prepare_cached(&query)?;
         statement.query_and_then(params![key_prefix, last_key, batch_name], read_row)?.collect()
+    }
+
+    /// Returns the successful governance actions among the attempts, each with its receipt's sequence number.
+    pub(super) fn list_governance_actions(&self) -> Result<Vec<(u64, Action)>, StorageError> {
+        // The first byte of an action key is the action's variant, or part of a transfer's recipient.
+        let query = "SELECT sequence, signed_transaction FROM receipts JOIN attempts ON transaction_id = id \
+                     WHERE receipts.result_code = ? AND substr(action_key, 1, 1) = ?";
+        let request = GovernanceRequest { fee_asset: AssetId(0), action: GovernanceAction::SetBlockLimit(0) };
+        let variant = encode(&Action::Governance(Box::new(request)))[0];
+        let (mut statement, mut actions) = (self.database.prepare_cached(query)?, Vec::new());
+        for row in
+            statement.query_map(params![ResultCode::SUCCESS.0, [variant]], |row| <(u64, Vec<u8>)>::try_from(row))?
+        {
+            let (sequence, bytes) = row?;
+            let action = decode::<Transaction>(&bytes)?.body.action;
+            actions.extend(matches!(action, Action::Governance(_)).then_some((sequence, action)));
+        }
+        Ok(actions)
+    }
+
+    /// Returns whether the first attempt is from release 0.1.0. Later ones have single-use salts and rounded expiries.
+    pub(super) fn is_from_first_release(&self) -> Result<bool, StorageError> {
+        let query = "SELECT signed_transaction FROM attempts ORDER BY rowid LIMIT 1";
+        let bytes: Option<Vec<u8>> = self.database.query_row(query, [], |row| row.get(0)).optional()?;
+        let body = bytes.map(|bytes| decode::<Transaction>(&bytes)).transpose()?.map(|transaction| transaction.body);
+        Ok(body.is_some_and(|body| body.valid_until_ms % EXPIRY_STEP_MS != 0 || !is_single_use_salt(body.salt)))
     }
 
     /// Returns the number of different actions in the batch `name`, or `None` if it has also run without this journal.
@@ -191,38 +286,47 @@ impl Journal {
         Ok(Attempt { id, transaction, occurrence, round, first_sequence, fate })
     }
 
-    /// Stores `changes` to `batch`, whose attempts are `attempts`, in one durable transaction. A batch without attempts
-    /// is not stored.
-    pub(super) fn commit_changes(
+    /// Runs `update` in one durable transaction. No other process writes between its reads and its writes.
+    pub(super) fn run_transaction<E: From<StorageError>>(
         &self,
+        update: impl FnOnce(&Connection) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let transaction = begin_write(&self.database).map_err(StorageError::from)?;
+        update(&transaction)?;
+        Ok(transaction.commit().map_err(StorageError::from)?)
+    }
+
+    /// Writes `changes` to `batch`, whose attempts are `attempts`. A batch without attempts is not stored.
+    pub(super) fn write_changes(
+        database: &Connection,
         batch: &BatchRecord,
         attempts: &[Attempt],
         changes: &Changes,
     ) -> Result<(), StorageError> {
-        let database = begin_write(&self.database)?;
         for (receipt, is_own) in &changes.receipts {
-            receipts::insert_receipt(&database, receipt, *is_own)?;
-        }
-        for sequence in &changes.attributed_sequences {
-            receipts::attribute_receipt(&database, *sequence)?;
+            receipts::insert_receipt(database, receipt, *is_own)?;
         }
         let query = "UPDATE sender SET complete_sequence = ?1 WHERE complete_sequence < ?1";
         database.execute(query, [changes.complete_sequence])?;
+        let query = "UPDATE sender SET accepted_sequence = ?1 WHERE accepted_sequence < ?1";
+        database.execute(query, [changes.accepted_sequence])?;
         if !attempts.is_empty() {
-            let query = "INSERT OR IGNORE INTO batches (name, is_named, is_reported) VALUES (?, ?, TRUE)";
-            database.execute(query, params![batch.name, batch.is_named])?;
+            let query =
+                "INSERT OR IGNORE INTO batches (name, is_named, allows_repeats, is_reported) VALUES (?, ?, ?, TRUE)";
+            database.execute(query, params![batch.name, batch.is_named, batch.allows_repeats])?;
             let batch_id: i64 =
                 database.query_row("SELECT id FROM batches WHERE name = ?", [&batch.name], |row| row.get(0))?;
-            let query = "UPDATE batches SET is_reported = ?1 WHERE id = ?2 AND is_reported != ?1";
-            database.execute(query, params![changes.is_reported, batch_id])?;
+            let query = "UPDATE batches SET is_reported = FALSE WHERE id = ? AND ?";
+            database.execute(query, params![batch_id, changes.is_unreported])?;
             let query = "UPDATE batches SET is_adopted = TRUE WHERE id = ? AND ?";
             database.execute(query, params![batch_id, changes.is_adopted])?;
             let encode_fate = |fate: Option<Fate>| {
                 (fate.map(|fate| fate.get_height().0), fate.and_then(|fate| Some(fate.get_code()?.0)))
             };
-            let mut statement = database.prepare_cached("INSERT INTO attempts VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
+            let mut statement =
+                database.prepare_cached("INSERT INTO attempts VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)")?;
             for (index, attempt) in attempts.iter().enumerate().skip(changes.stored_attempt_count) {
-                let Attempt { transaction, occurrence, round, first_sequence, fate, .. } = attempt;
+                let Attempt { id, transaction, occurrence, round, first_sequence, fate } = attempt;
                 let (key, bytes, (height, code)) =
                     (encode_action_key(attempt.get_action()), encode(transaction), encode_fate(*fate));
                 statement.execute(params![
@@ -234,7 +338,8 @@ impl Journal {
                     height,
                     code,
                     round,
-                    first_sequence
+                    first_sequence,
+                    id.0
                 ])?;
             }
             let query = "UPDATE attempts SET height = ?, result_code = ? WHERE batch_id = ? AND attempt_index = ?";
@@ -244,32 +349,36 @@ impl Journal {
                 statement.execute(params![height, code, batch_id, index])?;
             }
         }
-        Ok(database.commit()?)
+        Ok(())
     }
 }
 
+/// Returns the existing journal at `path` in the latest format, which is a copy if the file has an earlier one.
+fn open_without_migration(path: &Path) -> Result<Database, StorageError> {
+    let database = Database::open_existing(path, &schema::FORMAT)?;
+    let version: usize = database.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    if version < schema::FORMAT.migrations.len() { database.migrate_in_memory(&schema::FORMAT) } else { Ok(database) }
+}
+
 fn read_batch(row: &rusqlite::Row, first_column: usize) -> rusqlite::Result<BatchRecord> {
-    let (name, is_named, is_reported) =
-        (row.get(first_column)?, row.get(first_column + 1)?, row.get(first_column + 2)?);
-    Ok(BatchRecord { name, is_named, is_reported })
+    Ok(BatchRecord {
+        name: row.get(first_column)?,
+        is_named: row.get(first_column + 1)?,
+        is_reported: row.get(first_column + 2)?,
+        is_adopted: row.get(first_column + 3)?,
+        allows_repeats: row.get(first_column + 4)?,
+    })
 }
 
 #[cfg(test)]
 impl Journal {
     /// Returns an independent copy in memory.
     pub(super) fn create_copy(&self) -> Self {
-        let copy = Self::open_in_memory(&self.chain_id).unwrap();
-        copy.database.execute("DELETE FROM sender", []).unwrap();
-        for table in ["sender", "batches", "attempts", "receipts"] {
-            let mut statement = self.database.prepare(&format!("SELECT * FROM {table}")).unwrap();
-            let column_count = statement.column_count();
-            let query = format!("INSERT INTO {table} VALUES ({})", vec!["?"; column_count].join(", "));
-            let mut rows = statement.query([]).unwrap();
-            while let Some(row) = rows.next().unwrap() {
-                let values = (0..column_count).map(|index| row.get_unwrap::<_, rusqlite::types::Value>(index));
-                copy.database.execute(&query, rusqlite::params_from_iter(values)).unwrap();
-            }
+        Self {
+            database: self.database.migrate_in_memory(&schema::FORMAT).unwrap(),
+            chain_id: self.chain_id,
+            path: None,
+            other_chains: Vec::new(),
         }
-        copy
     }
 }

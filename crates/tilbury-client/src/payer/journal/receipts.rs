@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use rusqlite::{Connection, params};
-use tilbury_types::{Height, ReceiptDetail, ResultCode, TransactionId, decode, encode};
+use tilbury_types::{Action, Height, ReceiptDetail, ResultCode, TransactionId, decode, encode};
 
 use super::Journal;
 use crate::StorageError;
@@ -19,10 +19,21 @@ pub(in crate::payer) struct ReceiptSummary {
     pub(in crate::payer) code: ResultCode,
 }
 
-/// A successful receipt whose transaction the journal does not hold.
+/// A receipt whose transaction the journal does not hold.
 pub(in crate::payer) struct ForeignReceipt {
     pub(in crate::payer) summary: ReceiptSummary,
     pub(in crate::payer) detail: ReceiptDetail,
+}
+
+impl ForeignReceipt {
+    /// Returns the action, or `None` for a staking action, whose receipt does not have it.
+    pub(in crate::payer) fn to_action(&self) -> Option<Action> {
+        match &self.detail {
+            ReceiptDetail::Transfer { transfer, .. } => Some(Action::Transfer(transfer.clone())),
+            ReceiptDetail::Staking => None,
+            ReceiptDetail::Governance(request) => Some(Action::Governance(request.clone())),
+        }
+    }
 }
 
 impl From<&FinalReceipt> for ReceiptSummary {
@@ -37,18 +48,13 @@ fn read_summary(row: &rusqlite::Row) -> rusqlite::Result<ReceiptSummary> {
     Ok(ReceiptSummary { sequence, id: TransactionId(id), height: Height(height), timestamp_ms, code: ResultCode(code) })
 }
 
-/// Stores `receipt`, unless another run has. It is foreign until [`attribute_receipt`].
+/// Stores `receipt`, unless another run has. One that `is_own` needs no detail, because its attempt has the action.
 pub(super) fn insert_receipt(database: &Connection, receipt: &FinalReceipt, is_own: bool) -> rusqlite::Result<()> {
     let ReceiptSummary { sequence, id, height, timestamp_ms, code } = receipt.into();
-    let detail = (code == ResultCode::SUCCESS && !is_own).then(|| encode(&receipt.receipt.detail));
-    let mut statement = database.prepare_cached("INSERT OR IGNORE INTO receipts VALUES (?, ?, ?, ?, ?, ?)")?;
-    statement.execute(params![sequence, id.0, height.0, timestamp_ms, code.0, detail]).map(drop)
-}
-
-/// Records that the receipt with `sequence` belongs to an attempt.
-pub(super) fn attribute_receipt(database: &Connection, sequence: u64) -> rusqlite::Result<()> {
-    let query = "UPDATE receipts SET detail = NULL WHERE sequence = ? AND detail IS NOT NULL";
-    database.prepare_cached(query)?.execute([sequence]).map(drop)
+    let detail = (!is_own).then(|| encode(&receipt.receipt.detail));
+    let query = "INSERT INTO receipts VALUES (?, ?, ?, ?, ?, ?, FALSE) \
+                 ON CONFLICT DO UPDATE SET detail = excluded.detail, is_outdated = FALSE WHERE is_outdated";
+    database.prepare_cached(query)?.execute(params![sequence, id.0, height.0, timestamp_ms, code.0, detail]).map(drop)
 }
 
 impl Journal {
@@ -69,7 +75,25 @@ impl Journal {
         &self,
         range: RangeInclusive<u64>,
     ) -> Result<Vec<RangeInclusive<u64>>, StorageError> {
-        let query = "SELECT sequence FROM receipts WHERE sequence BETWEEN ? AND ? ORDER BY sequence";
+        self.list_other_ranges(range, "SELECT sequence FROM receipts WHERE sequence BETWEEN ? AND ? ORDER BY sequence")
+    }
+
+    /// As [`Self::list_missing_ranges`], with the receipts that an earlier format stored without their details.
+    pub(in crate::payer) fn list_unfetched_ranges(
+        &self,
+        range: RangeInclusive<u64>,
+    ) -> Result<Vec<RangeInclusive<u64>>, StorageError> {
+        let query =
+            "SELECT sequence FROM receipts WHERE sequence BETWEEN ? AND ? AND NOT is_outdated ORDER BY sequence";
+        self.list_other_ranges(range, query)
+    }
+
+    /// Returns the sequence numbers in `range` that `query` does not select.
+    fn list_other_ranges(
+        &self,
+        range: RangeInclusive<u64>,
+        query: &str,
+    ) -> Result<Vec<RangeInclusive<u64>>, StorageError> {
         let mut statement = self.database.prepare_cached(query)?;
         let sequences = statement.query_map([range.start(), range.end()], |row| row.get(0))?;
         let (mut missing_ranges, mut next_sequence) = (Vec::new(), *range.start());
@@ -102,7 +126,8 @@ impl Journal {
         first_sequence: u64,
     ) -> Result<Vec<ForeignReceipt>, StorageError> {
         let query = "SELECT * FROM receipts INDEXED BY foreign_receipts \
-                     WHERE sequence >= ? AND detail IS NOT NULL ORDER BY sequence";
+                     WHERE sequence >= ? AND detail IS NOT NULL \
+                     AND NOT EXISTS (SELECT 1 FROM attempts WHERE transaction_id = id) ORDER BY sequence";
         let read_receipt = |row: &rusqlite::Row| {
             Ok(ForeignReceipt { summary: read_summary(row)?, detail: decode(&row.get::<_, Vec<u8>>("detail")?)? })
         };

@@ -1,13 +1,15 @@
 //! The journal's tables, and their migrations.
 
 use rusqlite::{Connection, params};
-use tilbury_types::{Transaction, decode};
+use tilbury_types::{ChainId, ResultCode, Transaction, decode};
 
 use crate::StorageError;
 use crate::database::DatabaseFormat;
 
-pub(super) const FORMAT: DatabaseFormat =
-    DatabaseFormat { application_id: 0x5449_4c4a, migrations: &[create_version_1, migrate_to_version_2] };
+pub(super) const FORMAT: DatabaseFormat = DatabaseFormat {
+    application_id: 0x5449_4c4a,
+    migrations: &[create_version_1, migrate_to_version_2, migrate_to_version_3],
+};
 
 /// An attempt without a `height` is pending. One with a `height` has executed only if it has a `result_code`.
 fn create_version_1(database: &Connection) -> Result<(), StorageError> {
@@ -65,4 +67,32 @@ fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
         attempts.iter().try_for_each(|(row_id, _)| statement.execute(params![round, row_id]).map(drop))?;
     }
     Ok(())
+}
+
+/// Adds what the comparison with other payments lacked.
+///
+/// - An attempt has its `transaction_id`, and a receipt with that ID is not foreign, whichever run stored it.
+/// - A failed receipt keeps its `detail` too. One that version 2 stored without it `is_outdated`, and is fetched again.
+/// - Receipts that were accepted as pruned are requested again, because a gateway can have retained some of them.
+/// - A batch records whether it `allows_repeats`. That is unknown of a stopped one, so its rerun continues it.
+fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
+    database.execute_batch(
+        "ALTER TABLE attempts ADD transaction_id BLOB NOT NULL DEFAULT x'';
+        ALTER TABLE receipts ADD is_outdated INTEGER NOT NULL DEFAULT FALSE;
+        ALTER TABLE batches ADD allows_repeats INTEGER NOT NULL DEFAULT FALSE;
+        UPDATE batches SET allows_repeats = NOT is_reported;
+        UPDATE sender SET accepted_sequence = max(accepted_sequence, complete_sequence), complete_sequence = 0;",
+    )?;
+    let query = "SELECT attempts.rowid, signed_transaction, chain_id FROM attempts, sender";
+    let read_id = |row: &rusqlite::Row| {
+        let (row_id, bytes, chain_id): (i64, Vec<u8>, _) = row.try_into()?;
+        Ok((row_id, decode::<Transaction>(&bytes)?.body.compute_id(&ChainId(chain_id))))
+    };
+    let ids = database.prepare(query)?.query_and_then([], read_id)?.collect::<Result<Vec<_>, StorageError>>()?;
+    let mut statement = database.prepare("UPDATE attempts SET transaction_id = ? WHERE rowid = ?")?;
+    ids.iter().try_for_each(|(row_id, id)| statement.execute(params![id.0, row_id]).map(drop))?;
+    database.execute_batch("CREATE INDEX attempts_by_id ON attempts (transaction_id)")?;
+    let query = "UPDATE receipts SET is_outdated = TRUE \
+                 WHERE result_code != ? AND id NOT IN (SELECT transaction_id FROM attempts)";
+    Ok(database.execute(query, [ResultCode::SUCCESS.0]).map(drop)?)
 }

@@ -1,14 +1,17 @@
 //! A ledger in virtual time, and a sender's view of it through gateways that lag, lose transactions and prune.
 
 use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rand::RngExt;
 use rand::rngs::StdRng;
 use tilbury_types::{
-    AccountRecord, Action, Amount, AssetId, ChainId, Height, Receipt, ReceiptDetail, ResultCode,
-    SINGLE_USE_SALT_LIFETIME_MS, Transaction, TransactionId, is_single_use_salt,
+    AccountRecord, Action, Address, Amount, AssetId, ChainId, GovernanceState, Height, Receipt, ReceiptDetail,
+    ResultCode, SINGLE_USE_SALT_LIFETIME_MS, Transaction, TransactionId, is_single_use_salt,
 };
 
+use super::process::Reports;
 use crate::ClientError;
 use crate::payer::chain::{Audit, Chain, FinalReceipt, ReceiptPage, Update};
 
@@ -33,6 +36,9 @@ pub(super) struct Ledger {
     pub(super) pruned_count: usize,
     /// The probability that a transfer fails with `insufficient_funds`.
     pub(super) failure_probability: f64,
+    /// Number of blocks that a slow signer has taken since the last call.
+    pub(super) signing_block_count: Arc<AtomicU64>,
+    pub(super) reports: Reports,
 }
 
 fn get_timestamp_ms(height: u64) -> u64 {
@@ -42,9 +48,20 @@ fn get_timestamp_ms(height: u64) -> u64 {
 impl Ledger {
     pub(super) fn new(mut random: StdRng) -> Self {
         let is_version_2 = random.random_bool(0.7);
-        let (in_flight, receipts, incoming_receipts) = Default::default();
+        let (in_flight, receipts, incoming_receipts, reports, signing_block_count) = Default::default();
         let (height, pruned_count, failure_probability) = (100, 0, 0.0);
-        Self { random, is_version_2, height, in_flight, receipts, incoming_receipts, pruned_count, failure_probability }
+        Self {
+            random,
+            is_version_2,
+            height,
+            in_flight,
+            receipts,
+            incoming_receipts,
+            pruned_count,
+            failure_probability,
+            reports,
+            signing_block_count,
+        }
     }
 
     pub(super) fn append_blocks(&mut self, block_count: u64) {
@@ -55,6 +72,16 @@ impl Ledger {
             self.execute_transaction(arrival_height, transaction);
         }
         self.height = last_height;
+    }
+
+    pub(super) fn get_time_ms(&self) -> u64 {
+        get_timestamp_ms(self.height + self.signing_block_count.load(Ordering::Relaxed))
+    }
+
+    /// Makes `transaction` arrive after `delay_block_count` other blocks.
+    pub(super) fn send_transaction(&mut self, transaction: Transaction, delay_block_count: u64) {
+        self.reports.signing_months.entry(transaction.body.compute_id(&CHAIN_ID)).or_insert(self.reports.month);
+        self.in_flight.push((self.height + 1 + delay_block_count, transaction));
     }
 
     fn execute_transaction(&mut self, height: u64, Transaction { body, .. }: Transaction) {
@@ -104,22 +131,35 @@ pub(super) struct Faults {
     pub(super) is_withholding: bool,
     /// The number of final blocks that the gateway hides.
     pub(super) lag_block_count: u64,
+    /// The time by which the local clock is behind.
+    pub(super) clock_lag_ms: u64,
+    /// Whether the results cannot be written.
+    pub(super) is_output_lost: bool,
 }
 
+/// The number of calls after which a process is suspended, and what happens until it resumes.
+pub(super) type Pause<'a> = (usize, &'a mut dyn FnMut(&mut Ledger));
+
 /// One run's connection to a [`Ledger`].
-pub(super) struct Connection<'a> {
+pub(super) struct Connection<'a, 'b> {
     ledger: &'a mut Ledger,
+    pause: Option<Pause<'b>>,
     faults: Faults,
     next_sequence: u64,
 }
 
-impl<'a> Connection<'a> {
-    pub(super) fn new(ledger: &'a mut Ledger, faults: Faults) -> Self {
-        Self { ledger, faults, next_sequence: 0 }
+impl<'a, 'b> Connection<'a, 'b> {
+    pub(super) fn new(ledger: &'a mut Ledger, faults: Faults, pause: Option<Pause<'b>>) -> Self {
+        Self { ledger, pause, faults, next_sequence: 0 }
     }
 
     /// Fails when the process dies. The payer writes nothing after an error, so that equals a kill.
     fn count_call(&mut self) -> Result<(), ClientError> {
+        self.ledger.append_blocks(self.ledger.signing_block_count.swap(0, Ordering::Relaxed));
+        if let Some((_, run_others)) = self.pause.take_if(|(call_count, _)| *call_count == 0) {
+            run_others(self.ledger);
+        }
+        self.pause.iter_mut().for_each(|(call_count, _)| *call_count -= 1);
         if let Some(limit) = &mut self.faults.call_limit {
             *limit = limit.checked_sub(1).ok_or(ClientError::Unavailable(Vec::new()))?;
         }
@@ -144,13 +184,21 @@ impl<'a> Connection<'a> {
     }
 }
 
-impl Chain for Connection<'_> {
+impl Chain for Connection<'_, '_> {
     fn get_time_ms(&self) -> u64 {
-        get_timestamp_ms(self.ledger.height)
+        self.ledger.get_time_ms() - self.faults.clock_lag_ms
     }
 
     async fn fetch_audit(&mut self, _: bool) -> Result<Audit, ClientError> {
         self.count_call().map(|()| self.build_audit())
+    }
+
+    async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError> {
+        self.count_call().map(|()| None)
+    }
+
+    async fn count_new_accounts(&mut self, _: &[Address]) -> Result<usize, ClientError> {
+        unreachable!("the model has no account price")
     }
 
     async fn fetch_receipts(&mut self, first: u64, last: Option<u64>) -> Result<ReceiptPage, ClientError> {
@@ -177,9 +225,8 @@ impl Chain for Connection<'_> {
         for (_, transaction) in transactions {
             let (is_alive, ledger) = (self.count_call().is_ok(), &mut *self.ledger);
             if is_alive && !ledger.random.random_bool(self.faults.loss_probability) {
-                let arrival_height =
-                    ledger.height + 1 + ledger.random.random_range(0..=self.faults.max_delay_block_count);
-                ledger.in_flight.push((arrival_height, transaction));
+                let delay_block_count = ledger.random.random_range(0..=self.faults.max_delay_block_count);
+                ledger.send_transaction(transaction, delay_block_count);
             }
         }
     }

@@ -18,9 +18,8 @@ use tilbury_types::{Action, Address, Lane, Reference, ShortBytes, TransactionId,
 pub(super) use self::report::report_file;
 use super::assets::AssetList;
 use super::client_arguments::{ColumnArguments, create_finality_parser, create_lane_parser, create_runtime};
-use super::governance::Demand;
 use super::payer_arguments::print_progress;
-use super::sender_arguments::{Sender, SenderArguments};
+use super::sender_arguments::{Sender, SenderArguments, mark_reported};
 use crate::output::Output;
 
 /// Send one payment or a file of payments, and prove the fate of each. It fails unless every payment is final.
@@ -114,6 +113,13 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             config.expiry_ms = request.expiry_ms;
             (request.derive_batch_name(), vec![PaymentRow { line_number: 1, transfer: request.to_transfer() }])
         }
+        // A file is valid only if it names no other asset than those of its rows, so it is read with all of them.
+        None if arguments.file.is_some() => {
+            sender.refresh_assets();
+            config.requires_all_assets = true;
+            let rows = arguments.read_rows(&sender.assets)?;
+            (arguments.get_batch_name()?, rows)
+        }
         None => {
             let rows = sender.parse_input(|_, assets| arguments.read_rows(assets))?;
             (arguments.get_batch_name()?, rows)
@@ -133,23 +139,19 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     }
     if let Some(path) = unsigned_path {
         let rows = rows.into_iter().map(|row| (row.line_number, Action::Transfer(row.transfer))).collect();
-        return sender.write_unsigned_file(path, batch_name, rows);
+        return sender.write_unsigned_file(path, config, batch_name, rows);
     }
-    // The balance check needs the current fee. A single payment spends no round trip on that unless it is refused.
-    if arguments.file.is_some() {
-        sender.refresh_assets(Demand::Optional);
-    }
-    let (results, light_client) =
-        sender.send_with_current_fees(|sender| arguments.pay_rows(sender, config, &batch_name, &rows))?;
+    let (results, payer) = arguments.pay_rows(&sender, config, &batch_name, &rows)?;
     let Some(results_path) = results_path else {
         report::print_result(results[0], output)?;
-        let written = create_runtime()?.block_on(arguments.write_proof(results[0], light_client));
-        written.context("the transfer has executed, but its --proof was not written")?;
+        let written = create_runtime()?.block_on(arguments.write_proof(results[0], payer.get_light_client().clone()));
+        written.context("the transfer has executed, but its --proof was not written; a rerun writes it")?;
+        mark_reported(payer)?;
         return report::check_result(results[0]);
     };
     write_file_atomically(&results_path, &format_results(&sender.assets.records, &rows, &results))
         .context("cannot write the results; a rerun with another --results writes them, and pays no row twice")?;
-    report_file(&results, &results_path, output)
+    report_file(payer, &results, &results_path, output)
 }
 
 /// Returns the state of each row. A file can be checked by someone who has neither the key nor a gateway.
@@ -164,7 +166,7 @@ fn check_rows(
         Ok(payer.check_rows(batch_name, rows, |progress| print_progress(progress, sender.output)).await)
     };
     match sender.run_payer((config, true), check_rows) {
-        Ok(results) => Ok(results?),
+        Ok((results, _)) => Ok(results?),
         Err(error) => {
             sender.output.print_warning(format_args!("the rows were not compared with earlier payments: {error:#}"));
             Ok(vec![RowResult { id: None, fate: None, is_from_earlier_run: false }; rows.len()])
@@ -210,7 +212,7 @@ impl Arguments {
         config: PayerConfig,
         batch_name: &BatchName,
         rows: &[PaymentRow],
-    ) -> anyhow::Result<(Vec<RowResult>, LightClient)> {
+    ) -> anyhow::Result<(Vec<RowResult>, Payer)> {
         let output = sender.output;
         let progress_bar =
             if self.file.is_some() && !output.is_json { ProgressBar::no_length() } else { ProgressBar::hidden() };
@@ -222,9 +224,7 @@ impl Arguments {
             }
             progress => progress_bar.suspend(|| print_progress(progress, output)),
         };
-        let pay_rows = async |payer: &mut Payer| {
-            Ok((payer.pay_rows(batch_name, rows, show_progress).await?, payer.get_light_client().clone()))
-        };
+        let pay_rows = async |payer: &mut Payer| payer.pay_rows(batch_name, rows, show_progress).await;
         let result = sender.run_payer((config, false), pay_rows);
         progress_bar.finish_and_clear();
         result

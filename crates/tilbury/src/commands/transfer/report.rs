@@ -5,10 +5,11 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tilbury_api::{AmountView, ReferenceView};
-use tilbury_client::payer::{Fate, RowResult};
+use tilbury_client::payer::{Fate, Payer, RowResult};
 use tilbury_client::payment_file::PaymentRow;
-use tilbury_types::{AssetRecord, Transfer};
+use tilbury_types::{AssetRecord, ResultCode, Transfer};
 
+use crate::commands::sender_arguments::mark_reported;
 use crate::output::Output;
 
 /// Prints the `result` of a single payment.
@@ -34,6 +35,9 @@ pub(super) fn check_result(result: RowResult) -> anyhow::Result<()> {
     let id = result.id.context("not sent")?;
     match result.fate {
         Some(fate) if fate.is_paid() => Ok(()),
+        Some(Fate::Executed { code: ResultCode::SALT_USED, .. }) => {
+            bail!("transfer {id} failed with salt_used, so another transfer has probably made the payment")
+        }
         Some(Fate::Executed { code, .. }) => bail!("transfer {id} failed with {code}, and is not paid"),
         Some(Fate::NeverExecuted { .. }) => bail!("transfer {id} expired without executing, and is not paid"),
         None => bail!("transfer {id} has no proven fate, and may be paid; check it with `tilbury light fetch-proof`"),
@@ -80,8 +84,9 @@ fn print_payment(assets: &[AssetRecord], transfer: &Transfer, output: Output) ->
     )
 }
 
-/// Prints the counts of a file's `results`, and fails unless every row is paid.
+/// Prints the counts of the `results` of the file that `payer` has run, and fails unless every row is paid.
 pub(in crate::commands) fn report_file(
+    payer: Payer,
     results: &[RowResult],
     results_path: &Path,
     output: Output,
@@ -105,6 +110,7 @@ pub(in crate::commands) fn report_file(
         &line,
         format_args!("{paid_count} of {row_count} rows are paid{earlier_note}; see {results_path}"),
     )?;
+    mark_reported(payer)?;
     ensure!(
         paid_count == row_count,
         "{failed_count} rows failed, {never_executed_count} never executed, {unknown_count} have no proven \

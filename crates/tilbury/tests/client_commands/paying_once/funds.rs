@@ -1,0 +1,67 @@
+//! Nothing is sent that the balance, the fees or the chain's current assets rule out.
+
+use crate::cluster::Cluster;
+
+#[test]
+fn balance_check_counts_account_prices_and_the_latest_block_also_in_a_dry_run() {
+    let cluster = Cluster::start(100_000);
+    let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
+    let fees = "--asset USD --fee 0.01 --account-price 0.10";
+    workspace.run_command(&format!("issuer set-fees {chain} --key devnet/keys/authority.key {fees}"));
+    let format_transfer = |name: &str, recipient: &str, amounts: &[&str]| {
+        let rows: String = amounts.iter().map(|amount| format!("{recipient},{amount}\n")).collect();
+        workspace.write_file(name, format!("recipient,amount\n{rows}"));
+        format!("transfer {chain} --key payer.key --asset USD --file {name}")
+    };
+    let (new_recipient, recipient) = (cluster.generate_key("new.key"), cluster.get_address(2).to_string());
+    let [new_transfer, transfer] = [("new.csv", &new_recipient), ("all.csv", &recipient)]
+        .map(|(name, recipient)| format_transfer(name, recipient, &["900000.00", "99999.89"]));
+    workspace.run_command(&format!("{transfer} --dry-run"));
+    for option in ["--dry-run", ""] {
+        let error = workspace.run_failing_command(&format!("{new_transfer} {option}"));
+        assert!(error.ends_with("exceed the balance of 1000000.00 USD by 0.01"), "{error}");
+    }
+    workspace.run_command(&format_transfer("first.csv", &recipient, &["600000.00"]));
+    let payment =
+        format!("transfer {chain} --key payer.key --asset USD --to {recipient} --amount 500000 --batch second");
+    let error = workspace.run_failing_command(&payment);
+    assert!(error.contains("exceed the balance"), "{error}");
+}
+
+#[test]
+fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
+    let cluster = Cluster::start(100_000);
+    let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
+    let (issuer, holder) = (cluster.generate_key("issuer.key"), cluster.get_address(1));
+    let forget_assets = || std::fs::remove_dir_all(workspace.get_path("state")).unwrap();
+    let asset = format!("--code GOLD --decimals 2 --fee 0 --account-price 0 --issuer {issuer}");
+    workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
+    forget_assets();
+    workspace.write_file("payroll.csv", format!("January (GOLD)\nrecipient,amount\n{issuer},5\n"));
+    let error =
+        workspace.run_failing_command(&format!("transfer {chain} --key payer.key --asset USD --file payroll.csv"));
+    assert!(error.contains("the title names GOLD"), "{error}");
+
+    let options = format!("{chain} --key issuer.key --asset GOLD");
+    let deposit = format!("issuer deposit {options} --amount 500 --to {holder} --reference W1");
+    workspace.run_command(&format!("issuer freeze {options} --holder {holder}"));
+    assert!(workspace.run_failing_command(&deposit).starts_with("the deposit is minted but not paid"));
+    workspace.run_command(&format!("issuer unfreeze {options} --holder {holder}"));
+    let error = workspace.run_failing_command(&format!("{deposit} --timeout-s 0"));
+    assert!(error.starts_with("the deposit is minted and may be paid"), "{error}");
+    workspace.run_command(&deposit);
+
+    workspace.run_command(&format!("issuer set-fees {options} --fee 400 --account-price 0"));
+    workspace.run_command(&format!("governance {chain}"));
+    let transfer = format!("transfer {chain} --key payer.key --asset GOLD --to {issuer} --amount 1");
+    assert!(workspace.run_failing_command(&transfer).contains("charges up to 400.00 GOLD"));
+    let payment = workspace.run_command(&format!("{transfer} --accept-high-fee")).remove(0);
+    forget_assets();
+    workspace
+        .run_command(&format!("issuer redeem {chain} --key issuer.key --payment {}", payment["id"].as_str().unwrap()));
+
+    let bond = format!("staking bond {chain} --key devnet/keys/owner-0.key --batch top-up --amount");
+    workspace.run_command(&format!("{bond} 1 --allow-repeat"));
+    let error = workspace.run_failing_command(&format!("{bond} 2 --journal new.journal"));
+    assert!(error.contains("which this journal did not send"), "{error}");
+}

@@ -1,0 +1,98 @@
+//! Reruns with another signer, journal or chain, and after a result was lost.
+
+use std::fs::File;
+
+use crate::sender::Sender;
+
+fn format_chain(sender: &Sender) -> String {
+    format!("--genesis genesis.json --gateway {}", sender.get_gateway_url())
+}
+
+#[test]
+fn batch_that_the_key_has_paid_needs_no_offline_signature() {
+    let sender = Sender::create();
+    sender.write_payroll("payroll.csv", &[("1.00", "a"), ("2.00", "b")]);
+    sender.run_transfer("--file payroll.csv --batch january");
+    let build = format!(
+        "transfer {} --account {} --asset USD --file payroll.csv --unsigned out.json --batch",
+        format_chain(&sender),
+        sender.address
+    );
+    assert!(sender.workspace.run_failing_command(&format!("{build} january")).starts_with("nothing needs a signature"));
+    // Without the key's journal or secret, these payments can be February's, by version 0.2.0.
+    assert!(
+        sender
+            .workspace
+            .run_failing_command(&format!("{build} february --journal new"))
+            .contains("which this journal did not send")
+    );
+    sender.workspace.run_command(&format!("{build} february --journal payer.key.journal"));
+
+    sender.workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
+    let text = String::from_utf8(sender.workspace.read_file("out.json")).unwrap();
+    sender.workspace.write_file("out.json", text.replacen("\"is_sent\": false", "\"is_sent\": true", 1));
+    let error = sender.workspace.run_failing_command("transaction inspect out.json --genesis genesis.json");
+    assert!(error.contains("line 2 has signatures and is_sent is true"), "{error}");
+}
+
+#[test]
+fn payment_whose_result_was_not_printed_is_continued() {
+    let sender = Sender::create();
+    let command = sender.format_transfer_through(&sender.get_gateway_url(), "--to TO --amount 5");
+    let full_disk = File::options().write(true).open("/dev/full").unwrap();
+    assert_eq!(sender.workspace.build_command(&command).stdout(full_disk).output().unwrap().status.code(), Some(1));
+    assert_eq!(sender.run_transfer("--to TO --amount 5")["is_from_earlier_run"], true);
+    assert_eq!(sender.run_transfer("--to TO --amount 5")["is_from_earlier_run"], false);
+    assert_eq!(sender.fetch_balance(), "10.00");
+}
+
+#[test]
+fn rerun_of_an_interrupted_repetition_repeats_nothing() {
+    let (sender, repetition) = (Sender::create(), "--to TO --amount 5 --allow-repeat");
+    drop(sender.start_blind_transfer(repetition, "5.00"));
+    assert_eq!(sender.run_transfer(repetition)["is_from_earlier_run"], true);
+    drop(sender.start_blind_transfer(repetition, "10.00"));
+    sender.run_transfer("--to TO --amount 1");
+    sender.assert_refused(repetition, "which stopped without a result");
+    assert_eq!(sender.fetch_balance(), "11.00");
+}
+
+#[test]
+fn file_that_another_chain_has_paid_is_refused_until_confirmed() {
+    let sender = Sender::create();
+    sender.write_payroll("payroll.csv", &[("1.00", "a")]);
+    sender.lose_transfer("--file payroll.csv");
+    let journal = tilbury_client::rusqlite::Connection::open(sender.workspace.get_path("payer.key.journal")).unwrap();
+    journal
+        .execute_batch("UPDATE sender SET chain_id = zeroblob(32); UPDATE attempts SET height = 1, result_code = 0")
+        .unwrap();
+    drop(journal);
+    let bytes = sender.workspace.read_file("payer.key.journal");
+    sender.assert_refused("--file payroll.csv", "on another chain");
+    sender.run_transfer("--file payroll.csv --allow-repeat");
+    assert_eq!(sender.run_transfer("--file payroll.csv")["paid_earlier_count"], 1);
+    assert!(sender.workspace.read_file("payer.key.journal") == bytes);
+}
+
+#[test]
+fn rerun_reports_an_action_that_has_removed_its_own_signer() {
+    let sender = Sender::create();
+    let set_signer = format!("account set-signers {} --fee-asset USD --threshold 1 --signer", format_chain(&sender));
+    sender.workspace.run_command(&format!("{set_signer} {} --key payer.key", sender.recipient));
+    let command = format!("{set_signer} {0} --account {0} --key recipient.key --batch restore", sender.address);
+    let id = sender.workspace.run_command(&command)[0]["id"].clone();
+    assert_eq!(sender.workspace.run_command(&command)[0]["id"], id);
+    assert!(sender.workspace.run_failing_command(&format!("{command}-again")).contains("needs 1 of its signers"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a renamed batch with edited amounts is paid again")]
+fn known_issue_paid_row_that_is_edited_and_renamed_is_paid_again() {
+    let sender = Sender::create();
+    sender.write_payroll("payroll.csv", &[("100", "salary")]);
+    sender.run_transfer("--file payroll.csv");
+    sender.write_payroll("corrected.csv", &[("90", "salary")]);
+    let command = sender.format_transfer_through(&sender.get_gateway_url(), "--file corrected.csv");
+    sender.workspace.build_command(&command).output().unwrap();
+    assert_eq!(sender.fetch_balance(), "100.00", "known issue: a renamed batch with edited amounts is paid again");
+}
