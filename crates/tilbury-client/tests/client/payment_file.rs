@@ -153,7 +153,7 @@ fn refuses_a_column_or_title_that_may_change_a_payment() {
     let file = read_payment_file_ignoring(text.as_bytes(), &build_assets(), DEFAULT_OPTIONS, &["memo".into()]);
     assert_eq!(file.unwrap().rows[0].transfer.reference, Reference::None);
     assert_refused("to,amount,note\nADDRESS,1,€\n", "column 3, \"note\", has the value \"€\"");
-    assert_refused("to,amount,reference\nADDRESS,1,#N/A\n", "is the error of a formula");
+    assert_refused("to,amount,reference\nADDRESS,1,#N/A\n", "line 2: reference \"#N/A\" is the error of a formula");
     assert_eq!(read_amounts("to,Amount$\nADDRESS,1\n"), Ok(vec![100]));
 }
 
