@@ -38,7 +38,7 @@ export interface VerifyOptions {
   acceptsUnpaid?: boolean;
 }
 
-/** An exact decimal `value`, such as `"12.50"`, of the asset with the code `asset`. */
+/** An exact decimal `value`, such as `"12.50"`, of the asset with the code `asset`. An asset that the client does not know is `#` and its index, in base units. */
 export interface Amount {
   asset: string;
   value: string;

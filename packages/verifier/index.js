@@ -173,23 +173,27 @@ export class LightClient {
   async startFromCheckpoint(gatewayUrl) {
     const { finalized_height, finalized_timestamp_ms, expiry_ms, operator_key } = this.getStatus();
     if (finalized_height > 0 || expiry_ms >= Date.now() || !operator_key) return;
-    const genesisState = this.getState();
-    try {
-      await this.fetchCheckpoint(gatewayUrl);
-      // Only a new client imports a file by itself, so it must not keep one that is about to expire.
-      const marginMs = Math.min(CHECKPOINT_MARGIN_MS, (expiry_ms - finalized_timestamp_ms) / 10);
-      const expiresSoon = () => this.getStatus().expiry_ms < Date.now() + marginMs;
-      if (expiresSoon()) await this.#catchUpWithin(gatewayUrl, CATCH_UP_TIMEOUT_MS).catch(() => {});
-      if (expiresSoon()) throw buildGatewayError("the gateway's checkpoint is about to expire, and it proves no recent block");
-    } catch (error) {
-      if (!this.getStatus().is_frozen) this.#callJson("restore_state", genesisState);
-      throw error;
-    }
+    const [genesisState, file] = [this.getState(), await this.#fetchCheckpointFile(gatewayUrl)];
+    if (this.getStatus().finalized_height > 0) return;
+    this.#importGatewayFile(file);
+    // Only a new client imports a file by itself, so it must not keep one that is about to expire.
+    const marginMs = Math.min(CHECKPOINT_MARGIN_MS, (expiry_ms - finalized_timestamp_ms) / 10);
+    const expiresSoon = () => this.getStatus().expiry_ms < Date.now() + marginMs;
+    if (expiresSoon()) await this.#catchUpWithin(gatewayUrl, CATCH_UP_TIMEOUT_MS).catch(() => {});
+    if (!expiresSoon() || this.getStatus().is_frozen) return;
+    this.#callJson("restore_state", genesisState);
+    throw buildGatewayError("the gateway's checkpoint is about to expire, and it proves no recent block");
   }
 
   async fetchCheckpoint(gatewayUrl) {
-    const url = buildUrl(gatewayUrl, `/v1/checkpoints/${this.getStatus().operator_key}`);
-    const file = await fetchBytes(url, MAX_RESPONSE_SIZE);
+    return this.#importGatewayFile(await this.#fetchCheckpointFile(gatewayUrl));
+  }
+
+  #fetchCheckpointFile(gatewayUrl) {
+    return fetchBytes(buildUrl(gatewayUrl, `/v1/checkpoints/${this.getStatus().operator_key}`), MAX_RESPONSE_SIZE);
+  }
+
+  #importGatewayFile(file) {
     try {
       return this.importCheckpoint(file);
     } catch (error) {

@@ -54,7 +54,8 @@ export class Till {
   }
 
   async *followLane(gatewayUrls) {
-    const isOverdue = ({ status, expiresMs }) => status === "open" && (expiresMs ?? Infinity) < this.#clock.estimateTimeMs();
+    const isOverdue = ({ status, expiresMs, firstSequence }) =>
+      status === "open" && (expiresMs ?? Infinity) < this.#clock.estimateTimeMs() && isCompleteFrom(this.#state, firstSequence);
     const isAuditDue = () => this.#waitingAcceptanceCount > 0 || this.#state.invoices.some(isOverdue);
     const search = new ReceiptSearch(this.#client, gatewayUrls, { address: this.#lane.address });
     const task = { search, errors: [], isRunning: false, isStopped: false };
@@ -93,7 +94,8 @@ export class Till {
         if (!task.isStopped) await this.#changeState((state) => convertBaseUnits(state, this.#assets));
       }
       while (!task.isStopped) {
-        const page = await task.search.findPage(this.#state.unexaminedRanges, (error) => task.errors.push(error));
+        // The newest ranges come first, because a new payment waits only for them.
+        const page = await task.search.findPage(this.#state.unexaminedRanges.toReversed(), (error) => task.errors.push(error));
         if (!page || task.isStopped) break;
         await this.#changeState((state) => examinePage(state, page));
       }

@@ -135,7 +135,7 @@ static TilburyStatus get_status(void) {
     return status;
 }
 
-/* Sets is_current if the gateway completes the catch-up in time, and has the later set that it has claimed. */
+/* Sets is_current if the gateway proves a recent block in time, and the later set that it has claimed. */
 static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
     TilburyCode code = TILBURY_CODE_OK;
     uint64_t start_time_ms = get_time_ms(), known_term = get_status().known_term;
@@ -148,7 +148,9 @@ static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
         fetch_url(curl, url);
         code = tilbury_verify_catch_up_page(client, buffer, buffer_size, get_time_ms(), &is_complete);
     }
-    *is_current = is_complete && get_status().known_term > known_term;
+    TilburyStatus new_status = get_status();
+    *is_current = is_complete && new_status.known_term > known_term &&
+                  new_status.finalized.timestamp_ms + MAX_BLOCK_AGE_MS > start_time_ms;
     return code;
 }
 

@@ -7,7 +7,7 @@ use alloy::rpc::types::TransactionRequest;
 use alloy::sol_types::SolCall;
 use serde::Serialize;
 use tilbury_client::{Gateway, GatewayError, GatewayPool, get_unix_time_ms};
-use tilbury_types::{FinalityProof, Height, Proof, Term};
+use tilbury_types::{BlockId, FinalityProof, Height, Proof, Term};
 
 use crate::contract::TilburyBridge::submitProofCall;
 use crate::fork::{Claim, Fork, ForkCall};
@@ -42,6 +42,8 @@ pub struct Relayer {
     contract: Address,
     pool: GatewayPool,
     views: Views,
+    /// The contract's finalized block, if the latest step found it frozen or expired.
+    unusable_block: Option<BlockId>,
     /// For each gateway, the number of payments in its next batch. It is halved when a batch is too slow or too large.
     batch_sizes: Vec<u64>,
     step_count: usize,
@@ -51,7 +53,7 @@ impl Relayer {
     /// Creates a relayer. It performs no I/O.
     pub fn new(partner: Partner, contract: Address, pool: GatewayPool) -> Self {
         let batch_sizes = vec![MAX_BATCH_PAYMENT_COUNT; pool.get_gateways().len()];
-        Self { partner, contract, views: Views::new(&pool), pool, batch_sizes, step_count: 0 }
+        Self { partner, contract, views: Views::new(&pool), unusable_block: None, pool, batch_sizes, step_count: 0 }
     }
 
     /// Sends the most urgent transaction, if any. Each step uses the next gateway, so that none can withhold a payment.
@@ -64,9 +66,12 @@ impl Relayer {
         self.step_count += 1;
         let state = &self.partner.fetch_state(self.contract).await?;
         if let Some(cause) = state.get_unusable_cause() {
-            // The administrator decides which chain continues.
-            self.views = Views::new(&self.pool);
+            self.unusable_block = Some(state.finalized);
             return Err(RelayError::Unusable(cause));
+        }
+        // The administrator has decided which chain continues. A reorganization that undoes a freeze decides nothing.
+        if self.unusable_block.take().is_some_and(|block| block != state.finalized) {
+            self.views = Views::new(&self.pool);
         }
         let mut sources = Vec::new();
         if self.views.fork.is_none() {
@@ -120,7 +125,9 @@ impl Relayer {
         let (mut anchor, known_term) = (fetch_recent_proof(planner, source).await?, planner.state.get_known_term());
         let is_signer_held = anchor.get_signer_term(&planner.state.parameters) <= known_term;
         if !is_signer_held {
-            anchor = planner.fetch_handoff(known_term).await?.finality;
+            // A gateway that lacks the handoff can still have a checkpoint.
+            let Ok(handoff) = planner.fetch_handoff(known_term).await else { return self.relay_set(planner).await };
+            anchor = handoff.finality;
         }
         let anchor_height = anchor.get_proven_header().height;
         if payment_height > anchor_height {
@@ -206,7 +213,5 @@ async fn fetch_recent_proof(planner: &Planner<'_>, source: &Source) -> Result<Fi
     if now_ms > parameters.get_slot_start_ms(header.slot) + HALT_SLOT_COUNT * parameters.slot_duration_ms {
         return Ok(source.head.clone());
     }
-    let proof = planner.fetch_finality(Height(header.height.0.saturating_sub(ATTESTATION_DISTANCE).max(1))).await?;
-    source.client.clone().verify_finality(&proof, now_ms).map_err(GatewayError::InvalidProof)?;
-    Ok(proof)
+    source.prove_block(planner, Height(header.height.0.saturating_sub(ATTESTATION_DISTANCE).max(1))).await
 }

@@ -7,7 +7,7 @@ use futures_util::future::{join_all, select_ok};
 use tilbury_api::ErrorCode;
 use tilbury_client::{Gateway, GatewayError, GatewayPool, get_unix_time_ms};
 use tilbury_light::LightClient;
-use tilbury_types::{BlockId, FinalityProof, Proof};
+use tilbury_types::{BlockId, FinalityProof, Height, Proof};
 
 use crate::fork::{Claim, Fork};
 use crate::planner::{Planner, limit_request};
@@ -37,21 +37,24 @@ pub(crate) struct Views {
     pub(crate) fork: Option<Fork>,
 }
 
-impl View {
-    /// Verifies the gateway's head. The pages that arrive before the timeout count for the next call.
-    async fn update_head(&mut self, state: &BridgeState, trusted: &LightClient) -> Result<Source, RelayError> {
-        let planner = Planner { state, gateway: &self.gateway };
-        let client = self.client.get_or_insert_with(|| trusted.clone());
-        let fetch_head = async {
-            loop {
-                let page = planner.fetch_catch_up_page(client.get_known_term()).await?;
-                client.verify_page(&page, get_unix_time_ms()).map_err(GatewayError::InvalidProof)?;
-                if let Some(head) = page.head {
-                    return Ok(head);
-                }
+/// Advances `client` to the gateway's head, and returns that. After a timeout, `client` keeps the pages that arrived.
+async fn verify_head(planner: &Planner<'_>, client: &mut LightClient) -> Result<FinalityProof, GatewayError> {
+    limit_request(async {
+        loop {
+            let page = planner.fetch_catch_up_page(client.get_known_term()).await?;
+            client.verify_page(&page, get_unix_time_ms()).map_err(GatewayError::InvalidProof)?;
+            if let Some(head) = page.head {
+                return Ok(head);
             }
-        };
-        let head = self.head.insert(limit_request(fetch_head).await?).clone();
+        }
+    })
+    .await
+}
+
+impl View {
+    async fn update_head(&mut self, state: &BridgeState, trusted: &LightClient) -> Result<Source, RelayError> {
+        let client = self.client.get_or_insert_with(|| trusted.clone());
+        let head = self.head.insert(verify_head(&Planner { state, gateway: &self.gateway }, client).await?).clone();
         Ok(Source { client: client.clone(), head })
     }
 
@@ -66,6 +69,16 @@ impl View {
 type KnownBlocks = BTreeMap<BlockId, Option<Claim>>;
 
 impl Source {
+    /// Returns the gateway's verified proof of its block at `height`. Its set can be newer than that of the head.
+    pub(crate) async fn prove_block(&self, planner: &Planner<'_>, height: Height) -> Result<FinalityProof, RelayError> {
+        let (proof, mut client) = (planner.fetch_finality(height).await?, self.client.clone());
+        if proof.get_signer_term(&planner.state.parameters) > client.get_known_term() {
+            verify_head(planner, &mut client).await?;
+        }
+        client.verify_finality(&proof, get_unix_time_ms()).map_err(GatewayError::InvalidProof)?;
+        Ok(proof)
+    }
+
     /// Compares the gateway's chain with each of `blocks` that is not above its head.
     async fn find_fork(
         &self,
@@ -75,15 +88,14 @@ impl Source {
     ) -> Result<Option<Fork>, RelayError> {
         let head_id = self.head.get_proven_header().compute_id();
         let compare_block = async |(id, claim): (&BlockId, &Option<Claim>)| {
-            let proof = match (Planner { state, gateway }).fetch_finality(id.height).await {
+            let proof = match self.prove_block(&Planner { state, gateway }, id.height).await {
                 // A gateway that lacks the block shows no fork.
                 Err(RelayError::Gateway(GatewayError::Refused(error))) if error.code == ErrorCode::Pruned => {
                     return Ok(None);
                 }
                 result => result?,
             };
-            let block = self.client.clone().verify_finality(&proof, get_unix_time_ms());
-            let is_rival = block.map_err(GatewayError::InvalidProof)?.get_id() != *id;
+            let is_rival = proof.get_proven_header().compute_id() != *id;
             let rival = Claim { gateway: gateway.clone(), proof: Proof::Finality(proof) };
             Ok(is_rival.then(|| Fork { height: id.height, known: claim.clone(), rival }))
         };

@@ -5,9 +5,10 @@ use alloy::providers::Provider;
 use serde_json::json;
 use tilbury_api::paths;
 use tilbury_client::{GatewayPool, get_unix_time_ms};
+use tilbury_light::test_chain::{Churn, TestChain};
 use tilbury_light::{CatchUpPage, CatchUpStep};
-use tilbury_relay::contract::TilburyBridge::{freezeClientCall, withdrawTokensCall};
-use tilbury_relay::{RelayError, Relayer, set_asset};
+use tilbury_relay::contract::TilburyBridge::{BYTECODE, freezeClientCall, withdrawTokensCall};
+use tilbury_relay::{RelayError, Relayer, set_asset, trust_header};
 use tilbury_types::*;
 
 use crate::mock_gateway::{LaneChain, MockGateway};
@@ -210,6 +211,55 @@ async fn evm_relayer_freezes_a_contract_whose_block_no_gateway_has() {
     assert!(fixture.fetch_state().await.is_frozen);
 }
 
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_repeats_a_freeze_that_a_reorganization_undoes_and_pays_after_the_recovery() {
+    let Setup { mut fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    gateways[1].serve_chain(&mut lane.clone(), 6);
+    append_payment(&mut lane, 1);
+    gateways[0].serve_chain(&mut lane, 6);
+    fixture.call_node("evm_snapshot", json!([])).await;
+    assert_eq!(run_steps(&mut relayer, 2).await, ["conflict"]);
+    gateways[1].set_handler(|_| None);
+    fixture.call_node("evm_revert", json!(["0x0"])).await;
+    assert_eq!(run_steps(&mut relayer, 2).await, ["conflict"]);
+    let mut client = lane.chain.create_client();
+    client.verify_finality(&lane.chain.prove_finality(Height(5)), get_unix_time_ms()).unwrap();
+    trust_header(&mut fixture.admin, *fixture.bridge.address(), &client).await.unwrap();
+    assert_eq!(run_steps(&mut relayer, 2).await, ["payout"]);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_pays_although_a_term_ends_while_it_waits_for_a_slow_gateway() {
+    let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    append_payment(&mut lane, 1);
+    lane.chain.extend_to(Height(7));
+    let earlier_lane = std::sync::Mutex::new(Some(lane.clone()));
+    lane.chain.extend_to(Height(21));
+    gateways[0].set_handler(move |url| {
+        let earlier_lane = earlier_lane.lock().unwrap().take_if(|_| url.path() == paths::CATCH_UP);
+        earlier_lane.as_ref().unwrap_or(&lane).answer_request(url)
+    });
+    assert_eq!(run_steps(&mut relayer, 1).await, ["payout"]);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_refreshes_the_contract_once_although_payments_fail() {
+    let Setup { mut fixture, mut lane, gateways, .. } = create_setup().await;
+    let parameters = ChainParameters { trusting_period_ms: 2_000_000, ..lane.chain.get_genesis().parameters };
+    lane.chain = TestChain::new(parameters, Churn::Pool);
+    fixture.replace_bridge(&BYTECODE, 1, &lane.chain.create_client()).await;
+    let mut relayer = create_relayer(&fixture, &gateways);
+    gateways[0].serve_chain(&mut lane, 3);
+    assert_eq!(run_steps(&mut relayer, 2).await, [""; 0]);
+    lane.chain.append_edited_block(Vec::new(), |header| header.slot = Slot(700));
+    lane.chain.extend_to(Height(9));
+    gateways[0].set_handler(move |url| lane.answer_request(url).filter(|_| url.path() != paths::RECEIPT_PROOFS));
+    assert_eq!(run_steps(&mut relayer, 4).await, ["refresh"]);
+}
+
 /// The steps of "Move a lane to a new contract" in docs/evm-bridge.md.
 #[tokio::test]
 #[ignore = "needs anvil"]
@@ -230,7 +280,7 @@ async fn evm_lane_moves_from_the_released_contract_without_a_repeated_or_skipped
     let mut client = lane.chain.create_client();
     client.verify_checkpoint(&lane.chain.prove_checkpoint(Term(0), Term(2)), get_unix_time_ms()).unwrap();
     client.verify_finality(&lane.chain.prove_finality(Height(30)), get_unix_time_ms()).unwrap();
-    fixture.replace_bridge(&tilbury_relay::contract::TilburyBridge::BYTECODE, next_sequence, &client).await;
+    fixture.replace_bridge(&BYTECODE, next_sequence, &client).await;
     let new_bridge = *fixture.bridge.address();
     set_asset(&mut fixture.admin, new_bridge, (AssetId(0), 2), *token.address(), Amount(LIMIT)).await.unwrap();
     let withdrawal = withdrawTokensCall { token: *token.address(), recipient: new_bridge, amount: U256::from(1000) };
