@@ -89,10 +89,13 @@ handoff, a changed stake or order, and signed sets with a repeated key, the iden
 
 | refusal | tested in |
 |---|---|
-| One certificate in two wrappers; two conflicting certificates | Rust and the EVM tests. The corpus has no case that freezes a client |
+| One certificate in two wrappers; two conflicting certificates | Rust and the EVM tests. The corpus had no case that freezes a client |
 | Keys that cancel; a key outside the subgroup; a link to the child of another parent | Rust only |
 | False absence of an account | the corpus; the contract reads no account proofs |
 | An index past the count in a tree of one leaf; an inner node as a leaf | neither the corpus nor the EVM tests |
+
+All of these were added later, after the missing freezes had hidden [a bug](bugs/contract-pays-from-rival-parent.md). Those that need a
+dishonest quorum are in `byzantine_cases`, because the fuzzer and the history checker assume that a refusal changes nothing.
 
 The corpus compares only verdicts. For the identity key, the test's witness has no coordinate, so the contract refuses the witness before it reads the key.
 

@@ -58,6 +58,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let prove_receipt = |index| chain.prove_payment(HeaderProof::Finality(head.clone()), &[index]);
     let second_page = ReceiptPage { proofs: vec![prove_receipt(1)], finalized_height: PAYMENT_HEIGHT };
     let failure = prove_receipt(2);
+    let ancestry = HeaderProof::Ancestry(chain.prove_ancestry(PAYMENT_HEIGHT, PAYMENT_HEIGHT));
+    let anchored_page =
+        ReceiptPage { proofs: vec![chain.prove_payment(ancestry, &[0])], finalized_height: PAYMENT_HEIGHT };
+    let mut later_chain = chain.clone();
+    later_chain.append_block(Vec::new());
     let addresses = serde_json::json!({ "merchant": MERCHANT, "operator": operator_key.get_address() });
     for (name, content) in [
         ("genesis.json", serde_json::to_vec(chain.get_genesis())?),
@@ -68,6 +73,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("payment-message", encode(&ServerMessage::Payment(payment.clone()))),
         ("receipt-page", encode(&ReceiptPage { proofs: vec![payment], finalized_height: PAYMENT_HEIGHT })),
         ("receipt-page-2", encode(&second_page)),
+        ("anchored-receipt-page", encode(&anchored_page)),
+        ("later-proof", encode(&Proof::Finality(later_chain.prove_finality(PAYMENT_HEIGHT.next())))),
         ("failure-proof", encode(&Proof::Payment(failure.clone()))),
         ("failure-message", encode(&ServerMessage::Payment(failure))),
         ("empty-receipt-page", encode(&ReceiptPage { proofs: Vec::new(), finalized_height: PAYMENT_HEIGHT })),

@@ -118,6 +118,16 @@ test("catches up on demand, and refuses payments of another lane or sequence", a
   }
 });
 
+test("verifies a page whose anchor a concurrent call has passed, and keeps the newer state", async (context) => {
+  const client = await createCurrentClient();
+  const gatewayUrl = await startGateway(context, () => {
+    client.verifyProof(readTestFile("later-proof"));
+    return readTestFile("anchored-receipt-page");
+  });
+  const payments = await client.fetchPayments(gatewayUrl, { address: merchant, lane: 0, fromSequence: 1 });
+  assert.deepEqual([payments.length, client.getStatus().finalized_height], [1, HEAD_HEIGHT + 1]);
+});
+
 test("refuses an oversized page", async (context) => {
   const gatewayUrl = await startGateway(context, () => Buffer.alloc(48 * 1024 + 1));
   await assert.rejects((await LightClient.create({ genesis })).catchUp(gatewayUrl), /exceeds 49152 bytes/);
