@@ -29,7 +29,7 @@ pub struct ChainStores {
     pub terms: TermArchive,
     /// The ledger snapshots.
     pub snapshots: SnapshotStore,
-    parameters: ChainParameters,
+    pub(crate) parameters: ChainParameters,
 }
 
 impl ChainStores {
@@ -47,9 +47,8 @@ impl ChainStores {
     /// # Errors
     /// Returns [`StorageError`] if a write fails or an earlier block is missing.
     pub fn archive_block(&self, block: &ExecutedBlock, proof: Option<&FinalityProof>) -> Result<(), StorageError> {
-        let has_election = self.terms.has_election(self.parameters.get_elected_term(block.id.height))?;
         self.history.append(&block.header)?;
-        let records = derive_term_records(&self.parameters, block, proof.filter(|_| !has_election));
+        let records = derive_term_records(&self.parameters, block, proof);
         records.iter().try_for_each(|(term, record)| self.terms.append_record(*term, record))
     }
 
@@ -60,13 +59,6 @@ impl ChainStores {
     pub fn sync_archives(&self) -> Result<(), StorageError> {
         self.history.sync()?;
         self.terms.sync()
-    }
-
-    /// Returns whether the blocks from `height` on can be archived. The archives can be older than the log in a copy.
-    pub(crate) fn can_archive_from(&self, height: Height) -> Result<bool, StorageError> {
-        let has_header = |height| self.history.read_header(height).map(|header| header.is_some());
-        Ok((has_header(height)? || has_header(height.previous().unwrap_or_default())?)
-            && self.terms.read_root(self.parameters.get_term(height))?.is_some())
     }
 
     /// Removes the headers and terms that `retention` does not keep at `height`.

@@ -17,6 +17,7 @@
 mod admin;
 mod admin_api;
 mod admin_listener;
+mod archive_repair;
 mod chain_monitor;
 mod chain_store;
 mod clock;

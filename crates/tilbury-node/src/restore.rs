@@ -5,14 +5,15 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures_executor::block_on;
-use tilbury_ledger::Ledger;
+use tilbury_ledger::{Ledger, SnapshotError};
 use tilbury_network::Message;
 use tilbury_replica::LedgerJobError;
-use tilbury_storage::StoredBlock;
+use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::Height;
 use tokio::sync::mpsc;
 
+use crate::archive_repair::{restore_archive_base, restore_logged_headers};
 use crate::clock::read_time;
 use crate::events::EventSender;
 use crate::sync::{DownloadedSnapshot, SyncRunner, download_snapshot};
@@ -45,30 +46,56 @@ impl Restorer<'_> {
     /// Returns `None` if the node has neither a usable snapshot nor `allocations_file` with all blocks.
     pub(crate) fn load_base_state(&self, allocations_file: Option<&Path>) -> Result<Option<RestoredLedger>, NodeError> {
         let (stores, genesis) = (&self.writer.stores, self.node.get_genesis());
-        let retained_range = stores.blocks.get_retained_range();
-        for height in stores.snapshots.list_heights()?.into_iter().rev() {
-            if !stores.can_archive_from(height)? {
-                continue;
+        let mut snapshots = stores.snapshots.list_heights()?.into_iter().rev();
+        let has_all_blocks = stores.blocks.get_retained_range().is_none_or(|range| *range.start() == Height(1));
+        let base = match (snapshots.find_map(|height| self.load_snapshot(height).transpose()), allocations_file) {
+            (Some(result), _) => result?,
+            (None, Some(path)) if has_all_blocks => {
+                let file = File::open(path).map_err(|error| NodeError::from_file(path, error))?;
+                let ledger =
+                    Ledger::from_genesis_file(genesis, file).map_err(|error| NodeError::from_file(path, error))?;
+                RestoredLedger { ledger, snapshot_height: Height(0) }
             }
-            let load_snapshot = || -> Result<Ledger, Box<dyn std::error::Error>> {
-                let block = stores.blocks.read_block(height)?.ok_or("its block is not in the log")?;
-                let reader = stores.snapshots.open_reader(height)?.ok_or("the file is missing")?;
-                Ok(Ledger::from_snapshot(genesis, reader, &block.header)?)
-            };
-            match load_snapshot() {
-                Ok(ledger) => return Ok(Some(RestoredLedger { ledger, snapshot_height: height })),
-                Err(error) => {
-                    tracing::warn!(%height, %error, "removing an unusable snapshot");
-                    stores.snapshots.remove(height)?;
-                }
+            (None, _) => return Ok(None),
+        };
+        let state = base.ledger.get_finalized_state();
+        match restore_logged_headers(stores, genesis, state.get_header().height, &self.node.supervisor.stop_token) {
+            // The ledger does not depend on these old records.
+            Err(NodeError::Storage(error @ StorageError::Corrupt { .. })) => {
+                tracing::error!(%error, "cannot restore the old headers from the block log");
             }
+            result => result?,
         }
-        let has_all_blocks =
-            retained_range.is_none_or(|range| *range.start() == Height(1)) && stores.can_archive_from(Height(1))?;
-        let Some(path) = allocations_file.filter(|_| has_all_blocks) else { return Ok(None) };
-        let file = File::open(path).map_err(|error| NodeError::from_file(path, error))?;
-        let ledger = Ledger::from_genesis_file(genesis, file).map_err(|error| NodeError::from_file(path, error))?;
-        Ok(Some(RestoredLedger { ledger, snapshot_height: Height(0) }))
+        restore_archive_base(stores, &state)?;
+        Ok(Some(base))
+    }
+
+    /// Returns `None` if the log lacks the block of the snapshot at `height`, or if that snapshot is proven corrupt.
+    /// Only a corrupt snapshot is removed.
+    fn load_snapshot(&self, height: Height) -> Result<Option<RestoredLedger>, NodeError> {
+        let stores = &self.writer.stores;
+        let Some(block) = stores.blocks.read_block(height)? else {
+            tracing::warn!(%height, "skipping a snapshot whose block is not in the log");
+            return Ok(None);
+        };
+        let loaded = stores.snapshots.open_reader(height).and_then(|reader| {
+            let Some(mut reader) = reader else { return Ok(None) };
+            let result = Ledger::from_snapshot(self.node.get_genesis(), &mut reader, &block.header);
+            reader.take_failure().map_or(Ok(Some(result)), Err)
+        });
+        let error = match loaded {
+            Ok(None) => return Ok(None),
+            Ok(Some(Ok(ledger))) => return Ok(Some(RestoredLedger { ledger, snapshot_height: height })),
+            Ok(Some(Err(error @ SnapshotError::FormatVersion(_)))) => {
+                return Err(NodeError::from_file(&stores.snapshots.get_path(height), error));
+            }
+            Ok(Some(Err(error))) => error.to_string(),
+            Err(error @ StorageError::Corrupt { .. }) => error.to_string(),
+            Err(error) => return Err(error.into()),
+        };
+        tracing::warn!(%height, %error, "removing an unusable snapshot");
+        stores.snapshots.remove(height)?;
+        Ok(None)
     }
 
     /// Waits for a peer's snapshot.

@@ -65,7 +65,10 @@ pub(crate) async fn start_with_recovery(
     // A signer file that refuses the upgrade must leave the other files as the previous release wrote them.
     let signer = vote_key.as_ref().map(|_| signer::open_signer(&config)).transpose()?;
     let signer_locked_at_us = crate::clock::get_monotonic_us();
-    let (writer, recovered) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
+    let (mut writer, recovered) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
+    if config.storage.archive {
+        writer.log.mark_as_archive();
+    }
     let (events, replay_window_ms) = gateway.map(|role| (role.events, role.receipt_retention_ms)).unzip();
     let sync_config = build_sync_config(&config, &genesis, &writer.stores, replay_window_ms.unwrap_or(0))?;
     let trace = TraceFile::open(testing.trace_file.as_deref())?;

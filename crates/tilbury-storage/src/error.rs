@@ -1,7 +1,10 @@
 //! The error type of all stores.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+
+use tilbury_types::Height;
 
 /// A storage operation failed.
 #[derive(Debug, thiserror::Error)]
@@ -79,6 +82,18 @@ pub enum StorageError {
         found: u64,
         /// The next position in the sequence.
         expected: u64,
+    },
+    /// A snapshot was to replace the log of an archive. The log is unchanged.
+    #[error(
+        "the snapshot at height {snapshot_height} would delete this archive's blocks {} to {}",
+        retained_range.start(),
+        retained_range.end()
+    )]
+    ArchiveReset {
+        /// The height of the snapshot.
+        snapshot_height: Height,
+        /// The heights of the log's final blocks.
+        retained_range: RangeInclusive<Height>,
     },
     /// An append contradicts the stored data, its own arguments or a size limit.
     #[error("invalid append: {0}")]

@@ -14,7 +14,7 @@ use crate::directory::{
     get_numbered_path, get_temporary_path, list_file_numbers, lock_directory, remove_file, sync_parent,
 };
 use crate::error::{IoContext, Result, ignore_not_found};
-use crate::{FIRST_RECORD_OFFSET, FileFormat, FileLock, RECORD_HEADER_SIZE, RecordFile, RecordReader};
+use crate::{FIRST_RECORD_OFFSET, FileFormat, FileLock, RECORD_HEADER_SIZE, RecordFile, RecordReader, StorageError};
 
 /// Size of every chunk of a snapshot except the last.
 pub const SNAPSHOT_CHUNK_SIZE: usize = 1 << 20;
@@ -51,7 +51,8 @@ impl SnapshotStore {
         })
     }
 
-    fn get_path(&self, height: Height) -> PathBuf {
+    /// Returns the path of the snapshot of `height`.
+    pub fn get_path(&self, height: Height) -> PathBuf {
         get_numbered_path(&self.directory, height.0, EXTENSION)
     }
 
@@ -85,7 +86,7 @@ impl SnapshotStore {
     /// Opens the snapshot of `height`, or returns `None` if it does not exist. The reader outlives a removal.
     pub fn open_reader(&self, height: Height) -> Result<Option<SnapshotReader>> {
         let file = ignore_not_found(RecordReader::open(&self.get_path(height), FORMAT))?;
-        Ok(file.map(|file| SnapshotReader { file, chunk: Cursor::default(), next_chunk_index: 0 }))
+        Ok(file.map(|file| SnapshotReader { file, chunk: Cursor::default(), next_chunk_index: 0, failure: None }))
     }
 
     /// Removes the snapshot of `height`, if it exists.
@@ -93,15 +94,20 @@ impl SnapshotStore {
         ignore_not_found(remove_file(&self.get_path(height))).map(drop)
     }
 
-    /// Removes all but the `retained_count` highest snapshots.
-    pub fn prune(&self, retained_count: usize) -> Result<()> {
-        self.remove_all(self.list_heights()?.into_iter().rev().skip(retained_count))
+    fn list_heights_up_to(&self, max_height: Height) -> Result<Vec<Height>> {
+        Ok(self.list_heights()?.into_iter().filter(|height| *height <= max_height).collect())
+    }
+
+    /// Removes all but the `retained_count` highest of the snapshots up to `max_height`. A higher snapshot stays, and
+    /// replaces no other, because the node may lack its block.
+    pub fn prune(&self, retained_count: usize, max_height: Height) -> Result<()> {
+        self.remove_all(self.list_heights_up_to(max_height)?.into_iter().rev().skip(retained_count))
     }
 
     /// As [`Self::prune`], but also keeps the oldest snapshot in each power of two of the distance from the highest. A
     /// node that needs the blocks of some period then finds a snapshot that is at most a few times as old.
-    pub fn thin(&self, retained_count: usize) -> Result<()> {
-        let (heights, mut distance_classes) = (self.list_heights()?, BTreeSet::new());
+    pub fn thin(&self, retained_count: usize, max_height: Height) -> Result<()> {
+        let (heights, mut distance_classes) = (self.list_heights_up_to(max_height)?, BTreeSet::new());
         let (old_heights, newest_height) = (&heights[..heights.len().saturating_sub(retained_count)], heights.last());
         let get_class = |height: &Height| newest_height.and_then(|newest| (newest.0 - height.0).checked_ilog2());
         self.remove_all(old_heights.iter().copied().filter(|height| !distance_classes.insert(get_class(height))))
@@ -187,9 +193,15 @@ pub struct SnapshotReader {
     file: RecordReader,
     chunk: Cursor<Vec<u8>>,
     next_chunk_index: u64,
+    failure: Option<StorageError>,
 }
 
 impl SnapshotReader {
+    /// Returns why a read of the stream has failed, if one has. A decoder cannot tell that from a malformed stream.
+    pub fn take_failure(&mut self) -> Option<StorageError> {
+        self.failure.take()
+    }
+
     /// Returns the number of chunks, which is at least one.
     pub fn get_chunk_count(&self) -> u64 {
         (self.file.get_length() - FIRST_RECORD_OFFSET).div_ceil(CHUNK_RECORD_SIZE)
@@ -214,7 +226,8 @@ impl SnapshotReader {
 impl Read for SnapshotReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         if self.chunk.position() == self.chunk.get_ref().len() as u64
-            && let Some(chunk) = self.read_chunk(self.next_chunk_index).map_err(io::Error::other)?
+            && let Some(chunk) = (self.read_chunk(self.next_chunk_index))
+                .map_err(|error| io::Error::other(self.failure.insert(error).to_string()))?
         {
             self.chunk = Cursor::new(chunk);
             self.next_chunk_index += 1;

@@ -164,7 +164,7 @@ impl TermArchive {
     }
 
     /// Returns whether the set of `term` is stored.
-    pub fn has_election(&self, term: Term) -> Result<bool> {
+    fn has_election(&self, term: Term) -> Result<bool> {
         self.0.find_span(term.0)?.map_or(Ok(false), |span| Ok(read_offset(&span, ELECTION_KIND, term)?.is_some()))
     }
 

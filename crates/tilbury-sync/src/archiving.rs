@@ -5,7 +5,7 @@ use tilbury_storage::{TermElection, TermRecord};
 use tilbury_types::{ChainParameters, FinalityProof, HandoffProof, Operation, SetDifference, Term};
 
 /// Returns the parts of terms that the final `block` adds to an archive: checkpoint signatures, an election and a root.
-/// `proof` proves exactly `block`. The caller passes it if the archive lacks the election of the block's elected term.
+/// `proof` proves exactly `block`. An archive keeps the first handoff of each term.
 pub fn derive_term_records(
     parameters: &ChainParameters,
     block: &ExecutedBlock,
@@ -23,6 +23,7 @@ pub fn derive_term_records(
         records.push((parameters.get_term(height), TermRecord { election, root: None, signatures }));
     }
     let elected_term = parameters.get_elected_term(height);
+    let proof = proof.filter(|_| parameters.get_term(height) < elected_term);
     let root = (height == parameters.get_root_height(elected_term)).then(|| block.header.clone());
     if proof.is_some() || root.is_some() {
         let seats = block.elected_set.get_seats().to_vec();

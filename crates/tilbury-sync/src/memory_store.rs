@@ -84,7 +84,6 @@ impl MemoryStore {
         let frontier =
             content.read_frontier(height).filter(|_| is_continued).ok_or_else(|| gap_error("header", height.0))?;
         content.insert_headers(frontier, std::slice::from_ref(&block.header))?;
-        let proof = proof.filter(|_| !content.terms.contains_key(&parameters.get_elected_term(height)));
         for (term, record) in derive_term_records(parameters, block, proof) {
             if !content.terms.contains_key(&term) && !content.terms.contains_key(&Term(term.0 - 1)) {
                 return Err(gap_error("term", term.0));

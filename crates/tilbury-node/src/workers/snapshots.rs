@@ -64,10 +64,11 @@ impl SnapshotWorker {
     /// from which a new gateway can replay just the blocks whose receipts it retains.
     fn prune_snapshots(&self) -> Result<Height, StorageError> {
         let store = &self.stores.snapshots;
+        let finalized_height = self.stores.blocks.get_retained_range().map_or(Height(0), |range| *range.end());
         if self.retention == HistoryRetention::All {
-            store.thin(RETAINED_SNAPSHOT_COUNT)
+            store.thin(RETAINED_SNAPSHOT_COUNT, finalized_height)
         } else {
-            store.prune(RETAINED_SNAPSHOT_COUNT)
+            store.prune(RETAINED_SNAPSHOT_COUNT, finalized_height)
         }?;
         Ok(store.list_heights()?.first().copied().unwrap_or_default())
     }

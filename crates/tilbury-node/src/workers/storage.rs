@@ -1,6 +1,6 @@
 //! The thread that owns the block log and the signer file.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crossbeam_channel::Receiver;
 use tilbury_replica::{JobResult, Storage, StorageJob, run_storage_jobs};
@@ -25,8 +25,9 @@ impl StorageWorker {
         section: &StorageSection,
         faults: InjectedFaults,
     ) -> Self {
+        let max_age_slots = section.block_retention_s.saturating_mul(1000) / writer.stores.parameters.slot_duration_ms;
         let retention = RetentionPolicy {
-            max_age: (!section.archive).then_some(Duration::from_secs(section.block_retention_s)),
+            max_age_slots: (!section.archive).then_some(max_age_slots),
             max_total_size: (!section.archive).then_some(section.max_block_log_bytes),
         };
         Self { writer, signer_file, retention, faults }

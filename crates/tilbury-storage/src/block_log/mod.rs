@@ -10,7 +10,6 @@ use std::collections::{HashSet, VecDeque};
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
@@ -59,8 +58,8 @@ pub struct RecoveredLog {
 /// Selects the segments that [`BlockLog::prune`] removes. The default removes none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RetentionPolicy {
-    /// Remove a segment whose last write is older than this.
-    pub max_age: Option<Duration>,
+    /// Remove a segment whose last final block is more than this number of slots older than the log's.
+    pub max_age_slots: Option<u64>,
     /// Remove the oldest segments while the log has more bytes than this.
     pub max_total_size: Option<u64>,
 }
@@ -73,6 +72,7 @@ pub struct BlockLog {
     active: ActiveSegment,
     reader: BlockLogReader,
     segment_size: u64,
+    is_archive: bool,
     failure: FailureLatch,
     _lock: FileLock,
 }
@@ -134,7 +134,7 @@ impl BlockLog {
             active_rows: std::mem::take(&mut active.new_rows),
         };
         let reader = BlockLogReader { directory: directory.into(), chain_id, catalog: Arc::new(RwLock::new(catalog)) };
-        let log = Self { active, reader, segment_size, failure: FailureLatch::default(), _lock: lock };
+        let log = Self { active, reader, segment_size, is_archive: false, failure: FailureLatch::default(), _lock: lock };
         let recovered = log.read_recovered()?;
         Ok((log, recovered))
     }
@@ -151,6 +151,11 @@ impl BlockLog {
             }
         }
         Ok(RecoveredLog { finalized, unfinalized_blocks, state: self.active.state.clone() })
+    }
+
+    /// Makes [`Self::reset`] refuse to delete a final block.
+    pub fn mark_as_archive(&mut self) {
+        self.is_archive = true;
     }
 
     /// Returns a reader, which can be cloned.
@@ -247,12 +252,15 @@ impl BlockLog {
     ///
     /// # Errors
     /// Returns [`StorageError::InvalidAppend`] if the block is below the finalized height or does not match `batches`
-    /// and `proof`, or the write failure.
+    /// and `proof`, [`StorageError::ArchiveReset`], or the write failure.
     pub fn reset(&mut self, block: &Block, batches: &[Arc<Batch>], proof: &FinalityProof) -> Result<()> {
         self.check_writable()?;
         let id = block.header.compute_id();
         if id.height.next() < self.active.next_header.next_height {
             return Err(StorageError::InvalidAppend(format!("reset to height {} lowers finality", id.height)));
+        }
+        if let Some(retained_range) = self.reader.get_retained_range().filter(|_| self.is_archive) {
+            return Err(StorageError::ArchiveReset { snapshot_height: id.height, retained_range });
         }
         let (mut segment, summary) = self.create_next_segment(SegmentHeader::new_first(id.height))?;
         segment.append_block(block, batches)?;
@@ -273,10 +281,12 @@ impl BlockLog {
         let first_required_height = first_required_height.min(*retained_range.end());
         loop {
             let catalog = self.reader.catalog.read();
-            let Some(oldest) = catalog.sealed_segments.front().copied() else { return Ok(()) };
+            if catalog.sealed_segments.is_empty() {
+                return Ok(());
+            }
             let successor = catalog.sealed_segments.get(1).copied().unwrap_or(catalog.active_segment);
             drop(catalog);
-            if successor.first_stored_height > first_required_height || !self.is_expired(oldest.number, policy)? {
+            if successor.first_stored_height > first_required_height || !self.is_expired(&successor, policy) {
                 return Ok(());
             }
             self.reader.catalog.write().sealed_segments.pop_front();
@@ -284,10 +294,10 @@ impl BlockLog {
         }
     }
 
-    fn is_expired(&self, number: u64, policy: RetentionPolicy) -> Result<bool> {
-        let path = get_segment_path(&self.reader.directory, number);
-        let age = read_metadata(&path)?.modified().add_context("inspect", &path)?.elapsed().unwrap_or_default();
-        Ok(policy.max_age.is_some_and(|max_age| age > max_age)
-            || policy.max_total_size.is_some_and(|max_size| self.reader.get_total_size() > max_size))
+    /// Returns whether `policy` selects the segment before `successor`.
+    fn is_expired(&self, successor: &SegmentSummary, policy: RetentionPolicy) -> bool {
+        let age_slots = self.active.next_header.get_finalized_slot().0.saturating_sub(successor.initial_slot.0);
+        policy.max_age_slots.is_some_and(|max_age_slots| age_slots > max_age_slots)
+            || policy.max_total_size.is_some_and(|max_size| self.reader.get_total_size() > max_size)
     }
 }

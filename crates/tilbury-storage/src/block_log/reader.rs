@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tilbury_types::{Batch, Block, ChainId, FinalityProof, Height};
+use tilbury_types::{Batch, Block, ChainId, FinalityProof, Height, Slot};
 
 use super::StoredBlock;
 use super::segment::{
@@ -25,6 +25,8 @@ pub(super) struct SegmentSummary {
     pub(super) first_indexed_height: Height,
     /// No block at or above this height is in an earlier segment.
     pub(super) first_stored_height: Height,
+    /// The slot of the highest block that was final when the segment was started.
+    pub(super) initial_slot: Slot,
     /// The size of the segment and its index, once it is sealed.
     pub(super) size: u64,
 }
@@ -33,7 +35,8 @@ impl SegmentSummary {
     pub(super) fn new(number: u64, header: &SegmentHeader) -> Self {
         let highest_block = header.unfinalized_blocks.last_key_value();
         let first_stored_height = highest_block.map_or(header.next_height, |(id, _)| id.height.next());
-        Self { number, first_indexed_height: header.next_height, first_stored_height, size: 0 }
+        let initial_slot = header.get_finalized_slot();
+        Self { number, first_indexed_height: header.next_height, first_stored_height, initial_slot, size: 0 }
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{Batch, Block, BlockId, FinalityProof, Hash, Height, encode};
+use tilbury_types::{Batch, Block, BlockId, FinalityProof, Hash, Height, Slot, encode};
 
 use super::FinalizedTip;
 use crate::directory::get_numbered_path;
@@ -53,6 +53,11 @@ impl SegmentHeader {
     /// Returns the header of a log whose first finalized block will be at `next_height`.
     pub(super) fn new_first(next_height: Height) -> Self {
         Self { is_first: true, next_height, finalized: None, unfinalized_blocks: BTreeMap::new() }
+    }
+
+    /// Returns the slot of the highest final block, or 0 if there is none.
+    pub(super) fn get_finalized_slot(&self) -> Slot {
+        self.finalized.as_ref().map_or(Slot(0), |tip| tip.proof.get_proven_header().slot)
     }
 }
 

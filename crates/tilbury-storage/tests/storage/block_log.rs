@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::SystemTime;
 
 use tempfile::tempdir;
 use tilbury_storage::*;
@@ -12,7 +12,7 @@ use crate::fixtures::*;
 
 const UNLIMITED_SIZE: u64 = u64::MAX;
 const FIRST_SEGMENT: &str = "000000000000.log";
-const REMOVE_ALL: RetentionPolicy = RetentionPolicy { max_age: None, max_total_size: Some(0) };
+const REMOVE_ALL: RetentionPolicy = RetentionPolicy { max_age_slots: None, max_total_size: Some(0) };
 
 fn open_log(directory: &Path, segment_size: u64) -> (BlockLog, RecoveredLog) {
     BlockLog::open(directory, CHAIN_ID, segment_size).unwrap()
@@ -194,12 +194,12 @@ fn prunes_by_age_and_size_up_to_required_height() {
     let (mut log, _) = open_log(directory.path(), 1);
     write_chain(&mut log, &chain);
     let size = log.get_reader().get_total_size();
-    log.prune(RetentionPolicy { max_age: Some(Duration::from_secs(3600)), max_total_size: Some(size) }, Height(99))
+    log.prune(RetentionPolicy { max_age_slots: Some(4800), max_total_size: Some(size) }, Height(99))
         .unwrap();
     assert_retained(log.get_reader(), &chain[..18]);
-    log.prune(RetentionPolicy { max_age: None, max_total_size: Some(size - 1) }, Height(99)).unwrap();
+    log.prune(RetentionPolicy { max_age_slots: None, max_total_size: Some(size - 1) }, Height(99)).unwrap();
     assert_retained(log.get_reader(), &chain[1..18]);
-    log.prune(RetentionPolicy { max_age: Some(Duration::ZERO), max_total_size: None }, Height(7)).unwrap();
+    log.prune(RetentionPolicy { max_age_slots: Some(0), max_total_size: None }, Height(7)).unwrap();
     assert_retained(log.get_reader(), &chain[6..18]);
     log.prune(REMOVE_ALL, Height(99)).unwrap();
     drop(log);
@@ -207,6 +207,33 @@ fn prunes_by_age_and_size_up_to_required_height() {
     assert_retained(log.get_reader(), &chain[17..18]);
     assert_eq!(recovered.unfinalized_blocks, chain[18..]);
     assert_eq!(list_file_names(directory.path())[0], "000000000017.index");
+}
+
+#[test]
+fn age_of_a_segment_depends_on_its_blocks_and_not_on_the_wall_clock() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(20));
+    let (mut log, _) = open_log(directory.path(), 1);
+    write_chain(&mut log, &chain);
+    for file_name in list_file_names(directory.path()) {
+        fs::File::open(directory.path().join(file_name)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    }
+    log.prune(RetentionPolicy { max_age_slots: Some(18), max_total_size: None }, Height(99)).unwrap();
+    assert_retained(log.get_reader(), &chain[..18]);
+    // The segment of block 10 has finalized block 8, which is 10 slots older than block 18.
+    log.prune(RetentionPolicy { max_age_slots: Some(10), max_total_size: None }, Height(99)).unwrap();
+    assert_retained(log.get_reader(), &chain[9..18]);
+}
+
+#[test]
+fn archive_is_reset_only_while_it_is_empty() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(9));
+    let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
+    log.mark_as_archive();
+    let mut reset_log = |stored: &StoredBlock| log.reset(&stored.block, &stored.batches, &build_tip(stored).proof);
+    reset_log(&chain[4]).unwrap();
+    let message = reset_log(&chain[8]).unwrap_err().to_string();
+    assert_eq!(message, "the snapshot at height 9 would delete this archive's blocks 5 to 5");
+    assert_retained(log.get_reader(), &chain[4..5]);
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn keeps_newest_published_snapshots_only() {
     drop(store.create_writer(Height(300)).unwrap());
     std::mem::forget(store.create_writer(Height(400)).unwrap());
     let pruned_reader = store.open_reader(Height(10)).unwrap().unwrap();
-    store.prune(2).unwrap();
+    store.prune(2, Height(u64::MAX)).unwrap();
     assert_eq!(store.list_heights().unwrap(), [Height(30), Height(200)]);
     assert!(store.open_reader(Height(10)).unwrap().is_none());
     assert_eq!(pruned_reader.read_chunk(0).unwrap().unwrap(), b"state");
@@ -79,7 +79,7 @@ fn pruned_snapshot_stays_readable_for_a_peer_that_is_reading_it() {
     let store = SnapshotStore::open(directory.path()).unwrap();
     (1..=8).for_each(|height| write_snapshot(&store, height, b"state"));
     (2..=6).for_each(|height| drop(store.open_shared_reader(Height(height)).unwrap()));
-    store.prune(2).unwrap();
+    store.prune(2, Height(u64::MAX)).unwrap();
     let is_readable = |height: &u64| store.open_shared_reader(Height(*height)).unwrap().is_some();
     assert_eq!(Vec::from_iter((1..=6).filter(is_readable)), [3, 4, 5, 6]);
     assert_eq!(store.list_heights().unwrap(), [Height(7), Height(8)]);
@@ -91,10 +91,19 @@ fn thinning_keeps_a_snapshot_for_every_period_in_logarithmic_space() {
     let store = SnapshotStore::open(directory.path()).unwrap();
     for newest_index in 1..=100u64 {
         write_snapshot(&store, 1000 * newest_index, b"state");
-        store.thin(2).unwrap();
+        store.thin(2, Height(u64::MAX)).unwrap();
         let ages: Vec<_> = store.list_heights().unwrap().iter().map(|height| newest_index - height.0 / 1000).collect();
         assert!(ages.len() as u32 <= newest_index.ilog2() + 3, "{ages:?}");
         assert_eq!(ages[0], newest_index - 1);
         assert!(ages.windows(2).all(|pair| pair[0] <= 4 * pair[1].max(1)), "{ages:?}");
     }
+}
+
+#[test]
+fn snapshots_above_the_block_log_stay_and_replace_no_other() {
+    let directory = tempdir().unwrap();
+    let store = SnapshotStore::open(directory.path()).unwrap();
+    [10, 20, 30, 900, 1000].into_iter().for_each(|height| write_snapshot(&store, height, b"state"));
+    store.prune(2, Height(30)).unwrap();
+    assert_eq!(store.list_heights().unwrap(), [20, 30, 900, 1000].map(Height));
 }

@@ -1,5 +1,6 @@
 //! One sync, as a sequence of stages.
 
+mod ancestry;
 mod blocks;
 mod bodies;
 mod history;

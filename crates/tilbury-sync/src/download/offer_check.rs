@@ -2,23 +2,32 @@
 //!
 //! The node starts at its trusted block or else at its own finalized one. If the snapshot is above that block, handoffs
 //! lead to its set, and are not stored. Otherwise an ancestry proof leads from its header to that block.
+//!
+//! A set can sign two forks, so its signature does not show that the snapshot continues this node's chain. Ancestry
+//! proofs show that, before anything of the snapshot's chain is stored.
 
 use std::sync::Arc;
 
-use tilbury_types::{FinalityProof, Term};
+use tilbury_types::{BlockId, FinalityProof, Height, Term};
 
+use super::ancestry::{Ancestry, AncestryCheck};
 use super::history::HistoryDownload;
 use super::session::{Ending, Event, Session};
 use crate::protocol::MAX_HANDOFF_COUNT;
 use crate::query::{HandoffQuery, Query, Response};
 use crate::requests::Target;
+use crate::retention::HistoryRetention;
 use crate::verifier::TrustedTerm;
 
 #[derive(Debug)]
 enum Step {
+    /// Links the finalized block to the trusted block.
+    AnchorAncestry(AncestryCheck),
     /// Stores the term whose set signs the first proof.
     FirstTerm(HistoryDownload, Term),
     Handoffs,
+    /// Links the anchor to the snapshot's block.
+    SnapshotAncestry(AncestryCheck),
     /// Stores the term of the snapshot.
     LastTerm(HistoryDownload),
 }
@@ -26,20 +35,42 @@ enum Step {
 #[derive(Debug)]
 pub(super) struct OfferCheck {
     proof: Arc<FinalityProof>,
+    /// The trusted block, or the finalized block if that is higher.
+    anchor: BlockId,
     step: Step,
 }
 
 impl OfferCheck {
     pub(super) fn start(session: &mut Session, proof: Arc<FinalityProof>) -> Self {
         let anchor = session.assess_trust().get_anchor().unwrap_or(session.finalized.compute_id());
-        let height = anchor.height.min(proof.get_proven_header().height);
-        let download = HistoryDownload::start_at_block(session, height, anchor);
-        Self { proof, step: Step::FirstTerm(download, session.config.parameters.get_term(height)) }
+        let finalized = session.finalized.compute_id();
+        let step = match needs_ancestry_proof(finalized, anchor) {
+            true => Step::AnchorAncestry(AncestryCheck::start(session, finalized, anchor)),
+            false => start_first_term(session, anchor, proof.get_proven_header().height),
+        };
+        Self { proof, anchor, step }
+    }
+
+    /// Returns whether validators have pruned the header of the finalized block, so that only the operator's trusted
+    /// block can name the chain.
+    fn is_finalized_header_pruned(&self, session: &Session) -> bool {
+        let chain_height = self.anchor.height.max(self.proof.get_proven_header().height);
+        session.finalized.height < HistoryRetention::Recent.get_first_height(&session.config.parameters, chain_height)
     }
 
     /// Returns how the check has ended, if it has.
     pub(super) fn handle_event(&mut self, session: &mut Session, event: Event) -> Option<Ending> {
+        let block = self.proof.get_proven_header().compute_id();
         match (&mut self.step, event) {
+            (Step::AnchorAncestry(check), event) => match check.handle_event(&event)? {
+                Ancestry::Refuted => return Some(Ending::Abandoned),
+                Ancestry::Unavailable if !self.is_finalized_header_pruned(session) => return Some(Ending::Abandoned),
+                _ => self.step = start_first_term(session, self.anchor, block.height),
+            },
+            (Step::SnapshotAncestry(check), event) => match check.handle_event(&event)? {
+                Ancestry::Proven => self.step = start_last_term(session, block),
+                Ancestry::Refuted | Ancestry::Unavailable => return Some(Ending::Abandoned),
+            },
             (Step::FirstTerm(download, term), event) => {
                 download.handle_event(session, event);
                 match (download.get_ending()?, *term) {
@@ -56,8 +87,10 @@ impl OfferCheck {
                 self.request_handoffs(session, term, Some(*trusted));
             }
             (Step::Handoffs, Event::Response(_, _, Response::OfferVerdict { is_valid: true })) => {
-                let block = self.proof.get_proven_header().compute_id();
-                self.step = Step::LastTerm(HistoryDownload::start_at_block(session, block.height, block));
+                self.step = match needs_ancestry_proof(self.anchor, block) {
+                    true => Step::SnapshotAncestry(AncestryCheck::start(session, self.anchor, block)),
+                    false => start_last_term(session, block),
+                };
             }
             (_, Event::Response(..) | Event::Loss(_)) => return Some(Ending::Abandoned),
             _ => {}
@@ -73,4 +106,18 @@ impl OfferCheck {
         session.requests.add_query(Query::Handoffs(Box::new(query)), Target::AnySource);
         self.step = Step::Handoffs;
     }
+}
+
+/// Every block descends from the genesis block.
+fn needs_ancestry_proof(ancestor: BlockId, descendant: BlockId) -> bool {
+    (Height(1)..descendant.height).contains(&ancestor.height)
+}
+
+fn start_first_term(session: &mut Session, anchor: BlockId, snapshot_height: Height) -> Step {
+    let height = anchor.height.min(snapshot_height);
+    Step::FirstTerm(HistoryDownload::start_at_block(session, height, anchor), session.config.parameters.get_term(height))
+}
+
+fn start_last_term(session: &mut Session, block: BlockId) -> Step {
+    Step::LastTerm(HistoryDownload::start_at_block(session, block.height, block))
 }

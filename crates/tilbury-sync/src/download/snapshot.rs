@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tilbury_storage::StoredBlock;
-use tilbury_types::{FinalityProof, NetworkKey};
+use tilbury_types::{FinalityProof, Height, NetworkKey};
 
+use super::ancestry::{Ancestry, AncestryCheck};
 use super::bodies::Bodies;
 use super::offer_check::OfferCheck;
 use super::session::{Ending, Event, Session};
@@ -28,6 +29,8 @@ enum Step {
     Check(Offer, Box<OfferCheck>),
     Block(Offer, Bodies),
     Chunks(Offer, Box<StoredBlock>, Box<Transfer>),
+    /// Checks the blocks that consensus has finalized since the offer was checked.
+    Recheck(Offer, Box<StoredBlock>, AncestryCheck),
     Load(Offer, Box<StoredBlock>),
     Import,
     Ended(Ending),
@@ -37,6 +40,8 @@ enum Step {
 pub(super) struct SnapshotDownload {
     source: Source,
     alternatives: VecDeque<Source>,
+    /// The finalized height at the start.
+    start_height: Height,
     step: Step,
 }
 
@@ -51,7 +56,7 @@ impl SnapshotDownload {
         session.change_stage(peers);
         session.is_history_complete = false;
         session.requests.add_query(Query::Offer(source.1), Target::Peer(source.0));
-        Self { source, alternatives, step: Step::Offer }
+        Self { source, alternatives, start_height: session.finalized.height, step: Step::Offer }
     }
 
     pub(super) fn get_peer(&self) -> NetworkKey {
@@ -67,6 +72,11 @@ impl SnapshotDownload {
             (Step::Chunks(offer, block, mut transfer), event) => {
                 transfer.handle_event(session, event).map_or(Step::Chunks(offer, block, transfer), Step::Ended)
             }
+            (Step::Recheck(offer, block, check), event) => match check.handle_event(&event) {
+                Some(Ancestry::Proven) => start_load(session, offer, block),
+                Some(Ancestry::Refuted | Ancestry::Unavailable) => Step::Ended(Ending::Abandoned),
+                None => Step::Recheck(offer, block, check),
+            },
             (Step::Load(offer, block), Event::Written(Written::Snapshot(ledger))) => {
                 session.start_import(Import::Snapshot { ledger, block, proof: offer.proof });
                 Step::Import
@@ -110,14 +120,21 @@ impl SnapshotDownload {
             Step::Ended(ending) => return Some(*ending),
             _ if self.source.1 < get_min_snapshot_height(session) => return Some(Ending::Complete),
             Step::Chunks(offer, block, transfer) => match transfer.advance(session)? {
-                Ending::Complete => {
-                    session.queue_write(Write::FinishSnapshot);
-                    self.step = Step::Load(offer.clone(), block.clone());
+                Ending::Complete if session.finalized.height > self.start_height => {
+                    let (finalized, offered) = (session.finalized.compute_id(), block.block.header.compute_id());
+                    let check = AncestryCheck::start(session, finalized, offered);
+                    self.step = Step::Recheck(offer.clone(), block.clone(), check);
                 }
+                Ending::Complete => self.step = start_load(session, offer.clone(), block.clone()),
                 ending => return Some(ending),
             },
             _ => {}
         }
         None
     }
+}
+
+fn start_load(session: &mut Session, offer: Offer, block: Box<StoredBlock>) -> Step {
+    session.queue_write(Write::FinishSnapshot);
+    Step::Load(offer, block)
 }

@@ -96,6 +96,13 @@ impl Survey {
                 tracing::warn!("the peers lack the next block, and a snapshot would delete this archive's blocks");
             }
         }
+        if plans.is_empty() && needs.ledger_height.is_none() && needs.max_snapshot_height == session.finalized.height {
+            let (first_height, last_height) = (needs.min_snapshot_height, needs.max_snapshot_height);
+            tracing::warn!(
+                "no peer has a snapshot at heights {first_height} to {last_height}, and a later one would delete this \
+                 archive's blocks; restore snapshots/, or set allocations_file if the log starts at block 1"
+            );
+        }
         Some(plans)
     }
 }
@@ -103,12 +110,12 @@ impl Survey {
 fn describe_needs(session: &Session) -> Needs {
     let config = &session.config;
     let ledger_height = session.min_snapshot_height.is_none().then_some(session.finalized.height);
-    let keeps_blocks = config.is_archive && ledger_height > Some(Height(0));
+    let keeps_blocks = config.is_archive && session.finalized.height > Height(0);
     let replay_window_ms = if config.is_archive { u64::MAX } else { config.replay_window_ms };
     Needs {
         ledger_height,
         min_snapshot_height: get_min_snapshot_height(session),
-        max_snapshot_height: if keeps_blocks { Height(0) } else { session.get_height_limit() },
+        max_snapshot_height: if keeps_blocks { session.finalized.height } else { session.get_height_limit() },
         replay_block_count: replay_window_ms / config.parameters.slot_duration_ms,
     }
 }

@@ -22,7 +22,8 @@ pub(super) fn read_response(store: &dyn SyncStore, request: Request) -> StoreRes
     Ok(Some(match request {
         Request::Inventory => {
             let (first_height, finalized_height) = require!(store.get_retained_range()).into_inner();
-            let snapshot_heights = store.list_snapshots()?.into_iter().rev().take(MAX_SNAPSHOT_COUNT).collect();
+            let usable_heights = store.list_snapshots()?.into_iter().filter(|height| *height <= finalized_height);
+            let snapshot_heights = usable_heights.rev().take(MAX_SNAPSHOT_COUNT).collect();
             encode(&Inventory { first_height, finalized_height, snapshot_heights })
         }
         Request::Range { first_height, last_height, anchor_height } => {

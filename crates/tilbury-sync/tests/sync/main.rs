@@ -5,5 +5,6 @@ mod chain;
 mod cluster;
 mod faulty_peers;
 mod old_chains;
+mod own_blocks;
 mod slow_links;
 mod trust;

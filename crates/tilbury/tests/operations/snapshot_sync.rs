@@ -1,5 +1,7 @@
 //! Pruning, and nodes that come back from beyond their peers' retention.
 
+mod own_files;
+
 use std::path::Path;
 
 use tilbury_light::LightClient;
