@@ -85,6 +85,11 @@ impl Mempool {
         self.pins.list_batches(&self.pool, hash)
     }
 
+    /// Returns the batch with `digest`, whose signatures may be unverified.
+    pub fn find_batch(&self, digest: &Hash) -> Option<Arc<Batch>> {
+        self.pool.find_servable_batch(digest).cloned()
+    }
+
     /// Returns the pinned block `hash` with its batches and its result, or `None` before [`MempoolInput::Executed`].
     pub fn get_executed_block(&self, hash: &Hash) -> Option<BlockWithResult> {
         let (block, executed) = self.pins.get_executed_block(hash)?;

@@ -3,7 +3,7 @@
 use tilbury_types::{Header, Height, NetworkKey, Time, decode};
 
 use crate::download::{Event, Run, Session};
-use crate::interface::{SyncConfig, SyncEffect, SyncInput};
+use crate::interface::{HeldBatches, SyncConfig, SyncEffect, SyncInput};
 use crate::jobs::Outcome;
 use crate::protocol::SyncMessage;
 use crate::server::Server;
@@ -82,12 +82,22 @@ impl ChainSync {
         self.session.deadline_us
     }
 
-    /// Applies `input` and returns the effects, in order.
+    /// As [`Self::handle_with_batches`], on a node without a mempool.
     pub fn handle(&mut self, time: Time, input: SyncInput) -> Vec<SyncEffect> {
+        self.handle_with_batches(time, input, &())
+    }
+
+    /// Applies `input` and returns the effects, in order.
+    pub fn handle_with_batches(
+        &mut self,
+        time: Time,
+        input: SyncInput,
+        held_batches: &dyn HeldBatches,
+    ) -> Vec<SyncEffect> {
         self.session.time = time;
         let event = self.apply_input(input);
         if let Some((run, event)) = self.run.as_mut().zip(event) {
-            run.handle_event(&mut self.session, event);
+            run.handle_event(&mut self.session, event, held_batches);
         }
         self.server.start_jobs(|job| self.session.start_job(job));
         while self.advance_run() {}
@@ -124,6 +134,7 @@ impl ChainSync {
             },
             SyncInput::Finalized(header) if header.height > session.finalized.height => {
                 (session.finalized, session.is_beyond_trust) = (*header, false);
+                session.discard_partial_snapshot();
             }
             SyncInput::Finalized(_) => {}
             SyncInput::Imported => session.is_importing = false,
@@ -159,7 +170,7 @@ impl ChainSync {
         }
         self.session.send_requests();
         let Some(target) = self.session.requests.take_loss() else { return false };
-        run.handle_event(&mut self.session, Event::Loss(target));
+        run.handle_event(&mut self.session, Event::Loss(target), &());
         true
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tilbury_ledger::Ledger;
 use tilbury_storage::StoredBlock;
-use tilbury_types::{BlockId, ChainParameters, FinalityProof, Header, Height, NetworkKey, Outbound};
+use tilbury_types::{Batch, BlockId, ChainParameters, FinalityProof, Hash, Header, Height, NetworkKey, Outbound};
 
 use crate::jobs::{SyncJob, SyncJobId, SyncJobResult};
 use crate::retention::HistoryRetention;
@@ -27,6 +27,26 @@ impl SyncConfig {
     /// Returns which headers and terms the node keeps.
     pub fn get_history_retention(&self) -> HistoryRetention {
         HistoryRetention::for_role(self.is_archive, self.replay_window_ms > 0)
+    }
+}
+
+/// The batches that the node has received by gossip, and so need not download.
+pub trait HeldBatches {
+    /// Returns the batch with `digest`.
+    fn find_batch(&self, digest: &Hash) -> Option<Arc<Batch>>;
+
+    /// Returns the number of transactions in those batches that no known block names.
+    fn count_pending_transactions(&self) -> usize;
+}
+
+/// A node without a mempool.
+impl HeldBatches for () {
+    fn find_batch(&self, _: &Hash) -> Option<Arc<Batch>> {
+        None
+    }
+
+    fn count_pending_transactions(&self) -> usize {
+        0
     }
 }
 

@@ -18,9 +18,12 @@ pub(crate) enum Query {
         last_height: Height,
         anchor: Option<BlockId>,
     },
-    /// The block of a final header, with its first batches.
-    Block(Box<Header>),
-    /// Further batches of a final block.
+    /// The block of a final header, with the first page of its batches if `includes_batches` is set.
+    Block {
+        header: Box<Header>,
+        includes_batches: bool,
+    },
+    /// Consecutive batches of a final block.
     Batches {
         height: Height,
         first_index: usize,
@@ -66,7 +69,11 @@ impl Query {
                 last_height: *last_height,
                 anchor_height: anchor.map(|block| block.height),
             },
-            Self::Block(header) => Request::Batches { height: header.height, first_index: 0, batch_count: u32::MAX },
+            Self::Block { header, includes_batches } => Request::Batches {
+                height: header.height,
+                first_index: 0,
+                batch_count: if *includes_batches { u32::MAX } else { 0 },
+            },
             Self::Batches { height, first_index, digests } => Request::Batches {
                 height: *height,
                 first_index: *first_index as u32,

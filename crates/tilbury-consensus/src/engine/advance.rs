@@ -17,9 +17,6 @@ use crate::signer::{ChainView, SignerEffect};
 use crate::verification::Verified;
 use crate::votes::{list_votes, select_attestations};
 
-/// While a sync downloads the final blocks, only those up to this far above the finalized block are fetched one by one.
-const MAX_FETCH_DEPTH: u64 = 8;
-
 impl Consensus {
     pub(super) fn advance(&mut self) {
         let mut round_deadline_us;
@@ -259,7 +256,8 @@ impl Consensus {
     fn import_blocks(&mut self) -> bool {
         let mut plan = ImportPlan::new(&self.tree, &self.list_needs());
         if self.sync.is_replacing_fetches(&self.build_sync_view()) {
-            plan.missing_blocks.retain(|id, _| id.height.0 <= self.tree.get_finalized().height.0 + MAX_FETCH_DEPTH);
+            plan.missing_blocks.clear();
+            plan.missing_batches.clear();
         }
         let round = self.rounds.get_id();
         // The fetcher also asks the nearest other peers, which it can tell only from those that are not listed here.

@@ -67,6 +67,10 @@ pub(crate) struct SyncTracker {
     timeouts: Timeouts,
     pub(crate) is_caught_up: bool,
     pub(crate) is_running: bool,
+    /// The finalized height at the start of the latest sync.
+    start_height: Option<Height>,
+    /// Whether the sync before it had started at that height too, and so has failed.
+    is_repeated: bool,
     /// The finalized height above which peers have claims, and since when.
     behind_since: Option<(Height, u64)>,
     earliest_start_us: u64,
@@ -79,12 +83,24 @@ pub(crate) struct SyncTracker {
 impl SyncTracker {
     pub(crate) fn new(timeouts: Timeouts, seed: u8) -> Self {
         let (behind_since, earliest_start_us, failed_peers) = Default::default();
-        Self { timeouts, is_caught_up: false, is_running: false, behind_since, earliest_start_us, seed, failed_peers }
+        Self {
+            timeouts,
+            is_caught_up: false,
+            is_running: false,
+            start_height: None,
+            is_repeated: false,
+            behind_since,
+            earliest_start_us,
+            seed,
+            failed_peers,
+        }
     }
 
     /// Returns whether a sync is downloading blocks that are known to be final, so that fetching them is wasteful.
+    /// After a failed sync, the next one replaces the fetches only once the finalized height has risen.
     pub(crate) fn is_replacing_fetches(&self, view: &SyncView<'_>) -> bool {
-        self.is_running && view.is_far_ahead(view.proven_height)
+        let is_failing = self.is_repeated && self.start_height == Some(view.finalized_height);
+        self.is_running && !is_failing && view.is_far_ahead(view.proven_height)
     }
 
     /// Updates [`Self::is_caught_up`], and returns the sync to start. It is polled at least once per status interval.
@@ -127,6 +143,7 @@ impl SyncTracker {
         let is_retry = find_failure_index(peers[0]).is_some();
         let interval_us = if is_retry { self.timeouts.get_stall_us() } else { self.timeouts.status_interval_us };
         (self.is_running, self.earliest_start_us) = (true, view.now_us + interval_us);
+        self.is_repeated = self.start_height.replace(view.finalized_height) == Some(view.finalized_height);
         self.seed = self.seed.wrapping_add(1);
         Effect::Sync { peers, target_height }
     }

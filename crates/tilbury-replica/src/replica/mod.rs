@@ -10,7 +10,7 @@ use tilbury_fetch::{FetchInput, Fetcher, Item};
 use tilbury_ledger::FinalizedState;
 use tilbury_mempool::{Mempool, MempoolConfig, MempoolInput};
 use tilbury_storage::StoredBlock;
-use tilbury_sync::{ChainSync, SyncInput};
+use tilbury_sync::{ChainSync, HeldBatches, SyncInput};
 use tilbury_types::{
     Batch, Block, BlockId, FinalityProof, Hash, NetworkKey, Operation, Statement, Time, decode, encode,
 };
@@ -129,7 +129,8 @@ impl Replica {
                 self.fetcher.handle(time, input).into_iter().for_each(|it| self.router.route_fetch_effect(time, it))
             }
             Step::Sync(input) => {
-                self.sync.handle(time, input).into_iter().for_each(|it| self.router.route_sync_effect(it))
+                let effects = self.sync.handle_with_batches(time, input, &PooledBatches(&self.mempool));
+                effects.into_iter().for_each(|it| self.router.route_sync_effect(it))
             }
         }
     }
@@ -344,6 +345,18 @@ impl Replica {
         if self.peers.set_validator_set(state.get_child_validator_set()) {
             self.publish_peers();
         }
+    }
+}
+
+struct PooledBatches<'a>(&'a Mempool);
+
+impl HeldBatches for PooledBatches<'_> {
+    fn find_batch(&self, digest: &Hash) -> Option<Arc<Batch>> {
+        self.0.find_batch(digest)
+    }
+
+    fn count_pending_transactions(&self) -> usize {
+        self.0.get_metrics().backlog_count as usize
     }
 }
 

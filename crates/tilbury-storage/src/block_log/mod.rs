@@ -134,7 +134,8 @@ impl BlockLog {
             active_rows: std::mem::take(&mut active.new_rows),
         };
         let reader = BlockLogReader { directory: directory.into(), chain_id, catalog: Arc::new(RwLock::new(catalog)) };
-        let log = Self { active, reader, segment_size, is_archive: false, failure: FailureLatch::default(), _lock: lock };
+        let log =
+            Self { active, reader, segment_size, is_archive: false, failure: FailureLatch::default(), _lock: lock };
         let recovered = log.read_recovered()?;
         Ok((log, recovered))
     }

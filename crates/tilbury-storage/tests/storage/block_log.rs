@@ -194,8 +194,7 @@ fn prunes_by_age_and_size_up_to_required_height() {
     let (mut log, _) = open_log(directory.path(), 1);
     write_chain(&mut log, &chain);
     let size = log.get_reader().get_total_size();
-    log.prune(RetentionPolicy { max_age_slots: Some(4800), max_total_size: Some(size) }, Height(99))
-        .unwrap();
+    log.prune(RetentionPolicy { max_age_slots: Some(4800), max_total_size: Some(size) }, Height(99)).unwrap();
     assert_retained(log.get_reader(), &chain[..18]);
     log.prune(RetentionPolicy { max_age_slots: None, max_total_size: Some(size - 1) }, Height(99)).unwrap();
     assert_retained(log.get_reader(), &chain[1..18]);

@@ -36,7 +36,11 @@ impl AncestryCheck {
         let proven_hash = match event {
             Event::Response(_, _, Response::Headers { headers, .. }) => headers.first()?.compute_hash(),
             Event::Loss(Target::AnySource) => {
-                tracing::warn!("no peer proves that block {} descends from block {}", descendant.height, ancestor.height);
+                tracing::warn!(
+                    "no peer proves that block {} descends from block {}",
+                    descendant.height,
+                    ancestor.height
+                );
                 return Some(Ancestry::Unavailable);
             }
             _ => return None,

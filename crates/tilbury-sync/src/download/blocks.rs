@@ -8,7 +8,7 @@ use tilbury_types::{FinalityProof, Header, Height, NetworkKey};
 
 use super::bodies::Bodies;
 use super::session::{Ending, Event, Session};
-use crate::interface::Import;
+use crate::interface::{HeldBatches, Import};
 use crate::query::{Query, Response};
 use crate::requests::Target;
 
@@ -22,6 +22,8 @@ const FIRST_BLOCK_COUNT: u64 = 2;
 const MIN_BLOCK_COUNT: u64 = 4;
 /// Maximum number of blocks in a request.
 const MAX_BLOCK_COUNT: u64 = 64;
+/// Number of held transactions up to which receiving them again is quicker than a further round trip: about 700 kB.
+const MAX_REPEATED_TRANSACTION_COUNT: usize = 4096;
 
 #[derive(Debug)]
 enum Step {
@@ -52,20 +54,23 @@ impl BlockDownload {
         Self { step: Step::Idle, importing: None, block_count: FIRST_BLOCK_COUNT, has_headers: false }
     }
 
-    pub(super) fn handle_event(&mut self, session: &mut Session, event: Event) {
+    pub(super) fn handle_event(&mut self, session: &mut Session, event: Event, held_batches: &dyn HeldBatches) {
         match (&mut self.step, event) {
             (Step::Headers, Event::Response(query, peer, Response::Range { headers, proof })) => {
                 let proven_height = proof.get_proven_header().height;
                 let is_short = matches!(query, Query::Range { last_height, .. } if proven_height < last_height);
                 self.has_headers = true;
-                let bodies = Bodies::start(&mut session.requests, headers);
+                let includes_batches = held_batches.count_pending_transactions() <= MAX_REPEATED_TRANSACTION_COUNT;
+                let bodies = Bodies::start(&mut session.requests, headers, includes_batches);
                 self.step = Step::Bodies { bodies, proof, last_peer: is_short.then_some(peer) };
             }
             (
                 Step::Bodies { bodies, proof, last_peer },
                 Event::Response(query, _, Response::Batches { block, batches }),
             ) => {
-                let Some(blocks) = bodies.add_page(&mut session.requests, query, block, batches) else { return };
+                let Some(blocks) = bodies.add_page(&mut session.requests, query, (block, batches), held_batches) else {
+                    return;
+                };
                 last_peer.iter().for_each(|peer| session.requests.demote_source(*peer, session.time.monotonic_us));
                 self.step = Step::Downloaded(blocks, proof.clone());
             }

@@ -115,7 +115,10 @@ fn needs_ancestry_proof(ancestor: BlockId, descendant: BlockId) -> bool {
 
 fn start_first_term(session: &mut Session, anchor: BlockId, snapshot_height: Height) -> Step {
     let height = anchor.height.min(snapshot_height);
-    Step::FirstTerm(HistoryDownload::start_at_block(session, height, anchor), session.config.parameters.get_term(height))
+    Step::FirstTerm(
+        HistoryDownload::start_at_block(session, height, anchor),
+        session.config.parameters.get_term(height),
+    )
 }
 
 fn start_last_term(session: &mut Session, block: BlockId) -> Step {

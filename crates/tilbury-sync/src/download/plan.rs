@@ -2,6 +2,7 @@
 
 use tilbury_types::{Height, NetworkKey};
 
+use super::transfer::Source;
 use crate::protocol::Inventory;
 
 /// Number of blocks whose execution takes as long as loading a snapshot.
@@ -21,6 +22,14 @@ pub(super) struct Needs {
     pub(super) max_snapshot_height: Height,
     /// Number of recent blocks that the node wants to execute.
     pub(super) replay_block_count: u64,
+    /// The snapshot of which the node holds a part.
+    pub(super) partial_source: Option<Source>,
+}
+
+impl Needs {
+    fn is_resumed_by(&self, plan: &Plan) -> bool {
+        self.partial_source.is_some_and(|(peer, height)| (peer, Some(height)) == (plan.peer, plan.snapshot_height))
+    }
 }
 
 /// One way to catch up.
@@ -58,11 +67,13 @@ pub(super) fn rank_plans(needs: &Needs, inventories: &[(NetworkKey, Inventory)])
         let allowed_heights = needs.min_snapshot_height.max(inventory.first_height)..=needs.max_snapshot_height;
         let snapshots = inventory.snapshot_heights.iter().filter(|height| allowed_heights.contains(height));
         let options = has_blocks.then_some(None).into_iter().chain(snapshots.copied().map(Some));
-        options.map(|snapshot_height| build_plan(*peer, snapshot_height)).min_by_key(|plan| plan.cost)
+        options
+            .map(|snapshot_height| build_plan(*peer, snapshot_height))
+            .min_by_key(|plan| (!needs.is_resumed_by(plan), plan.cost))
     };
     let mut plans: Vec<Plan> = useful().filter_map(choose_plan).collect();
     let max_cost = plans.iter().map(|plan| plan.cost).min().unwrap_or_default().saturating_add(COST_TOLERANCE);
-    plans.sort_by_key(|plan| (plan.cost.max(max_cost), plan.skipped_count));
+    plans.sort_by_key(|plan| (plan.cost.max(max_cost), plan.skipped_count, !needs.is_resumed_by(plan)));
     plans
 }
 
@@ -79,6 +90,7 @@ mod tests {
             min_snapshot_height: Height(ledger_height + 1),
             max_snapshot_height: Height(u64::MAX),
             replay_block_count,
+            partial_source: None,
         };
         let build_inventory = |(index, (first_height, snapshots)): (u8, &(u64, &[u64]))| {
             let snapshot_heights = snapshots.iter().copied().map(Height).collect();

@@ -10,6 +10,7 @@ use super::plan::{Plan, SNAPSHOT_COST};
 use super::session::{Ending, Event, Session};
 use super::snapshot::SnapshotDownload;
 use super::survey::Survey;
+use crate::interface::HeldBatches;
 use crate::jobs::Write;
 use crate::requests::HEDGE_DELAY_US;
 use crate::retention::HistoryRetention;
@@ -71,11 +72,11 @@ impl Run {
         matches!(self.stage, Stage::Backfill(..))
     }
 
-    pub(crate) fn handle_event(&mut self, session: &mut Session, event: Event) {
+    pub(crate) fn handle_event(&mut self, session: &mut Session, event: Event, held_batches: &dyn HeldBatches) {
         match &mut self.stage {
             Stage::Survey(survey) => survey.handle_event(event),
             Stage::Snapshot(download) => download.handle_event(session, event),
-            Stage::Blocks(download) => download.handle_event(session, event),
+            Stage::Blocks(download) => download.handle_event(session, event, held_batches),
             Stage::Backfill(download, _) => download.handle_event(session, event),
         }
     }
@@ -131,12 +132,16 @@ impl Run {
     fn follow_snapshot(&mut self, session: &mut Session, peer: NetworkKey, ending: Ending) -> Option<Stage> {
         let sources = self.select_sources(session, peer);
         session.change_stage(Vec::new());
-        session.queue_write(Write::DiscardSnapshot);
+        if session.partial_snapshot.is_none() {
+            session.queue_write(Write::DiscardSnapshot);
+        }
         let plans = self.plans.get_or_insert_default();
         match ending {
             Ending::Complete if session.min_snapshot_height.is_some() => return None,
             Ending::Complete => return Some(Stage::Blocks(Box::new(BlockDownload::start(session, sources)))),
-            Ending::Overtaken(faster_peer) => plans.make_contiguous().sort_by_key(|plan| plan.peer != faster_peer),
+            Ending::Overtaken(plan) => plans.push_front(plan),
+            // The other plans are outdated, and the next sync may resume this one.
+            Ending::Interrupted => plans.clear(),
             Ending::Abandoned => {}
         }
         session.requests.fail_peer(peer, &"its snapshot is unavailable, invalid or much slower than another peer's");
@@ -147,12 +152,9 @@ impl Run {
         let plans = self.plans.as_mut()?;
         plans.retain(|plan| !session.requests.has_failed(&plan.peer));
         let plan = plans.pop_front()?;
-        let alternatives = plans.iter().filter_map(|plan| Some((plan.peer, plan.snapshot_height?))).collect();
         let sources = self.select_sources(session, plan.peer);
         Some(match plan.snapshot_height {
-            Some(height) => {
-                Stage::Snapshot(SnapshotDownload::start(session, (plan.peer, height), alternatives, sources))
-            }
+            Some(height) => Stage::Snapshot(SnapshotDownload::start(session, (plan.peer, height), sources)),
             None => Stage::Blocks(Box::new(BlockDownload::start(session, sources))),
         })
     }

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tilbury_types::{Header, Height, NetworkKey, Time};
 
+use super::plan::Plan;
+use super::snapshot::PartialSnapshot;
 use crate::interface::{Import, SyncConfig, SyncEffect};
 use crate::jobs::{InvalidResponse, SyncJob, SyncJobId, Task, Write, Written};
 use crate::protocol::SyncMessage;
@@ -25,7 +27,9 @@ pub(super) enum Ending {
     Complete,
     Abandoned,
     /// The snapshot is abandoned for that of a faster peer.
-    Overtaken(NetworkKey),
+    Overtaken(Plan),
+    /// The source of the snapshot is silent, and no other peer has taken over.
+    Interrupted,
 }
 
 #[derive(Debug)]
@@ -35,6 +39,8 @@ pub(crate) struct Session {
     pub(crate) finalized: Header,
     /// For a node without a ledger: the lowest height of a snapshot that it can start from.
     pub(crate) min_snapshot_height: Option<Height>,
+    /// An interrupted download that the store still holds.
+    pub(super) partial_snapshot: Option<PartialSnapshot>,
     /// Those that have failed a sync come last.
     pub(crate) connected_peers: Vec<NetworkKey>,
     /// When the node last went from no peer to one.
@@ -64,6 +70,7 @@ impl Session {
             time,
             finalized,
             min_snapshot_height: None,
+            partial_snapshot: None,
             connected_peers: Vec::new(),
             connected_since_us: time.monotonic_us,
             requests: Requests::new(time.slot_clock_ms << 16),
@@ -135,6 +142,12 @@ impl Session {
     pub(super) fn queue_write(&mut self, write: Write) {
         self.waiting_writes.push_back(write);
         self.start_write();
+    }
+
+    pub(crate) fn discard_partial_snapshot(&mut self) {
+        if self.partial_snapshot.take().is_some() {
+            self.queue_write(Write::DiscardSnapshot);
+        }
     }
 
     fn start_write(&mut self) {

@@ -1,10 +1,9 @@
 //! Joins from a snapshot: its offer, the check of its block, that block, and its chunks.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tilbury_storage::StoredBlock;
-use tilbury_types::{FinalityProof, Height, NetworkKey};
+use tilbury_types::{BlockId, FinalityProof, Height, NetworkKey};
 
 use super::ancestry::{Ancestry, AncestryCheck};
 use super::bodies::Bodies;
@@ -16,6 +15,15 @@ use crate::interface::Import;
 use crate::jobs::{Write, Written};
 use crate::query::{Query, Response};
 use crate::requests::Target;
+
+/// The first chunks of a snapshot. Only their sender may continue them, because the last ones are not verified yet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PartialSnapshot {
+    pub(super) peer: NetworkKey,
+    pub(super) block: BlockId,
+    size: u64,
+    chunk_count: u64,
+}
 
 #[derive(Clone, Debug)]
 struct Offer {
@@ -39,7 +47,6 @@ enum Step {
 #[derive(Debug)]
 pub(super) struct SnapshotDownload {
     source: Source,
-    alternatives: VecDeque<Source>,
     /// The finalized height at the start.
     start_height: Height,
     step: Step,
@@ -47,16 +54,11 @@ pub(super) struct SnapshotDownload {
 
 impl SnapshotDownload {
     /// Any of `peers` may supply the history and the block.
-    pub(super) fn start(
-        session: &mut Session,
-        source: Source,
-        alternatives: VecDeque<Source>,
-        peers: Vec<NetworkKey>,
-    ) -> Self {
+    pub(super) fn start(session: &mut Session, source: Source, peers: Vec<NetworkKey>) -> Self {
         session.change_stage(peers);
         session.is_history_complete = false;
         session.requests.add_query(Query::Offer(source.1), Target::Peer(source.0));
-        Self { source, alternatives, start_height: session.finalized.height, step: Step::Offer }
+        Self { source, start_height: session.finalized.height, step: Step::Offer }
     }
 
     pub(super) fn get_peer(&self) -> NetworkKey {
@@ -84,7 +86,8 @@ impl SnapshotDownload {
             (step @ (Step::Load(..) | Step::Import | Step::Ended(_)), _) => step,
             (Step::Check(offer, mut check), event) => match check.handle_event(session, event) {
                 Some(Ending::Complete) => {
-                    let bodies = Bodies::start(&mut session.requests, vec![offer.proof.get_proven_header().clone()]);
+                    let bodies =
+                        Bodies::start(&mut session.requests, vec![offer.proof.get_proven_header().clone()], true);
                     Step::Block(offer, bodies)
                 }
                 Some(ending) => Step::Ended(ending),
@@ -97,7 +100,7 @@ impl SnapshotDownload {
                 Step::Check(offer, Box::new(check))
             }
             (Step::Block(offer, mut bodies), Event::Response(query, _, Response::Batches { block, batches })) => {
-                match bodies.add_page(&mut session.requests, query, block, batches).and_then(|mut it| it.pop()) {
+                match bodies.add_page(&mut session.requests, query, (block, batches), &()).and_then(|mut it| it.pop()) {
                     Some(block) => self.start_transfer(session, offer, block),
                     None => Step::Block(offer, bodies),
                 }
@@ -108,9 +111,16 @@ impl SnapshotDownload {
 
     fn start_transfer(&mut self, session: &mut Session, offer: Offer, block: StoredBlock) -> Step {
         let (peer, height) = self.source;
-        tracing::info!(%height, %peer, size = offer.size, "downloading a snapshot");
-        session.queue_write(Write::BeginSnapshot(Box::new(block.block.header.clone())));
-        let transfer = Transfer::new(session, self.source, offer.size, std::mem::take(&mut self.alternatives));
+        let identity = (peer, block.block.header.compute_id(), offer.size);
+        let partial = session.partial_snapshot.take().filter(|it| (it.peer, it.block, it.size) == identity);
+        let chunk_count = partial.map_or(0, |partial| partial.chunk_count);
+        if partial.is_some() {
+            tracing::info!(%height, %peer, size = offer.size, chunk_count, "resuming the download of a snapshot");
+        } else {
+            tracing::info!(%height, %peer, size = offer.size, "downloading a snapshot");
+            session.queue_write(Write::BeginSnapshot(Box::new(block.block.header.clone())));
+        }
+        let transfer = Transfer::new(session, self.source, offer.size, chunk_count);
         Step::Chunks(offer, Box::new(block), Box::new(transfer))
     }
 
@@ -126,7 +136,13 @@ impl SnapshotDownload {
                     self.step = Step::Recheck(offer.clone(), block.clone(), check);
                 }
                 Ending::Complete => self.step = start_load(session, offer.clone(), block.clone()),
-                ending => return Some(ending),
+                ending => {
+                    let (peer, block, size) = (self.source.0, block.block.header.compute_id(), offer.size);
+                    let chunk_count = transfer.get_stored_count().filter(|_| ending == Ending::Interrupted);
+                    session.partial_snapshot =
+                        chunk_count.map(|chunk_count| PartialSnapshot { peer, block, size, chunk_count });
+                    return Some(ending);
+                }
             },
             _ => {}
         }

@@ -8,7 +8,7 @@ use super::plan::{Needs, Plan, rank_plans};
 use super::session::{Event, Session};
 use crate::protocol::Inventory;
 use crate::query::{Query, Response};
-use crate::requests::{HEDGE_DELAY_US, Target};
+use crate::requests::{HEDGE_DELAY_US, SILENCE_TIMEOUT_US, Target};
 
 /// Time for further peers to connect and answer, before a node skips blocks that it wants to execute.
 const PEER_CONNECTION_TIME_US: u64 = 2_000_000;
@@ -20,6 +20,8 @@ pub(super) struct Survey {
     start_us: u64,
     /// Whether this survey repeats one that has waited for further peers.
     is_repeated: bool,
+    /// When a plan was first known.
+    first_plan_us: Option<u64>,
     /// The peers that were asked, in order of preference.
     peers: Vec<NetworkKey>,
     awaited_peers: BTreeSet<NetworkKey>,
@@ -37,6 +39,7 @@ impl Survey {
         let mut survey = Self {
             start_us: session.time.monotonic_us,
             is_repeated: false,
+            first_plan_us: None,
             peers: Vec::new(),
             awaited_peers: BTreeSet::new(),
             inventories: BTreeMap::new(),
@@ -78,6 +81,14 @@ impl Survey {
         let answers = self.peers.iter().filter_map(|peer| Some((*peer, self.inventories.get(peer)?.clone())));
         let (trusted, untrusted): (Vec<_>, Vec<_>) = answers.partition(|(_, it)| it.finalized_height <= limit);
         let plans = rank_plans(&needs, &trusted);
+        // After an outage the peers return one by one, and any other plan discards the partial snapshot.
+        if let Some((peer, _)) = needs.partial_source.filter(|(peer, _)| !self.inventories.contains_key(peer))
+            && !plans.is_empty()
+            && !session.wait_until(*self.first_plan_us.get_or_insert(session.time.monotonic_us) + SILENCE_TIMEOUT_US)
+        {
+            self.ask_peers(session, session.connected_peers.contains(&peer).then_some(peer).as_slice());
+            return None;
+        }
         let is_settled = !is_open
             || self.is_repeated
             || (is_complete && session.wait_until(session.connected_since_us + PEER_CONNECTION_TIME_US));
@@ -107,7 +118,7 @@ impl Survey {
     }
 }
 
-fn describe_needs(session: &Session) -> Needs {
+pub(super) fn describe_needs(session: &Session) -> Needs {
     let config = &session.config;
     let ledger_height = session.min_snapshot_height.is_none().then_some(session.finalized.height);
     let keeps_blocks = config.is_archive && session.finalized.height > Height(0);
@@ -117,5 +128,6 @@ fn describe_needs(session: &Session) -> Needs {
         min_snapshot_height: get_min_snapshot_height(session),
         max_snapshot_height: if keeps_blocks { session.finalized.height } else { session.get_height_limit() },
         replay_block_count: replay_window_ms / config.parameters.slot_duration_ms,
+        partial_source: session.partial_snapshot.map(|partial| (partial.peer, partial.block.height)),
     }
 }

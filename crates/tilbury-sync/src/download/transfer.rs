@@ -3,16 +3,18 @@
 //! Nodes take snapshots at different heights, so no other peer can supply a late chunk. A slow source and a slow link
 //! look alike, and are told apart by a probe: one chunk of another peer's snapshot, which shares the link.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use tilbury_storage::SNAPSHOT_CHUNK_SIZE;
 use tilbury_types::{Height, NetworkKey};
 
+use super::plan::{Plan, rank_plans};
 use super::session::{Ending, Event, Session};
+use super::survey::describe_needs;
 use crate::jobs::{Write, Written};
-use crate::protocol::MAX_OPEN_REQUEST_COUNT;
+use crate::protocol::{FRAGMENT_SIZE, MAX_OPEN_REQUEST_COUNT};
 use crate::query::{Query, Response};
-use crate::requests::{SILENCE_TIMEOUT_US, Target};
+use crate::requests::{HEDGE_DELAY_US, SILENCE_TIMEOUT_US, Target};
 
 /// Maximum number of chunks that are requested and not yet written.
 const WINDOW_LENGTH: u64 = 2 * MAX_OPEN_REQUEST_COUNT as u64;
@@ -24,11 +26,19 @@ const TAKEOVER_FACTOR: u128 = 4;
 /// One peer's snapshot.
 pub(super) type Source = (NetworkKey, Height);
 
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 enum Probe {
-    Waiting { start_us: u64 },
-    Offer,
-    Chunk { start_us: u64 },
+    Waiting {
+        since_us: u64,
+        start_us: u64,
+    },
+    /// The peer may have replaced its snapshots since the survey.
+    Inventory,
+    Offer(Plan),
+    Chunk {
+        plan: Plan,
+        start_us: u64,
+    },
 }
 
 #[derive(Debug)]
@@ -45,8 +55,8 @@ pub(super) struct Transfer {
     initial_size: u64,
     /// When the source last sent a byte or owed none, and the number of bytes that it had sent.
     progress: (u64, u64),
-    /// Other snapshots, in the order of their probes.
-    alternatives: VecDeque<Source>,
+    /// Selects the peer of the next probe.
+    probe_count: usize,
     probe: Probe,
 }
 
@@ -56,59 +66,99 @@ fn build_chunk_query(height: Height, snapshot_size: u64, index: u64) -> Query {
 }
 
 impl Transfer {
-    pub(super) fn new(session: &Session, source: Source, size: u64, alternatives: VecDeque<Source>) -> Self {
+    /// The store already holds `stored_count` chunks.
+    pub(super) fn new(session: &Session, source: Source, size: u64, stored_count: u64) -> Self {
         let (start_us, initial_size) = (session.time.monotonic_us, session.requests.get_received_size(&source.0));
         Self {
             source,
             size,
-            requested_count: 0,
+            requested_count: stored_count,
             early_chunks: BTreeMap::new(),
-            queued_count: 0,
-            written_count: 0,
+            queued_count: stored_count,
+            written_count: stored_count,
             start_us,
             initial_size,
             progress: (start_us, initial_size),
-            alternatives,
-            probe: Probe::Waiting { start_us: start_us + SILENCE_TIMEOUT_US },
+            probe_count: 0,
+            probe: Probe::Waiting { since_us: start_us, start_us: start_us + SILENCE_TIMEOUT_US },
         }
+    }
+
+    /// Returns the number of chunks in the store, unless it has none or a write is outstanding.
+    pub(super) fn get_stored_count(&self) -> Option<u64> {
+        Some(self.written_count).filter(|count| *count > 0 && *count == self.queued_count)
     }
 
     pub(super) fn handle_event(&mut self, session: &mut Session, event: Event) -> Option<Ending> {
         let (source_peer, now_us) = (self.source.0, session.time.monotonic_us);
-        match event {
-            Event::Response(Query::Chunk { index, .. }, peer, Response::Chunk(bytes)) if peer == source_peer => {
+        match (event, self.probe) {
+            (Event::Response(Query::Chunk { index, .. }, peer, Response::Chunk(bytes)), _) if peer == source_peer => {
                 self.early_chunks.insert(index, bytes);
                 while let Some(bytes) = self.early_chunks.remove(&self.queued_count) {
                     session.queue_write(Write::AppendSnapshot(bytes));
                     self.queued_count += 1;
                 }
             }
-            Event::Loss(Target::PeerWithRetries(_)) => return Some(Ending::Abandoned),
-            Event::Response(Query::Offer(height), peer, Response::Offer(offer)) => {
+            (Event::Loss(Target::PeerWithRetries(_)), _) => return Some(Ending::Abandoned),
+            (Event::Response(_, peer, Response::Inventory(inventory)), _)
+                if let Some(plan) = rank_plans(&describe_needs(session), &[(peer, inventory.clone())]).pop()
+                    && let Some(height) = plan.snapshot_height =>
+            {
+                session.requests.add_query(Query::Offer(height), Target::Peer(peer));
+                self.probe = Probe::Offer(plan);
+            }
+            (Event::Response(Query::Offer(height), peer, Response::Offer(offer)), Probe::Offer(plan)) => {
                 session.requests.add_query(build_chunk_query(height, offer.size, 0), Target::Peer(peer));
-                self.probe = Probe::Chunk { start_us: now_us };
+                self.probe = Probe::Chunk { plan, start_us: now_us };
             }
-            Event::Response(_, peer, Response::Chunk(bytes)) if self.is_overtaken(now_us, bytes.len()) => {
-                return Some(Ending::Overtaken(peer));
+            (Event::Response(_, _, Response::Chunk(bytes)), Probe::Chunk { plan, start_us })
+                if self.is_overtaken(now_us, bytes.len(), now_us - start_us) =>
+            {
+                return Some(Ending::Overtaken(plan));
             }
-            Event::Response(..) | Event::Loss(..) => {
-                // The probes of a long transfer become rarer, so that they take a vanishing part of the link.
-                self.probe = Probe::Waiting { start_us: now_us + (now_us - self.start_us) / 2 };
-            }
-            Event::Written(Written::Chunk) => self.written_count += 1,
-            Event::Written(_) => {}
+            (Event::Response(..) | Event::Loss(..), _) => self.schedule_probe(now_us),
+            (Event::Written(Written::Chunk), _) => self.written_count += 1,
+            (Event::Written(_), _) => {}
         }
         None
     }
 
-    /// A source that waits for this node's disk is not slow, and is not overtaken.
-    fn is_overtaken(&self, now_us: u64, probe_size: usize) -> bool {
-        let Probe::Chunk { start_us } = self.probe else { return false };
-        let source_size = u128::from(self.progress.1 - self.initial_size);
-        let (source_duration_us, probe_duration_us) =
-            (u128::from(now_us - self.start_us), u128::from(now_us - start_us));
-        self.queued_count == self.written_count
-            && probe_size as u128 * source_duration_us > TAKEOVER_FACTOR * source_size * probe_duration_us
+    /// A silent source is overtaken once the probed peer could have replaced the stored chunks during the silence. A
+    /// source that waits for this node's disk is not slow, and is not overtaken.
+    fn is_overtaken(&self, now_us: u64, probe_size: usize, probe_duration_us: u64) -> bool {
+        let estimate_size_since =
+            |time_us: u64| probe_size as u128 * u128::from(now_us - time_us) / u128::from(probe_duration_us.max(1));
+        let stored_size = u128::from(self.written_count) * SNAPSHOT_CHUNK_SIZE as u128;
+        let is_slow =
+            estimate_size_since(self.start_us) > TAKEOVER_FACTOR * u128::from(self.progress.1 - self.initial_size);
+        let is_silent = now_us >= self.get_silence_start_us() && estimate_size_since(self.progress.0) > stored_size;
+        self.queued_count == self.written_count && (is_slow || is_silent)
+    }
+
+    /// Returns when the wait for the source's next fragment is too long to be explained by its speed so far.
+    fn get_silence_start_us(&self) -> u64 {
+        let fragment_count = (self.progress.1 - self.initial_size) / FRAGMENT_SIZE as u64;
+        let wait_us = (TAKEOVER_FACTOR as u64 * (self.progress.0 - self.start_us)).checked_div(fragment_count);
+        self.progress.0 + wait_us.map_or(SILENCE_TIMEOUT_US, |wait_us| wait_us.max(HEDGE_DELAY_US))
+    }
+
+    /// The probes of a long transfer become rarer, so that they take a vanishing part of the link.
+    fn schedule_probe(&mut self, now_us: u64) {
+        let interval_us = ((now_us - self.start_us) / 2).max(HEDGE_DELAY_US);
+        self.probe = Probe::Waiting { since_us: now_us, start_us: now_us + interval_us };
+    }
+
+    fn start_due_probe(&mut self, session: &mut Session) {
+        let Probe::Waiting { since_us, start_us } = self.probe else { return };
+        let is_candidate = |peer: &&NetworkKey| **peer != self.source.0 && !session.requests.has_failed(peer);
+        let candidates = Vec::from_iter(session.connected_peers.iter().filter(is_candidate).copied());
+        let due_us = start_us.min(self.get_silence_start_us().max(since_us + HEDGE_DELAY_US));
+        if candidates.is_empty() {
+            self.schedule_probe(session.time.monotonic_us);
+        } else if session.wait_until(due_us) {
+            session.requests.add_query(Query::Inventory, Target::Peer(candidates[self.probe_count % candidates.len()]));
+            (self.probe, self.probe_count) = (Probe::Inventory, self.probe_count + 1);
+        }
     }
 
     /// The transfer is complete once every chunk is written.
@@ -124,16 +174,10 @@ impl Transfer {
                 .add_query(build_chunk_query(height, self.size, self.requested_count), Target::PeerWithRetries(peer));
             self.requested_count += 1;
         }
-        if let (Probe::Waiting { start_us }, Some(&(peer, height))) = (&self.probe, self.alternatives.front())
-            && session.wait_until(*start_us)
-        {
-            self.alternatives.rotate_left(1);
-            session.requests.add_query(Query::Offer(height), Target::Peer(peer));
-            self.probe = Probe::Offer;
-        }
+        self.start_due_probe(session);
         if self.written_count == chunk_count {
             return Some(Ending::Complete);
         }
-        session.wait_until(self.progress.0 + RESUMPTION_TIMEOUT_US).then_some(Ending::Abandoned)
+        session.wait_until(self.progress.0 + RESUMPTION_TIMEOUT_US).then_some(Ending::Interrupted)
     }
 }

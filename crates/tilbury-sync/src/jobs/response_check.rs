@@ -20,11 +20,12 @@ pub(super) fn check_response(checker: &Checker, query: &Query, bytes: Vec<u8>) -
             Ok(Response::Inventory(inventory))
         }
         Query::Range { parent, anchor, .. } => check_range(checker, parent, *anchor, decode_response(&bytes)?),
-        Query::Block(header) => {
+        Query::Block { header, includes_batches } => {
             let BatchPage { block, batches } = decode_response(&bytes)?;
             let block = block.filter(|block| block.header == **header).ok_or(InvalidResponse::WrongItem("block"))?;
             block.check_structure()?;
-            let batches = check_batches(checker, &block.body.batch_digests, batches)?;
+            let digests = if *includes_batches { &block.body.batch_digests[..] } else { &[] };
+            let batches = check_batches(checker, digests, batches)?;
             Ok(Response::Batches { block: Some(Box::new(block)), batches })
         }
         Query::Batches { digests, .. } => {

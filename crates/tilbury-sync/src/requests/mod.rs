@@ -3,6 +3,9 @@
 //! A *direct* query goes to one named peer. A *shared* query goes to the least busy of the first sources, and also to an
 //! idle source once it is late. An attempt occupies its peer until it is answered, even if another attempt has won, and a
 //! peer that a later attempt has overtaken is asked last. The only timeout is a peer's silence.
+//!
+//! A peer answers in order, so its answer to a later request shows that an earlier one was lost. While a query waits for
+//! silent peers, each receives a small request as a *loss probe*. On a slow link its answer queues behind the data.
 
 mod attempt;
 
@@ -11,13 +14,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use tilbury_types::{NetworkKey, Outbound};
 
 use self::attempt::Attempt;
-use crate::protocol::{MAX_OPEN_REQUEST_COUNT, SyncMessage};
+use crate::protocol::{MAX_OPEN_REQUEST_COUNT, Request, SyncMessage};
 use crate::query::Query;
 
 /// Time without a fragment after which a peer with open requests has failed.
 pub(crate) const SILENCE_TIMEOUT_US: u64 = 4_000_000;
 /// Time without a response after which another source is asked too. It exceeds any round trip.
 pub(crate) const HEDGE_DELAY_US: u64 = 500_000;
+/// Time between two requests up to which a peer's concurrent jobs may answer them out of order.
+const REORDERING_WINDOW_US: u64 = HEDGE_DELAY_US / 2;
 /// Number of sources that share the queries. The others only hedge.
 const MAX_ACTIVE_SOURCE_COUNT: usize = 4;
 /// Number of bytes from one peer during an attempt, from which this node's own link may be what delays it.
@@ -57,6 +62,10 @@ struct PeerRecord {
     attempt_count: usize,
     /// When it last sent a fragment, or was last asked while idle.
     active_us: u64,
+    /// Its silence before its attempts were found lost. It counts towards the timeout of the next ones.
+    carried_silence_us: u64,
+    /// The ID and the time of its latest loss probe.
+    loss_probe: Option<(u64, u64)>,
     received_size: u64,
     /// The time that its latest response took.
     duration_us: u64,
@@ -109,8 +118,10 @@ impl Requests {
         self.sources = sources;
     }
 
-    /// Lets a peer that has just connected take the shared queries that the other sources leave.
+    /// Lets a peer that has just connected take the shared queries that the other sources leave. Requests from before
+    /// its connection are lost.
     pub(crate) fn add_source(&mut self, peer: NetworkKey) {
+        self.mark_overdue(peer, |_| true);
         self.sources.extend((!self.sources.contains(&peer)).then_some(peer));
     }
 
@@ -159,12 +170,16 @@ impl Requests {
     /// Handles a message that is not a request.
     pub(crate) fn receive_message(&mut self, now_us: u64, peer: NetworkKey, message: SyncMessage) -> Option<Answer> {
         let (SyncMessage::Fragment { id, .. } | SyncMessage::Unavailable { id }) = message else { return None };
-        let attempt = self.attempts.get_mut(&id).filter(|attempt| attempt.peer == peer)?;
+        let probe = self.get_record(&peer).loss_probe.filter(|(probe_id, _)| *probe_id == id);
+        let attempt = self.attempts.get(&id).filter(|attempt| attempt.peer == peer);
+        let sent_us = attempt.map(|attempt| attempt.sent_us).or(probe.map(|(_, sent_us)| sent_us))?;
+        self.release_lost_attempts(peer, sent_us, now_us);
+        let attempt = self.attempts.get_mut(&id)?;
         let record = self.peers.entry(peer).or_default();
         if let SyncMessage::Fragment { index, count, bytes, .. } = message {
             let size = bytes.len() as u64;
             attempt.add_fragment(index, count, bytes).then_some(())?;
-            record.active_us = now_us;
+            (record.active_us, record.carried_silence_us) = (now_us, 0);
             record.received_size += size;
             attempt.is_complete().then_some(())?;
             if std::mem::take(&mut record.is_late) {
@@ -188,6 +203,27 @@ impl Requests {
             None => self.demote_source(peer, now_us),
         }
         None
+    }
+
+    /// Stops waiting for the attempts that `peer` would have answered before a request of `answered_us`.
+    fn release_lost_attempts(&mut self, peer: NetworkKey, answered_us: u64, now_us: u64) {
+        if self.mark_overdue(peer, |attempt| attempt.sent_us + REORDERING_WINDOW_US <= answered_us) > 0 {
+            let record = self.peers.entry(peer).or_default();
+            record.carried_silence_us = now_us - record.active_us;
+            self.slow_peers.insert(peer);
+        }
+    }
+
+    /// Marks the selected attempts of `peer` as overdue, and drops those that were. Returns the number of marked ones.
+    fn mark_overdue(&mut self, peer: NetworkKey, is_selected: impl Fn(&Attempt) -> bool) -> usize {
+        let is_selected = |attempt: &Attempt| attempt.peer == peer && is_selected(attempt);
+        let count = self.attempts.values().filter(|attempt| is_selected(attempt) && !attempt.is_overdue).count();
+        if count > 0 {
+            self.attempts
+                .retain(|_, attempt| !is_selected(attempt) || !std::mem::replace(&mut attempt.is_overdue, true));
+            self.peers.entry(peer).or_default().attempt_count -= count;
+        }
+        count
     }
 
     /// Ends the query and returns it, unless it was cancelled.
@@ -220,8 +256,8 @@ impl Requests {
         let is_late = !self.has_failed(&peer);
         self.fail_peer(peer, &reason);
         let record = self.peers.entry(peer).or_default();
-        (record.attempt_count, record.is_late) = (0, is_late);
-        self.attempts.retain(|_, attempt| attempt.peer != peer || !std::mem::replace(&mut attempt.is_overdue, true));
+        (record.carried_silence_us, record.is_late) = (0, is_late);
+        self.mark_overdue(peer, |_| true);
         let is_lost = |open: &OpenQuery| open.target == Target::Peer(peer) && !open.is_answered;
         let lost_ids: Vec<u64> = self.queries.iter().filter(|(_, open)| is_lost(open)).map(|(id, _)| *id).collect();
         lost_ids.into_iter().for_each(|query_id| self.lose_query(query_id));
@@ -248,7 +284,26 @@ impl Requests {
                 self.lose_query(query_id);
             }
         }
-        self.iterate_timeouts().map(|(_, time_us)| time_us).chain(hedge_deadline_us).min()
+        let is_blocked = self.queries.iter().any(|(id, open)| !open.is_answered && self.choose_peer(*id).is_none());
+        let probe_deadline_us = is_blocked.then(|| self.send_loss_probes(now_us, messages)).flatten();
+        self.iterate_timeouts().map(|(_, time_us)| time_us).chain(hedge_deadline_us).chain(probe_deadline_us).min()
+    }
+
+    /// Probes each busy peer once per hedge delay of silence. Returns the time of the next probe.
+    fn send_loss_probes(&mut self, now_us: u64, messages: &mut Vec<Outbound>) -> Option<u64> {
+        let get_due_us = |record: &PeerRecord| {
+            record.active_us.max(record.loss_probe.map_or(0, |(_, sent_us)| sent_us)) + HEDGE_DELAY_US
+        };
+        let send_probe = |(peer, record): (&NetworkKey, &mut PeerRecord)| {
+            if get_due_us(record) <= now_us {
+                self.last_id += 1;
+                record.loss_probe = Some((self.last_id, now_us));
+                messages
+                    .push(SyncMessage::Request { id: self.last_id, request: Request::Inventory }.to_outbound(*peer));
+            }
+            get_due_us(record)
+        };
+        self.peers.iter_mut().filter(|(_, record)| record.attempt_count > 0).map(send_probe).min()
     }
 
     fn iterate_timeouts(&self) -> impl Iterator<Item = (NetworkKey, u64)> {
@@ -313,7 +368,7 @@ impl Requests {
         let request = self.queries[&query_id].query.to_request();
         let record = self.peers.entry(peer).or_default();
         if record.attempt_count == 0 {
-            record.active_us = now_us;
+            record.active_us = now_us - record.carried_silence_us;
         }
         record.attempt_count += 1;
         self.last_id += 1;

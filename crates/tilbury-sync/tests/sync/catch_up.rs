@@ -155,3 +155,17 @@ fn range_of_large_blocks_contains_several_blocks() {
     assert_eq!(cluster.node.get_tip(), chain.get_tip());
     assert_eq!(range_count, 2);
 }
+
+#[test]
+fn batches_that_the_mempool_holds_are_not_downloaded() {
+    let (node, mut chain) = build_chains(&[1]);
+    (0..3).for_each(|_| chain.append_large_block(4));
+    let batches = (2..=4).flat_map(|height| chain.store.read_stored_block(Height(height)).unwrap().batches);
+    let (missing, held): (Vec<_>, Vec<_>) = batches.enumerate().partition(|(index, _)| [0, 2, 7].contains(index));
+    let mut cluster = Cluster::new(&node, &[&chain]);
+    cluster.pool.0 = held.into_iter().map(|(_, batch)| batch).collect();
+    assert_eq!((cluster.run_sync(), cluster.node.get_tip()), (vec![], chain.get_tip()));
+    let missing_size: usize = missing.iter().map(|(_, batch)| batch.as_bytes().len()).sum();
+    let sent_size = cluster.peers[0].sent_size;
+    assert!(sent_size < missing_size as u64 + 20_000, "{sent_size} bytes for {missing_size}");
+}

@@ -1,13 +1,14 @@
 //! Runs one syncing node against serving peers. Jobs and imports take one tick.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tilbury_sync::{
-    BlsVerifier, ChainSync, Import, Request, SyncConfig, SyncEffect, SyncInput, SyncJob, SyncJobResult, SyncMessage,
-    SyncStore,
+    BlsVerifier, ChainSync, HeldBatches, Import, Request, SyncConfig, SyncEffect, SyncInput, SyncJob, SyncJobResult,
+    SyncMessage, SyncStore,
 };
-use tilbury_types::{BlockId, Height, NetworkKey, Term, Time, decode, encode};
+use tilbury_types::{Batch, BlockId, Hash, Height, NetworkKey, Term, Time, decode, encode};
 
 use crate::chain::Chain;
 
@@ -34,7 +35,21 @@ pub(crate) struct Peer {
     outbox: VecDeque<(u64, Bytes)>,
 }
 
+#[derive(Default)]
+pub(crate) struct BatchPool(pub(crate) Vec<Arc<Batch>>);
+
+impl HeldBatches for BatchPool {
+    fn find_batch(&self, digest: &Hash) -> Option<Arc<Batch>> {
+        self.0.iter().find(|batch| batch.get_digest() == *digest).cloned()
+    }
+
+    fn count_pending_transactions(&self) -> usize {
+        self.0.iter().map(|batch| batch.get_entries().len()).sum()
+    }
+}
+
 pub(crate) struct Cluster {
+    pub(crate) pool: BatchPool,
     pub(crate) node: Chain,
     pub(crate) sync: ChainSync,
     pub(crate) peers: Vec<Peer>,
@@ -122,6 +137,7 @@ impl Cluster {
             outbox: VecDeque::new(),
         };
         Self {
+            pool: BatchPool::default(),
             node: node.clone(),
             sync: create_sync(time),
             peers: peers.iter().map(create_peer).collect(),
@@ -193,7 +209,10 @@ impl Cluster {
         }
         let is_due = self.sync.get_next_deadline_us().is_some_and(|deadline_us| deadline_us <= self.now_us);
         for input in std::mem::take(&mut self.inputs).into_iter().chain(is_due.then_some(SyncInput::Timer)) {
-            self.sync.handle(time, input).into_iter().for_each(|effect| self.execute_effect(effect));
+            self.sync
+                .handle_with_batches(time, input, &self.pool)
+                .into_iter()
+                .for_each(|effect| self.execute_effect(effect));
             assert!(self.sync.get_next_deadline_us().is_none_or(|deadline_us| deadline_us > self.now_us));
         }
     }

@@ -165,3 +165,30 @@ fn silent_peer_does_not_delay_a_snapshot_that_the_others_offer() {
     cluster.run_until(|cluster| cluster.snapshot_heights == [30]);
     assert!(cluster.get_elapsed_ms() < 2000, "{} ms", cluster.get_elapsed_ms());
 }
+
+#[test]
+fn lost_request_to_the_only_peer_costs_one_hedge_delay() {
+    let (node, chain) = build_chains(&[12]);
+    for peer in [chain.prune_blocks(12), chain] {
+        let run_with_loss = |lost_index: usize| {
+            let (mut cluster, mut indexes) = (Cluster::new(&node, &[&peer]), 0..);
+            cluster.peers[0].tamper = Box::new(move |_, _| indexes.next() != Some(lost_index));
+            assert_eq!((cluster.run_sync(), cluster.node.get_tip()), (vec![], peer.get_tip()), "request {lost_index}");
+            (cluster.get_elapsed_ms(), cluster.peers[0].requests.len())
+        };
+        let (lossless_ms, request_count) = run_with_loss(usize::MAX);
+        for lost_index in 0..request_count {
+            let delay_ms = run_with_loss(lost_index).0.saturating_sub(lossless_ms);
+            assert!(delay_ms < 700, "the loss of request {lost_index} costs {delay_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn peer_that_answers_only_loss_probes_times_out() {
+    let (node, chain) = build_chains(&[12]);
+    let mut cluster = Cluster::new(&node, &[&chain]);
+    cluster.peers[0].tamper = Box::new(|request, _| *request == Request::Inventory);
+    assert_eq!(cluster.run_sync(), [0]);
+    assert!(cluster.get_elapsed_ms() < 4500, "{} ms", cluster.get_elapsed_ms());
+}

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use tilbury_sync::{SyncInput, SyncStore};
+use tilbury_sync::{Request, SyncInput, SyncStore};
 use tilbury_types::Height;
 
 use crate::catch_up::build_chains;
@@ -40,6 +40,39 @@ fn snapshot_completes_from_its_first_source_on_every_link() {
         assert!(cluster.peers[0].sent_size >= get_snapshot_size());
         assert!(cluster.get_elapsed_ms() < min_duration_ms * 3 / 2 + 1000, "{} ms", cluster.get_elapsed_ms());
     }
+}
+
+#[test]
+fn snapshot_resumes_in_a_later_sync_although_another_peer_returns_first() {
+    let mut cluster = start_join(2, 625_000);
+    cluster.run_until(|cluster| cluster.peers[0].sent_size > get_snapshot_size() * 3 / 4);
+    cluster.is_link_down = true;
+    (0..2).for_each(|index| cluster.push_input(SyncInput::PeerDisconnected(get_key(index))));
+    cluster.wait_for_end();
+    cluster.is_link_down = false;
+    cluster.push_input(SyncInput::PeerConnected(get_key(1)));
+    cluster.push_input(SyncInput::Start { peers: vec![get_key(1)], target_height: Height(SNAPSHOT_HEIGHT) });
+    cluster.run_for(2500);
+    cluster.push_input(SyncInput::PeerConnected(get_key(0)));
+    cluster.wait_for_end();
+    cluster.assert_equals_chain(&CHAINS.1);
+    assert!(cluster.peers[0].sent_size < get_snapshot_size() + (2 << 20), "{} bytes", cluster.peers[0].sent_size);
+    assert!(cluster.peers[1].sent_size < 4 << 20, "{} bytes", cluster.peers[1].sent_size);
+}
+
+#[test]
+fn stopped_source_is_replaced_by_a_snapshot_that_is_newer_than_the_survey() {
+    let mut cluster = start_join(2, 10_000_000);
+    cluster.run_until(|cluster| cluster.peers[0].sent_size > 2 << 20);
+    let mut chain = CHAINS.1.clone();
+    chain.extend_to(SNAPSHOT_HEIGHT + 5);
+    (cluster.peers[0].bytes_per_second, cluster.peers[1].chain) = (0, chain.prune_blocks(SNAPSHOT_HEIGHT + 5));
+    let stop_ms = cluster.get_elapsed_ms();
+    cluster
+        .run_until(|it| it.peers[1].requests.iter().any(|request| matches!(request, Request::Chunk { index: 1, .. })));
+    // One hedge delay, a probe, and the check of the new offer.
+    assert!(cluster.get_elapsed_ms() < stop_ms + 1500, "{} ms", cluster.get_elapsed_ms() - stop_ms);
+    assert_eq!((cluster.wait_for_end(), cluster.node.get_tip()), (vec![0], chain.get_tip()));
 }
 
 #[test]
