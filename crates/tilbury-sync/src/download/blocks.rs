@@ -36,7 +36,7 @@ enum Step {
         last_peer: Option<NetworkKey>,
     },
     Downloaded(Vec<StoredBlock>, Arc<FinalityProof>),
-    Exhausted,
+    Exhausted(Ending),
 }
 
 #[derive(Debug)]
@@ -74,7 +74,8 @@ impl BlockDownload {
                 last_peer.iter().for_each(|peer| session.requests.demote_source(*peer, session.time.monotonic_us));
                 self.step = Step::Downloaded(blocks, proof.clone());
             }
-            (_, Event::Loss(..)) => self.step = Step::Exhausted,
+            (Step::Bodies { .. }, Event::Loss(..)) => self.step = Step::Exhausted(Ending::Interrupted),
+            (Step::Headers, Event::Loss(..)) => self.step = Step::Exhausted(Ending::Abandoned),
             _ => {}
         }
     }
@@ -89,7 +90,7 @@ impl BlockDownload {
             self.importing = None;
             match std::mem::replace(&mut self.step, Step::Idle) {
                 Step::Downloaded(blocks, proof) => self.start_import(session, blocks, proof),
-                Step::Exhausted => return Some(Ending::Abandoned),
+                Step::Exhausted(ending) => return Some(ending),
                 _ if session.finalized.height >= target_height => return Some(Ending::Complete),
                 step => self.step = step,
             }

@@ -105,10 +105,16 @@ impl Run {
                         Some(Stage::Survey(Survey::start(session, &self.claimants)))
                     }
                     None => return false,
-                    Some(Ending::Abandoned) if session.finalized.height == self.start_height => match self.plans {
-                        None => Some(Stage::Survey(Survey::start(session, &self.claimants))),
-                        Some(_) => self.start_next_plan(session),
-                    },
+                    // The peers have pruned the blocks meanwhile, so another sync would look for them in vain.
+                    Some(Ending::Interrupted) if self.plans.is_none() => {
+                        Some(Stage::Survey(Survey::start(session, &self.claimants)))
+                    }
+                    Some(Ending::Abandoned | Ending::Interrupted) if session.finalized.height == self.start_height => {
+                        match self.plans {
+                            None => Some(Stage::Survey(Survey::start(session, &self.claimants))),
+                            Some(_) => self.start_next_plan(session),
+                        }
+                    }
                     Some(_) => None,
                 },
                 Stage::Backfill(download, retention) => match download.get_ending() {

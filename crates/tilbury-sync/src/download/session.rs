@@ -28,7 +28,7 @@ pub(super) enum Ending {
     Abandoned,
     /// The snapshot is abandoned for that of a faster peer.
     Overtaken(Plan),
-    /// The source of the snapshot is silent, and no other peer has taken over.
+    /// The sources stopped serving what they had begun to serve.
     Interrupted,
 }
 

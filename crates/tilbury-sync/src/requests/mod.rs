@@ -54,6 +54,8 @@ struct OpenQuery {
     target: Target,
     /// Whether a response is being checked.
     is_answered: bool,
+    /// Number of sources that lacked the data. As many are asked at once, so that a search of all takes few round trips.
+    refusal_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -138,7 +140,7 @@ impl Requests {
 
     pub(crate) fn add_query(&mut self, query: Query, target: Target) {
         self.last_id += 1;
-        self.queries.insert(self.last_id, OpenQuery { query, target, is_answered: false });
+        self.queries.insert(self.last_id, OpenQuery { query, target, is_answered: false, refusal_count: 0 });
     }
 
     pub(crate) fn has_failed(&self, peer: &NetworkKey) -> bool {
@@ -198,6 +200,7 @@ impl Requests {
             self.slow_peers.remove(&peer);
             return Some(Answer { query_id, query: open.query.clone(), fragments: attempt.into_fragments() });
         }
+        open.refusal_count += 1;
         match open.target.get_peer() {
             Some(_) => self.lose_query(query_id),
             None => self.demote_source(peer, now_us),
@@ -344,6 +347,11 @@ impl Requests {
             let choice = choice.or_else(|| self.find_substitute());
             return choice.map(|(peer, _)| (peer, 0));
         };
+        if self.iterate_attempts(query_id).count() < self.queries[&query_id].refusal_count
+            && let Some((peer, _)) = self.iterate_holders().find(|(_, record)| record.attempt_count == 0)
+        {
+            return Some((peer, 0));
+        }
         // Peers that are sending may be limited by this node's own link, which further attempts would only load.
         let is_sending =
             |attempt: &&Attempt| self.get_received_size(&attempt.peer) >= attempt.initial_size + MIN_LINK_LOAD_SIZE;

@@ -169,3 +169,17 @@ fn batches_that_the_mempool_holds_are_not_downloaded() {
     let sent_size = cluster.peers[0].sent_size;
     assert!(sent_size < missing_size as u64 + 20_000, "{sent_size} bytes for {missing_size}");
 }
+
+#[test]
+fn blocks_that_every_peer_prunes_during_their_download_cost_few_round_trips() {
+    let (node, chain) = build_chains(&[30]);
+    let pruned = chain.prune_blocks(30);
+    let mut cluster = Cluster::new(&node, &[&chain; 12]);
+    cluster.start_sync();
+    cluster.run_until(|cluster| !cluster.peers[0].requests.is_empty());
+    cluster.peers.iter_mut().for_each(|peer| peer.chain = pruned.clone());
+    cluster.run_until(|cluster| cluster.peers[0].requests.contains(&Request::Inventory));
+    // A round trip takes 60 ms. The headers and the survey take one each, and asking two peers at a time takes six.
+    assert!(cluster.get_elapsed_ms() < 7 * 60, "{} ms", cluster.get_elapsed_ms());
+    assert_eq!((cluster.wait_for_end(), &cluster.snapshot_heights), (vec![], &vec![30]));
+}

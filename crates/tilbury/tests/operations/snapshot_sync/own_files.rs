@@ -2,9 +2,11 @@
 
 use std::fs;
 
+use tilbury_node::ChainWriter;
+use tilbury_types::Height;
+
 use super::{start_pruned_network, wait_for_pruning};
 use crate::network::{Network, SHORT_RETENTION};
-use crate::node::send_request;
 use crate::workspace::{Workspace, wait_until};
 
 #[test]
@@ -56,11 +58,15 @@ fn archive_restores_its_headers_and_terms_without_a_peer() {
         fs::remove_dir_all(archive.get_path(directory_name)).unwrap();
     }
     archive.start_process();
-    for height in 1..=finalized.height.0 {
-        let url = format!("{}/v1/blocks/{height}", archive.get_gateway_url());
-        wait_until(&format!("header {height} is served"), || matches!(send_request(&url, None), Some((200, _))));
-    }
-    network.validators.iter_mut().for_each(|node| node.start_process());
+    wait_until("the archive has loaded its ledger", || !archive.find_log_entries("loaded the ledger").is_empty());
+    archive.stop_process();
+    let genesis = serde_json::from_slice(&workspace.read_file("genesis.json")).unwrap();
+    let (writer, _) = ChainWriter::open(&archive.get_path("data"), &genesis, u64::MAX).unwrap();
+    let (_, headers) = writer.stores.history.read_headers(Height(0)..=finalized.height).unwrap().unwrap();
+    assert_eq!(headers.last().unwrap().compute_id(), finalized);
+    drop(writer);
+
+    network.validators.iter_mut().chain([&mut network.gateway]).for_each(|node| node.start_process());
     network.gateway.wait_for_blocks(4);
     super::assert_serves_all_handoffs(&network);
     assert_eq!(network.gateway.find_log_entries("downloading a snapshot").len(), 0);
