@@ -41,7 +41,7 @@ impl ReadMeter {
     }
 }
 
-/// A read fails with [`io::ErrorKind::OutOfMemory`] once, when `meter` loses its memory.
+/// A read fails when `meter` loses its memory.
 pub(crate) struct MeteredStream {
     pub(crate) connection: TcpStream,
     pub(crate) meter: Option<Box<ReadMeter>>,

@@ -122,9 +122,6 @@ impl Socket {
                 self.stream.get_mut().meter.iter_mut().for_each(|meter| meter.end_message());
                 Ok(Some(message))
             }
-            Some(Err(Error::Io(error))) if error.kind() == io::ErrorKind::OutOfMemory => {
-                Err(ErrorCode::Overloaded.into())
-            }
             Some(Err(Error::Capacity(_))) => Err(Closure::ByGateway(CloseCode::Size)),
             Some(Err(Error::Utf8(_))) => Err(Closure::ByGateway(CloseCode::Invalid)),
             Some(Err(Error::Protocol(_))) => Err(Closure::ByGateway(CloseCode::Protocol)),

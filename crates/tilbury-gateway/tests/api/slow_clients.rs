@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::protocol::frame::Frame;
-use tokio_tungstenite::tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 
 use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
 use crate::subscriber::{Subscriber, open_socket};
@@ -145,8 +145,5 @@ async fn incomplete_stream_messages_count_against_the_limit() {
         sockets.push(socket);
     }
     let closure = select_all(sockets.iter_mut().map(StreamExt::next));
-    match tokio::time::timeout(TIMEOUT, closure).await.expect("no stream is closed").0 {
-        Some(Ok(Message::Close(Some(frame)))) => assert_eq!(frame.code, CloseCode::Again),
-        result => assert!(matches!(result, Some(Err(_))), "{result:?}"),
-    }
+    assert!(matches!(tokio::time::timeout(TIMEOUT, closure).await.expect("no stream is closed").0, Some(Err(_))));
 }
