@@ -51,6 +51,7 @@ class Domain(IntEnum):
     SINGLE_USE_SALT = 28
     GOVERNED_SYSTEM_STATE = 32
     VERSION_SIGNAL = 33
+    VERSION_3_ALLOCATIONS = 34
 
 
 def compute_hash(domain: Domain, message: bytes) -> bytes:

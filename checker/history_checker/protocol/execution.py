@@ -17,6 +17,7 @@ REPLAY_PREFIX_LENGTH = 16
 SINGLE_USE_SALT_MARKER = 0x4F4E
 SINGLE_USE_PERIOD_S = 900
 SINGLE_USE_BUCKET_S = 300
+OFFLINE_SALT_BUCKET_S = 86_400
 
 
 def _round_up(value: int, multiple: int) -> int:
@@ -69,7 +70,8 @@ class TransactionExecutor:
             isinstance(action, GovernanceRequest) and action.kind == GovernanceKind.SET_SIGNERS
         )
         has_price = sets_signers or item.max_fee is not None or item.sender not in self._accounts
-        fee = min(state.assets[asset].fee + has_price * state.account_prices[asset], MAX_AMOUNT)
+        fee, price = state.get_charged_fees(asset)
+        fee = min(fee + has_price * price, MAX_AMOUNT)
         is_frozen = asset in state.get_controls(item.sender).frozen_assets
         is_above_maximum = item.max_fee is not None and fee > item.max_fee
         is_funded = fee <= self._accounts.get_balance(item.sender, asset)
@@ -99,34 +101,38 @@ class TransactionExecutor:
         account = self._accounts.open_account(item.sender)
         account.outgoing_sequence += 1
         receipt = Receipt(item.id, item.sender, account.outgoing_sequence, fee, 0, None, 0)
-        if isinstance(item.action, StakingAction):
-            receipt = receipt._replace(code=staking.execute_action(item.sender, item.action))
-        else:
-            receipt = self._execute_once(item, item.action, receipt)
+        receipt = self._execute_once(item, staking, receipt)
         self._replay_buckets.setdefault(expiry_s, {})[prefix] = None
         return receipt
 
     def _execute_once(
-        self, item: Transaction, action: Transfer | GovernanceRequest, receipt: Receipt
+        self, item: Transaction, staking: StakingExecutor, receipt: Receipt
     ) -> Receipt:
-        """Run `action` unless the transaction has a single-use salt that is used."""
+        """Run the action unless the transaction has a single-use salt that is used."""
         now_s, salt_prefix = self._staking.timestamp_ms // 1000, None
+        action, version = item.action, self._governance.protocol_version
         if isinstance(action, Transfer):
             receipt = receipt._replace(transfer=action)
-        else:
+        elif isinstance(action, GovernanceRequest):
             receipt = receipt._replace(governance_encoding=action.encoding)
-        if self._governance.protocol_version >= 2 and item.salt >> 48 == SINGLE_USE_SALT_MARKER:
+        first_version = 3 if isinstance(action, StakingAction) else 2
+        if version >= first_version and item.salt >> 48 == SINGLE_USE_SALT_MARKER:
             salt_hash = compute_hash(Domain.SINGLE_USE_SALT, item.sender + encode_u64(item.salt))
             salt_prefix = salt_hash[:REPLAY_PREFIX_LENGTH]
             if any(s >= now_s and salt_prefix in b for s, b in self._replay_buckets.items()):
                 return receipt._replace(code=ResultCode.SALT_USED)
         if isinstance(action, Transfer):
             receipt = self._execute_transfer(action, item.max_fee, receipt)
+        elif isinstance(action, StakingAction):
+            receipt = receipt._replace(code=staking.execute_action(item.sender, action))
         else:
             code = execute_request(self._staking, self._accounts, item.sender, action)
             receipt = receipt._replace(code=code)
         if salt_prefix and receipt.code == ResultCode.SUCCESS:
             expiry_s = _round_up(now_s + SINGLE_USE_PERIOD_S, SINGLE_USE_BUCKET_S)
+            if version >= 3 and item.max_fee is not None:
+                period_s = SINGLE_USE_PERIOD_S + MAX_OFFLINE_VALIDITY_MS // 1000
+                expiry_s = _round_up(now_s + period_s, OFFLINE_SALT_BUCKET_S)
             self._replay_buckets.setdefault(expiry_s, {})[salt_prefix] = None
         return receipt
 
@@ -135,7 +141,7 @@ class TransactionExecutor:
     ) -> Receipt:
         recipient, lane, asset, amount = transfer[:4]
         accounts, sender = self._accounts, receipt.sender
-        price = 0 if recipient in accounts else self._governance.account_prices[asset]
+        price = 0 if recipient in accounts else self._governance.get_charged_fees(asset)[1]
         if not amount:
             return receipt._replace(code=ResultCode.ZERO_AMOUNT)
         if asset in self._governance.get_controls(recipient).frozen_assets:

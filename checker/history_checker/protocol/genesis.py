@@ -121,7 +121,8 @@ def decode_allocations(
 ) -> tuple[int, list[tuple[bytes, int, int]]]:
     """Return the first protocol version, and each allocation's address, asset and amount."""
     digest = compute_hash(Domain.ALLOCATIONS, file_content[2:])
-    versions = {digest: 1, compute_hash(Domain.VERSION_2_ALLOCATIONS, digest): 2}
+    digest_2 = compute_hash(Domain.VERSION_2_ALLOCATIONS, digest)
+    versions = {digest: 1, digest_2: 2, compute_hash(Domain.VERSION_3_ALLOCATIONS, digest_2): 3}
     version = versions.get(genesis.allocations_hash, 0)
     require(
         version > 0 and file_content[:2] in (encode_u16(FORMAT_VERSION), encode_u16(version)),

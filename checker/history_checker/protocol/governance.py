@@ -23,7 +23,7 @@ def execute_request(
         return _execute_as_authority(staking, request) if is_authority else ResultCode.NOT_AUTHORITY
     if request.asset >= len(state.assets) or state.assets[request.asset].issuer != sender:
         return ResultCode.NOT_ISSUER
-    return _execute_as_issuer(state, accounts, request)
+    return _execute_as_issuer(state, accounts, request, staking.timestamp_ms)
 
 
 def _execute_as_authority(staking: StakingState, request: GovernanceRequest) -> ResultCode:
@@ -63,7 +63,7 @@ def _schedule_version(
 
 
 def _execute_as_issuer(
-    state: GovernanceState, accounts: Accounts, request: GovernanceRequest
+    state: GovernanceState, accounts: Accounts, request: GovernanceRequest, timestamp_ms: int
 ) -> ResultCode:
     index = request.asset
     asset = state.assets[index]
@@ -83,8 +83,7 @@ def _execute_as_issuer(
         case GovernanceKind.UNFREEZE:
             state.open_controls(request.address).frozen_assets.discard(index)
         case GovernanceKind.SET_FEES:
-            fee, state.account_prices[index] = request.fees
-            state.assets[index] = asset._replace(fee=fee)
+            state.set_fees(index, request.fees, timestamp_ms)
         case _:
             state.assets[index] = asset._replace(issuer=request.address)
     return ResultCode.SUCCESS

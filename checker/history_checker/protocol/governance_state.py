@@ -18,6 +18,7 @@ from .validator_set import ValidatorSet
 MAX_AMOUNT = 2**64 - 1
 ACCOUNT_PRICE_FACTOR = 10
 CONTROLS_TABLE = 5
+FEE_RISE_DELAY_MS = 600_000
 
 
 @dataclass
@@ -54,9 +55,26 @@ class GovernanceState:
         factor = ACCOUNT_PRICE_FACTOR if protocol_version >= 2 else 0
         self.account_prices = [min(factor * asset.fee, MAX_AMOUNT) for asset in self.assets]
         self.fee_pools = [0] * len(self.assets)
+        # By asset, the highest fee and account price that are charged, and until when.
+        self._fee_caps: dict[int, tuple[int, int, int]] = {}
         self.signalling_keys: set[bytes] = set()
         self._controls: dict[bytes, AccountControls] = {}
         self._tree = SparseTree()
+
+    def get_charged_fees(self, asset: int) -> tuple[int, int]:
+        """Return the fee and the account price that transactions pay."""
+        max_fee, max_price, _ = self._fee_caps.get(asset, (MAX_AMOUNT, MAX_AMOUNT, 0))
+        return min(self.assets[asset].fee, max_fee), min(self.account_prices[asset], max_price)
+
+    def set_fees(self, asset: int, fees: tuple[int, int], timestamp_ms: int) -> None:
+        if self.protocol_version >= 3:
+            end_ms = min(timestamp_ms + FEE_RISE_DELAY_MS, MAX_AMOUNT)
+            self._fee_caps[asset] = (*self.get_charged_fees(asset), end_ms)
+        fee, self.account_prices[asset] = fees
+        self.assets[asset] = self.assets[asset]._replace(fee=fee)
+
+    def remove_expired_caps(self, timestamp_ms: int) -> None:
+        self._fee_caps = {a: cap for a, cap in self._fee_caps.items() if timestamp_ms <= cap[2]}
 
     def get_controls(self, address: bytes) -> AccountControls:
         return self._controls.get(address, _NO_CONTROLS)
@@ -80,7 +98,7 @@ class GovernanceState:
         self.signalling_keys &= next_set.vote_keys
 
     def encode_summary(self) -> bytes:
-        """Return the fields of `Version2Summary` after `lag_state`."""
+        """Return the fields of `Version2Summary` after `lag_state`, and any fee caps."""
         leaves = {
             compute_hash(Domain.ACCOUNT_PATH, address): compute_hash(
                 Domain.RECORD_LEAF, CONTROLS_TABLE.to_bytes() + address + record.encode_value()
@@ -88,7 +106,12 @@ class GovernanceState:
             for address, record in self._controls.items()
         }
         digest = encode_u64(len(leaves)) + self._tree.update_leaves(leaves)
-        return digest + encode_list(sorted(self.signalling_keys))
+        caps = [
+            encode_u16(asset) + b"".join(map(encode_u64, cap))
+            for asset, cap in sorted(self._fee_caps.items())
+        ]
+        summary = digest + encode_list(sorted(self.signalling_keys))
+        return summary + encode_list(caps) if caps else summary
 
     def encode(self) -> bytes:
         schedule = self.schedule

@@ -8,6 +8,7 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{
     Allocation, Amount, Domain, Hash, compute_allocations_hash, hash_value, to_version_2_allocations_hash,
+    to_version_3_allocations_hash,
 };
 
 use crate::AccountControls;
@@ -65,9 +66,10 @@ pub struct InitialState {
 }
 
 impl InitialState {
-    /// Returns the `allocations_hash` of a chain that starts with this state and with protocol version 2.
+    /// Returns the `allocations_hash` of a chain that starts with this state and with protocol version 3.
     pub fn compute_hash(&self) -> Hash {
-        compute_version_2_hash(&compute_allocations_hash(&self.allocations), self.carried.as_ref())
+        let allocations_hash = compute_allocations_hash(&self.allocations);
+        to_version_3_allocations_hash(&compute_version_2_hash(&allocations_hash, self.carried.as_ref()))
     }
 
     /// Reads a whole allocations file from `reader`, which need not be buffered.

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use tilbury_types::merkle::MerkleFrontier;
-use tilbury_types::{Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, LagState, STAKING_ASSET};
+use tilbury_types::{
+    Allocation, Amount, AssetId, Domain, Genesis, GenesisError, Hasher, LagState, PROTOCOL_VERSION_1,
+    PROTOCOL_VERSION_2, PROTOCOL_VERSION_3, STAKING_ASSET, to_version_3_allocations_hash,
+};
 
 use crate::accounts::AccountStore;
 use crate::allocations::compute_version_2_hash;
@@ -30,11 +33,12 @@ pub(crate) fn build_genesis_state(
     if genesis.assets.is_empty() {
         return Err(GenesisError::AssetCount(0).into());
     }
-    let (store, lag_state) = load_allocations(genesis, carried, allocation_count, allocations)?;
+    let (store, version) = load_allocations(genesis, carried, allocation_count, allocations)?;
+    let lag_state = (version > PROTOCOL_VERSION_1).then_some(LagState::NEW_CHAIN);
     let (chain, header) = (Chain::from_genesis(genesis), genesis.build_header());
     let mut staking = Staking::from_genesis(Arc::clone(&chain), genesis, &header)?;
     staking.is_version_2 = lag_state.is_some();
-    let mut governance = Governance::from_genesis(genesis, lag_state.is_some());
+    let mut governance = Governance::from_genesis(genesis, version);
     carried.map_or(Ok(()), |carried| governance.load_carried_state(carried))?;
     let state = State {
         id: header.compute_id(),
@@ -54,13 +58,13 @@ pub(crate) fn build_genesis_state(
 
 /// Checks the hash and the supplies of `allocations`, and credits them.
 ///
-/// It also returns the initial lag state, which depends on the protocol version that the hash commits to.
+/// It also returns the protocol version that the hash commits to.
 fn load_allocations(
     genesis: &Genesis,
     carried: Option<&CarriedState>,
     allocation_count: u32,
     mut allocations: impl Iterator<Item = Result<Allocation, AllocationsError>>,
-) -> Result<(AccountStore, Option<LagState>), LedgerError> {
+) -> Result<(AccountStore, u16), LedgerError> {
     let mut store = AccountStore::with_capacity(allocation_count.min(MAX_RESERVED_ACCOUNT_COUNT) as usize);
     let mut totals = vec![0u128; genesis.assets.len()];
     totals[usize::from(STAKING_ASSET.0)] = genesis.validators.iter().map(|seat| u128::from(seat.stake.0)).sum();
@@ -78,16 +82,19 @@ fn load_allocations(
         credit_result = credit_result.and_then(|()| credit_allocations(&mut store, &chunk));
     }
     let (expected, actual) = (genesis.allocations_hash, hasher.finalize());
-    let lag_state = (compute_version_2_hash(&actual, carried) == expected).then_some(LagState::NEW_CHAIN);
-    if lag_state.is_none() && (actual != expected || carried.is_some()) {
-        return Err(LedgerError::AllocationsHashMismatch { expected, actual });
-    }
+    let version_2_hash = compute_version_2_hash(&actual, carried);
+    let version = match expected {
+        _ if expected == actual && carried.is_none() => PROTOCOL_VERSION_1,
+        _ if expected == version_2_hash => PROTOCOL_VERSION_2,
+        _ if expected == to_version_3_allocations_hash(&version_2_hash) => PROTOCOL_VERSION_3,
+        _ => return Err(LedgerError::AllocationsHashMismatch { expected, actual }),
+    };
     for ((asset, record), total) in (0..=u16::MAX).map(AssetId).zip(&genesis.assets).zip(totals) {
         if total != record.supply.0.into() {
             return Err(LedgerError::SupplyMismatch { asset, supply: record.supply, total });
         }
     }
-    credit_result.map(|()| (store, lag_state))
+    credit_result.map(|()| (store, version))
 }
 
 fn credit_allocations(store: &mut AccountStore, allocations: &[Allocation]) -> Result<(), LedgerError> {

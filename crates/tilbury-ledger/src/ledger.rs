@@ -7,7 +7,7 @@ use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::state::StatePath;
 use tilbury_types::{
     AccountRecord, Address, Allocation, Batch, BatchEntry, Block, BlockTemplate, BlsSignature, Body, Genesis, Hash,
-    Header, LagState, MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_2, ValidatorSet,
+    Header, LagState, MAX_BLOCK_OPERATION_COUNT, Operation, PROTOCOL_VERSION_2, PROTOCOL_VERSION_3, ValidatorSet,
     compute_attestations_root,
 };
 
@@ -93,7 +93,7 @@ impl Ledger {
         let provable =
             trusted.map(|header| Arc::new(ProvableState { header: header.clone(), state: Arc::clone(&state) }));
         let branches = Branches::new(state, store);
-        Self { branches, provable, finalized_block: None, max_protocol_version: PROTOCOL_VERSION_2 }
+        Self { branches, provable, finalized_block: None, max_protocol_version: PROTOCOL_VERSION_3 }
     }
 
     /// Returns the highest protocol version that this ledger signals and executes.
@@ -101,7 +101,7 @@ impl Ledger {
         self.max_protocol_version
     }
 
-    /// Claims support for the versions up to `version`, with the rules of version 2. It is for tests of upgrades.
+    /// Claims support for the versions up to `version`, which have no further rules. It is for tests of upgrades.
     pub fn set_max_protocol_version(&mut self, version: u16) {
         self.max_protocol_version = version;
     }

@@ -12,13 +12,17 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{Address, BatchEntry, Domain, Hash, Hasher, SINGLE_USE_SALT_LIFETIME_MS, hash_value};
+use tilbury_types::{
+    Address, BatchEntry, Domain, Hash, Hasher, MAX_OFFLINE_VALIDITY_MS, SINGLE_USE_SALT_LIFETIME_MS, hash_value,
+};
 
 use crate::index_table::{IndexTable, hash_words};
 use crate::parallel::map_tasks;
 
 /// The expiry of a single-use salt is a multiple of this many seconds.
 const SALT_BUCKET_INTERVAL_S: u64 = 300;
+/// The same for a salt that must outlast every other offline transaction with that salt.
+const LONG_SALT_BUCKET_INTERVAL_S: u64 = 86_400;
 /// The expiry of an offline transaction is a multiple of this many seconds, so that a week has few buckets.
 const OFFLINE_BUCKET_INTERVAL_S: u64 = 3600;
 
@@ -51,22 +55,29 @@ impl ReplayKey {
     }
 
     /// Returns the bucket in which a block with the timestamp `time_ms` records single-use salts.
-    pub(crate) fn get_salt_second(time_ms: u64) -> u64 {
-        get_second(time_ms.saturating_add(SINGLE_USE_SALT_LIFETIME_MS)).next_multiple_of(SALT_BUCKET_INTERVAL_S)
+    pub(crate) fn get_salt_second(time_ms: u64, is_long_lived: bool) -> u64 {
+        let lifetime_ms = SINGLE_USE_SALT_LIFETIME_MS + if is_long_lived { MAX_OFFLINE_VALIDITY_MS } else { 0 };
+        get_second(time_ms.saturating_add(lifetime_ms)).next_multiple_of(get_salt_interval_s(is_long_lived))
     }
 
-    /// Returns the key that a block with the timestamp `time_ms` records for the single-use `salt` of `sender`.
-    pub(crate) fn from_salt(sender: &Address, salt: u64, time_ms: u64) -> Self {
-        let words = to_words(&hash_value(Domain::SingleUseSalt, &(sender, salt)).0);
-        Self { expiry_second: Self::get_salt_second(time_ms), words }
+    /// Returns the key of the single-use `salt` of `sender` in the bucket `expiry_second`.
+    pub(crate) fn from_salt(sender: &Address, salt: u64, expiry_second: u64) -> Self {
+        Self { expiry_second, words: to_words(&hash_value(Domain::SingleUseSalt, &(sender, salt)).0) }
     }
 
     /// Iterates over the unexpired keys that blocks up to `time_ms` can have recorded for this key's salt.
     pub(crate) fn iterate_salt_buckets(self, time_ms: u64) -> impl Iterator<Item = Self> {
-        let first_second = get_second(time_ms).next_multiple_of(SALT_BUCKET_INTERVAL_S);
-        let expiry_seconds = (first_second..=self.expiry_second).step_by(SALT_BUCKET_INTERVAL_S as usize);
+        let expiry_seconds = [false, true].into_iter().flat_map(move |is_long_lived| {
+            let interval_s = get_salt_interval_s(is_long_lived);
+            let first_second = get_second(time_ms).next_multiple_of(interval_s);
+            (first_second..=Self::get_salt_second(time_ms, is_long_lived)).step_by(interval_s as usize)
+        });
         expiry_seconds.map(move |expiry_second| Self { expiry_second, ..self })
     }
+}
+
+fn get_salt_interval_s(is_long_lived: bool) -> u64 {
+    if is_long_lived { LONG_SALT_BUCKET_INTERVAL_S } else { SALT_BUCKET_INTERVAL_S }
 }
 
 /// The prefixes of a bucket in execution order, with a fixed capacity.

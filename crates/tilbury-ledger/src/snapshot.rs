@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
 use tilbury_types::state::hash_state_root;
-use tilbury_types::{Genesis, Hash, Header};
+use tilbury_types::{Genesis, Hash, Header, PROTOCOL_VERSION_1};
 
 use crate::account::Account;
 use crate::accounts::AccountStore;
@@ -59,10 +59,12 @@ impl Snapshot {
     pub fn write_to(&self, writer: impl Write) -> io::Result<()> {
         let ProvableState { header, state } = &*self.provable;
         let writer = &mut BufWriter::with_capacity(BUFFER_SIZE, writer);
-        let format_version: u16 = if state.lag_state.is_some() { 2 } else { 1 };
+        let fee_caps = Some(&state.governance.fee_caps).filter(|caps| !caps.is_empty());
+        let format_version = 1 + u16::from(state.lag_state.is_some()) + u16::from(fee_caps.is_some());
         (format_version, header, &state.header, &state.history).serialize(writer)?;
         (state.accounts.get_digest().root, state.build_summary()).serialize(writer)?;
         state.build_version_2_summary().map_or(Ok(()), |summary| summary.serialize(writer))?;
+        fee_caps.map_or(Ok(()), |caps| caps.serialize(writer))?;
         state.staking.write_snapshot(writer)?;
         write_tree(&state.governance.controls, writer)?;
         let (accounts, account_count) = (state.accounts.iterate_accounts(), state.accounts.get_digest().leaf_count);
@@ -105,19 +107,24 @@ pub(crate) fn read_snapshot(
 
     let chain = Chain::from_genesis(genesis);
     let (accounts_root, summary): (Hash, SystemSummary) = read_value(reader)?;
-    let extension: Option<Version2Summary> = (format_version >= 2).then(|| read_value(reader)).transpose()?;
+    let mut extension: Option<Version2Summary> = (format_version >= 2).then(|| read_value(reader)).transpose()?;
+    if let Some(extension) = extension.as_mut().filter(|_| format_version >= 3) {
+        extension.fee_caps = read_value(reader)?;
+        check_section("summary", !extension.fee_caps.is_empty())?;
+    }
     let system_hash = summary.compute_system_hash(extension.as_ref());
     let lag_state = extension.as_ref().map(|extension| extension.lag_state);
     check_section("summary", hash_state_root(&accounts_root, &system_hash) == trusted.state_root)?;
     check_section("chain ID", summary.chain_id == chain.id)?;
     let staking = Staking::read_snapshot(Arc::clone(&chain), summary.staking, lag_state.is_some(), reader)?;
     let governance = match extension {
-        Some(Version2Summary { controls, signalling_keys, governance, .. }) => Governance {
+        Some(Version2Summary { controls, signalling_keys, governance, fee_caps, .. }) => Governance {
             state: governance,
             controls: read_tree("account controls", controls, reader)?,
             signalling_keys,
+            fee_caps,
         },
-        None => Governance::from_genesis(genesis, false),
+        None => Governance::from_genesis(genesis, PROTOCOL_VERSION_1),
     };
     let mut store = AccountStore::with_capacity(summary.account_count as usize);
     read_leaves("accounts", TreeDigest { leaf_count: summary.account_count, root: accounts_root }, &mut store, reader)?;

@@ -11,8 +11,9 @@ use crate::account::Account;
 use crate::accounts::AccountStore;
 use crate::tree::{Leaf, Located, Tree, TreeDigest};
 
-/// Format 2 adds a second summary and the account controls. A version 1 state is written in format 1.
-pub(crate) const MAX_SNAPSHOT_FORMAT_VERSION: u16 = 2;
+/// Format 2 adds a second summary and the account controls, and format 3 the fee caps. A state is written in the lowest
+/// format that holds it.
+pub(crate) const MAX_SNAPSHOT_FORMAT_VERSION: u16 = 3;
 /// Maximum encoded size of a summary, a validator set or a proof.
 const MAX_VALUE_SIZE: u64 = 1 << 17;
 /// Maximum encoded size of a leaf. An account with 256 assets and 256 lanes has 5,169 bytes.

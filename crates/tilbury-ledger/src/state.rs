@@ -12,7 +12,7 @@ use tilbury_types::{
 use crate::StakingView;
 use crate::accounts::AccountsVersion;
 use crate::chain::Chain;
-use crate::governance::Governance;
+use crate::governance::{FeeCaps, Governance};
 use crate::replay::{BucketDigest, ReplayWindow};
 use crate::staking::{Staking, StakingSummary};
 use crate::tree::TreeDigest;
@@ -34,12 +34,19 @@ pub(crate) struct Version2Summary {
     pub(crate) controls: TreeDigest,
     pub(crate) signalling_keys: Vec<BlsPublicKey>,
     pub(crate) governance: Arc<GovernanceState>,
+    /// Only a version 3 state can have any. The hash and the snapshot omit an empty list.
+    #[borsh(skip)]
+    pub(crate) fee_caps: FeeCaps,
 }
 
 impl SystemSummary {
     /// Returns the hash of both summaries without the governance state.
     pub(crate) fn compute_summary_hash(&self, extension: &Version2Summary) -> Hash {
-        hash_value(Domain::SystemState, &(self, extension.lag_state, extension.controls, &extension.signalling_keys))
+        let summaries = (self, extension.lag_state, extension.controls, &extension.signalling_keys);
+        match extension.fee_caps.is_empty() {
+            true => hash_value(Domain::SystemState, &summaries),
+            false => hash_value(Domain::SystemState, &(summaries, &extension.fee_caps)),
+        }
     }
 
     /// Returns `system_hash`. A version 2 state has an `extension`.
@@ -99,6 +106,7 @@ impl State {
             controls: self.governance.controls.get_digest(),
             signalling_keys: self.governance.signalling_keys.clone(),
             governance: Arc::clone(&self.governance.state),
+            fee_caps: self.governance.fee_caps.clone(),
         })
     }
 

@@ -42,6 +42,11 @@ pub fn to_version_2_allocations_hash(allocations_hash: &Hash) -> Hash {
     hash_value(Domain::Version2Allocations, allocations_hash)
 }
 
+/// Converts the `allocations_hash` of a chain that starts with protocol version 2 to that for version 3.
+pub fn to_version_3_allocations_hash(version_2_hash: &Hash) -> Hash {
+    hash_value(Domain::Version3Allocations, version_2_hash)
+}
+
 /// A candidate that is registered and bonded at genesis.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -92,6 +92,8 @@ pub enum Domain {
     GovernedSystemState = 32,
     /// The `extension_hash` that signals support for a protocol version.
     VersionSignal = 33,
+    /// The `allocations_hash` of a chain that starts with protocol version 3.
+    Version3Allocations = 34,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

@@ -64,7 +64,7 @@ pub(crate) fn execute_block(
     let CheckedBlock { block: Block { header, attestations, body, .. }, batches, .. } = checked;
     let (time_ms, is_version_2) =
         (parent.chain.parameters.get_slot_start_ms(header.slot), header.protocol_version >= PROTOCOL_VERSION_2);
-    let runs = prepare_runs(batches, time_ms, is_version_2);
+    let runs = prepare_runs(batches, time_ms, header.protocol_version);
     let groups: Vec<_> = runs.iter().map(|run| &run.parties).collect();
     accounts.load_groups(&groups, |address, prefix| parent.governance.has_controls(address, prefix));
     let mut executor = Executor {
@@ -78,6 +78,7 @@ pub(crate) fn execute_block(
         action_counts: BTreeMap::new(),
     };
     executor.staking.is_version_2 = is_version_2;
+    executor.governance.remove_expired_caps(time_ms);
     let proposer_key = parent.staking.validator_set.get_seats()[usize::from(header.proposer.0)].vote_key;
     executor.governance.record_signal(proposer_key, header.extension_hash != Hash::ZERO);
     let applied_operations = body.operations.iter().filter(|operation| executor.apply_operation(operation));

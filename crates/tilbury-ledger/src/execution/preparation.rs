@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tilbury_types::{Batch, PlainTransfer, is_single_use_salt};
+use tilbury_types::{Batch, PROTOCOL_VERSION_2, PROTOCOL_VERSION_3, PlainTransfer, is_single_use_salt};
 
 use crate::accounts::AddressGroup;
 use crate::parallel::map_tasks;
@@ -19,7 +19,8 @@ pub(super) struct PreparedEntry {
     pub(super) replay_key: ReplayKey,
     /// A copy, so that the sequential part of execution does not wait for the batches' memory.
     pub(super) plain_transfer: Option<PlainTransfer>,
-    pub(super) has_single_use_salt: bool,
+    /// The replay bucket of its salt, if that is single-use.
+    pub(super) salt_second: Option<u64>,
 }
 
 /// Consecutive transactions of a block.
@@ -31,8 +32,8 @@ pub(super) struct PreparedRun {
     key_counts: BTreeMap<u64, usize>,
 }
 
-/// Prepares the transactions of a block with the timestamp `time_ms`.
-pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, is_version_2: bool) -> Vec<PreparedRun> {
+/// Prepares the transactions of a block of protocol `version` with the timestamp `time_ms`.
+pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, version: u16) -> Vec<PreparedRun> {
     let (mut ranges, mut total_count) = (Vec::<(std::ops::Range<usize>, usize)>::new(), 0);
     for (index, batch) in batches.iter().enumerate() {
         let count = batch.get_entries().len();
@@ -47,18 +48,22 @@ pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, is_version_2: b
         let mut key_counts = BTreeMap::new();
         for batch_index in range {
             for (entry_index, entry) in (0..).zip(batches[batch_index].get_entries()) {
-                if entry.check_window(time_ms).is_err() || (is_version_2 && entry.check_keys().is_err()) {
+                if entry.check_window(time_ms).is_err()
+                    || (version >= PROTOCOL_VERSION_2 && entry.check_keys().is_err())
+                {
                     continue;
                 }
                 let (sender, replay_key) = (entry.get_sender(), ReplayKey::from_entry(entry));
-                let has_single_use_salt = is_version_2 && is_single_use_salt(entry.get_salt());
+                let has_single_use_salt = version >= PROTOCOL_VERSION_2 && is_single_use_salt(entry.get_salt());
+                let is_long_lived = version >= PROTOCOL_VERSION_3 && entry.is_offline();
+                let salt_second = has_single_use_salt.then(|| ReplayKey::get_salt_second(time_ms, is_long_lived));
                 *key_counts.entry(replay_key.expiry_second).or_default() += 1;
-                if has_single_use_salt {
-                    *key_counts.entry(ReplayKey::get_salt_second(time_ms)).or_default() += 1;
+                if let Some(second) = salt_second {
+                    *key_counts.entry(second).or_default() += 1;
                 }
                 addresses.extend([sender, entry.get_recipient().unwrap_or(sender)]);
                 let (position, plain_transfer) = ([batch_index as u16, entry_index], entry.get_plain_transfer());
-                entries.push(PreparedEntry { position, replay_key, plain_transfer, has_single_use_salt });
+                entries.push(PreparedEntry { position, replay_key, plain_transfer, salt_second });
             }
         }
         PreparedRun { entries, parties: AddressGroup::new(&addresses), key_counts }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tilbury_types::{Action, Address, Amount, Batch, PlainTransfer, ResultCode, Transaction, Transfer};
+use tilbury_types::{
+    Action, Address, Amount, Batch, PROTOCOL_VERSION_3, PlainTransfer, ResultCode, Transaction, Transfer,
+};
 
 use super::preparation::{PreparedEntry, PreparedRun};
 use crate::accounts::{AccountIndex, WorkingSet};
@@ -64,8 +66,10 @@ impl Executor<'_> {
     fn execute_decoded(&mut self, entry: &PreparedEntry, parties: [AccountIndex; 2]) -> Option<Outcome> {
         let transaction @ Transaction { body, .. } = &get_entry(self.batches, entry.position).to_transaction();
         self.governance.check_controls(transaction).ok()?;
-        let has_single_use_salt = entry.has_single_use_salt && !matches!(body.action, Action::Staking(_));
-        let (entry, terms) = (PreparedEntry { has_single_use_salt, ..*entry }, FeeTerms::from_body(body));
+        let is_exempt =
+            matches!(body.action, Action::Staking(_)) && self.governance.state.protocol_version < PROTOCOL_VERSION_3;
+        let salt_second = entry.salt_second.filter(|_| !is_exempt);
+        let (entry, terms) = (PreparedEntry { salt_second, ..*entry }, FeeTerms::from_body(body));
         self.charge_and_run(&entry, parties[0], terms, |it, fee| it.execute_action(&body.action, parties, fee, terms))
     }
 
@@ -83,8 +87,9 @@ impl Executor<'_> {
         let account = sender.modify_account();
         account.debit(terms.asset, fee).expect("compute_fee has checked the balance");
         let outgoing_sequence = account.increment_outgoing_sequence();
-        let result = if entry.has_single_use_salt {
-            self.check_salt(entry).and_then(|key| run_action(self, &mut fee).inspect(|_| self.replay.insert(&key)))
+        let result = if let Some(salt_second) = entry.salt_second {
+            self.check_salt(entry, salt_second)
+                .and_then(|key| run_action(self, &mut fee).inspect(|_| self.replay.insert(&key)))
         } else {
             run_action(self, &mut fee)
         };
@@ -95,9 +100,9 @@ impl Executor<'_> {
     }
 
     /// Returns the key that marks the single-use salt of `entry` as used, unless it is used already.
-    fn check_salt(&self, entry: &PreparedEntry) -> Result<ReplayKey, ResultCode> {
+    fn check_salt(&self, entry: &PreparedEntry, expiry_second: u64) -> Result<ReplayKey, ResultCode> {
         let entry = get_entry(self.batches, entry.position);
-        let new_key = ReplayKey::from_salt(&entry.get_sender(), entry.get_salt(), self.time_ms);
+        let new_key = ReplayKey::from_salt(&entry.get_sender(), entry.get_salt(), expiry_second);
         let is_used = new_key.iterate_salt_buckets(self.time_ms).any(|key| self.replay.contains(&key));
         check_condition(!is_used, ResultCode::SALT_USED).map(|()| new_key)
     }
@@ -146,7 +151,7 @@ impl Executor<'_> {
                 let (open_term, has_candidate) =
                     (self.staking.get_open_term(), |owner: &_| self.staking.has_candidate(owner));
                 let restricted_address =
-                    governance.execute_action(&request.action, sender, open_term, has_candidate)?;
+                    governance.execute_action(&request.action, sender, open_term, self.time_ms, has_candidate)?;
                 self.fee_pools.resize(governance.state.assets.len(), Amount(0));
                 restricted_address.inspect(|address| self.accounts.load_account(address).is_controlled = true);
                 Ok(0)

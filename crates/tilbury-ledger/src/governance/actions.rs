@@ -16,6 +16,7 @@ impl Governance {
         action: &GovernanceAction,
         sender: &mut Account,
         open_term: Term,
+        time_ms: u64,
         has_candidate: impl Fn(&Address) -> bool,
     ) -> Result<Option<Address>, ResultCode> {
         self.check_role(action, &sender.address)?;
@@ -65,10 +66,7 @@ impl Governance {
             GovernanceAction::Unfreeze(asset, address) => {
                 self.update_controls(address, |controls| controls.frozen_assets.retain(|frozen| *frozen != asset));
             }
-            GovernanceAction::SetFees(asset, fees) => {
-                self.modify_asset(asset).fee = fees.fee;
-                self.modify_state().account_prices[usize::from(asset.0)] = fees.account_price;
-            }
+            GovernanceAction::SetFees(asset, fees) => self.set_fees(asset, fees, time_ms),
             GovernanceAction::SetIssuer(asset, issuer) => self.modify_asset(asset).issuer = issuer,
         }
         Ok(match *action {

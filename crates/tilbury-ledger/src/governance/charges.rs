@@ -71,12 +71,12 @@ impl Governance {
         sender: &Account,
         is_new_account: bool,
     ) -> Result<Amount, SkipReason> {
-        let record = self.state.assets.get(usize::from(terms.asset.0)).ok_or(SkipReason::UnknownAsset(terms.asset))?;
+        let fees = self.get_charged_fees(terms.asset).ok_or(SkipReason::UnknownAsset(terms.asset))?;
         if self.is_free(terms, &sender.address) {
             return Ok(Amount(0));
         }
-        let surcharge = if terms.has_surcharge || is_new_account { self.get_account_price(terms.asset).0 } else { 0 };
-        let (fee, balance) = (Amount(record.fee.0.saturating_add(surcharge)), sender.get_balance(terms.asset));
+        let surcharge = if terms.has_surcharge || is_new_account { fees.account_price.0 } else { 0 };
+        let (fee, balance) = (Amount(fees.fee.0.saturating_add(surcharge)), sender.get_balance(terms.asset));
         if fee > terms.max_fee {
             return Err(SkipReason::FeeAboveMaximum { fee, max_fee: terms.max_fee });
         }
@@ -85,7 +85,7 @@ impl Governance {
 
     /// Returns the account price of `asset`, which exists.
     pub(crate) fn get_account_price(&self, asset: AssetId) -> Amount {
-        self.state.account_prices[usize::from(asset.0)]
+        self.get_charged_fees(asset).expect("the fee of this asset was charged").account_price
     }
 
     pub(crate) fn is_frozen(&self, address: &Address, asset: AssetId) -> bool {

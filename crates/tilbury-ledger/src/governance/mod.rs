@@ -4,6 +4,7 @@
 
 mod actions;
 mod charges;
+mod fee_caps;
 mod versions;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use tilbury_types::{Address, Amount, BlsPublicKey, Genesis, GovernanceState, PROTOCOL_VERSION_2};
 
 pub(crate) use self::charges::FeeTerms;
+pub(crate) use self::fee_caps::FeeCaps;
 use crate::accounts::PathPrefix;
 use crate::tree::Tree;
 use crate::{AccountControls, CarriedState, LedgerError};
@@ -25,14 +27,15 @@ pub(crate) struct Governance {
     pub(crate) controls: Tree<Arc<AccountControls>>,
     /// The seated keys whose latest block signalled the scheduled version, in ascending order.
     pub(crate) signalling_keys: Vec<BlsPublicKey>,
+    pub(crate) fee_caps: FeeCaps,
 }
 
 impl Governance {
-    /// Returns the state before the first version 2 block. Only `is_new_chain` gives accounts a price.
-    pub(crate) fn from_genesis(genesis: &Genesis, is_new_chain: bool) -> Self {
-        let price_factor = if is_new_chain { DEFAULT_ACCOUNT_PRICE_FACTOR } else { 0 };
+    /// Returns the initial state of a chain that starts with `first_version`. Version 1 gives accounts no price.
+    pub(crate) fn from_genesis(genesis: &Genesis, first_version: u16) -> Self {
+        let price_factor = if first_version >= PROTOCOL_VERSION_2 { DEFAULT_ACCOUNT_PRICE_FACTOR } else { 0 };
         let state = GovernanceState {
-            protocol_version: PROTOCOL_VERSION_2,
+            protocol_version: first_version.max(PROTOCOL_VERSION_2),
             schedule: None,
             authority: genesis.authority,
             block_limit: genesis.parameters.max_block_transaction_count,
@@ -43,7 +46,12 @@ impl Governance {
                 .map(|asset| Amount(asset.fee.0.saturating_mul(price_factor)))
                 .collect(),
         };
-        Self { state: Arc::new(state), controls: Tree::default(), signalling_keys: Vec::new() }
+        Self {
+            state: Arc::new(state),
+            controls: Tree::default(),
+            signalling_keys: Vec::new(),
+            fee_caps: FeeCaps::new(),
+        }
     }
 
     pub(crate) fn load_carried_state(&mut self, carried: &CarriedState) -> Result<(), LedgerError> {

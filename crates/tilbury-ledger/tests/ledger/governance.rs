@@ -46,7 +46,7 @@ fn assert_skipped(chain: &mut TestChain, transaction: Transaction, reason: SkipR
     assert_eq!(chain.execute_transactions(&[transaction]), []);
 }
 
-fn load_snapshot(chain: &TestChain) -> Ledger {
+pub(crate) fn load_snapshot(chain: &TestChain) -> Ledger {
     let header = chain.get_header(chain.get_height());
     Ledger::from_snapshot(&chain.genesis, &chain.write_snapshot()[..], &header).unwrap()
 }
@@ -206,6 +206,7 @@ fn removed_seats_leave_within_the_swap_limit_and_can_be_admitted_again() {
 fn scheduled_version_waits_for_its_term_and_for_a_quorum_of_signals() {
     for (term, upgrade_height, first_height) in [(2, 1, 27), (1, 1, 15), (1, 10, 27), (1, 9, 15)] {
         let mut chain = TestChain::with_version_2_genesis();
+        chain.ledger.set_max_protocol_version(2);
         let mut released = chain.ledger.clone();
         execute_as_authority(&mut chain, [ScheduleVersion(VersionSchedule { version: 3, term: Term(term) })]);
         chain.advance_to(upgrade_height);

@@ -14,3 +14,4 @@ mod test_chain;
 mod transfers;
 mod vectors;
 mod version_2;
+mod version_3;

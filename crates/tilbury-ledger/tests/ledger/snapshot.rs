@@ -78,7 +78,7 @@ fn names_the_reason_for_a_rejection() {
         edit(&mut edited_bytes);
         load_snapshot(&chain, &edited_bytes).unwrap_err()
     };
-    assert_eq!(load_edited(|bytes| bytes[0] = 3), SnapshotError::FormatVersion(3));
+    assert_eq!(load_edited(|bytes| bytes[0] = 4), SnapshotError::FormatVersion(4));
     assert_eq!(load_edited(|bytes| bytes.push(0)), SnapshotError::TrailingBytes);
     assert_eq!(load_edited(|bytes| *bytes.last_mut().unwrap() ^= 1), SnapshotError::Mismatch("replay window"));
     let other_genesis = describe_network(3, 0).build().0;

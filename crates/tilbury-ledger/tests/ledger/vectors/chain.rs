@@ -11,7 +11,7 @@ use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::state::hash_state_root;
 use tilbury_types::{
     Action, AssetId, BlsPublicKey, Checkpoint, Domain, GovernanceState, Hash, Header, MAX_VALIDITY_MS, Reference,
-    ShortBytes, Slot, Stake, Transaction, Transfer, encode, hash_value,
+    ShortBytes, Slot, Stake, Transaction, Transfer, encode, hash_bytes, hash_value,
 };
 
 use super::encode_hex;
@@ -144,11 +144,13 @@ pub(super) fn build_vectors(chain: &TestChain) -> Value {
             hash_value(Domain::SystemState, &summary)
         } else {
             let (extension, governance) = <(Version2Summary, GovernanceState)>::deserialize(reader).unwrap();
-            summary_bytes.extend(encode(&(&extension, &governance)));
-            hash_value(
-                Domain::GovernedSystemState,
-                &(hash_value(Domain::SystemState, &(summary, extension)), governance),
-            )
+            summary_bytes.extend(encode(&extension));
+            if format_version == 3 {
+                summary_bytes.extend(encode(&Vec::<(u16, [u64; 3])>::deserialize(reader).unwrap()));
+            }
+            let summary_hash = hash_bytes(Domain::SystemState, &[&summary_bytes]);
+            summary_bytes.extend(encode(&governance));
+            hash_value(Domain::GovernedSystemState, &(summary_hash, governance))
         };
         assert_eq!(hash_state_root(&accounts_root, &system_hash), block.header.state_root);
         if executed.id.height.0 == SNAPSHOT_HEIGHT {

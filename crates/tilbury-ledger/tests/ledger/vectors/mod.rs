@@ -13,12 +13,15 @@ use std::path::Path;
 use borsh::BorshSerialize;
 use serde_json::Value;
 
+use crate::test_chain::TestChain;
+use crate::version_3;
+
 fn encode_hex<T: BorshSerialize + ?Sized>(value: &T) -> String {
     hex::encode(tilbury_types::encode(value))
 }
 
-/// The files that release 904d789 wrote. No later code may replace them.
-const RELEASED_FILE_NAMES: [&str; 2] = ["chain.json", "seeded-chains.json"];
+/// The files that releases wrote. No later code may replace them.
+const RELEASED_FILE_NAMES: [&str; 3] = ["chain.json", "chain-version-2.json", "seeded-chains.json"];
 
 fn assert_matches_file(file_name: &str, vectors: &Value) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../test-vectors").join(file_name);
@@ -45,6 +48,15 @@ fn chain_and_proof_vectors_are_unchanged() {
 #[test]
 fn version_2_chain_vectors_are_unchanged() {
     assert_matches_file("chain-version-2.json", &chain::build_vectors(&governed_chain::run_scenario()));
+}
+
+#[test]
+fn version_3_chain_vectors_are_unchanged() {
+    let mut scenario = TestChain::with_version_3_genesis();
+    version_3::bond_twice(&mut scenario);
+    version_3::repeat_offline_transfer(&mut scenario);
+    version_3::change_fees(&mut scenario);
+    assert_matches_file("chain-version-3.json", &chain::build_vectors(&scenario));
 }
 
 #[test]
