@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use jiff::tz::TimeZone;
-use jiff::{Timestamp, civil};
+use jiff::{Timestamp, ZonedDateTime, civil};
 
 #[derive(clap::Args)]
 pub(super) struct PeriodArguments {
@@ -25,14 +25,30 @@ impl PeriodArguments {
     }
 }
 
-/// Returns the Unix time of an ISO 8601 date or time. Without an offset, it is in the local time zone.
+/// Returns the local time zone. It is UTC on a system that configures none, as in the C library.
+fn load_time_zone() -> anyhow::Result<TimeZone> {
+    let name = std::env::var_os("TZ");
+    match TimeZone::try_system() {
+        Ok(zone) if !zone.is_unknown() => Ok(zone),
+        _ if name.is_none() && std::fs::symlink_metadata("/etc/localtime").is_err() => Ok(TimeZone::UTC),
+        _ => bail!(
+            "cannot load the time zone of {}: correct it, install tzdata, or add an offset, as in 2027-01-31T09:00+01:00",
+            name.map_or("/etc/localtime".into(), |name| format!("TZ={}", name.display()))
+        ),
+    }
+}
+
+/// Returns the Unix time of an ISO 8601 date or time. Without an offset or a zone, it is in the local time zone.
 pub(super) fn parse_time_ms(text: &str) -> anyhow::Result<u64> {
     let parse_local = |_| {
         let time: civil::DateTime =
             text.parse().context("expected a date such as 2027-01-31, or a time such as 2027-01-31T09:00Z")?;
-        Ok::<_, anyhow::Error>(TimeZone::system().to_timestamp(time)?)
+        Ok::<_, anyhow::Error>(load_time_zone()?.to_timestamp(time)?)
     };
-    let timestamp = text.parse::<Timestamp>().or_else(parse_local)?;
+    let timestamp = match text.contains('[') {
+        true => text.parse::<ZonedDateTime>()?.timestamp(),
+        false => text.parse::<Timestamp>().or_else(parse_local)?,
+    };
     timestamp.as_millisecond().try_into().context("the time is before 1970")
 }
 
