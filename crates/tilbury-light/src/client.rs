@@ -13,8 +13,8 @@ use crate::conflict::are_conflicting;
 use crate::rules::{Rules, check_ancestry, check_receipts};
 use crate::trusted_state::{TrustedState, Update};
 use crate::{
-    Conflict, FinalityClaim, Settings, Verified, VerifiedAccount, VerifiedGovernance, VerifiedHeader, VerifiedReceipts,
-    VerifyError,
+    Conflict, FinalityClaim, Settings, Verified, VerifiedAccount, VerifiedClaim, VerifiedGovernance, VerifiedHeader,
+    VerifiedReceipts, VerifyError,
 };
 
 /// A verifier of proofs from untrusted gateways. A clone shares the validator sets, and copies under 1 KB.
@@ -314,6 +314,40 @@ impl LightClient {
             return Err(self.freeze(other.trusted.to_claim(), None));
         }
         Ok(())
+    }
+
+    /// Returns the finalized header, for [`Self::cross_check_claims`].
+    pub fn get_finalized_claim(&self) -> VerifiedClaim {
+        VerifiedClaim { chain_id: self.chain_id, claim: self.trusted.to_claim() }
+    }
+
+    /// Returns the block that `proof` shows to be final, for [`Self::cross_check_claims`]. The client does not change.
+    ///
+    /// # Errors
+    /// Returns [`VerifyError`] if the client is unusable, lacks the signing set, or `proof` is invalid.
+    pub fn verify_claim(&self, proof: &FinalityProof, now_ms: u64) -> Result<VerifiedClaim, VerifyError> {
+        let Update { proven, witness, .. } = self.get_rules(now_ms, None)?.check_finality(proof)?;
+        let claim = FinalityClaim {
+            header: proven.get_header().clone(),
+            signed_statement: Some(witness.to_signed_statement()),
+        };
+        Ok(VerifiedClaim { chain_id: self.chain_id, claim })
+    }
+
+    /// Compares two final blocks that this client or its copies have verified. They can be below the finalized header.
+    ///
+    /// # Errors
+    /// Freezes this client, and returns [`VerifyError::ConflictDetected`], if they contradict each other.
+    pub fn cross_check_claims(&mut self, first: &VerifiedClaim, second: &VerifiedClaim) -> Result<(), VerifyError> {
+        let blocks = [first, second].map(|it| VerifiedHeader::new(it.claim.header.clone(), &self.parameters));
+        if [first.chain_id, second.chain_id] != [self.chain_id; 2]
+            || !are_conflicting(&self.parameters, &blocks[0], &blocks[1])
+        {
+            return Ok(());
+        }
+        let (trusted, conflicting) = (first.claim.clone(), second.claim.clone());
+        self.conflict.get_or_insert_with(|| Arc::new(Conflict { trusted, conflicting, conflicting_proof: None }));
+        Err(VerifyError::ConflictDetected { height: blocks[1].get_height(), finalized_height: blocks[0].get_height() })
     }
 
     pub(crate) fn get_rules<'a>(

@@ -4,7 +4,7 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{ChainParameters, Evidence, Hash, Height, Proof, Statement};
+use tilbury_types::{ChainId, ChainParameters, Evidence, Hash, Height, Proof, SignedStatement, Statement};
 
 use crate::VerifiedHeader;
 use crate::trusted_state::{FinalityClaim, get_named_sets};
@@ -21,19 +21,32 @@ pub struct Conflict {
 }
 
 impl Conflict {
-    /// Returns the evidence to submit to the chain.
+    /// Returns the evidence against the keys that signed both statements, whichever chain continues.
     ///
-    /// Each checkpoint is offered as false, and the chain ignores a true one. The result is empty if the two statements
-    /// break no slashing rule by themselves, as with votes at different heights.
+    /// The result is empty if the two statements break no slashing rule by themselves, as with votes at different heights.
     pub fn to_evidence(&self) -> Vec<Evidence> {
-        let statements: Vec<_> =
-            [&self.trusted, &self.conflicting].into_iter().filter_map(|claim| claim.signed_statement.clone()).collect();
-        let conflict = <[_; 2]>::try_from(statements.clone()).ok().map(|pair| Evidence::Conflict(Box::new(pair)));
-        let checkpoints = statements.into_iter().filter(|signed| matches!(signed.statement, Statement::Checkpoint(_)));
-        (conflict.into_iter().chain(checkpoints.map(|signed| Evidence::FalseCheckpoint(Box::new(signed)))))
-            .filter(|evidence| !evidence.get_offenders().is_empty())
-            .collect()
+        let pair = <[_; 2]>::try_from(self.list_statements().collect::<Vec<_>>()).ok();
+        let evidence = pair.map(|pair| Evidence::Conflict(Box::new(pair)));
+        evidence.into_iter().filter(|evidence| !evidence.get_offenders().is_empty()).collect()
     }
+
+    /// Returns each checkpoint among the statements as a false one. A chain ignores its own, and slashes all signers of
+    /// another. That suits a checkpoint that retired keys forged. After a fork, those signers include honest validators.
+    pub fn to_checkpoint_evidence(&self) -> Vec<Evidence> {
+        let checkpoints = self.list_statements().filter(|signed| matches!(signed.statement, Statement::Checkpoint(_)));
+        checkpoints.map(|signed| Evidence::FalseCheckpoint(Box::new(signed))).collect()
+    }
+
+    fn list_statements(&self) -> impl Iterator<Item = SignedStatement> {
+        [&self.trusted, &self.conflicting].into_iter().filter_map(|claim| claim.signed_statement.clone())
+    }
+}
+
+/// A final header with the signature that a client has verified for it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedClaim {
+    pub(crate) chain_id: ChainId,
+    pub(crate) claim: FinalityClaim,
 }
 
 /// Returns whether `first` and `second` name different blocks at one height, or different sets for one term.

@@ -30,7 +30,7 @@ mod verified;
 pub use catch_up::{CatchUpPage, CatchUpProgress, CatchUpStep, MAX_PAGE_SIZE};
 pub use checkpoint_file::{CHECKPOINT_FILE_FORMAT_VERSION, CheckpointFile, CheckpointFileError};
 pub use client::LightClient;
-pub use conflict::Conflict;
+pub use conflict::{Conflict, VerifiedClaim};
 pub use error::{Recovery, VerifyError};
 pub use planner::{CatchUpPlanner, PlanError, SignedRoot, TermSource};
 pub use settings::{DEFAULT_MAX_CLOCK_DRIFT_MS, FinalityRule, Settings};

@@ -117,7 +117,10 @@ fn conflicting_checkpoints_freeze_only_within_the_signers_trusting_period() {
         client.verify_checkpoint(&rival, signer_expiry_ms),
         Err(VerifyError::ConflictDetected { height: Height(622), finalized_height: Height(622) })
     );
-    let evidence = client.get_conflict().unwrap().to_evidence();
+    let conflict = client.get_conflict().unwrap();
+    // A key that signed only one of the checkpoints can be honest.
+    assert!(matches!(conflict.to_evidence()[..], [Evidence::Conflict(_)]));
+    let evidence = [conflict.to_evidence(), conflict.to_checkpoint_evidence()].concat();
     assert!(matches!(
         evidence[..],
         [Evidence::Conflict(_), Evidence::FalseCheckpoint(_), Evidence::FalseCheckpoint(_)]

@@ -158,7 +158,7 @@ pub(super) struct ImportArguments {
     /// Instead of a file: gateways to ask for the operator's latest one.
     #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
     gateways: Vec<String>,
-    /// The operator key to pin, if the state has none.
+    /// The operator key to pin. It replaces a pinned one, as after a change of the authority.
     #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
     operator: Option<Address>,
     /// The chain's genesis document, whose authority is the operator of a state that has none.
@@ -174,12 +174,8 @@ impl ImportArguments {
         let store = open_state_store(&self.state)?;
         let stored_client = store.load_light_client()?;
         let settings = *stored_client.get_settings();
-        let operator_key = (settings.operator_key.or(self.operator).or(genesis.map(|genesis| genesis.authority)))
+        let operator_key = (self.operator.or(settings.operator_key).or(genesis.map(|genesis| genesis.authority)))
             .context("the state has no operator key; pass --genesis for the chain's authority, or --operator")?;
-        ensure!(
-            self.operator.is_none_or(|key| key == operator_key),
-            "the state has pinned the operator {operator_key}"
-        );
         let mut light_client = stored_client.with_settings(Settings { operator_key: Some(operator_key), ..settings });
         match &self.checkpoint {
             Some(path) => import_file(&mut light_client, path)?,

@@ -17,14 +17,23 @@ use crate::output::Output;
 /// The first field of an evidence file. The encoding of a `tilbury_light::Conflict` follows it.
 const EVIDENCE_FORMAT_VERSION: u16 = 1;
 
-pub(super) fn submit_evidence(conflict: &Conflict, gateway_url: String) -> anyhow::Result<()> {
-    let (pool, runtime, items) = (GatewayPool::new([gateway_url])?, create_runtime()?, conflict.to_evidence());
+/// Submits every item, and returns the first refusal.
+pub(super) fn submit_evidence(
+    conflict: &Conflict,
+    gateway_url: String,
+    includes_checkpoints: bool,
+) -> anyhow::Result<()> {
+    let (pool, runtime, mut items) = (GatewayPool::new([gateway_url])?, create_runtime()?, conflict.to_evidence());
+    if includes_checkpoints {
+        items.extend(conflict.to_checkpoint_evidence());
+    }
     anyhow::ensure!(!items.is_empty(), "the two signed statements break no slashing rule by themselves");
-    items.iter().try_for_each(|evidence| {
+    let submit_item = |evidence| {
         let request = pool.get_gateway(0).post_binary(paths::EVIDENCE, encode(evidence));
-        let result = runtime.block_on(limit_response_time(QueryConfig::default().response_timeout, request));
-        result.context("cannot submit the evidence")
-    })
+        runtime.block_on(limit_response_time(QueryConfig::default().response_timeout, request))
+    };
+    let results: Vec<Result<(), _>> = items.iter().map(submit_item).collect();
+    results.into_iter().collect::<Result<(), _>>().context("cannot submit the evidence")
 }
 
 pub(super) fn export_evidence(conflict: &Conflict, path: &Path, output: Output) -> anyhow::Result<()> {

@@ -88,6 +88,10 @@ enum Command {
         /// Also submit the signatures to this gateway, so that the chain slashes those who signed both.
         #[arg(long, value_name = "URL")]
         gateway: Option<String>,
+        /// Also have the chain slash every signer of a checkpoint that it does not have. Pass it only if retired keys forged
+        /// that checkpoint: after a fork, honest validators have signed the other chain's.
+        #[arg(long, requires = "gateway")]
+        slash_checkpoint_signers: bool,
     },
 }
 
@@ -105,11 +109,11 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Command::Status { state } => print_state(&read_light_client(&state.state)?, json!({}), output),
         Command::CreateCheckpoint(arguments) => arguments.create_checkpoint(output),
         Command::ImportCheckpoint(arguments) => arguments.recover_state(output),
-        Command::ExportEvidence { state, output: path, gateway } => {
+        Command::ExportEvidence { state, output: path, gateway, slash_checkpoint_signers } => {
             let light_client = read_light_client(&state.state)?;
             let conflict = light_client.get_conflict().context("the state is not frozen, and holds no evidence")?;
             export_evidence(conflict, &path, output)?;
-            gateway.map_or(Ok(()), |url| submit_evidence(conflict, url))
+            gateway.map_or(Ok(()), |url| submit_evidence(conflict, url, slash_checkpoint_signers))
         }
     }
 }
