@@ -7,7 +7,7 @@ use tilbury_types::{Amount, AssetId, Reference, Transfer};
 
 use crate::consumer::open_shared_database;
 use crate::database::read_amount;
-use crate::{Outcome, Payment, PaymentHandler, StorageError};
+use crate::{Outcome, Payment, PaymentHandler, StorageError, add_to_checksum};
 
 /// The balance of one account of the partner ledger in one asset.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +68,12 @@ impl PaymentHandler for Bridge {
             asset.0,
             balance.to_string()
         ])?;
-        Ok(Outcome::Fulfilled)
+        add_to_checksum(database, amount.0).map(|()| Outcome::Fulfilled)
+    }
+
+    fn compute_checksum(database: &Connection) -> rusqlite::Result<Option<u64>> {
+        let mut statement = database.prepare("SELECT amount FROM partner_balances")?;
+        let mut amounts = statement.query_map([], |row| read_amount(row, 0))?;
+        amounts.try_fold(0_u64, |sum, amount| Ok(sum.wrapping_add(amount?.0))).map(Some)
     }
 }

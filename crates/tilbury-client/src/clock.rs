@@ -1,7 +1,13 @@
 //! The local clocks. A model-based test replaces them for its own thread.
 
-use std::sync::LazyLock;
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use rustix::time::{ClockId, clock_gettime};
+
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const MONOTONIC_CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+const MONOTONIC_CLOCK: ClockId = ClockId::Monotonic;
 
 #[cfg(test)]
 thread_local! {
@@ -18,12 +24,12 @@ pub fn get_unix_time_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
 }
 
-/// Returns the time since an arbitrary origin. Setting the local clock does not change it.
+/// Returns the time since an arbitrary origin, including time in suspend. Setting the local clock does not change it.
 pub(crate) fn get_monotonic_time_ms() -> u64 {
-    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
     #[cfg(test)]
     if let Some((_, monotonic_time_ms)) = SIMULATED_TIMES_MS.get() {
         return monotonic_time_ms;
     }
-    ORIGIN.elapsed().as_millis() as u64
+    let time = clock_gettime(MONOTONIC_CLOCK);
+    time.tv_sec as u64 * 1000 + time.tv_nsec as u64 / 1_000_000
 }

@@ -51,13 +51,23 @@ impl Database {
         // In an absolute path, SQLite gives no special meaning to a name such as `:memory:` or `file:name`.
         let absolute_path = std::path::absolute(path).map_err(StorageError::from_io(path))?;
         let database = Self::connect(&absolute_path, OpenFlags::SQLITE_OPEN_CREATE)?;
-        read_format_version(&database, format)?;
+        database.migrate_file(&absolute_path, format, initialize).map(|()| database)
+    }
+
+    /// Migrates this database, whose file is `path`, as [`Self::open_or_create`] does.
+    pub(crate) fn migrate_file(
+        &self,
+        path: &Path,
+        format: &DatabaseFormat,
+        initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        read_format_version(self, format)?;
         // Leaving write-ahead mode writes every page of the log to the database file, and syncs that file.
-        let mode: String = database.pragma_update_and_check(None, "journal_mode", "delete", |row| row.get(0))?;
+        let mode: String = self.pragma_update_and_check(None, "journal_mode", "delete", |row| row.get(0))?;
         check_field("journal_mode", mode.as_str(), "delete")?;
         // The removal of the last commit's journal may not be durable yet.
-        tilbury_files::sync_parent(&absolute_path).map_err(StorageError::from_io(path))?;
-        database.apply_migrations(format, initialize)
+        tilbury_files::sync_parent(path).map_err(StorageError::from_io(path))?;
+        self.commit_migrations(format, initialize)
     }
 
     /// Opens the existing database at `path` in any known version of `format`, and does not migrate it.
@@ -87,6 +97,17 @@ impl Database {
         if verdict == "ok" { Ok(()) } else { Err(StorageError::Database(format!("the file is damaged: {verdict}"))) }
     }
 
+    /// Runs `access`, which fails with [`StorageError::Busy`] where it would wait for another connection's lock.
+    pub(crate) fn run_without_waiting<T>(
+        &self,
+        access: impl FnOnce() -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        self.busy_timeout(Duration::ZERO)?;
+        let result = access();
+        self.busy_timeout(BUSY_TIMEOUT)?;
+        result
+    }
+
     fn connect_existing(path: &Path) -> Result<Self, StorageError> {
         Self::connect(&path.canonicalize().map_err(StorageError::from_io(path))?, OpenFlags::empty())
     }
@@ -108,7 +129,15 @@ impl Database {
         format: &DatabaseFormat,
         initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
     ) -> Result<Self, StorageError> {
-        let transaction = begin_write(&self)?;
+        self.commit_migrations(format, initialize).map(|()| self)
+    }
+
+    fn commit_migrations(
+        &self,
+        format: &DatabaseFormat,
+        initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
+    ) -> Result<(), StorageError> {
+        let transaction = begin_write(self)?;
         let version = read_format_version(&transaction, format)?;
         for (next_version, apply_migration) in (1..).zip(format.migrations).skip(version) {
             apply_migration(&transaction)?;
@@ -118,8 +147,7 @@ impl Database {
             transaction.pragma_update(None, "application_id", format.application_id)?;
             initialize(&transaction)?;
         }
-        transaction.commit()?;
-        Ok(self)
+        Ok(transaction.commit()?)
     }
 }
 

@@ -174,6 +174,9 @@ pub enum StorageError {
     /// SQLite failed.
     #[error("database error: {0}")]
     Database(String),
+    /// A transaction of another process did not end in time.
+    #[error("database error: database is locked")]
+    Busy,
     /// The file is not an SQLite database.
     #[error("{} is not a database", .0.display())]
     NotDatabase(PathBuf),
@@ -244,16 +247,31 @@ pub enum PositionError {
     },
     /// An earlier database at the same path has processed more payments.
     #[error(
-        "this database was lost or restored from an older copy: {} shows payments that it lacks, up to #{}. Restore \
-         the latest copy, or pass --first-sequence {processed_next_sequence} to continue after them",
+        "this database was lost or restored from an older copy: {} shows payments or ended invoices that it lacks, up \
+         to payment #{}. Restore the latest copy, or pass --first-sequence {processed_next_sequence} to continue after \
+         them{}",
         marker_path.display(),
-        processed_next_sequence - 1
+        processed_next_sequence - 1,
+        describe_marked_gaps(*missing_count, *keeps_gaps)
     )]
     Outdated {
         /// The file that records the progress.
         marker_path: PathBuf,
         /// The next sequence number of the earlier database.
         processed_next_sequence: u64,
+        /// Number of payments in the gaps of the earlier database.
+        missing_count: u64,
+        /// Whether a start at `processed_next_sequence` keeps those gaps open.
+        keeps_gaps: bool,
+    },
+    /// The payment before `first_sequence` did not exist when the process started.
+    #[error(
+        "--first-sequence is too high: payment #{} was made after this process started, and would be skipped",
+        first_sequence - 1
+    )]
+    LaterPayment {
+        /// The requested first sequence number.
+        first_sequence: u64,
     },
     /// `first_sequence` contradicts the database.
     #[error("--first-sequence is {first_sequence}, but this database continues at payment #{next_sequence}")]
@@ -280,9 +298,23 @@ pub enum PositionError {
     UnknownGap(u64),
 }
 
+fn describe_marked_gaps(missing_count: u64, keeps_gaps: bool) -> String {
+    match (missing_count, keeps_gaps) {
+        (0, _) => String::new(),
+        (_, true) => format!(". {missing_count} of them were in gaps, which then stay open"),
+        (_, false) => format!(
+            ". {missing_count} of them were in gaps, which are then given up, because another database may have filled \
+             them: settle those by other means"
+        ),
+    }
+}
+
 impl From<rusqlite::Error> for StorageError {
     fn from(error: rusqlite::Error) -> Self {
-        Self::Database(error.to_string())
+        match error.sqlite_error_code() {
+            Some(rusqlite::ErrorCode::DatabaseBusy) => Self::Busy,
+            _ => Self::Database(error.to_string()),
+        }
     }
 }
 

@@ -60,6 +60,28 @@ pub(crate) enum Guard {
     BlockTime,
     /// An invoice does not expire while a payment since its opening is missing.
     ExpiryAfterGap,
+    /// A marker outside the database's directory reveals a restore of that directory.
+    SecondMarker,
+    /// The gaps of a lost database stay open.
+    MarkedGap,
+    /// The gaps in a copy of a marker can have been filled.
+    CopiedMarker,
+    /// The markers count acceptances, cancellations and expiries.
+    Revision,
+    /// A copy accepts no payment that its original can have accepted.
+    UnknownAcceptance,
+    /// The application's tables must agree with their checksum.
+    Checksum,
+    /// The last payment that the operator skips must precede the start.
+    SkippedPayment,
+    /// Outgoing receipts are examined, and their refunds kept, while a payment is missing.
+    RefundBesideGap,
+    /// A payment is not accepted while an unexamined receipt can refund it.
+    UnexaminedRefund,
+    /// An old block does not lower the estimate of the chain's time.
+    TimeLowerBound,
+    /// The stored offset of the local clock follows its steps.
+    ClockStep,
 }
 
 #[cfg(test)]

@@ -28,6 +28,32 @@ pub enum InvoiceError {
     /// A payment cannot settle the invoice.
     #[error("payment #{0} is not parked in the invoice's asset, or is already accepted or refunded")]
     Unacceptable(u64),
+    /// The terminal has verified two conflicting blocks.
+    #[error("the trusted state is frozen by two conflicting proofs; see \"Frozen bridge\" in the runbook")]
+    Frozen,
+    /// The payment was parked before this database was copied or restored.
+    #[error(
+        "this database is a copy or was restored, and its original may have accepted payment #{0}; if it did not, \
+         refund the payment"
+    )]
+    UnknownAcceptance(u64),
+    /// The terminal lacks outgoing receipts that can refund the payment.
+    #[error(
+        "payment #{sequence} may have been refunded: the terminal has not verified the account's outgoing transactions \
+         #{first_sequence} to #{last_sequence}. Run it with a --gateway that retains them or, if they refund no parked \
+         payment, with --skip-refund-gaps {last_sequence}"
+    )]
+    RefundGap {
+        /// The payment.
+        sequence: u64,
+        /// The first unexamined outgoing sequence number.
+        first_sequence: u64,
+        /// The last one.
+        last_sequence: u64,
+    },
+    /// The terminal has not audited the account lately.
+    #[error("payment #{0} may have been refunded: the terminal is stopped, or has no current proof")]
+    NoCurrentAudit(u64),
     /// The payments do not cover the price.
     #[error("the parked payments amount to {parked_amount} base units, below the price of {amount}")]
     Underpaid {

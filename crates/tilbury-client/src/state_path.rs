@@ -5,7 +5,7 @@ use std::path::Path;
 use tilbury_light::LightClient;
 
 use crate::StorageError;
-use crate::consumer::{ConsumerDatabase, read_stored_client};
+use crate::consumer::{ConsumerState, read_stored_client};
 use crate::database::is_database;
 use crate::storage::{StateFile, StateStore, read_small_file};
 
@@ -15,7 +15,7 @@ use crate::storage::{StateFile, StateStore, read_small_file};
 /// Returns [`StorageError`] if `path` cannot be opened, or a running consumer holds it.
 pub fn open_state_store(path: &Path) -> Result<Box<dyn StateStore>, StorageError> {
     if is_database(path)? {
-        return Ok(Box::new(ConsumerDatabase::open_existing(path)?));
+        return Ok(Box::new(ConsumerState::open(path)?));
     }
     Ok(Box::new(StateFile::open(path)?))
 }

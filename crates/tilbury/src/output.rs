@@ -2,8 +2,15 @@
 
 use std::fmt::Display;
 use std::io::Write;
+use std::sync::OnceLock;
 
 use serde::Serialize;
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
+
+/// Number of warnings that wait for standard error. Further ones are dropped.
+const MAX_QUEUED_WARNING_COUNT: usize = 1024;
+
+static WARNING_QUEUE: OnceLock<NonBlocking> = OnceLock::new();
 
 /// An outcome that is no success, and that a script tells from others by the process's exit `code`.
 #[derive(Debug)]
@@ -35,19 +42,32 @@ impl Output {
 
     /// Prints `message` to standard error.
     pub(crate) fn print_warning(self, message: impl Display) {
-        if self.is_json {
-            eprintln!("{}", serde_json::json!({ "warning": message.to_string() }));
-        } else {
-            eprintln!("warning: {message}");
-        }
+        let line = self.format_diagnostic("warning", message.to_string());
+        // The state of standard error must not change the result of a command.
+        let _ = match WARNING_QUEUE.get() {
+            Some(queue) => queue.clone().write_all(line.as_bytes()),
+            None => std::io::stderr().write_all(line.as_bytes()),
+        };
     }
 
     /// Prints `error` and its causes to standard error.
     pub(crate) fn print_error(self, error: &anyhow::Error) {
+        let _ = std::io::stderr().write_all(self.format_diagnostic("error", format!("{error:#}")).as_bytes());
+    }
+
+    fn format_diagnostic(self, level: &str, message: String) -> String {
         if self.is_json {
-            eprintln!("{}", serde_json::json!({ "error": format!("{error:#}") }));
+            format!("{}\n", serde_json::json!({ level: message }))
         } else {
-            eprintln!("error: {error:#}");
+            format!("{level}: {message}\n")
         }
     }
+}
+
+/// Makes another thread write the warnings, so that a full pipe blocks no caller. Dropping the result flushes them.
+pub(crate) fn start_warning_queue() -> WorkerGuard {
+    let builder = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_WARNING_COUNT).lossy(true);
+    let (queue, flush_guard) = builder.thread_name("warnings").finish(std::io::stderr());
+    WARNING_QUEUE.get_or_init(|| queue);
+    flush_guard
 }

@@ -4,9 +4,6 @@ use rusqlite::Connection;
 
 use crate::get_unix_time_ms;
 
-/// A smaller difference between the local clock and the chain cannot be told from the time that finality takes.
-const MIN_CLOCK_OFFSET_MS: u64 = 1000;
-
 /// All times are zero before the first audit.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct AuditRecord {
@@ -14,8 +11,8 @@ pub(crate) struct AuditRecord {
     pub(crate) block_time_ms: u64,
     /// The local time of the latest audit that showed the chain's progress.
     pub(crate) local_time_ms: u64,
-    /// The time by which the local clock was then ahead of the chain.
-    clock_offset_ms: i64,
+    /// The time by which the local clock is ahead of the chain. A running consumer keeps it current.
+    pub(super) clock_offset_ms: i64,
 }
 
 impl AuditRecord {
@@ -34,16 +31,24 @@ impl AuditRecord {
             .map(drop)
     }
 
-    /// Notes that a block which became final at about `chain_time_ms` is the latest. If it `is_old` by the local clock,
-    /// that clock is ahead; otherwise only a clock that is behind can be told from a delay.
-    pub(super) fn record_progress(&mut self, chain_time_ms: u64, is_old: bool) {
-        self.local_time_ms = get_unix_time_ms();
-        let is_wrong = is_old || self.local_time_ms + MIN_CLOCK_OFFSET_MS < chain_time_ms;
-        self.clock_offset_ms = if is_wrong { self.local_time_ms.wrapping_sub(chain_time_ms).cast_signed() } else { 0 };
+    /// Makes a running consumer audit a block whose time is at least `time_ms`.
+    pub(crate) fn request_audit(database: &Connection, time_ms: u64) -> rusqlite::Result<()> {
+        database.execute("UPDATE consumer SET requested_audit_time_ms = ?", [time_ms]).map(drop)
+    }
+
+    /// Returns the time of a [`Self::request_audit`] that no audit has answered.
+    pub(super) fn read_pending_request(database: &Connection) -> rusqlite::Result<Option<u64>> {
+        let query =
+            "SELECT max(requested_audit_time_ms) FROM consumer WHERE requested_audit_time_ms > audit_block_time_ms";
+        database.prepare_cached(query)?.query_row([], |row| row.get(0))
     }
 
     /// Returns the chain's present time. It schedules work and sets expiries, and decides no outcome.
     pub(crate) fn estimate_chain_time_ms(self) -> u64 {
-        get_unix_time_ms().saturating_sub_signed(self.clock_offset_ms).max(self.block_time_ms)
+        self.to_chain_time_ms(get_unix_time_ms())
+    }
+
+    pub(crate) fn to_chain_time_ms(self, local_time_ms: u64) -> u64 {
+        local_time_ms.saturating_sub_signed(self.clock_offset_ms).max(self.block_time_ms)
     }
 }

@@ -1,21 +1,24 @@
 //! The locked database of a consumer, and the checks that decide at which payment it continues.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
-use rusqlite::{Connection, params};
+use rusqlite::params;
 use tilbury_files::FileLock;
 use tilbury_light::{LightClient, Settings};
 use tilbury_types::{Address, Lane};
 
-use super::marker::{Marker, Progress};
+use super::effects::{check_checksum, record_unknown_acceptances};
+use super::identity::record_identity;
+use super::marker::{Markers, NewerMarker, Progress};
 use super::payment::PaymentHandler;
 use super::ranges::{self, MISSING, Range, SKIPPED};
-use super::schema::{FORMAT, check_role, read_light_client};
+use super::refunds;
+use super::schema::{FORMAT, check_role, read_lane_id, read_light_client, write_light_client};
 use crate::database::{Database, begin_write, check_field};
 use crate::guard::Guard;
 use crate::storage::{StateStore, try_lock_file};
+use crate::webhook::WebhookPosition;
 use crate::{PositionError, StorageError};
 
 /// The initial state of a consumer.
@@ -51,7 +54,7 @@ pub struct ConsumerDatabase {
     pub(super) lane: Lane,
     /// The payments below [`ConsumerSetup::first_sequence`]. They are stored as skipped once a proof shows that they exist.
     pub(super) pending_skip: Option<Range>,
-    pub(super) marker: Marker,
+    pub(super) markers: Markers,
     _lock: FileLock,
 }
 
@@ -63,13 +66,31 @@ impl ConsumerDatabase {
     /// Returns [`StorageError`] if another process uses the database, if it is damaged or outdated, if it has another
     /// role, chain, account, lane or operator key, or if it contradicts `setup.first_sequence`.
     pub fn open_or_create<H: PaymentHandler>(path: &Path, setup: &ConsumerSetup) -> Result<Self, StorageError> {
-        let mut database = Self::open(path, |database| {
+        Self::open_with_marker_directory::<H>(path, setup, None)
+    }
+
+    /// As [`Self::open_or_create`], and records the progress in `marker_directory` too. If backups omit that directory,
+    /// it reveals that the database's own directory was overwritten with an older copy.
+    ///
+    /// # Errors
+    /// As [`Self::open_or_create`].
+    pub fn open_with_marker_directory<H: PaymentHandler>(
+        path: &Path,
+        setup: &ConsumerSetup,
+        marker_directory: Option<&Path>,
+    ) -> Result<Self, StorageError> {
+        let lock = try_lock_file(path)?;
+        let connection = Database::open_or_create(path, &FORMAT, |database| {
+            WebhookPosition::reset_unbound_position(path)?;
             database.execute_batch(H::SCHEMA)?;
             let ConsumerSetup { light_client, address, lane, .. } = setup;
             let insert = "INSERT INTO consumer (role, address, lane, next_sequence, light_client, is_confirmed) \
                           VALUES (?, ?, ?, 1, ?, FALSE)";
             Ok(database.execute(insert, params![H::ROLE, address.0, lane.0, light_client.to_bytes()]).map(drop)?)
         })?;
+        connection.check_pages()?;
+        let ((_, address, lane), markers) = (read_lane_id(&connection)?, Markers::locate(&connection, path)?);
+        let mut database = Self { connection, address, lane, pending_skip: None, markers, _lock: lock };
         check_role::<H>(&database.connection)?;
         let stored_client = database.load_light_client()?;
         check_field("chain ID", stored_client.get_chain_id(), setup.light_client.get_chain_id())?;
@@ -84,34 +105,31 @@ impl ConsumerDatabase {
             }
             (_, None) => {}
         }
-        database.pending_skip = database.confirm_position(path, setup.first_sequence)?;
-        if database.pending_skip.is_none() {
-            // The previous process can have stopped between its last commit and the marker.
-            let progress = database.read_progress()?;
-            database.marker.write_progress(progress)?;
-        }
-        Ok(database)
-    }
-
-    pub(crate) fn open_existing(path: &Path) -> Result<Self, StorageError> {
-        Self::open(path, |_| Err(StorageError::Corrupt("it has no tables")))
-    }
-
-    fn open(
-        path: &Path,
-        initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
-    ) -> Result<Self, StorageError> {
-        let lock = try_lock_file(path)?;
-        let connection = Database::open_or_create(path, &FORMAT, initialize)?;
-        connection.check_pages()?;
+        let transaction = begin_write(&database.connection)?;
         if Guard::Coverage.is_enabled() {
-            ranges::check_coverage(&connection)?;
+            ranges::check_coverage(&transaction)?;
         }
-        let (address, lane) = connection
-            .query_row("SELECT address, lane FROM consumer", [], |row| Ok((Address(row.get(0)?), Lane(row.get(1)?))))?;
-        let lane_id = (*read_light_client(&connection)?.get_chain_id(), address, lane);
-        let marker = Marker::open(path, lane_id)?;
-        Ok(Self { connection, address, lane, pending_skip: None, marker, _lock: lock })
+        check_checksum::<H>(&transaction)?;
+        // This commit also syncs a file that was copied or restored.
+        record_identity(&transaction, path)?;
+        // The previous process can have had another `marker_directory`.
+        let previous_marker = database.markers.find_newer_marker(&transaction)?;
+        let directory = marker_directory.map(std::path::absolute).transpose().map_err(StorageError::from_io(path))?;
+        let directory_bytes = directory.as_ref().map(|directory| directory.as_os_str().as_bytes());
+        transaction.execute("UPDATE consumer SET marker_directory = ?", [directory_bytes])?;
+        database.markers = Markers::locate(&transaction, path)?;
+        let newer_markers = previous_marker.into_iter().chain(database.markers.find_newer_marker(&transaction)?);
+        let newer_marker = newer_markers.max_by(|first, second| first.progress.cmp(&second.progress));
+        database.pending_skip = database.confirm_position::<H>(newer_marker, setup.first_sequence)?;
+        let pending_first_sequence = database.pending_skip.as_ref().map_or(0, |range| range.end() + 1);
+        transaction.execute("UPDATE consumer SET pending_first_sequence = ?", [pending_first_sequence])?;
+        H::handle_start(&transaction, ranges::read_first_unprocessed_sequence(&transaction)?)?;
+        transaction.commit()?;
+        // `write_progress` reports a directory that is not writable.
+        let _ = directory.as_deref().map(tilbury_files::create_directory);
+        // The previous process can have stopped between its last commit and the markers.
+        database.markers.write_progress(&database.connection)?;
+        Ok(database)
     }
 
     /// Gives up the gap that starts at `first_sequence`, whose payments the operator settles by other means.
@@ -119,34 +137,44 @@ impl ConsumerDatabase {
     /// # Errors
     /// Returns [`PositionError::UnknownGap`] if no such gap is recorded.
     pub fn skip_gap(&self, first_sequence: u64) -> Result<(), StorageError> {
-        ranges::skip_missing(&self.connection, first_sequence)
+        ranges::skip_missing(&self.connection, first_sequence)?;
+        self.markers.write_progress(&self.connection)
+    }
+
+    /// Gives up the search for refunds among the account's outgoing receipts up to `last_sequence`. The operator states
+    /// that they refund no parked payment.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if the database is not writable.
+    pub fn skip_refund_gaps(&self, last_sequence: u64) -> Result<(), StorageError> {
+        let transaction = begin_write(&self.connection)?;
+        refunds::remove_examined_range(&transaction, &(1..=last_sequence))?;
+        Ok(transaction.commit()?)
     }
 
     /// Decides whether this file can continue at its `next_sequence`, and returns the payments to skip first.
-    fn confirm_position(&self, path: &Path, first_sequence: Option<u64>) -> Result<Option<Range>, StorageError> {
-        let transaction = begin_write(&self.connection)?;
-        // This commit also syncs a file that was copied or restored.
-        let file_id = read_file_id(path)?;
-        if Guard::FileIdentity.is_enabled() {
-            let update = "UPDATE consumer SET is_confirmed = FALSE, creation_time_ms = NULL WHERE file_id != ?";
-            transaction.execute(update, [&file_id])?;
+    fn confirm_position<H: PaymentHandler>(
+        &self,
+        newer_marker: Option<NewerMarker>,
+        first_sequence: Option<u64>,
+    ) -> Result<Option<Range>, StorageError> {
+        if let Some(marker) = newer_marker {
+            let next_sequence = marker.processed_next_sequence;
+            let Some(first) = first_sequence.filter(|first| *first >= next_sequence) else {
+                return Err(marker.into_error());
+            };
+            self.adopt_progress::<H>(marker.progress)?;
+            let update = "UPDATE consumer SET is_confirmed = ?, creation_time_ms = NULL";
+            self.connection.execute(update, [first == next_sequence])?;
+            return Ok((first > next_sequence).then(|| next_sequence..=first - 1));
         }
-        transaction.execute("UPDATE consumer SET file_id = ?", [file_id])?;
-        let (progress, marked) = (self.read_progress()?, self.marker.get_progress());
-        let next_sequence = progress.next_sequence;
-        let processed_next_sequence = marked.next_sequence.max(next_sequence);
-        let is_outdated = Guard::Marker.is_enabled()
-            && (marked.next_sequence > next_sequence || marked.settled_count > progress.settled_count);
-        let is_unconfirmed = is_outdated || self.read_origin()? != Origin::Confirmed;
-        let first_gap_sequence = ranges::read_ranges(&transaction, MISSING)?.first().map(|gap| *gap.start());
+        let next_sequence = ranges::read_next_sequence(&self.connection)?;
+        let is_unconfirmed = self.read_origin()? != Origin::Confirmed;
+        let first_gap_sequence = ranges::read_ranges(&self.connection, MISSING)?.first().map(|gap| *gap.start());
         let (first_unprocessed, mut pending_skip) = (first_gap_sequence.unwrap_or(next_sequence), None);
         match first_sequence {
-            _ if is_outdated && first_sequence.is_none_or(|first| first < processed_next_sequence) => {
-                let marker_path = self.marker.path.clone();
-                return Err(PositionError::Outdated { marker_path, processed_next_sequence }.into());
-            }
             Some(first) if first > next_sequence && is_unconfirmed => pending_skip = Some(next_sequence..=first - 1),
-            Some(first) if first == first_unprocessed && !is_outdated => self.mark_confirmed()?,
+            Some(first) if first == first_unprocessed => self.mark_confirmed()?,
             Some(first) if first == next_sequence && is_unconfirmed => self.skip_to(&(first..=first - 1))?,
             Some(first) if first == next_sequence => {}
             Some(first) if !self.is_earlier_start(first)? => {
@@ -158,8 +186,25 @@ impl ConsumerDatabase {
             }
             _ => {}
         }
-        transaction.commit()?;
         Ok(pending_skip)
+    }
+
+    /// Skips the payments that the lost database with the progress `marked` has processed, and takes over its gaps.
+    fn adopt_progress<H: PaymentHandler>(&self, marked: Progress) -> Result<(), StorageError> {
+        let (database, stored) = (&self.connection, Progress::read(&self.connection)?);
+        if marked.next_sequence > stored.next_sequence {
+            let lost_range = stored.next_sequence..=marked.next_sequence - 1;
+            ranges::advance_past(database, &lost_range)?;
+            ranges::insert_range(database, &lost_range, MISSING)?;
+        }
+        let open_gaps = marked.gaps.filter(|_| Guard::MarkedGap.is_enabled()).unwrap_or_default();
+        ranges::skip_missing_except(database, &open_gaps)?;
+        if marked.revision > stored.revision {
+            database.execute("UPDATE consumer_effects SET revision = ?", [marked.revision])?;
+            record_unknown_acceptances(database)?;
+            H::handle_start(database, 0)?;
+        }
+        Ok(())
     }
 
     /// Returns whether an earlier run started at `sequence`, so that a restart with the same arguments is consistent.
@@ -173,7 +218,7 @@ impl ConsumerDatabase {
 
     /// Stores that another consumer has processed `range`, which starts at `next_sequence`, and every gap.
     pub(super) fn skip_to(&self, range: &Range) -> Result<(), StorageError> {
-        self.connection.execute("UPDATE gaps SET status = ? WHERE status = ?", [SKIPPED, MISSING])?;
+        ranges::skip_missing_except(&self.connection, &[])?;
         ranges::advance_past(&self.connection, range)?;
         ranges::insert_range(&self.connection, range, SKIPPED)?;
         Ok(self.mark_confirmed()?)
@@ -194,13 +239,6 @@ impl ConsumerDatabase {
     pub(super) fn mark_confirmed(&self) -> rusqlite::Result<()> {
         self.connection.execute("UPDATE consumer SET is_confirmed = TRUE", []).map(drop)
     }
-
-    pub(super) fn read_progress(&self) -> rusqlite::Result<Progress> {
-        let next_sequence = ranges::read_next_sequence(&self.connection)?;
-        let gaps = ranges::read_ranges(&self.connection, MISSING)?;
-        let missing_count: u64 = gaps.iter().map(|gap| gap.end() + 1 - gap.start()).sum();
-        Ok(Progress { next_sequence, settled_count: next_sequence.saturating_sub(1 + missing_count) })
-    }
 }
 
 impl StateStore for ConsumerDatabase {
@@ -209,17 +247,6 @@ impl StateStore for ConsumerDatabase {
     }
 
     fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
-        self.connection.prepare_cached("UPDATE consumer SET light_client = ?")?.execute([light_client.to_bytes()])?;
-        Ok(())
+        write_light_client(&self.connection, light_client)
     }
-}
-
-/// Returns a value that a rename of the file `path` keeps, and that a copy does not have. The creation time comes first,
-/// because some file systems assign inode numbers anew at each mount.
-fn read_file_id(path: &Path) -> Result<String, StorageError> {
-    let metadata = path.metadata().map_err(StorageError::from_io(path))?;
-    let creation_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok(creation_time
-        .filter(|time| !time.is_zero())
-        .map_or_else(|| format!("inode {}", metadata.ino()), |time| format!("created {}", time.as_nanos())))
 }

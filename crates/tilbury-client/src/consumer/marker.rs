@@ -1,61 +1,192 @@
-//! A consumer's progress in a file beside its database. It reveals that the database was deleted, or was overwritten
-//! with an older copy.
+//! A consumer's progress in files outside its database. They reveal that the database was deleted, or was overwritten
+//! with an older copy. One is beside the database. A second one, elsewhere, survives a restore of that whole directory.
 //!
-//! The marker is synced after each commit that makes progress, and before its payments are reported. So it is never
-//! ahead of a database that is intact, and never behind a payment that the application has seen.
+//! The markers are synced after each commit that makes progress, and before its effects are reported. So they are never
+//! ahead of a database that is intact, and never behind an effect that the application has seen. The database's write
+//! lock guards them, because the consumer and [`crate::Checkout`] both write them.
 
+use std::cell::Cell;
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use tilbury_types::{Address, ChainId, Lane, decode, encode};
+use rusqlite::Connection;
+use sha2::{Digest, Sha256};
+use tilbury_types::{decode, encode};
 
-use crate::StorageError;
+use super::identity::read_file_id;
+use super::ranges::{self, MISSING};
+use super::schema::{LaneId, read_lane_id};
+use crate::database::begin_write;
+use crate::guard::Guard;
+use crate::{PositionError, StorageError};
 
-/// How far a consumer has come. Neither field ever decreases.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+/// A write of at most this size leaves the old or the new content after a power loss.
+const SECTOR_SIZE: usize = 512;
+
+/// How far a consumer has come. No number ever decreases.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub(super) struct Progress {
     pub(super) next_sequence: u64,
     /// Number of sequence numbers that are processed or skipped. It rises when a gap is filled, too.
-    pub(super) settled_count: u64,
+    settled_count: u64,
+    /// See [`super::effects::raise_revision`].
+    pub(super) revision: u64,
+    /// The first and last number of each open gap. `None` if another database can have filled them.
+    pub(super) gaps: Option<Vec<(u64, u64)>>,
 }
 
-pub(super) type LaneId = (ChainId, Address, Lane);
+impl Progress {
+    pub(super) fn read(database: &Connection) -> rusqlite::Result<Self> {
+        let query = "SELECT next_sequence, is_confirmed, revision FROM consumer, consumer_effects";
+        let (next_sequence, is_confirmed, revision): (u64, bool, u64) =
+            database.prepare_cached(query)?.query_row([], |row| row.try_into())?;
+        let gaps: Vec<_> = ranges::read_ranges(database, MISSING)?.into_iter().map(|gap| gap.into_inner()).collect();
+        let missing_count: u64 = gaps.iter().map(|(first, last)| last + 1 - first).sum();
+        let settled_count = next_sequence.saturating_sub(1 + missing_count);
+        Ok(Self { next_sequence, settled_count, revision, gaps: is_confirmed.then_some(gaps) })
+    }
 
-pub(super) struct Marker {
-    pub(super) path: PathBuf,
-    file: File,
+    fn is_ahead_of(&self, other: &Self) -> bool {
+        self.next_sequence > other.next_sequence
+            || self.settled_count > other.settled_count
+            || (self.revision > other.revision && Guard::Revision.is_enabled())
+    }
+}
+
+/// A marker that is ahead of the database.
+pub(super) struct NewerMarker {
+    path: PathBuf,
+    pub(super) progress: Progress,
+    /// The higher of the next sequence numbers of the marker and the database.
+    pub(super) processed_next_sequence: u64,
+}
+
+impl NewerMarker {
+    pub(super) fn into_error(self) -> StorageError {
+        let Self { path: marker_path, progress, processed_next_sequence } = self;
+        let missing_count = progress.next_sequence.saturating_sub(1).saturating_sub(progress.settled_count);
+        let keeps_gaps = progress.gaps.is_some();
+        PositionError::Outdated { marker_path, processed_next_sequence, missing_count, keeps_gaps }.into()
+    }
+}
+
+struct MarkerFile {
+    path: PathBuf,
     lane_id: LaneId,
-    progress: Progress,
 }
 
-impl Marker {
-    /// Opens the marker of the database at `database_path`, which follows the lane `lane_id`.
-    pub(super) fn open(database_path: &Path, lane_id: LaneId) -> Result<Self, StorageError> {
-        let path = tilbury_files::get_lock_path(database_path).with_extension("position");
-        let open_file = || -> io::Result<_> {
-            let file = File::options().write(true).create(true).truncate(false).open(&path)?;
-            Ok((file, std::fs::read(&path)?))
+impl MarkerFile {
+    /// Returns a value that differs for a copy of this file in another directory or on another machine.
+    fn compute_location(&self) -> io::Result<[u8; 32]> {
+        let directory_id = read_file_id(self.path.parent().unwrap_or(&self.path))?;
+        Ok(Sha256::digest(encode(&(directory_id, self.path.as_os_str().as_bytes()))).into())
+    }
+
+    /// Returns the content, which is empty if the file does not exist.
+    fn read_bytes(&self) -> io::Result<Vec<u8>> {
+        match std::fs::read(&self.path) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
+    fn read_progress(&self) -> io::Result<Progress> {
+        let bytes = self.read_bytes()?;
+        let (lane_id, progress) = if bytes.is_empty() {
+            return Ok(Progress::default());
+        } else if let Ok((lane_id, next_sequence, settled_count)) = decode::<(LaneId, u64, u64)>(&bytes) {
+            // The marker of a database in format 2.
+            (lane_id, Progress { next_sequence, settled_count, ..Progress::default() })
+        } else {
+            let (lane_id, progress, location) = decode::<(LaneId, Progress, [u8; 32])>(&bytes).map_err(|_| {
+                io::Error::other("the file is damaged; delete it only if the database is the latest copy")
+            })?;
+            let is_original = location == self.compute_location()? || !Guard::CopiedMarker.is_enabled();
+            (lane_id, Progress { gaps: progress.gaps.filter(|_| is_original), ..progress })
         };
-        let (file, bytes) = open_file().map_err(StorageError::from_io(&path))?;
-        let stored = decode::<(LaneId, Progress)>(&bytes).ok().filter(|(stored_id, _)| *stored_id == lane_id);
-        Ok(Self { path, file, lane_id, progress: stored.map(|(_, progress)| progress).unwrap_or_default() })
+        Ok(if lane_id == self.lane_id { progress } else { Progress::default() })
     }
 
-    pub(super) fn get_progress(&self) -> Progress {
-        self.progress
+    fn write_progress(&self, progress: &Progress) -> io::Result<()> {
+        let (bytes, stored_bytes) = (encode(&(self.lane_id, progress, self.compute_location()?)), self.read_bytes()?);
+        if bytes == stored_bytes {
+            return Ok(());
+        }
+        match File::options().write(true).open(&self.path) {
+            Ok(file) if bytes.len() == stored_bytes.len() && bytes.len() <= SECTOR_SIZE => {
+                file.write_all_at(&bytes, 0).and_then(|()| file.sync_data())
+            }
+            _ => tilbury_files::replace_file(&self.path, &bytes),
+        }
+    }
+}
+
+/// The markers of one database.
+pub(super) struct Markers {
+    first: MarkerFile,
+    /// It belongs to the consumer's user, so it can be inaccessible. The first one then still protects the database.
+    second: Option<MarkerFile>,
+    has_reported_failure: Cell<bool>,
+}
+
+impl Markers {
+    /// Returns the markers of `database`, whose file is `database_path`.
+    pub(super) fn locate(database: &Connection, database_path: &Path) -> Result<Self, StorageError> {
+        let directory: Option<Vec<u8>> =
+            database.query_row("SELECT marker_directory FROM consumer", [], |row| row.get(0))?;
+        let lane_id = read_lane_id(database)?;
+        let path = tilbury_files::get_lock_path(database_path).with_extension("position");
+        let name = hex::encode(&Sha256::digest(encode(&(lane_id, path.as_os_str().as_bytes())))[..16]);
+        let second = directory.filter(|_| Guard::SecondMarker.is_enabled()).map(|directory| {
+            let path = Path::new(std::ffi::OsStr::from_bytes(&directory)).join(format!("{name}.position"));
+            MarkerFile { path, lane_id }
+        });
+        Ok(Self { first: MarkerFile { path, lane_id }, second, has_reported_failure: Cell::new(false) })
     }
 
-    /// Records `progress`, which the database has committed.
-    pub(super) fn write_progress(&mut self, progress: Progress) -> Result<(), StorageError> {
-        if progress != self.progress {
-            // The content fits in one sector, so a power loss leaves the old or the new one.
-            let bytes = encode(&(self.lane_id, progress));
-            (self.file.write_all_at(&bytes, 0).and_then(|()| self.file.set_len(bytes.len() as u64)))
-                .and_then(|()| self.file.sync_data())
-                .map_err(StorageError::from_io(&self.path))?;
-            self.progress = progress;
+    /// Returns the marker that is furthest ahead of `database`, which must hold its write lock.
+    pub(super) fn find_newer_marker(&self, database: &Connection) -> Result<Option<NewerMarker>, StorageError> {
+        let (stored, mut newer_markers) = (Progress::read(database)?, Vec::new());
+        for (index, file) in [&self.first].into_iter().chain(&self.second).enumerate() {
+            let progress = match file.read_progress() {
+                Err(error) if index > 0 && error.kind() == ErrorKind::PermissionDenied => continue,
+                result => result.map_err(StorageError::from_io(&file.path))?,
+            };
+            if progress.is_ahead_of(&stored) && Guard::Marker.is_enabled() {
+                newer_markers.push((progress, &file.path));
+            }
+        }
+        let revision = newer_markers.iter().map(|(progress, _)| progress.revision).fold(stored.revision, u64::max);
+        Ok(newer_markers.into_iter().max().map(|(progress, path)| {
+            let processed_next_sequence = progress.next_sequence.max(stored.next_sequence);
+            let gaps = progress.gaps.filter(|_| progress.next_sequence == processed_next_sequence);
+            NewerMarker {
+                path: path.clone(),
+                progress: Progress { revision, gaps, ..progress },
+                processed_next_sequence,
+            }
+        }))
+    }
+
+    /// Fails if a marker is ahead of `database`, which must hold its write lock.
+    pub(super) fn check_database(&self, database: &Connection) -> Result<(), StorageError> {
+        self.find_newer_marker(database)?.map_or(Ok(()), |marker| Err(marker.into_error()))
+    }
+
+    /// Records the progress that `database` has committed.
+    pub(super) fn write_progress(&self, database: &Connection) -> Result<(), StorageError> {
+        let transaction = begin_write(database)?;
+        let progress = Progress::read(&transaction)?;
+        self.first.write_progress(&progress).map_err(StorageError::from_io(&self.first.path))?;
+        if let Some(file) = &self.second
+            && let Err(error) = file.write_progress(&progress)
+            && !self.has_reported_failure.replace(true)
+        {
+            let path = file.path.display();
+            tracing::warn!(%path, %error, "without this file, a restore of the database's directory is not detected");
         }
         Ok(())
     }

@@ -1,7 +1,10 @@
 //! Exactly-once processing of a lane's payments.
 
 mod audit_record;
+mod chain_clock;
 mod database;
+mod effects;
+mod identity;
 mod marker;
 #[cfg(test)]
 mod model;
@@ -12,30 +15,36 @@ mod records;
 mod refunds;
 mod schema;
 mod search;
+mod shared_writer;
 
 use std::time::Duration;
 
 pub(crate) use audit_record::AuditRecord;
 pub use database::{ConsumerDatabase, ConsumerSetup};
+pub use effects::add_to_checksum;
+pub(crate) use effects::{is_acceptance_unknown, raise_revision};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
 pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
 use ranges::Range;
-pub(crate) use ranges::read_first_complete_sequence;
+pub(crate) use ranges::{read_first_complete_sequence, read_first_unprocessed_sequence};
 use recorder::Recorder;
 pub(crate) use records::read_unrefunded_payments;
 pub use records::{AssetTotals, PaymentFilter, Total, prune_payment_records, read_payment_records};
-pub(crate) use schema::{open_shared_database, open_writable_database, read_stored_client};
-pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges};
+pub(crate) use refunds::read_refund_gaps;
+pub(crate) use schema::{
+    open_any_database, open_shared_database, read_lane_id, read_light_client, read_stored_client, read_version,
+};
+pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges};
 use search::{Finding, search_receipts};
+pub(crate) use shared_writer::{ConsumerState, commit_shared_write};
 use tilbury_api::ReceiptStream;
-use tilbury_light::VerifiedAccount;
 use tokio::time::{Instant, sleep_until};
 
 use crate::gateway::GatewayPool;
 use crate::storage::StateStore;
 use crate::subscription::{Event, EventKind, Subscription, SubscriptionConfig};
-use crate::{ClientError, StorageError};
+use crate::{ClientError, QueryClient, StorageError};
 
 /// Maximum number of events in one commit. An event has at most 64 payments.
 const MAX_GROUP_EVENT_COUNT: usize = 64;
@@ -45,12 +54,13 @@ const DEMAND_INTERVAL: Duration = Duration::from_millis(200);
 /// Applies each final payment of one lane to a [`PaymentHandler`] exactly once, across crashes.
 ///
 /// Payments that no reachable gateway retains are recorded as a gap, and later ones flow. After every audit the consumer
-/// asks all gateways for its gaps, or else for the refunds of its parked payments.
+/// asks all gateways for its gaps, and for the refunds of its parked payments.
 pub struct Consumer<H> {
     recorder: Recorder<H>,
     subscription: Subscription,
     stream: ReceiptStream,
-    search: Option<BoxFuture<'static, Finding>>,
+    gap_search: Option<BoxFuture<'static, Finding>>,
+    refund_search: Option<BoxFuture<'static, Finding>>,
     /// An error that followed the payments of the last returned event.
     deferred_error: Option<ClientError>,
     is_always_expecting: bool,
@@ -73,12 +83,13 @@ impl<H: PaymentHandler> Consumer<H> {
         let (recorder, next_sequence) = Recorder::new(database, handler)?;
         let config = SubscriptionConfig { skips_gaps: true, ..config };
         let subscription = Subscription::new(pool, light_client, stream, next_sequence, config);
-        let (search, deferred_error, next_demand_time) = (None, None, Instant::now());
+        let (deferred_error, next_demand_time) = (None, Instant::now());
         let mut consumer = Self {
             recorder,
             subscription,
             stream,
-            search,
+            gap_search: None,
+            refund_search: None,
             deferred_error,
             is_always_expecting: false,
             next_demand_time,
@@ -92,7 +103,16 @@ impl<H: PaymentHandler> Consumer<H> {
         (self.is_always_expecting, self.next_demand_time) = (is_always_expecting, Instant::now());
     }
 
-    /// Returns the subscription, whose state equals the stored one.
+    /// Makes the consumer process no payment after `last_sequence`. Its subscription can pass them, and the next consumer of
+    /// the database receives them again.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if the database is unreadable.
+    pub fn set_last_sequence(&mut self, last_sequence: u64) -> Result<(), StorageError> {
+        self.recorder.set_last_sequence(last_sequence)
+    }
+
+    /// Returns the subscription, whose trusted state equals the stored one.
     pub fn get_subscription(&self) -> &Subscription {
         &self.subscription
     }
@@ -107,7 +127,7 @@ impl<H: PaymentHandler> Consumer<H> {
 
     /// Returns whether the consumer is asking the gateways for missing payments or for refunds. An event ends each step.
     pub fn is_searching(&self) -> bool {
-        self.search.is_some()
+        self.gap_search.is_some() || self.refund_search.is_some()
     }
 
     /// Waits for the next event, and returns it with the new records, after they are durable. The thread blocks during
@@ -127,7 +147,14 @@ impl<H: PaymentHandler> Consumer<H> {
             tokio::select! {
                 biased;
                 () = sleep_until(self.next_demand_time) => self.update_demand()?,
-                Some(finding) = OptionFuture::from(self.search.as_mut()) => return self.commit_finding(finding),
+                Some(finding) = OptionFuture::from(self.gap_search.as_mut()) => {
+                    self.gap_search = None;
+                    return self.commit_finding(finding);
+                }
+                Some(finding) = OptionFuture::from(self.refund_search.as_mut()) => {
+                    self.refund_search = None;
+                    return self.commit_finding(finding);
+                }
                 result = self.subscription.receive_event() => return self.commit_group(result),
             }
         }
@@ -136,6 +163,9 @@ impl<H: PaymentHandler> Consumer<H> {
     /// Follows the application's tables, which other processes can change.
     fn update_demand(&mut self) -> Result<(), StorageError> {
         self.next_demand_time = Instant::now() + DEMAND_INTERVAL;
+        if self.recorder.update_clock_offset()? {
+            self.subscription.request_audit(Duration::ZERO);
+        }
         let (demand, chain_time_ms) = self.recorder.read_demand()?;
         self.subscription.set_expecting(self.is_always_expecting || demand.is_expecting);
         // The first block after a deadline is final between one and three slots later. Audits get rarer if it is not.
@@ -165,11 +195,13 @@ impl<H: PaymentHandler> Consumer<H> {
             return Err(error.expect("the first result is an event or an error"));
         };
         self.deferred_error = error;
-        if let EventKind::Audited(account) = &event.kind
-            && !self.confirm_audit(account)?
-        {
-            event.kind = EventKind::Advanced;
+        if event.kind.get_audit().is_some() && self.recorder.is_position_proven() {
+            self.start_searches()?;
         }
+        event.kind = match event.kind {
+            EventKind::Audited(_) if !self.confirm_audit()? => EventKind::Advanced,
+            kind => self.recorder.restrict_event(kind),
+        };
         Ok((event, records))
     }
 
@@ -177,60 +209,59 @@ impl<H: PaymentHandler> Consumer<H> {
         self.recorder.commit_events(events, self.subscription.get_light_client(), self.subscription.get_next_sequence())
     }
 
-    /// Returns whether the audit `account` shows that no payment is missing. If not, starts the work that can change that.
-    fn confirm_audit(&mut self, account: &VerifiedAccount) -> Result<bool, StorageError> {
+    /// Returns whether the latest audit shows that no payment is missing.
+    fn confirm_audit(&mut self) -> Result<bool, StorageError> {
         if !self.recorder.is_position_proven() {
             let slot_duration_ms = self.subscription.get_light_client().get_parameters().slot_duration_ms;
             self.subscription.request_audit(Duration::from_millis(slot_duration_ms));
-            return Ok(false);
         }
-        let is_complete = self.recorder.is_complete()?;
-        if self.search.is_none() {
-            let (stream, ranges) = if is_complete {
-                let range = refunds::find_unexamined_range(&self.recorder.database.connection, account)?;
-                (ReceiptStream::Outgoing { address: self.stream.get_address() }, Vec::from_iter(range))
-            } else {
-                (self.stream, self.read_gaps()?)
-            };
-            if !ranges.is_empty() {
-                self.search = Some(search_receipts(self.subscription.create_query_client(), stream, ranges).boxed());
-            }
+        let next_sequence = ranges::read_next_sequence(&self.recorder.database.connection)?;
+        Ok(self.recorder.is_complete()? && next_sequence == self.subscription.get_next_sequence())
+    }
+
+    fn start_searches(&mut self) -> Result<(), StorageError> {
+        if self.gap_search.is_none() {
+            self.gap_search = start_search(self.subscription.create_query_client(), self.stream, self.read_gaps()?);
         }
-        Ok(is_complete)
+        if self.refund_search.is_none() {
+            let stream = ReceiptStream::Outgoing { address: self.stream.get_address() };
+            self.refund_search =
+                start_search(self.subscription.create_query_client(), stream, self.recorder.read_refund_gaps(0)?);
+        }
+        Ok(())
     }
 
     fn commit_finding(&mut self, finding: Finding) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
-        let Finding { client, stream, last_sequence, is_pruned, page } = finding;
-        self.search = None;
+        let Finding { client, stream, last_sequence, page } = finding;
         if let Err(error) = self.subscription.compare_copy(client.get_light_client()) {
             self.commit_events(&[])?;
             return Err(error);
         }
-        let (page, gateway_index) = (page?, client.get_gateway_index());
-        let (mut records, mut ranges) = (Vec::new(), Vec::new());
+        let (page, gateway_index, mut records) = (page?, client.get_gateway_index(), Vec::new());
         let kind = match page.last() {
-            _ if stream != self.stream => {
-                let last_receipt = page.last().and_then(|block| block.get_receipts().last());
-                if let Some(sequence) =
-                    last_receipt.map(|it| it.outgoing_sequence).or(is_pruned.then_some(last_sequence))
-                {
-                    self.recorder.commit_refunds(&page, sequence + 1)?;
-                    ranges.extend((sequence < last_sequence).then_some(sequence + 1..=last_sequence));
-                }
+            last_block if stream != self.stream => {
+                self.recorder.commit_refunds(&page)?;
+                let last_receipt = last_block.and_then(|block| block.get_receipts().last());
+                let sequence = last_receipt.map_or(last_sequence, |receipt| receipt.outgoing_sequence);
+                self.refund_search = start_search(client, stream, self.recorder.read_refund_gaps(sequence)?);
                 EventKind::Advanced
             }
+            // A gap that was recorded during the search has not been requested yet.
+            None if self.read_gaps()?.last().is_some_and(|gap| *gap.end() > last_sequence) => EventKind::Advanced,
             None => EventKind::Incomplete(self.read_gaps()?),
             Some(last_block) => {
-                (records, ranges) = (self.recorder.commit_filled_page(&page)?, self.read_gaps()?);
-                if ranges.is_empty() {
+                records = self.recorder.commit_filled_page(&page)?;
+                self.gap_search = start_search(client, stream, self.read_gaps()?);
+                if self.gap_search.is_none() {
                     self.subscription.request_audit(Duration::ZERO);
                 }
                 EventKind::Receipts(last_block.clone())
             }
         };
-        if !ranges.is_empty() {
-            self.search = Some(search_receipts(client, stream, ranges).boxed());
-        }
         Ok((Event::new(kind, gateway_index), records))
     }
+}
+
+fn start_search(client: QueryClient, stream: ReceiptStream, ranges: Vec<Range>) -> Option<BoxFuture<'static, Finding>> {
+    (!ranges.is_empty()).then(|| search_receipts(client, stream, ranges).boxed())
 }

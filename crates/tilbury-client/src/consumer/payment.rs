@@ -99,6 +99,24 @@ pub trait PaymentHandler {
         Ok(())
     }
 
+    /// Applies the start of a consumer at `first_sequence`, which is below that of the previous start if the operator has
+    /// corrected it. It is zero if the tables were restored from a copy that lacks effects other than payments.
+    ///
+    /// # Errors
+    /// A database error refuses the start.
+    fn handle_start(_database: &Connection, _first_sequence: u64) -> rusqlite::Result<()> {
+        Ok(())
+    }
+
+    /// Returns a wrapping sum over the application's tables, each of whose changes it passes to [`crate::add_to_checksum`].
+    /// Every start compares them, which reveals a file that was copied in the middle of a commit.
+    ///
+    /// # Errors
+    /// A database error refuses the start.
+    fn compute_checksum(_database: &Connection) -> rusqlite::Result<Option<u64>> {
+        Ok(None)
+    }
+
     /// Returns what the application waits for. It is called several times a second.
     ///
     /// # Errors

@@ -20,6 +20,17 @@ pub(super) fn read_next_sequence(database: &Connection) -> rusqlite::Result<u64>
     database.prepare_cached("SELECT next_sequence FROM consumer")?.query_row([], |row| row.get(0))
 }
 
+/// Returns `next_sequence`, or the operator's higher first sequence number that no proof has confirmed yet.
+pub(crate) fn read_first_unprocessed_sequence(database: &Connection) -> rusqlite::Result<u64> {
+    let query = "SELECT max(next_sequence, pending_first_sequence) FROM consumer";
+    database.prepare_cached(query)?.query_row([], |row| row.get(0))
+}
+
+/// Returns the numbers that are in both ranges, which can be none.
+pub(super) fn intersect_ranges(first: &Range, second: &Range) -> Range {
+    *first.start().max(second.start())..=*first.end().min(second.end())
+}
+
 /// Returns the ranges with `status`, in ascending order.
 pub(super) fn read_ranges(database: &Connection, status: &str) -> rusqlite::Result<Vec<Range>> {
     let query = "SELECT first_sequence, last_sequence FROM gaps WHERE status = ? ORDER BY 1";
@@ -83,6 +94,23 @@ pub(super) fn skip_missing(database: &Connection, first_sequence: u64) -> Result
         0 => Err(PositionError::UnknownGap(first_sequence).into()),
         _ => Ok(()),
     }
+}
+
+/// Marks every missing number as skipped, except those in `open_gaps`, which are ascending pairs of first and last number.
+pub(super) fn skip_missing_except(database: &Connection, open_gaps: &[(u64, u64)]) -> rusqlite::Result<()> {
+    let missing_ranges = read_ranges(database, MISSING)?;
+    database.execute("DELETE FROM gaps WHERE status = ?", [MISSING])?;
+    for range in missing_ranges {
+        let mut next_sequence = *range.start();
+        let kept_ranges = open_gaps.iter().map(|(first, last)| intersect_ranges(&range, &(*first..=*last)));
+        for kept in kept_ranges.filter(|kept| !kept.is_empty()) {
+            insert_range(database, &(next_sequence..=kept.start() - 1), SKIPPED)?;
+            insert_range(database, &kept, MISSING)?;
+            next_sequence = kept.end() + 1;
+        }
+        insert_range(database, &(next_sequence..=*range.end()), SKIPPED)?;
+    }
+    Ok(())
 }
 
 /// Stores `range` as pruned, joined with the pruned ranges beside it.

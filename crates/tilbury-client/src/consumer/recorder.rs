@@ -9,9 +9,10 @@ use tilbury_light::{LightClient, VerifiedAccount, VerifiedReceipts};
 use tilbury_types::{Height, Receipt, encode};
 
 use super::audit_record::AuditRecord;
+use super::chain_clock::{ChainClock, MIN_CLOCK_OFFSET_MS};
 use super::database::{ConsumerDatabase, Origin};
 use super::payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord};
-use super::ranges::{self, MISSING, Range};
+use super::ranges::{self, MISSING, Range, intersect_ranges};
 use super::refunds;
 use super::schema::check_role;
 use crate::clock::get_monotonic_time_ms;
@@ -19,7 +20,7 @@ use crate::database::begin_write;
 use crate::guard::Guard;
 use crate::storage::StateStore;
 use crate::subscription::{Event, EventKind};
-use crate::{PositionError, StorageError, get_unix_time_ms};
+use crate::{PositionError, StorageError, add_to_checksum, get_unix_time_ms};
 
 /// Time for which the refund of a parked payment is expected, so that frequent audits show it.
 const REFUND_WAIT_MS: u64 = 10 * 60 * 1000;
@@ -40,10 +41,18 @@ impl Start {
         if !Guard::ChainTime.is_enabled() {
             return self.unix_time_ms;
         }
+        let (local_time_ms, block_time_ms) = (get_unix_time_ms(), light_client.get_finalized().get_timestamp_ms());
         // A block is final after its child's slot has begun.
-        let chain_time_ms =
-            light_client.get_finalized().get_timestamp_ms() + light_client.get_parameters().slot_duration_ms;
-        get_unix_time_ms().max(chain_time_ms).saturating_sub(get_monotonic_time_ms() - self.monotonic_time_ms)
+        let chain_time_ms = block_time_ms + light_client.get_parameters().slot_duration_ms;
+        local_time_ms.max(chain_time_ms).saturating_sub(get_monotonic_time_ms() - self.monotonic_time_ms)
+    }
+
+    /// As [`Self::estimate_time_ms`], but not too early: in a stall, a clock that is behind would count back from a block
+    /// that is older than the start.
+    fn estimate_latest_time_ms(&self, light_client: &LightClient) -> u64 {
+        let block_time_ms = light_client.get_finalized().get_timestamp_ms();
+        let is_behind = get_unix_time_ms() + MIN_CLOCK_OFFSET_MS < block_time_ms && Guard::ChainTime.is_enabled();
+        if is_behind { block_time_ms } else { self.estimate_time_ms(light_client) }
     }
 }
 
@@ -52,20 +61,48 @@ pub(super) struct Recorder<H> {
     handler: H,
     /// `None` once a proof has confirmed the position.
     unproven_start: Option<Start>,
-    /// The height of this process's previous audit.
-    audited_height: Option<Height>,
+    clock: ChainClock,
+    /// The payments that this process may apply. The subscription can yield others before and after them.
+    window: Range,
 }
 
 impl<H: PaymentHandler> Recorder<H> {
     /// Returns the recorder, and the sequence number at which its subscription starts.
     pub(super) fn new(database: ConsumerDatabase, handler: H) -> Result<(Self, u64), StorageError> {
         check_role::<H>(&database.connection)?;
-        let stored_next = ranges::read_next_sequence(&database.connection)?;
-        let next_sequence = database.pending_skip.as_ref().map_or(stored_next, |range| range.end() + 1);
-        let finalized_height = database.load_light_client()?.get_finalized_height();
+        let next_sequence = ranges::read_first_unprocessed_sequence(&database.connection)?;
+        let light_client = database.load_light_client()?;
+        let finalized_height = light_client.get_finalized_height();
+        let clock =
+            ChainClock::new(*light_client.get_parameters(), AuditRecord::read(&database.connection)?.clock_offset_ms);
+        // The last skipped payment shows whether it precedes the start.
+        let first_requested =
+            next_sequence - u64::from(database.pending_skip.is_some() && Guard::SkippedPayment.is_enabled());
         let (unix_time_ms, monotonic_time_ms) = (get_unix_time_ms(), get_monotonic_time_ms());
         let unproven_start = Some(Start { next_sequence, unix_time_ms, monotonic_time_ms, finalized_height });
-        Ok((Self { database, handler, unproven_start, audited_height: None }, next_sequence))
+        Ok((Self { database, handler, unproven_start, clock, window: next_sequence..=u64::MAX }, first_requested))
+    }
+
+    /// Leaves the payments after `last_sequence` to a later process.
+    pub(super) fn set_last_sequence(&mut self, last_sequence: u64) -> Result<(), StorageError> {
+        let next_sequence = ranges::read_first_unprocessed_sequence(&self.database.connection)?;
+        self.window = next_sequence..=last_sequence.min(*self.window.end());
+        Ok(())
+    }
+
+    /// Returns the subscription's event `kind` without the payments that this process does not apply.
+    pub(super) fn restrict_event(&self, kind: EventKind) -> EventKind {
+        match kind {
+            EventKind::Gap(range) => Some(intersect_ranges(&range, &self.window))
+                .filter(|range| !range.is_empty())
+                .map_or(EventKind::Advanced, EventKind::Gap),
+            EventKind::Receipts(verified)
+                if intersect_ranges(&get_range(&verified), &self.window) != get_range(&verified) =>
+            {
+                EventKind::Advanced
+            }
+            kind => kind,
+        }
     }
 
     /// Returns whether a proof has shown that the position neither repeats nor skips a payment.
@@ -81,15 +118,35 @@ impl<H: PaymentHandler> Recorder<H> {
     /// Returns what the application waits for, and the chain's present time.
     pub(super) fn read_demand(&self) -> Result<(Demand, u64), StorageError> {
         let transaction = self.database.connection.unchecked_transaction()?;
-        let (mut demand, time_ms) =
-            (self.handler.read_demand(&transaction)?, AuditRecord::read(&transaction)?.estimate_chain_time_ms());
+        let (mut demand, time_ms) = (self.handler.read_demand(&transaction)?, self.clock.estimate_time_ms());
+        demand.deadline_ms =
+            AuditRecord::read_pending_request(&transaction)?.filter(|it| *it <= time_ms).or(demand.deadline_ms);
         demand.is_expecting = demand.is_expecting
             || refunds::has_recent_parked_payment(&transaction, time_ms.saturating_sub(REFUND_WAIT_MS))?;
         Ok((demand, time_ms))
     }
 
+    /// Stores the offset of the local clock for other processes, and returns whether it has changed.
+    pub(super) fn update_clock_offset(&self) -> Result<bool, StorageError> {
+        let (record, clock_offset_ms) = (AuditRecord::read(&self.database.connection)?, self.clock.compute_offset_ms());
+        let has_changed =
+            record.clock_offset_ms.abs_diff(clock_offset_ms) > MIN_CLOCK_OFFSET_MS && Guard::ClockStep.is_enabled();
+        if has_changed {
+            AuditRecord { clock_offset_ms, ..record }.write(&self.database.connection)?;
+        }
+        Ok(has_changed)
+    }
+
+    /// Returns the missing payments that this process may apply.
     pub(super) fn read_gaps(&self) -> Result<Vec<Range>, StorageError> {
-        Ok(ranges::read_ranges(&self.database.connection, MISSING)?)
+        let gaps = ranges::read_ranges(&self.database.connection, MISSING)?.into_iter();
+        Ok(gaps.map(|gap| intersect_ranges(&gap, &(1..=*self.window.end()))).filter(|gap| !gap.is_empty()).collect())
+    }
+
+    /// Returns the outgoing receipts after `sequence` that can refund a parked payment, and have not been examined.
+    pub(super) fn read_refund_gaps(&self, sequence: u64) -> Result<Vec<Range>, StorageError> {
+        let gaps = refunds::read_refund_gaps(&self.database.connection, Height(0))?;
+        Ok(gaps.into_iter().filter(|gap| *gap.start() > sequence).collect())
     }
 
     /// Stores the `events` of the subscription, and its state after them, in one transaction.
@@ -101,80 +158,90 @@ impl<H: PaymentHandler> Recorder<H> {
     ) -> Result<Vec<PaymentRecord>, StorageError> {
         let (database, mut records) = (&self.database.connection, Vec::new());
         let transaction = begin_write(database)?;
+        self.database.markers.check_database(database)?;
+        self.clock.record_final_block(light_client.get_finalized());
         let mut unproven_start = self.unproven_start;
         for event in events {
+            let is_old = matches!(event.kind, EventKind::Stalled(..));
+            let audit = event.kind.get_audit();
+            let is_current = audit.is_some_and(|account| self.clock.record_audit(account.get_block(), is_old));
             if let Some(start) = unproven_start
-                && self.check_start(start, start.estimate_time_ms(light_client), &event.kind)?
+                && (self.check_start(start, light_client, &event.kind)?
+                    || (is_old && is_current && self.is_unused(start)?))
             {
                 unproven_start = None;
                 self.database.pending_skip.as_ref().map_or(Ok(()), |range| self.database.skip_to(range))?;
                 self.database.mark_confirmed()?;
             }
-            match &event.kind {
-                EventKind::Receipts(verified) => {
-                    ranges::advance_past(database, &get_range(verified))?;
-                    records.append(&mut self.apply_payments(verified)?);
+            if let EventKind::Receipts(verified) = &event.kind {
+                let range = intersect_ranges(&get_range(verified), &self.window);
+                if !range.is_empty() {
+                    ranges::advance_past(database, &range)?;
+                    records.append(&mut self.apply_payments(verified, &range)?);
                 }
-                EventKind::Gap(range) => {
-                    ranges::advance_past(database, range)?;
-                    ranges::insert_range(database, range, MISSING)?;
-                }
-                EventKind::Audited(account) | EventKind::Stalled(_, Some(account)) => {
-                    let height = account.get_block().get_height();
-                    let has_advanced = self.audited_height.replace(height).is_some_and(|previous| height > previous);
-                    if unproven_start.is_none() {
-                        let is_old = matches!(event.kind, EventKind::Stalled(..));
-                        self.apply_audit(account, light_client, is_old, has_advanced)?;
-                    }
-                }
-                _ => {}
+            } else if let Some(account) = audit {
+                self.apply_audit(account, is_current, unproven_start.is_none())?;
+            } else if let EventKind::Gap(range) = self.restrict_event(event.kind.clone()) {
+                ranges::advance_past(database, &range)?;
+                ranges::insert_range(database, &range, MISSING)?;
             }
         }
-        let progress = self.database.read_progress()?;
         // After a failed commit the subscription is ahead of the database.
-        if next_sequence != unproven_start.map_or(progress.next_sequence, |start| start.next_sequence) {
+        let expected_sequence = next_sequence.min(self.window.end().saturating_add(1)).max(*self.window.start());
+        if expected_sequence != ranges::read_first_unprocessed_sequence(database)? {
             return Err(StorageError::Corrupt("next_sequence differs from the subscription's"));
         }
         self.database.save_light_client(light_client)?;
         transaction.commit()?;
         self.unproven_start = unproven_start;
-        if self.is_position_proven() {
-            self.database.marker.write_progress(progress)?;
-        }
-        Ok(records)
+        self.database.markers.write_progress(database).map(|()| records)
     }
 
     /// Stores `page`, which fills part of a gap, in one transaction.
     pub(super) fn commit_filled_page(&mut self, page: &[VerifiedReceipts]) -> Result<Vec<PaymentRecord>, StorageError> {
         let (database, mut records) = (&self.database.connection, Vec::new());
         let transaction = begin_write(database)?;
+        self.database.markers.check_database(database)?;
         for verified in page {
             ranges::remove_missing(database, &get_range(verified))?;
-            records.append(&mut self.apply_payments(verified)?);
+            records.append(&mut self.apply_payments(verified, &get_range(verified))?);
         }
-        let progress = self.database.read_progress()?;
+        refunds::match_refunds(database)?;
         transaction.commit()?;
-        self.database.marker.write_progress(progress)?;
-        Ok(records)
+        self.database.markers.write_progress(database).map(|()| records)
+    }
+
+    /// Returns whether an audit at `start` shows a lane without payments, and the application awaits none. Nothing that it
+    /// holds can then be fulfilled twice, so it need not wait until the chain reaches the time of a clock that is ahead.
+    fn is_unused(&self, start: Start) -> Result<bool, StorageError> {
+        Ok(start.next_sequence == 1 && !self.handler.read_demand(&self.database.connection)?.is_expecting)
     }
 
     /// Returns whether the event `kind` proves that `start` is right, and fails if it shows that it may be wrong.
-    fn check_start(&self, start: Start, start_time_ms: u64, kind: &EventKind) -> Result<bool, StorageError> {
+    fn check_start(&self, start: Start, light_client: &LightClient, kind: &EventKind) -> Result<bool, StorageError> {
+        let (start_time_ms, latest_time_ms) =
+            (start.estimate_time_ms(light_client), start.estimate_latest_time_ms(light_client));
         // A block after this time is later than every payment that a predecessor of this database has processed.
         let since_ms = match self.database.read_origin()? {
-            Origin::Unconfirmed { creation_time_ms } => Some(creation_time_ms.unwrap_or(start_time_ms)),
+            Origin::Unconfirmed { creation_time_ms } => Some(creation_time_ms.unwrap_or(latest_time_ms)),
             Origin::Confirmed => None,
         };
         let since_ms = since_ms.filter(|_| self.database.pending_skip.is_none() && Guard::OldPayment.is_enabled());
         let is_new = |timestamp_ms| since_ms.is_none_or(|since_ms| timestamp_ms > since_ms);
         match kind {
+            EventKind::Receipts(verified)
+                if *get_range(verified).start() < start.next_sequence
+                    && verified.get_block().get_timestamp_ms() > start_time_ms =>
+            {
+                Err(PositionError::LaterPayment { first_sequence: start.next_sequence }.into())
+            }
             EventKind::Receipts(verified) if is_new(verified.get_block().get_timestamp_ms()) => Ok(true),
             EventKind::Gap(_) if since_ms.is_none() => Ok(true),
             EventKind::Receipts(_) | EventKind::Gap(_) => {
                 Err(PositionError::Unconfirmed { next_sequence: start.next_sequence }.into())
             }
             EventKind::Audited(account) => {
-                self.database.record_creation_time(start_time_ms)?;
+                self.database.record_creation_time(latest_time_ms)?;
                 Ok(self.check_counter(start, start_time_ms, account)? && is_new(account.get_block().get_timestamp_ms()))
             }
             EventKind::Stalled(_, Some(account)) => {
@@ -184,6 +251,10 @@ impl<H: PaymentHandler> Recorder<H> {
         }
     }
 
+    fn get_payment_count(&self, account: &VerifiedAccount) -> u64 {
+        account.get_record().map_or(0, |record| record.get_incoming_sequence(self.database.lane))
+    }
+
     /// Returns whether `account` counts every payment before `start`, and fails if its block is late enough to.
     fn check_counter(
         &self,
@@ -191,7 +262,7 @@ impl<H: PaymentHandler> Recorder<H> {
         start_time_ms: u64,
         account: &VerifiedAccount,
     ) -> Result<bool, PositionError> {
-        let proven_count = account.get_record().map_or(0, |record| record.get_incoming_sequence(self.database.lane));
+        let proven_count = self.get_payment_count(account);
         let (block, Start { next_sequence, .. }) = (account.get_block(), start);
         match proven_count + 1 >= next_sequence || !Guard::CounterAhead.is_enabled() {
             false if block.get_timestamp_ms() > start_time_ms && block.get_height() > start.finalized_height => {
@@ -201,37 +272,40 @@ impl<H: PaymentHandler> Recorder<H> {
         }
     }
 
-    /// Applies an audit inside the open transaction. Even one that `is_old` by the local clock proves its part of the lane,
-    /// and if the chain `has_advanced` since the previous one, it is that clock which is wrong.
+    /// Applies an audit inside the open transaction. Even one that is not current proves its part of the lane.
     fn apply_audit(
         &self,
         account: &VerifiedAccount,
-        light_client: &LightClient,
-        is_old: bool,
-        has_advanced: bool,
+        is_current: bool,
+        is_position_proven: bool,
     ) -> rusqlite::Result<()> {
         let (database, block_time_ms) = (&self.database.connection, account.get_block().get_timestamp_ms());
-        let mut record = AuditRecord::read(database)?;
+        let mut record =
+            AuditRecord { clock_offset_ms: self.clock.compute_offset_ms(), ..AuditRecord::read(database)? };
+        // The account can count payments after the window.
+        if !is_position_proven || self.get_payment_count(account) >= ranges::read_next_sequence(database)? {
+            return record.write(database);
+        }
         record.block_time_ms = record.block_time_ms.max(block_time_ms);
-        if has_advanced || !is_old {
-            record.record_progress(block_time_ms + 2 * light_client.get_parameters().slot_duration_ms, is_old);
+        if is_current {
+            record.local_time_ms = get_unix_time_ms();
         }
         record.write(database)?;
+        refunds::record_outgoing_counter(database, account)?;
         let until_ms = if Guard::BlockTime.is_enabled() { block_time_ms } else { get_unix_time_ms() };
         let first_sequence = ranges::read_first_complete_sequence(database)?;
         self.handler.handle_audit(database, Completeness { first_sequence, until_ms })
     }
 
-    /// Stores the refunds in `page` of the account's outgoing receipts, after which `next_sequence` is examined next.
-    pub(super) fn commit_refunds(&self, page: &[VerifiedReceipts], next_sequence: u64) -> Result<(), StorageError> {
+    /// Stores the refunds in `page` of the account's outgoing receipts.
+    pub(super) fn commit_refunds(&self, page: &[VerifiedReceipts]) -> Result<(), StorageError> {
         let transaction = begin_write(&self.database.connection)?;
-        let receipts: Vec<_> = page.iter().flat_map(VerifiedReceipts::get_receipts).collect();
-        refunds::record_refunds(&transaction, &receipts, next_sequence)?;
+        refunds::record_outgoing_page(&transaction, page)?;
         Ok(transaction.commit()?)
     }
 
-    /// Applies the payments of `verified` inside the open transaction.
-    fn apply_payments(&self, verified: &VerifiedReceipts) -> Result<Vec<PaymentRecord>, StorageError> {
+    /// Applies the payments of `verified` that are in `range`, inside the open transaction.
+    fn apply_payments(&self, verified: &VerifiedReceipts, range: &Range) -> Result<Vec<PaymentRecord>, StorageError> {
         let (database, block) = (&self.database.connection, verified.get_block().get_id());
         let timestamp_ms = Some(verified.get_block().get_timestamp_ms());
         let apply_receipt = |receipt: &Receipt| {
@@ -249,7 +323,9 @@ impl<H: PaymentHandler> Recorder<H> {
                 .execute(values)?;
             Ok(PaymentRecord { payment, outcome, accepted_reference: None, refund: None })
         };
-        verified.get_receipts().iter().map(apply_receipt).collect()
+        add_to_checksum(database, range.end() + 1 - range.start())?;
+        let receipts = get_range(verified).zip(verified.get_receipts());
+        receipts.filter(|(sequence, _)| range.contains(sequence)).map(|(_, receipt)| apply_receipt(receipt)).collect()
     }
 }
 

@@ -7,11 +7,14 @@ use std::path::Path;
 use rusqlite::{Connection, Params, Row, params};
 use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, ShortBytes, TransactionId, decode};
 
+use super::effects::compute_checksum;
 use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
 use super::ranges;
-use super::schema::{is_migrated, open_shared_database, open_writable_database};
+use super::schema::{open_shared_database, read_listed_since_ms, read_version};
+use super::{add_to_checksum, commit_shared_write};
 use crate::StorageError;
-use crate::database::{begin_write, read_amount};
+use crate::database::read_amount;
+use crate::webhook::WebhookPosition;
 
 /// Number of records that one statement reads, so that it holds the database's lock briefly.
 const PAGE_LENGTH: u32 = 10_000;
@@ -62,7 +65,7 @@ fn query_records(
     clauses: &str,
     values: impl Params,
 ) -> Result<Vec<PaymentRecord>, StorageError> {
-    let new_columns = if is_migrated(database)? {
+    let new_columns = if read_version(database)? > 1 {
         "timestamp_ms, accepted_reference, refund_id, refund_amount"
     } else {
         "NULL, NULL, NULL, NULL"
@@ -73,7 +76,10 @@ fn query_records(
 
 /// Returns the payments that were parked and have no known refund, in sequence order.
 pub(crate) fn read_unrefunded_payments(database: &Connection) -> Result<Vec<PaymentRecord>, StorageError> {
-    let clauses = "INDEXED BY unrefunded_payments WHERE parked_reason IS NOT NULL AND refund_id IS NULL";
+    let clauses = match read_version(database)? {
+        1 => "WHERE parked_reason IS NOT NULL",
+        _ => "INDEXED BY unrefunded_payments WHERE parked_reason IS NOT NULL AND refund_id IS NULL",
+    };
     let mut records = query_records(database, clauses, [])?;
     records.sort_by_key(|record| record.payment.sequence);
     Ok(records)
@@ -114,9 +120,7 @@ impl PaymentFilter {
         mut visit_record: impl FnMut(PaymentRecord) -> Result<(), E>,
     ) -> Result<(), E> {
         if let Some(period_ms) = &self.period_ms {
-            let query = "SELECT listed_since_ms FROM consumer";
-            let result = open_writable_database::<H>(path)?.query_row(query, [], |row| row.get(0));
-            let listed_since_ms: u64 = result.map_err(StorageError::from)?;
+            let listed_since_ms = read_listed_since_ms(&*open_shared_database::<H>(path)?)?;
             if period_ms.start < listed_since_ms {
                 return Err(StorageError::UnlistedPeriod { listed_since_ms }.into());
             }
@@ -158,30 +162,35 @@ impl PaymentFilter {
     }
 }
 
-/// Deletes the records of the application `H` at `path` whose blocks precede `before_ms`, except parked payments that are
-/// neither accepted nor refunded, and returns their number. Their sequence numbers stay accounted for, and the references
-/// of invoices stay used, so nothing can be processed again.
+/// Deletes the records of the application `H` at `path` whose blocks precede `before_ms`, and returns their number. It keeps
+/// parked payments that are neither accepted nor refunded, and those that a [`crate::Webhook`] has yet to deliver. The
+/// sequence numbers stay accounted for, and the references of invoices stay used, so nothing can be processed again.
 ///
 /// # Errors
 /// Returns [`StorageError`] if `path` is not a writable database of `H`.
 pub fn prune_payment_records<H: PaymentHandler>(path: &Path, before_ms: u64) -> Result<usize, StorageError> {
-    let database = open_writable_database::<H>(path)?;
-    let transaction = begin_write(&database)?;
-    // A record without a time precedes `listed_since_ms`.
-    let delete = "DELETE FROM payments WHERE coalesce(timestamp_ms, (SELECT listed_since_ms - 1 FROM consumer)) < ? \
-                  AND (parked_reason IS NULL OR refund_id IS NOT NULL OR accepted_reference IS NOT NULL) \
-                  RETURNING sequence, timestamp_ms";
-    let rows = transaction.prepare(delete)?.query_map([before_ms], |row| row.try_into())?.collect::<Result<_, _>>();
-    let mut rows: Vec<(u64, Option<u64>)> = rows?;
-    rows.sort_unstable();
-    for run in rows.chunk_by(|earlier, later| earlier.0 + 1 == later.0) {
-        ranges::insert_pruned(&transaction, &(run[0].0..=run[run.len() - 1].0))?;
-    }
-    let listed_since_ms = rows.iter().filter_map(|row| row.1).max().map_or(0, |time_ms| time_ms + 1);
-    transaction.execute("UPDATE consumer SET listed_since_ms = max(listed_since_ms, ?)", [listed_since_ms])?;
-    transaction.commit()?;
-    if !rows.is_empty() {
+    let database = open_shared_database::<H>(path)?;
+    let pruned_count = commit_shared_write(&database, path, |transaction| {
+        let end_sequence = WebhookPosition::locate(transaction, path)?.read_sequence(transaction)?;
+        let previous_checksum = compute_checksum::<H>(transaction)?.unwrap_or(0);
+        // A record without a time precedes `listed_since_ms`.
+        let delete = "DELETE FROM payments WHERE coalesce(timestamp_ms, (SELECT listed_since_ms - 1 FROM consumer)) < ?1 \
+                      AND (parked_reason IS NULL OR refund_id IS NOT NULL OR accepted_reference IS NOT NULL) \
+                      AND (?2 IS NULL OR sequence < ?2) RETURNING sequence, timestamp_ms";
+        let mut statement = transaction.prepare(delete)?;
+        let rows = statement.query_map((before_ms, end_sequence), |row| row.try_into())?;
+        let mut rows: Vec<(u64, Option<u64>)> = rows.collect::<Result<_, _>>()?;
+        rows.sort_unstable();
+        for run in rows.chunk_by(|earlier, later| earlier.0 + 1 == later.0) {
+            ranges::insert_pruned(transaction, &(run[0].0..=run[run.len() - 1].0))?;
+        }
+        add_to_checksum(transaction, compute_checksum::<H>(transaction)?.unwrap_or(0).wrapping_sub(previous_checksum))?;
+        let listed_since_ms = rows.iter().filter_map(|row| row.1).max().map_or(0, |time_ms| time_ms + 1);
+        transaction.execute("UPDATE consumer SET listed_since_ms = max(listed_since_ms, ?)", [listed_since_ms])?;
+        Ok(rows.len())
+    })?;
+    if pruned_count > 0 {
         database.execute_batch("VACUUM")?;
     }
-    Ok(rows.len())
+    Ok(pruned_count)
 }

@@ -1,47 +1,90 @@
 //! Finds the refunds of parked payments among the account's outgoing receipts.
 //!
-//! An audit proves the number of those receipts. They are fetched only while a parked payment has no known refund.
+//! An audit proves the number of those receipts. New ones form a *refund gap*, whose receipts are in blocks up to its
+//! `last_height`. A receipt leaves its gap only when it is verified, when the operator skips it, or when it cannot refund
+//! anything. A payment in a gap of the lane can turn out to be parked, so meanwhile all unmatched refunds are kept.
 
 use std::collections::HashMap;
-use std::ops::RangeInclusive;
 
 use rusqlite::{Connection, params};
-use tilbury_light::VerifiedAccount;
-use tilbury_types::{Receipt, Reference};
+use tilbury_light::{VerifiedAccount, VerifiedReceipts};
+use tilbury_types::{Height, Receipt, Reference, decode, encode};
 
-use super::ranges::{self, MISSING};
+use super::ranges::{self, MISSING, Range};
 use super::records::read_unrefunded_payments;
 use crate::StorageError;
+use crate::guard::Guard;
 
-/// Returns the outgoing receipts before `account` that can refund a parked payment, and have not been examined.
-pub(super) fn find_unexamined_range(
-    database: &Connection,
-    account: &VerifiedAccount,
-) -> Result<Option<RangeInclusive<u64>>, StorageError> {
-    let last_sequence = account.get_record().map_or(0, |record| record.outgoing_sequence);
-    let query = "SELECT next_outgoing_sequence, \
-                 EXISTS (SELECT 1 FROM payments WHERE parked_reason IS NOT NULL AND refund_id IS NULL) FROM consumer";
-    let (next_sequence, has_parked): (u64, bool) =
-        database.prepare_cached(query)?.query_row([], |row| row.try_into())?;
-    // A payment that fills a gap can be parked, and have an earlier refund.
-    if next_sequence > last_sequence || !ranges::read_ranges(database, MISSING)?.is_empty() {
-        return Ok(None);
-    }
-    if has_parked {
-        return Ok(Some(next_sequence..=last_sequence));
-    }
-    record_refunds(database, &[], last_sequence + 1).map(|()| None)
+/// Returns the refund gaps that can have receipts from `height` on, in ascending order.
+pub(crate) fn read_refund_gaps(database: &Connection, height: Height) -> rusqlite::Result<Vec<Range>> {
+    let query = "SELECT first_sequence, last_sequence FROM refund_gaps WHERE last_height >= ? ORDER BY 1";
+    database.prepare_cached(query)?.query_map([height.0], |row| Ok(row.get(0)?..=row.get(1)?))?.collect()
 }
 
-/// Stores the refunds among the outgoing `receipts`, and that those below `next_sequence` are examined or unavailable.
-pub(super) fn record_refunds(
-    database: &Connection,
-    receipts: &[&Receipt],
-    next_sequence: u64,
-) -> Result<(), StorageError> {
+fn insert_refund_gap(database: &Connection, range: &Range, last_height: u64) -> rusqlite::Result<()> {
+    if !range.is_empty() {
+        database.execute("INSERT INTO refund_gaps VALUES (?, ?, ?)", [*range.start(), *range.end(), last_height])?;
+    }
+    Ok(())
+}
+
+/// Stores the outgoing receipts that `account` counts for the first time. Every payment before it is stored or in a gap.
+pub(super) fn record_outgoing_counter(database: &Connection, account: &VerifiedAccount) -> rusqlite::Result<()> {
+    let last_sequence = account.get_record().map_or(0, |record| record.outgoing_sequence);
+    let query = "SELECT next_outgoing_sequence FROM consumer";
+    let next_sequence: u64 = database.prepare_cached(query)?.query_row([], |row| row.get(0))?;
+    if next_sequence <= last_sequence {
+        let last_height = account.get_block().get_height().0.saturating_sub(1);
+        insert_refund_gap(database, &(next_sequence..=last_sequence), last_height)?;
+        database.execute("UPDATE consumer SET next_outgoing_sequence = ?", [last_sequence + 1])?;
+    }
+    if ranges::read_ranges(database, MISSING)?.is_empty() || !Guard::RefundBesideGap.is_enabled() {
+        let delete = "DELETE FROM refund_gaps WHERE NOT EXISTS (SELECT 1 FROM payments INDEXED BY unrefunded_payments \
+                      WHERE parked_reason IS NOT NULL AND refund_id IS NULL AND height <= last_height)";
+        database.prepare_cached(delete)?.execute([])?;
+        database.prepare_cached("DELETE FROM unmatched_refunds WHERE TRUE")?.execute([])?;
+    }
+    Ok(())
+}
+
+/// Removes `range` from the refund gaps.
+pub(super) fn remove_examined_range(database: &Connection, range: &Range) -> rusqlite::Result<()> {
+    let delete = "DELETE FROM refund_gaps WHERE last_sequence >= ? AND first_sequence <= ? RETURNING *";
+    let mut statement = database.prepare_cached(delete)?;
+    let gaps = statement.query_map([range.start(), range.end()], |row| row.try_into())?;
+    for (first, last, last_height) in gaps.collect::<Result<Vec<(u64, u64, u64)>, _>>()? {
+        insert_refund_gap(database, &(first..=range.start() - 1), last_height)?;
+        insert_refund_gap(database, &(range.end() + 1..=last), last_height)?;
+    }
+    Ok(())
+}
+
+/// Stores the refunds in `page` of the account's outgoing receipts, and that it is examined.
+pub(super) fn record_outgoing_page(database: &Connection, page: &[VerifiedReceipts]) -> Result<(), StorageError> {
+    for verified in page {
+        let receipts = verified.get_receipts();
+        let range = receipts[0].outgoing_sequence..=receipts[receipts.len() - 1].outgoing_sequence;
+        remove_examined_range(database, &range)?;
+        let update = "UPDATE refund_gaps SET last_height = min(last_height, ?) WHERE first_sequence < ?";
+        database.prepare_cached(update)?.execute([verified.get_block().get_height().0, *range.start()])?;
+        let is_refund = |receipt: &&Receipt| {
+            receipt.get_payment().is_some_and(|(transfer, _)| matches!(transfer.reference, Reference::Refund(_)))
+        };
+        for receipt in receipts.iter().filter(is_refund) {
+            let insert = "INSERT OR IGNORE INTO unmatched_refunds VALUES (?, ?)";
+            database.prepare_cached(insert)?.execute(params![receipt.outgoing_sequence, encode(receipt)])?;
+        }
+    }
+    match_refunds(database)
+}
+
+/// Moves each unmatched refund of a parked payment to that payment's record.
+pub(super) fn match_refunds(database: &Connection) -> Result<(), StorageError> {
     let records = read_unrefunded_payments(database)?.into_iter();
     let mut parked_payments: HashMap<_, _> = records.map(|record| (record.payment.id, record.payment)).collect();
-    for receipt in receipts {
+    let mut statement = database.prepare_cached("SELECT receipt FROM unmatched_refunds ORDER BY outgoing_sequence")?;
+    for bytes in statement.query_map([], |row| row.get(0))?.collect::<Result<Vec<Vec<u8>>, _>>()? {
+        let receipt: Receipt = decode(&bytes)?;
         if let Some((refund, _)) = receipt.get_payment()
             && let Reference::Refund(id) = refund.reference
             && parked_payments
@@ -51,9 +94,11 @@ pub(super) fn record_refunds(
         {
             let update = "UPDATE payments SET refund_id = ?, refund_amount = ? WHERE sequence = ?";
             database.execute(update, params![receipt.id.0, refund.amount.to_string(), payment.sequence])?;
+            database
+                .execute("DELETE FROM unmatched_refunds WHERE outgoing_sequence = ?", [receipt.outgoing_sequence])?;
         }
     }
-    Ok(database.execute("UPDATE consumer SET next_outgoing_sequence = ?", [next_sequence]).map(drop)?)
+    Ok(())
 }
 
 /// Returns whether a payment of a block after `since_ms` is parked, and neither accepted nor refunded.

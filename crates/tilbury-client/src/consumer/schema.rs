@@ -4,15 +4,19 @@ use std::path::Path;
 
 use rusqlite::Connection;
 use tilbury_light::LightClient;
+use tilbury_types::{Address, ChainId, Lane};
 
 use super::payment::PaymentHandler;
 use super::ranges::{self, MISSING, PRUNED, Range, SKIPPED};
 use crate::StorageError;
 use crate::database::{Database, DatabaseFormat, check_field};
-use crate::storage::try_lock_file;
 
-pub(super) const FORMAT: DatabaseFormat =
-    DatabaseFormat { application_id: 0x5449_4c43, migrations: &[create_version_1, migrate_to_version_2] };
+pub(super) const FORMAT: DatabaseFormat = DatabaseFormat {
+    application_id: 0x5449_4c43,
+    migrations: &[create_version_1, migrate_to_version_2, migrate_to_version_3],
+};
+
+pub(super) type LaneId = (ChainId, Address, Lane);
 
 fn create_version_1(database: &Connection) -> Result<(), StorageError> {
     Ok(database.execute_batch(
@@ -60,23 +64,62 @@ fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
             CREATE INDEX open_invoices ON invoices (expiry_ms) WHERE status = 'open';",
         )?;
     }
-    if database.prepare("SELECT 1 FROM payments")?.exists([])? {
-        let last_time_ms = read_light_client(database)?.get_finalized().get_timestamp_ms();
-        database.execute("UPDATE consumer SET listed_since_ms = ?", [last_time_ms + 1])?;
-    }
+    database.execute("UPDATE consumer SET listed_since_ms = ?", [read_listed_since_ms(database)?])?;
     // Version 1 did not store its first sequence number.
     let query = "SELECT coalesce((SELECT min(sequence) FROM payments), (SELECT next_sequence FROM consumer), 1)";
     let first_sequence: u64 = database.query_row(query, [], |row| row.get(0))?;
     Ok(ranges::insert_range(database, &(1..=first_sequence.saturating_sub(1)), SKIPPED)?)
 }
 
-pub(super) fn read_light_client(database: &Connection) -> Result<LightClient, StorageError> {
+/// `pending_first_sequence` is the operator's first sequence number until a proof confirms it, and otherwise zero. The
+/// modules `effects` and `refunds` describe the tables.
+fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
+    Ok(database.execute_batch(
+        "ALTER TABLE consumer ADD COLUMN marker_directory BLOB;
+        ALTER TABLE consumer ADD COLUMN pending_first_sequence INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE consumer ADD COLUMN requested_audit_time_ms INTEGER NOT NULL DEFAULT 0;
+        CREATE TABLE consumer_effects (revision INTEGER NOT NULL, checksum INTEGER) STRICT;
+        INSERT INTO consumer_effects VALUES (0, NULL);
+        CREATE TABLE unknown_acceptances (sequence INTEGER PRIMARY KEY) STRICT;
+        CREATE TABLE refund_gaps (
+            first_sequence INTEGER PRIMARY KEY, last_sequence INTEGER NOT NULL, last_height INTEGER NOT NULL
+        ) STRICT;
+        CREATE TABLE unmatched_refunds (outgoing_sequence INTEGER PRIMARY KEY, receipt BLOB NOT NULL) STRICT;",
+    )?)
+}
+
+/// Returns the block time from which every payment has a record with its time.
+pub(super) fn read_listed_since_ms(database: &Connection) -> Result<u64, StorageError> {
+    Ok(if read_version(database)? > 1 {
+        database.query_row("SELECT listed_since_ms FROM consumer", [], |row| row.get(0))?
+    } else if database.prepare("SELECT 1 FROM payments")?.exists([])? {
+        read_light_client(database)?.get_finalized().get_timestamp_ms() + 1
+    } else {
+        0
+    })
+}
+
+pub(crate) fn read_lane_id(database: &Connection) -> Result<LaneId, StorageError> {
+    let (address, lane) = database.query_row("SELECT address, lane FROM consumer", [], |row| row.try_into())?;
+    Ok((*read_light_client(database)?.get_chain_id(), Address(address), Lane(lane)))
+}
+
+pub(super) fn write_light_client(database: &Connection, light_client: &LightClient) -> Result<(), StorageError> {
+    Ok(database.prepare_cached("UPDATE consumer SET light_client = ?")?.execute([light_client.to_bytes()]).map(drop)?)
+}
+
+pub(crate) fn read_light_client(database: &Connection) -> Result<LightClient, StorageError> {
     let bytes: Vec<u8> = database.query_row("SELECT light_client FROM consumer", [], |row| row.get(0))?;
     Ok(LightClient::from_bytes(&bytes)?)
 }
 
+/// As [`open_shared_database`], for any application.
+pub(crate) fn open_any_database(path: &Path) -> Result<Database, StorageError> {
+    Database::open_existing(path, &FORMAT)
+}
+
 pub(crate) fn read_stored_client(path: &Path) -> Result<LightClient, StorageError> {
-    read_light_client(&*Database::open_existing(path, &FORMAT)?)
+    read_light_client(&*open_any_database(path)?)
 }
 
 pub(super) fn check_role<H: PaymentHandler>(database: &Connection) -> Result<(), StorageError> {
@@ -92,29 +135,19 @@ fn read_role(database: &Connection) -> rusqlite::Result<String> {
 /// # Errors
 /// Returns [`StorageError`] if `path` is not a readable database of a consumer.
 pub fn read_consumer_role(path: &Path) -> Result<String, StorageError> {
-    Ok(read_role(&*Database::open_existing(path, &FORMAT)?)?)
+    Ok(read_role(&*open_any_database(path)?)?)
 }
 
 /// Opens the existing database of the application `H` without its lock, for access to the application's own tables.
 pub(crate) fn open_shared_database<H: PaymentHandler>(path: &Path) -> Result<Database, StorageError> {
-    let database = Database::open_existing(path, &FORMAT)?;
+    let database = open_any_database(path)?;
     check_role::<H>(&database)?;
     Ok(database)
 }
 
-/// As [`open_shared_database`], and migrates an older format, whose consumer must then be stopped.
-pub(crate) fn open_writable_database<H: PaymentHandler>(path: &Path) -> Result<Database, StorageError> {
-    let database = open_shared_database::<H>(path)?;
-    if is_migrated(&database)? {
-        return Ok(database);
-    }
-    drop(database);
-    let _lock = try_lock_file(path)?;
-    Database::open_or_create(path, &FORMAT, |_| Err(StorageError::Corrupt("it has no tables")))
-}
-
-pub(super) fn is_migrated(database: &Connection) -> rusqlite::Result<bool> {
-    database.table_exists(None, "gaps")
+/// Returns the format version. A reader meets every version, because only a writer migrates.
+pub(crate) fn read_version(database: &Connection) -> rusqlite::Result<usize> {
+    database.pragma_query_value(None, "user_version", |row| row.get(0))
 }
 
 /// Returns the sequence numbers of the payments that the consumer at `path` has passed and still has to process.
@@ -133,7 +166,15 @@ pub fn read_pruned_ranges(path: &Path) -> Result<Vec<Range>, StorageError> {
     read_stored_ranges(path, PRUNED)
 }
 
+/// Returns the sequence numbers that the operator of the consumer at `path` has declared processed elsewhere, or given up.
+///
+/// # Errors
+/// As [`read_gaps`].
+pub fn read_skipped_ranges(path: &Path) -> Result<Vec<Range>, StorageError> {
+    read_stored_ranges(path, SKIPPED)
+}
+
 fn read_stored_ranges(path: &Path, status: &str) -> Result<Vec<Range>, StorageError> {
-    let database = Database::open_existing(path, &FORMAT)?;
-    Ok(if is_migrated(&database)? { ranges::read_ranges(&database, status)? } else { Vec::new() })
+    let database = open_any_database(path)?;
+    Ok(if read_version(&database)? > 1 { ranges::read_ranges(&database, status)? } else { Vec::new() })
 }

@@ -14,15 +14,12 @@ pub(super) struct Finding {
     pub(super) stream: ReceiptStream,
     /// The last requested sequence number.
     pub(super) last_sequence: u64,
-    /// Whether every gateway claims to have pruned all that was requested.
-    pub(super) is_pruned: bool,
     pub(super) page: Result<Vec<VerifiedReceipts>, ClientError>,
 }
 
 /// Finds the first page of `stream` within `ranges` that any gateway has, or an empty one.
 pub(super) async fn search_receipts(mut client: QueryClient, stream: ReceiptStream, ranges: Vec<Range>) -> Finding {
-    let (last_sequence, mut is_pruned, mut page) =
-        (ranges.last().map_or(0, |range| *range.end()), true, Ok(Vec::new()));
+    let (last_sequence, mut page) = (ranges.last().map_or(0, |range| *range.end()), Ok(Vec::new()));
     'ranges: for range in ranges {
         let mut from_sequence = *range.start();
         while range.contains(&from_sequence) {
@@ -35,12 +32,11 @@ pub(super) async fn search_receipts(mut client: QueryClient, stream: ReceiptStre
                 Err(ClientError::Unavailable(_)) => Ok(Vec::new()),
                 Err(error) => Err(error),
             };
-            is_pruned = false;
             if page.as_ref().is_ok_and(Vec::is_empty) {
                 continue 'ranges;
             }
             break 'ranges;
         }
     }
-    Finding { client, stream, last_sequence, is_pruned, page }
+    Finding { client, stream, last_sequence, page }
 }

@@ -11,7 +11,8 @@ use reqwest::header::{self, HeaderName};
 use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
-    BINARY_MEDIA_TYPE, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE, MAX_SERVER_MESSAGE_SIZE, Status, paths,
+    BINARY_MEDIA_TYPE, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE, MAX_SERVER_MESSAGE_SIZE, ReceiptPage,
+    ReceiptStream, Status, paths,
 };
 use tilbury_light::MAX_PAGE_SIZE;
 use tilbury_types::{Height, Term, decode, encode};
@@ -22,10 +23,12 @@ use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 use crate::GatewayError;
+use crate::query::format_receipts_path;
 
 /// Size of a WebSocket's read buffer. It holds a typical payment proof, and is small because a process can have
 /// thousands of subscriptions.
 const READ_BUFFER_SIZE: usize = 4096;
+const MAX_PAGE_LENGTH: u64 = tilbury_api::MAX_PAGE_RECEIPT_COUNT as u64;
 
 pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -44,10 +47,11 @@ pub(super) struct LinkConfig {
 }
 
 impl LinkConfig {
-    fn build_client(&self) -> Client {
+    fn build_client(&self, url: &Url) -> Client {
         let builder = (Client::builder().tls_backend_preconfigured(self.tls.clone()).http1_only().referer(false))
             // Heartbeats and timeouts detect a dead peer, and keepalive probes would triple an idle terminal's traffic.
             .tcp_keepalive(None)
+            .dns_resolver(super::ProbingResolver::new(url))
             .user_agent(concat!("tilbury/", env!("CARGO_PKG_VERSION")));
         let builder = if self.uses_proxy { builder } else { builder.no_proxy() };
         builder.build().expect("a client with a preconfigured rustls backend loads no resources")
@@ -82,6 +86,10 @@ pub struct Gateway {
     min_handshake_time_us: AtomicU64,
     /// The latest [`Status::delivery_delay_ms`], or zero.
     delivery_delay_ms: AtomicU32,
+    /// The total size of all response bodies, complete or not.
+    received_size: AtomicU64,
+    /// The number of receipts that the link to this gateway carries within a timeout.
+    page_length: AtomicU64,
 }
 
 fn read_min_time(time_us: &AtomicU64) -> Option<Duration> {
@@ -103,12 +111,14 @@ impl Gateway {
     pub(super) fn new(base_url: Url, link: LinkConfig) -> Self {
         let [min_response_time_us, min_handshake_time_us] = [u64::MAX; 2].map(AtomicU64::new);
         Self {
+            http_client: Mutex::new(link.build_client(&base_url)),
             base_url,
-            http_client: Mutex::new(link.build_client()),
             link,
             min_response_time_us,
             min_handshake_time_us,
             delivery_delay_ms: AtomicU32::new(0),
+            received_size: AtomicU64::new(0),
+            page_length: AtomicU64::new(MAX_PAGE_LENGTH),
         }
     }
 
@@ -129,7 +139,7 @@ impl Gateway {
 
     /// Makes later requests use new connections, which a load balancer can route to another server.
     pub fn close_connections(&self) {
-        *self.http_client.lock() = self.link.build_client();
+        *self.http_client.lock() = self.link.build_client(&self.base_url);
     }
 
     /// Returns whether the gateway claims, within a second, to be caught up.
@@ -218,6 +228,39 @@ impl Gateway {
         Ok(page)
     }
 
+    /// Returns a counter that rises while any response arrives, which tells a slow link from a silent gateway.
+    pub(crate) fn get_received_size(&self) -> u64 {
+        self.received_size.load(Ordering::Relaxed)
+    }
+
+    /// Returns a page of `stream` within `timeout`. If the link is too slow for that, later pages are shorter.
+    pub(crate) async fn fetch_receipt_page(
+        &self,
+        stream: ReceiptStream,
+        from_sequence: u64,
+        to_sequence: Option<u64>,
+        anchor_height: Height,
+        timeout: Duration,
+    ) -> Result<ReceiptPage, GatewayError> {
+        let (length, received_size, start_time) =
+            (self.page_length.load(Ordering::Relaxed), self.get_received_size(), Instant::now());
+        let limit = (length < MAX_PAGE_LENGTH).then(|| from_sequence.saturating_add(length - 1));
+        let path =
+            format_receipts_path(stream, from_sequence, to_sequence.into_iter().chain(limit).min(), anchor_height);
+        let result: Result<ReceiptPage, _> = limit_response_time(timeout, self.fetch_binary(&path)).await;
+        let is_full = |page: &ReceiptPage| page.proofs.iter().map(|it| it.receipts.len() as u64).sum::<u64>() == length;
+        match &result {
+            Err(GatewayError::Timeout(_)) if self.get_received_size() > received_size => {
+                self.page_length.fetch_min(length.div_ceil(4), Ordering::Relaxed);
+            }
+            Ok(page) if is_full(page) && start_time.elapsed() < timeout / 8 => {
+                self.page_length.fetch_max(MAX_PAGE_LENGTH.min(2 * length), Ordering::Relaxed);
+            }
+            _ => {}
+        }
+        result
+    }
+
     /// Opens a WebSocket. Returns `None` if the answer shows that a proxy does not pass the upgrade on.
     pub(crate) async fn open_websocket(&self, path_and_query: &str) -> Result<Option<WebSocket>, GatewayError> {
         let start_time = Instant::now();
@@ -274,6 +317,7 @@ impl Gateway {
                 return Err(GatewayError::Transport("length limit exceeded".into()));
             }
             body.extend_from_slice(&chunk);
+            self.received_size.fetch_add(chunk.len() as u64, Ordering::Relaxed);
         }
         if status.is_success() {
             return Ok(body.into());

@@ -4,6 +4,7 @@
 mod delay;
 mod http;
 mod pool;
+mod resolver;
 mod selector;
 mod staleness;
 pub(crate) mod tls;
@@ -11,5 +12,6 @@ pub(crate) mod tls;
 pub use http::{Gateway, limit_response_time};
 pub(crate) use http::{WebSocket, encode_submission};
 pub use pool::GatewayPool;
+pub use resolver::ProbingResolver;
 pub(crate) use selector::{GatewaySelector, create_backoff};
 pub(crate) use staleness::{DEFAULT_MAX_STALENESS, check_age, is_ahead};

@@ -96,6 +96,12 @@ impl GatewayPool {
         indices.find(|index| self.is_available(*index))
     }
 
+    /// Returns whether a gateway other than `gateway` is available.
+    pub(crate) fn has_available_alternative(&self, gateway: &Gateway) -> bool {
+        (self.gateways.iter().enumerate())
+            .any(|(index, other)| self.is_available(index) && !std::ptr::eq(other.as_ref(), gateway))
+    }
+
     pub(crate) fn is_available(&self, index: usize) -> bool {
         self.availability[index].load(Ordering::Relaxed)
     }

@@ -18,7 +18,7 @@ use tilbury_api::paths;
 use tilbury_light::{
     CatchUpPage, LightClient, Recovery, Verified, VerifiedAccount, VerifiedGovernance, VerifiedReceipts,
 };
-use tilbury_types::{Address, Proof, TransactionId};
+use tilbury_types::{Address, AssetId, Proof, TransactionId};
 use tokio::time::{Instant, sleep};
 
 use crate::error::Failure;
@@ -27,6 +27,8 @@ use crate::{ClientError, Gateway, GatewayError, GatewayPool, StateStore, get_uni
 
 /// Time between requests for a block that is about to become final.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Number of attempts per gateway that a slow link can add to a call. Each shortens the pages and extends the timeout.
+const MAX_SLOW_ATTEMPT_COUNT: usize = 4;
 
 /// Settings of a [`QueryClient`].
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +74,10 @@ pub struct QueryClient {
 struct Attempts {
     deadline: Instant,
     last_errors: BTreeMap<usize, (String, GatewayError)>,
+    /// Each gateway's [`Gateway::get_received_size`] before its next attempt.
+    received_sizes: Vec<u64>,
+    /// Number of attempts that timed out while an answer was arriving.
+    slow_attempt_count: usize,
 }
 
 impl QueryClient {
@@ -203,6 +209,18 @@ impl QueryClient {
         Ok(result)
     }
 
+    /// Returns a list of assets that has `asset`. It can be of any age, because an asset's code and precision never change.
+    ///
+    /// # Errors
+    /// As [`QueryClient::catch_up`].
+    pub async fn fetch_asset_definition(&mut self, asset: AssetId) -> Result<VerifiedGovernance, ClientError> {
+        let select_state = |verified, _: &Self| match verified {
+            Verified::Governance(state) if usize::from(asset.0) < state.get_state().assets.len() => Ok(state),
+            _ => Err(GatewayError::Malformed(format!("the proof does not define asset {}", asset.0))),
+        };
+        Ok(self.fetch_proof(paths::GOVERNANCE_PROOF, select_state).await?.0)
+    }
+
     /// Returns the final receipt of transaction `id`. A failure does not prove that the transaction has no receipt.
     ///
     /// # Errors
@@ -273,9 +291,10 @@ impl QueryClient {
         Ok((result?, proof))
     }
 
-    /// Applies pages until one has a head. Each other page raises the known term, which the local clock bounds.
+    /// Applies pages until one has a head. Each other page raises the known term, which the local clock bounds. A gateway
+    /// can make its pages short and slow, so it has one timeout for all of them while another gateway is available.
     async fn apply_pages(&mut self, gateway: &Gateway) -> Result<(), Failure> {
-        let response_timeout = self.get_response_timeout();
+        let (response_timeout, start_time) = (self.get_response_timeout(), Instant::now());
         loop {
             let (term, height) = (self.light_client.get_known_term(), self.light_client.get_finalized_height());
             let bytes = limit_response_time(response_timeout, gateway.fetch_page(term, height)).await?;
@@ -289,6 +308,9 @@ impl QueryClient {
                 return Ok(self.check_timestamp(self.light_client.get_finalized().get_timestamp_ms())?);
             }
             self.save_state().map_err(Failure::Client)?;
+            if start_time.elapsed() > response_timeout && self.get_pool().has_available_alternative(gateway) {
+                return Err(GatewayError::Timeout(response_timeout).into());
+            }
         }
     }
 
@@ -319,7 +341,12 @@ impl QueryClient {
     }
 
     fn create_attempts(&self) -> Attempts {
-        Attempts { deadline: Instant::now() + self.config.retry_timeout, last_errors: BTreeMap::new() }
+        Attempts {
+            deadline: Instant::now() + self.config.retry_timeout,
+            last_errors: BTreeMap::new(),
+            received_sizes: self.get_pool().get_gateways().iter().map(|gateway| gateway.get_received_size()).collect(),
+            slow_attempt_count: 0,
+        }
     }
 
     /// Saves the state, and returns the value of `result`, or `None` if the caller should try the next gateway.
@@ -330,6 +357,8 @@ impl QueryClient {
         result: Result<T, Failure>,
     ) -> Result<Option<T>, ClientError> {
         self.save_state()?;
+        let gateway_index = self.selector.get_gateway_index();
+        let previous_size = std::mem::replace(&mut attempts.received_sizes[gateway_index], gateway.get_received_size());
         let mut error = match result {
             Ok(value) => {
                 self.selector.record_success();
@@ -345,8 +374,16 @@ impl QueryClient {
         {
             error = GatewayError::ForeignChain { chain_id: status.chain_id, expected_chain_id };
         }
-        let gateway_index = self.selector.get_gateway_index();
         self.selector.record_failure(&error);
+        if matches!(error, GatewayError::Timeout(_))
+            && gateway.get_received_size() > previous_size
+            && attempts.slow_attempt_count < MAX_SLOW_ATTEMPT_COUNT * attempts.received_sizes.len()
+        {
+            attempts.slow_attempt_count += 1;
+            attempts.last_errors.remove(&gateway_index);
+            attempts.deadline = Instant::now() + self.config.retry_timeout;
+            return Ok(None);
+        }
         attempts.last_errors.insert(gateway_index, (gateway.to_string(), error));
         let has_tried_all = attempts.last_errors.len() == self.selector.get_pool().get_gateways().len();
         if has_tried_all && attempts.deadline <= Instant::now() {

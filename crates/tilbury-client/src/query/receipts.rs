@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tilbury_api::{ReceiptPage, ReceiptStream, StreamRange, paths};
+use tilbury_api::{ReceiptStream, StreamRange, paths};
 use tilbury_light::{Recovery, VerifiedReceipts, VerifyError};
 use tilbury_types::{FinalityProof, Height, Proof};
 
@@ -34,7 +34,7 @@ fn format_stream(stream: ReceiptStream) -> String {
     format!("address={}{lane}", stream.get_address())
 }
 
-/// Returns the path and query of a [`ReceiptPage`] for a client that has finalized `anchor_height`.
+/// Returns the path and query of a [`tilbury_api::ReceiptPage`] for a client that has finalized `anchor_height`.
 pub(crate) fn format_receipts_path(
     stream: ReceiptStream,
     from_sequence: u64,
@@ -96,7 +96,10 @@ impl QueryClient {
         let (mut attempts, gateway_count) = (self.start_attempts().await?, self.get_pool().get_gateways().len());
         // The first retained receipt of each gateway that answered without receipts, if it has pruned any.
         let mut claims = BTreeMap::new();
-        while claims.is_empty() {
+        // A gateway whose page was too long for the link gets another round.
+        let mut slow_attempt_count = 0;
+        while claims.is_empty() || slow_attempt_count < attempts.slow_attempt_count {
+            slow_attempt_count = attempts.slow_attempt_count;
             let first_index = self.get_gateway_index();
             for index in (0..gateway_count).map(|offset| (first_index + offset) % gateway_count) {
                 self.select_gateway(index);
@@ -152,17 +155,17 @@ impl QueryClient {
         let (timeout, mut has_caught_up) = (self.get_response_timeout(), false);
         loop {
             let anchor_height = self.light_client.get_finalized_height();
-            let path = format_receipts_path(stream, from_sequence, to_sequence, anchor_height);
-            let page: ReceiptPage = match limit_response_time(timeout, gateway.fetch_binary(&path)).await {
-                Err(error) if error.is_pruned() => {
-                    let path = format!("{}?{}", paths::STREAM_RANGE, format_stream(stream));
-                    let StreamRange { first_sequence, .. } =
-                        limit_response_time(timeout, gateway.fetch_json(&path)).await?;
-                    let is_consistent = first_sequence > from_sequence;
-                    return if is_consistent { Ok(Answer::Pruned { first_sequence }) } else { Err(error.into()) };
-                }
-                result => result?,
-            };
+            let page =
+                match gateway.fetch_receipt_page(stream, from_sequence, to_sequence, anchor_height, timeout).await {
+                    Err(error) if error.is_pruned() => {
+                        let path = format!("{}?{}", paths::STREAM_RANGE, format_stream(stream));
+                        let range: StreamRange = limit_response_time(timeout, gateway.fetch_json(&path)).await?;
+                        let first_sequence = range.find_retained_sequence(from_sequence);
+                        let is_consistent = first_sequence > from_sequence;
+                        return if is_consistent { Ok(Answer::Pruned { first_sequence }) } else { Err(error.into()) };
+                    }
+                    result => result?,
+                };
             let verify_proof = |proof| self.light_client.verify_payment(proof, get_unix_time_ms());
             match page.proofs.iter().map(verify_proof).collect::<Result<Vec<_>, VerifyError>>() {
                 Err(error) if error.get_recovery() == Recovery::CatchUp && !has_caught_up => {

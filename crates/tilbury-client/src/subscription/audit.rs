@@ -9,6 +9,9 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::GatewayError;
 
+/// The rate in bytes per second of the slowest link on which a backlog causes no timeout.
+const MIN_DOWNLOAD_RATE: u32 = 8000;
+
 pub(super) struct AuditSchedule {
     /// The time of the next audit or, if one is pending, its deadline.
     timer: Option<Pin<Box<Sleep>>>,
@@ -60,11 +63,41 @@ impl AuditSchedule {
         }
     }
 
+    /// Extends a pending audit's deadline for `size` bytes of the backlog, to at most its timeout from now.
+    pub(super) fn exclude_download(&mut self, size: usize) {
+        if let (Some(timer), Some(timeout)) = (&self.timer, self.pending_timeout) {
+            let max_duration = (Instant::now() + timeout).saturating_duration_since(timer.deadline());
+            self.exclude_time(max_duration.min(Duration::from_secs(size as u64) / MIN_DOWNLOAD_RATE));
+        }
+    }
+
     /// Ends the pending audit, and schedules the next with jitter, so that clients which connected together drift apart.
     pub(super) fn record_answer(&mut self) -> Result<(), GatewayError> {
         self.pending_timeout.take().ok_or_else(|| GatewayError::Malformed("account proof answers no audit".into()))?;
         self.timer = None;
         self.request_periodic_audit(rand::random_range(0.75..1.25));
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn audit_waits_behind_a_backlog_but_not_behind_a_trickle() {
+        for (rate, expected_duration_s) in [(100_000, 60), (100, 5)] {
+            let (mut audits, mut context) = (AuditSchedule::new(None), Context::from_waker(std::task::Waker::noop()));
+            audits.request_audit(Duration::ZERO);
+            let mut duration_s = 0;
+            while duration_s < 60
+                && !matches!(audits.poll_due(&mut context, Duration::from_millis(4500)), Poll::Ready(Err(_)))
+            {
+                tokio::time::advance(Duration::from_secs(1)).await;
+                audits.exclude_download(rate);
+                duration_s += 1;
+            }
+            assert_eq!(duration_s, expected_duration_s);
+        }
     }
 }

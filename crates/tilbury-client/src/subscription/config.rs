@@ -75,10 +75,14 @@ impl SubscriptionConfig {
         Self { silence_timeout: STANDING_SILENCE_TIMEOUT, audit_interval: Some(audit_interval), ..self }
     }
 
-    /// Returns the settings of the requests beside the subscription, in which each gateway gets one attempt.
+    /// Returns the settings of the requests beside the subscription, in which each gateway gets one attempt. What they
+    /// prove stays true, so their blocks can be of any age.
     pub(crate) fn to_query_config(self) -> QueryConfig {
-        let Self { response_timeout, max_staleness, .. } = self;
-        QueryConfig { response_timeout, retry_timeout: Duration::ZERO, max_staleness }
+        QueryConfig {
+            response_timeout: self.response_timeout,
+            retry_timeout: Duration::ZERO,
+            max_staleness: Duration::MAX,
+        }
     }
 }
 

@@ -68,3 +68,13 @@ pub enum EventKind {
     /// The gateway failed. The next call of [`crate::Subscription::receive_event`] connects to the next gateway.
     Disconnected(GatewayError),
 }
+
+impl EventKind {
+    /// Returns the account that an audit has proven, whatever the age of its block.
+    pub fn get_audit(&self) -> Option<&VerifiedAccount> {
+        match self {
+            Self::Audited(account) | Self::Stalled(_, Some(account)) => Some(account),
+            _ => None,
+        }
+    }
+}

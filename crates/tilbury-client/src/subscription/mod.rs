@@ -37,7 +37,7 @@ use source::Source;
 use tilbury_api::ReceiptStream;
 use tilbury_light::{LightClient, Settings};
 
-use crate::gateway::GatewayPool;
+use crate::gateway::{GatewayPool, is_ahead};
 use crate::query::QueryClient;
 use crate::{ClientError, get_unix_time_ms};
 
@@ -51,8 +51,10 @@ pub struct Subscription {
     standing: Option<Box<Source>>,
     /// The gateway of the latest event that was not a failure.
     gateway_index: usize,
-    /// Yields a copy of the light client if another gateway's proof froze it.
-    cross_check: Option<BoxFuture<'static, Option<LightClient>>>,
+    /// Yields a copy of the light client, which another gateway's proof can have frozen, and whether all confirmed it.
+    cross_check: Option<BoxFuture<'static, (LightClient, bool)>>,
+    /// The latest state that a cross-check confirmed, or else the first one.
+    confirmed_client: Box<LightClient>,
 }
 
 impl Subscription {
@@ -72,7 +74,9 @@ impl Subscription {
         let standing =
             config.has_standing_connection.then(|| Source::new(pool.clone(), &cursor, standing_config).into());
         let gateway_index = config.gateway_index % pool.get_gateways().len();
-        let mut subscription = Self { cursor, pool, config, active: None, standing, gateway_index, cross_check: None };
+        let confirmed_client = Box::new(cursor.light_client.clone());
+        let mut subscription =
+            Self { cursor, pool, config, active: None, standing, gateway_index, cross_check: None, confirmed_client };
         subscription.set_expecting(true);
         subscription
     }
@@ -90,6 +94,7 @@ impl Subscription {
     /// States whether someone waits for a receipt, as while an invoice is open. Receipts arrive in either case. Without
     /// [`SubscriptionConfig::has_standing_connection`], it has no effect.
     pub fn set_expecting(&mut self, is_expecting: bool) {
+        self.standing.iter_mut().for_each(|standing| standing.set_expecting(is_expecting));
         if !is_expecting && self.standing.is_some() {
             self.active = None;
         } else if self.active.is_none() {
@@ -128,9 +133,8 @@ impl Subscription {
         if !matches!(event.kind, EventKind::Disconnected(_)) {
             self.gateway_index = event.gateway_index;
         }
-        if matches!(event.kind, EventKind::Audited(_)) && self.config.is_cross_checked && self.cross_check.is_none() {
-            // The check runs beside the stream, and delays no receipt.
-            self.cross_check = Some(self.create_query_client().cross_check_next_gateway().boxed());
+        if self.cross_check.is_none() {
+            self.start_cross_check(&event);
         }
         if let (Some(_), Some(standing)) = (&self.active, &mut self.standing) {
             standing.request_sets(self.cursor.light_client.get_term());
@@ -138,10 +142,40 @@ impl Subscription {
         Ok(event)
     }
 
+    /// Starts the comparisons that `event` calls for. They run beside the stream, and delay no receipt.
+    fn start_cross_check(&mut self, event: &Event) {
+        let is_periodic = event.kind.get_audit().is_some() && self.config.is_cross_checked;
+        let latest_block = match &event.kind {
+            EventKind::Receipts(verified) => Some(verified.get_block())
+                .filter(|block| self.list_sources().any(|source| source.get_light_client().get_finalized() == *block)),
+            kind => kind.get_audit().map(|account| account.get_block()),
+        };
+        // Merging a source's state compares only headers that are close to each other.
+        let is_behind = latest_block
+            .is_some_and(|block| is_ahead(self.cursor.light_client.get_finalized_height(), block.get_height()));
+        let is_required = |index: &usize| if *index == event.gateway_index { is_behind } else { is_periodic };
+        let required_indices: Vec<_> = self.list_sources().map(Source::get_gateway_index).filter(is_required).collect();
+        let gateway_count = self.pool.get_gateways().len();
+        if gateway_count > 1 && (is_periodic || !required_indices.is_empty()) {
+            let indices = (1..gateway_count).map(|offset| (event.gateway_index + offset) % gateway_count);
+            let other_indices = indices.filter(|index| is_periodic && !required_indices.contains(index)).collect();
+            let (client, earlier_client) = (self.create_query_client(), (*self.confirmed_client).clone());
+            self.cross_check =
+                Some(client.cross_check_selected_gateways(required_indices, other_indices, earlier_client).boxed());
+        }
+    }
+
+    fn list_sources(&self) -> impl Iterator<Item = &Source> {
+        self.active.as_deref().into_iter().chain(self.standing.as_deref())
+    }
+
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Result<Event, ClientError>> {
-        if let Some(Poll::Ready(frozen_copy)) = self.cross_check.as_mut().map(|check| check.poll_unpin(context)) {
+        if let Some(Poll::Ready((copy, is_confirmed))) = self.cross_check.as_mut().map(|it| it.poll_unpin(context)) {
             self.cross_check = None;
-            frozen_copy.map_or(Ok(()), |frozen_copy| self.compare_copy(&frozen_copy))?;
+            self.compare_copy(&copy)?;
+            if is_confirmed || self.confirmed_client.check_usable(get_unix_time_ms()).is_err() {
+                *self.confirmed_client = copy;
+            }
         }
         if self.cursor.light_client.get_conflict().is_some() {
             self.cursor.light_client.check_usable(get_unix_time_ms()).map_err(ClientError::Unusable)?;

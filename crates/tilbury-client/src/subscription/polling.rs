@@ -15,11 +15,10 @@ use futures_util::future::BoxFuture;
 use tilbury_api::{ReceiptPage, ReceiptStream, ServerMessage, paths};
 use tilbury_light::LightClient;
 use tilbury_types::{ChainParameters, HeaderProof, Height, Proof, Term, encode};
-use tokio::time::{Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::GatewayError;
 use crate::gateway::{Gateway, limit_response_time};
-use crate::query::format_receipts_path;
 
 /// Shortest time between a request that yields no receipt and the next one.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,6 +34,7 @@ pub(super) struct PollingConnection {
     messages: VecDeque<ServerMessage>,
     request: Option<BoxFuture<'static, Messages>>,
     is_audit_requested: bool,
+    is_expecting: bool,
     poll_interval: Duration,
     /// The pause after a heartbeat, which shows that the gateway had no more receipts.
     pause: Option<Pin<Box<Sleep>>>,
@@ -49,7 +49,26 @@ impl PollingConnection {
     ) -> Self {
         let (messages, request, pause) = Default::default();
         let poll_interval = heartbeat_interval.saturating_sub(REQUEST_ALLOWANCE).max(MIN_POLL_INTERVAL);
-        Self { gateway, stream, response_timeout, messages, request, is_audit_requested: false, poll_interval, pause }
+        Self {
+            gateway,
+            stream,
+            response_timeout,
+            messages,
+            request,
+            is_audit_requested: false,
+            is_expecting: false,
+            poll_interval,
+            pause,
+        }
+    }
+
+    /// Shortens the present pause while a receipt `is_expected`.
+    pub(super) fn set_expecting(&mut self, is_expected: bool) {
+        let deadline = Instant::now() + MIN_POLL_INTERVAL;
+        if let Some(pause) = self.pause.as_mut().filter(|pause| is_expected && deadline < pause.deadline()) {
+            pause.as_mut().reset(deadline);
+        }
+        self.is_expecting = is_expected;
     }
 
     pub(super) fn request_audit(&mut self) {
@@ -67,7 +86,8 @@ impl PollingConnection {
             if let Some(message) = self.messages.pop_front() {
                 self.is_audit_requested &= !matches!(message, ServerMessage::Account(_));
                 if matches!(message, ServerMessage::Heartbeat { .. }) {
-                    self.pause = Some(Box::pin(sleep(self.poll_interval)));
+                    let interval = if self.is_expecting { MIN_POLL_INTERVAL } else { self.poll_interval };
+                    self.pause = Some(Box::pin(sleep(interval)));
                 }
                 return Poll::Ready(Ok(encode(&message).into()));
             }
@@ -85,7 +105,7 @@ impl PollingConnection {
                     next_sequence,
                     is_audit_requested: self.is_audit_requested,
                 };
-                limit_response_time(self.response_timeout, request.fetch_messages()).boxed()
+                request.fetch_messages(self.response_timeout).boxed()
             });
             let result = ready!(request.poll_unpin(context));
             self.request = None;
@@ -107,32 +127,42 @@ struct PollRequest {
 impl PollRequest {
     /// Returns at least one message. An account proof is requested before the receipts and follows them, so every
     /// receipt that it counts has been delivered unless the gateway withholds it.
-    async fn fetch_messages(self) -> Messages {
+    async fn fetch_messages(self, timeout: Duration) -> Messages {
         let mut account = None;
         if self.is_audit_requested {
             let path = paths::fill_path(paths::ACCOUNT_PROOF, self.stream.get_address());
-            let Proof::Account(proof) = self.gateway.fetch_binary(&path).await? else {
+            let Proof::Account(proof) = limit_response_time(timeout, self.gateway.fetch_binary(&path)).await? else {
                 return Err(GatewayError::Malformed("the proof is not an account proof".into()));
             };
             account = Some(proof);
         }
-        let path = format_receipts_path(self.stream, self.next_sequence, None, self.height);
-        let ReceiptPage { proofs, finalized_height } = self.gateway.fetch_binary(&path).await?;
-        // Receipts can advance the client beyond the account proof's term, so the next request repeats the audit.
-        let account = account.filter(|_| proofs.is_empty());
-        let mut headers = proofs.iter().map(|proof| &proof.header).chain(account.iter().map(|proof| &proof.header));
-        if headers.any(|header| self.needs_catch_up(header)) {
-            let page = self.gateway.fetch_page(self.known_term, self.height).await?;
+        let ReceiptPage { proofs, finalized_height } =
+            self.gateway.fetch_receipt_page(self.stream, self.next_sequence, None, self.height, timeout).await?;
+        let receipts_term = proofs.iter().filter_map(|proof| self.get_signer_term(&proof.header)).max();
+        let end_sequence = self.next_sequence + proofs.iter().map(|proof| proof.receipts.len() as u64).sum::<u64>();
+        // The next request repeats the audit if the page ends before its counter, or makes the client drop its signers.
+        let account = account.filter(|proof| {
+            proofs.is_empty()
+                || (self.stream.get_counter(proof.path.get_record(&proof.address)) < end_sequence
+                    && self.get_signer_term(&proof.header) >= receipts_term)
+        });
+        if receipts_term.max(account.as_ref().and_then(|proof| self.get_signer_term(&proof.header)))
+            > Some(self.known_term)
+        {
+            let page = limit_response_time(timeout, self.gateway.fetch_page(self.known_term, self.height)).await?;
             return Ok(vec![ServerMessage::CatchUp(page.into())]);
         }
-        if !proofs.is_empty() {
-            return Ok(proofs.into_iter().map(ServerMessage::Payment).collect());
-        }
-        let heartbeat = ServerMessage::Heartbeat { finalized_height };
-        Ok([heartbeat].into_iter().chain(account.map(ServerMessage::Account)).collect())
+        let heartbeat =
+            (proofs.is_empty() || account.is_some()).then_some(ServerMessage::Heartbeat { finalized_height });
+        Ok(proofs
+            .into_iter()
+            .map(ServerMessage::Payment)
+            .chain(heartbeat)
+            .chain(account.map(ServerMessage::Account))
+            .collect())
     }
 
-    fn needs_catch_up(&self, header: &HeaderProof) -> bool {
-        matches!(header, HeaderProof::Finality(proof) if proof.get_signer_term(&self.parameters) > self.known_term)
+    fn get_signer_term(&self, header: &HeaderProof) -> Option<Term> {
+        if let HeaderProof::Finality(proof) = header { Some(proof.get_signer_term(&self.parameters)) } else { None }
     }
 }

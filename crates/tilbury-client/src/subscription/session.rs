@@ -22,6 +22,8 @@ use crate::{GatewayError, get_unix_time_ms};
 
 /// Number of messages without an event after which a session lets other tasks run.
 const MAX_MESSAGE_COUNT_PER_POLL: usize = 32;
+/// Upper bound of the size of a message per receipt.
+const MAX_RECEIPT_PROOF_SIZE: usize = 4096;
 /// Longest time from the end of a stall to the audit that proves it. All clients see that end at the same time.
 const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(10);
 
@@ -112,6 +114,12 @@ impl Session {
         self.audits.request_audit(delay);
     }
 
+    pub(super) fn set_expecting(&mut self, is_expecting: bool) {
+        if let Connection::Polling(connection) = &mut self.connection {
+            connection.set_expecting(is_expecting);
+        }
+    }
+
     /// Starts the periodic audits once `finalized_height` shows that the chain has started.
     fn start_audits(&mut self, finalized_height: Height) {
         if !self.is_auditing && finalized_height > Height(0) {
@@ -135,6 +143,10 @@ impl Session {
             let mut message = ready!(self.poll_message(context, cursor))?;
             let (received_time, start_time) = (SystemTime::now(), Instant::now());
             let mut decoded = decode(&message).map_err(GatewayError::from)?;
+            if let ServerMessage::Payment(proof) = &decoded {
+                // Each receipt advances the cursor, or else ends the session.
+                self.audits.exclude_download(message.len().min(proof.receipts.len() * MAX_RECEIPT_PROOF_SIZE));
+            }
             if let ServerMessage::Payment(proof) = &mut decoded
                 && cursor.skip_duplicates(proof, first_sequence)
             {
@@ -150,6 +162,9 @@ impl Session {
             let anchor = get_position(&cursor.light_client);
             let accepted = cursor.verify_message(decoded)?;
             self.start_audits(cursor.light_client.get_finalized_height());
+            if cursor.light_client.get_known_term() > anchor.1 {
+                self.audits.exclude_download(message.len());
+            }
             let parameters = cursor.light_client.get_parameters();
             let kind = match accepted {
                 AcceptedMessage::Heartbeat(height) => self.check_heartbeat(parameters, height),

@@ -21,7 +21,7 @@ use crate::query::{QueryClient, ReceiptsResult, can_start_from_checkpoint};
 use crate::{ClientError, GatewayError, get_unix_time_ms};
 
 /// The events that plain requests have yielded, and the client that verified them.
-type Recovered = (Box<QueryClient>, Result<Vec<EventKind>, ClientError>);
+type Recovered = (Box<QueryClient>, Result<Vec<EventKind>, Failure>);
 
 enum State {
     Disconnected,
@@ -46,6 +46,7 @@ pub(super) struct Source {
     recovered_events: VecDeque<EventKind>,
     /// The highest term for which [`Self::request_sets`] has caused an audit.
     requested_term: Term,
+    is_expecting: bool,
 }
 
 impl Source {
@@ -58,6 +59,7 @@ impl Source {
             state: State::Disconnected,
             recovered_events: VecDeque::new(),
             requested_term: Term(0),
+            is_expecting: false,
         }
     }
 
@@ -84,6 +86,11 @@ impl Source {
             // The other gateways can be marked unavailable since an outage long ago, and trying one delays nothing.
             self.selector.select_gateway(self.selector.get_preferred_index());
         }
+    }
+
+    /// Makes a connection that polls do so at the highest rate, however rare its heartbeats are.
+    pub(super) fn set_expecting(&mut self, is_expecting: bool) {
+        self.is_expecting = is_expecting;
     }
 
     pub(super) fn request_audit(&mut self, delay: Duration) {
@@ -141,7 +148,7 @@ impl Source {
                     let (client, result) = ready!(recovery.poll_unpin(context));
                     self.cursor =
                         Cursor::new(client.get_light_client().clone(), shared.stream, self.cursor.next_sequence);
-                    self.recovered_events = result.map_err(Failure::Client)?.into();
+                    self.recovered_events = result?.into();
                     if !self.recovered_events.is_empty() {
                         self.selector.select_gateway(client.get_gateway_index());
                     }
@@ -157,6 +164,7 @@ impl Source {
                 }
                 State::Connected { session, preferred_gateway_ready } => {
                     if preferred_gateway_ready.as_mut().is_none_or(|ready| ready.poll_unpin(context).is_pending()) {
+                        session.set_expecting(self.is_expecting);
                         return session.poll_event(context, &mut self.cursor, shared.next_sequence);
                     }
                     self.failback.record_return();
@@ -170,7 +178,8 @@ impl Source {
     fn start_connection(&mut self, shared: &Cursor) -> Result<State, Failure> {
         self.cursor = shared.clone();
         if can_start_from_checkpoint(&self.cursor.light_client) {
-            return Ok(State::Recovering(start_from_checkpoint(self.create_query_client()).boxed()));
+            let (client, attempt) = (self.create_query_client(), self.selector.start_attempt());
+            return Ok(State::Recovering(attempt.then(|_| start_from_checkpoint(client)).boxed()));
         }
         self.cursor.light_client.check_usable(get_unix_time_ms())?;
         Ok(State::Connecting(Session::open(&mut self.selector, &self.cursor, self.config).boxed()))
@@ -202,6 +211,13 @@ impl Source {
 
 async fn start_from_checkpoint(mut client: Box<QueryClient>) -> Recovered {
     let result = client.import_checkpoint().await.map(|()| vec![EventKind::Advanced]);
+    // A gateway that has not answered can have a usable file.
+    let is_temporary = |error: &&GatewayError| !error.is_missing_item() && **error != GatewayError::HttpStatus(404);
+    let result = result.map_err(|error| {
+        let ClientError::NoCheckpoint { failures, .. } = &error else { return Failure::Client(error) };
+        let temporary_error = failures.iter().map(|(_, error)| error).find(is_temporary).cloned();
+        temporary_error.map_or(Failure::Client(error), Failure::Gateway)
+    });
     (client, result)
 }
 
@@ -213,7 +229,7 @@ async fn pass_gap(mut client: Box<QueryClient>, stream: ReceiptStream, next_sequ
             Ok(vec![EventKind::Gap(next_sequence..=first_retained_sequence - 1)])
         }
         Err(ClientError::Unavailable(_)) => Ok(Vec::new()),
-        Err(error) => Err(error),
+        Err(error) => Err(Failure::Client(error)),
     };
     (client, result)
 }

@@ -1,21 +1,28 @@
 //! The sales of a terminal, from any process that can open its database.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rusqlite::{Connection, params};
 use tilbury_types::{Address, Lane, Reference, ShortBytes};
+use tokio::time::Instant;
 
 use super::Terminal;
-use super::invoices::{Invoice, Phase, StoredInvoice, describe_reference, insert_invoice, read_invoice, set_phase};
-use crate::consumer::{AuditRecord, open_writable_database, read_first_complete_sequence, read_unrefunded_payments};
-use crate::database::{Database, begin_write};
+use super::acceptance::{MAX_AUDIT_AGE_MS, check_unrefunded, select_payments};
+use super::invoices::{
+    Invoice, Phase, StoredInvoice, describe_reference, insert_invoice, read_invoice, read_unmigrated_invoice, set_phase,
+};
+use crate::consumer::{
+    AuditRecord, add_to_checksum, commit_shared_write, open_shared_database, raise_revision,
+    read_first_complete_sequence, read_light_client, read_unrefunded_payments,
+};
+use crate::database::Database;
 use crate::{InvoiceError, PaymentRecord, PaymentRequest, StorageError, get_unix_time_ms};
 
-/// Age of the latest audit above which an open invoice is unknown. It exceeds the longest time between two audits.
-const MAX_AUDIT_AGE_MS: u64 = 9_500;
 /// Time in which a terminal that was idle notices a new invoice, connects and audits.
 const FIRST_AUDIT_TIMEOUT_MS: u64 = 3_000;
+/// Time in which a running terminal audits a block after the present one, and verifies the account's new receipts.
+const REFUND_AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// What is known of an invoice.
@@ -77,15 +84,17 @@ pub fn generate_reference() -> ShortBytes {
 /// Opens, follows and ends the invoices of a [`Terminal`], which can be running in this process or in another.
 pub struct Checkout {
     database: Database,
+    path: PathBuf,
 }
 
 impl Checkout {
-    /// Opens the database at `path`, which a terminal has created.
+    /// Opens the database at `path`, which a terminal has created. Only the methods that write change its format.
     ///
     /// # Errors
     /// Returns [`StorageError`] if `path` is not a writable database of a terminal.
     pub fn open(path: &Path) -> Result<Self, StorageError> {
-        Ok(Self { database: open_writable_database::<Terminal>(path)? })
+        let path = path.canonicalize().map_err(StorageError::from_io(path))?;
+        Ok(Self { database: open_shared_database::<Terminal>(&path)?, path })
     }
 
     /// Opens `invoice` for a new sale, and returns the request that pays it. With a `validity`, it expires that long
@@ -94,20 +103,20 @@ impl Checkout {
     /// # Errors
     /// Returns [`StorageError`] if the reference belongs to an invoice that has ended, or that has other terms.
     pub fn open_invoice(&self, invoice: &Invoice, validity: Option<Duration>) -> Result<PaymentRequest, StorageError> {
-        let transaction = begin_write(&self.database)?;
-        if let Some(stored) = read_invoice(&transaction, &invoice.reference)? {
-            check_open(&stored)?;
-            if stored.expiry_ms.is_some() != validity.is_some() {
-                return Err(InvoiceError::ExpiryConflict(describe_reference(&invoice.reference)).into());
+        commit_shared_write(&self.database, &self.path, |transaction| {
+            check_unfrozen(transaction)?;
+            if let Some(stored) = read_invoice(transaction, &invoice.reference)? {
+                check_open(&stored)?;
+                if stored.expiry_ms.is_some() != validity.is_some() {
+                    return Err(InvoiceError::ExpiryConflict(describe_reference(&invoice.reference)).into());
+                }
             }
-        }
-        let time_ms = AuditRecord::read(&transaction)?.estimate_chain_time_ms();
-        // A payer's transfer is valid until a whole second.
-        let expiry_ms = validity.map(|validity| (time_ms + validity.as_millis() as u64).next_multiple_of(1000));
-        insert_invoice(&transaction, invoice, expiry_ms)?;
-        let request = read_state(&transaction, &invoice.reference)?.request;
-        transaction.commit()?;
-        Ok(request)
+            let time_ms = AuditRecord::read(transaction)?.estimate_chain_time_ms();
+            // A payer's transfer is valid until a whole second.
+            let expiry_ms = validity.map(|validity| (time_ms + validity.as_millis() as u64).next_multiple_of(1000));
+            insert_invoice(transaction, invoice, expiry_ms)?;
+            Ok(read_state(transaction, &invoice.reference)?.request)
+        })
     }
 
     /// Returns the state of the invoice `reference`.
@@ -137,12 +146,19 @@ impl Checkout {
         reference: &ShortBytes,
         mut condition: impl FnMut(&InvoiceState) -> bool,
     ) -> Result<InvoiceState, StorageError> {
+        let (mut state, mut read_time) = (self.read_invoice(reference)?, Instant::now());
         loop {
-            let state = self.read_invoice(reference)?;
             if condition(&state) {
                 return Ok(state);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
+            // A terminal that hangs within a commit keeps the database locked.
+            match self.database.run_without_waiting(|| self.read_invoice(reference)) {
+                Err(StorageError::Busy) if state.status.is_outcome() => {}
+                Err(StorageError::Busy) if read_time.elapsed() <= Duration::from_millis(MAX_AUDIT_AGE_MS) => {}
+                Err(StorageError::Busy) => state.status = InvoiceStatus::Unknown,
+                result => (state, read_time) = (result?, Instant::now()),
+            }
         }
     }
 
@@ -151,53 +167,90 @@ impl Checkout {
     /// # Errors
     /// Returns [`InvoiceError::Paid`] if a payment came first.
     pub fn cancel_invoice(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
-        let transaction = begin_write(&self.database)?;
-        match check_open(&find_invoice(&transaction, reference)?) {
-            Ok(()) => set_phase(&transaction, reference, Phase::Cancelled)?,
-            Err(InvoiceError::Ended { .. }) => {}
-            Err(error) => return Err(error.into()),
-        }
-        let state = read_state(&transaction, reference)?;
-        transaction.commit()?;
-        Ok(state)
+        commit_shared_write(&self.database, &self.path, |transaction| {
+            match check_open(&find_invoice(transaction, reference)?) {
+                Ok(()) => {
+                    set_phase(transaction, reference, Phase::Cancelled).and_then(|()| raise_revision(transaction))?
+                }
+                Err(InvoiceError::Ended { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+            read_state(transaction, reference)
+        })
     }
 
     /// Settles the open invoice `reference` with the parked payments `sequences`, whatever their references are, or with
     /// all that have its reference if `sequences` is empty. The caller releases the goods if it succeeds.
     ///
     /// # Errors
-    /// Returns [`InvoiceError`] if the invoice is not open, or the payments are unusable or below its price.
+    /// Returns [`InvoiceError`] if the invoice is not open, or the payments are unusable, below its price or possibly
+    /// refunded. It can miss a refund of the last 10 s; [`Self::audit_and_accept_payments`] looks for one first.
     pub fn accept_payments(&self, reference: &ShortBytes, sequences: &[u64]) -> Result<InvoiceState, StorageError> {
-        let transaction = begin_write(&self.database)?;
-        let stored = find_invoice(&transaction, reference)?;
-        check_open(&stored)?;
-        let mut records = read_unrefunded_payments(&transaction)?;
-        records.retain(|PaymentRecord { payment, accepted_reference, .. }| {
-            let is_selected = sequences.contains(&payment.sequence)
-                || (sequences.is_empty() && payment.transfer.reference == Reference::Invoice(reference.clone()));
-            is_selected && accepted_reference.is_none() && payment.transfer.asset == stored.invoice.asset
-        });
-        let accepted_sequences: Vec<_> = records.iter().map(|record| record.payment.sequence).collect();
-        if let Some(sequence) = sequences.iter().find(|sequence| !accepted_sequences.contains(sequence)) {
-            return Err(InvoiceError::Unacceptable(*sequence).into());
+        self.commit_acceptance(reference, sequences, get_unix_time_ms())
+    }
+
+    /// As [`Self::accept_payments`], after the terminal has looked for refunds up to the time of this call. It waits for at
+    /// most 10 s for that.
+    ///
+    /// # Errors
+    /// As [`Self::accept_payments`].
+    pub async fn audit_and_accept_payments(
+        &mut self,
+        reference: &ShortBytes,
+        sequences: &[u64],
+    ) -> Result<InvoiceState, StorageError> {
+        let (request_time_ms, deadline) = (get_unix_time_ms(), Instant::now() + REFUND_AUDIT_TIMEOUT);
+        let chain_time_ms = commit_shared_write(&self.database, &self.path, |transaction| {
+            select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
+            let time_ms = AuditRecord::read(transaction)?.to_chain_time_ms(request_time_ms) + 1;
+            Ok(AuditRecord::request_audit(transaction, time_ms).map(|()| time_ms)?)
+        })?;
+        loop {
+            let is_overdue = Instant::now() >= deadline;
+            if is_overdue || AuditRecord::read(&self.database)?.block_time_ms >= chain_time_ms {
+                match self.commit_acceptance(reference, sequences, request_time_ms) {
+                    Err(StorageError::Invoice(InvoiceError::RefundGap { .. })) if !is_overdue => {}
+                    result => return result,
+                }
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
-        let parked_amount = records.iter().map(|record| record.payment.transfer.amount.0).fold(0, u64::saturating_add);
-        let last_sequence = accepted_sequences.last().filter(|_| parked_amount >= stored.invoice.amount.0);
-        let last_sequence =
-            last_sequence.ok_or(InvoiceError::Underpaid { parked_amount, amount: stored.invoice.amount.0 })?;
-        for sequence in &accepted_sequences {
-            let update = "UPDATE payments SET accepted_reference = ? WHERE sequence = ?";
-            transaction.prepare_cached(update)?.execute(params![reference.as_slice(), sequence])?;
-        }
-        set_phase(&transaction, reference, Phase::Paid(*last_sequence))?;
-        let state = read_state(&transaction, reference)?;
-        transaction.commit()?;
-        Ok(state)
+    }
+
+    fn commit_acceptance(
+        &self,
+        reference: &ShortBytes,
+        sequences: &[u64],
+        request_time_ms: u64,
+    ) -> Result<InvoiceState, StorageError> {
+        commit_shared_write(&self.database, &self.path, |transaction| {
+            let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
+            for payment in &payments {
+                check_unrefunded(transaction, payment, request_time_ms)?;
+                let update = "UPDATE payments SET accepted_reference = ? WHERE sequence = ?";
+                transaction.prepare_cached(update)?.execute(params![reference.as_slice(), payment.sequence])?;
+            }
+            add_to_checksum(transaction, payments.len() as u64)?;
+            set_phase(transaction, reference, Phase::Paid(payments[payments.len() - 1].sequence))?;
+            raise_revision(transaction)?;
+            read_state(transaction, reference)
+        })
     }
 }
 
+fn check_unfrozen(database: &Connection) -> Result<(), StorageError> {
+    if read_light_client(database)?.get_conflict().is_some() { Err(InvoiceError::Frozen.into()) } else { Ok(()) }
+}
+
+fn find_payable_invoice(database: &Connection, reference: &ShortBytes) -> Result<Invoice, StorageError> {
+    check_unfrozen(database)?;
+    let stored = find_invoice(database, reference)?;
+    Ok(check_open(&stored).map(|()| stored.invoice)?)
+}
+
 fn find_invoice(database: &Connection, reference: &ShortBytes) -> Result<StoredInvoice, StorageError> {
-    Ok(read_invoice(database, reference)?.ok_or_else(|| InvoiceError::NotFound(describe_reference(reference)))?)
+    Ok(read_unmigrated_invoice(database, reference)?
+        .ok_or_else(|| InvoiceError::NotFound(describe_reference(reference)))?)
 }
 
 fn check_open(stored: &StoredInvoice) -> Result<(), InvoiceError> {
@@ -214,6 +267,7 @@ fn read_status(database: &Connection, stored: &StoredInvoice) -> Result<InvoiceS
         Phase::Paid(sequence) => InvoiceStatus::Paid { sequence },
         Phase::Cancelled => InvoiceStatus::Cancelled,
         Phase::Expired => InvoiceStatus::Expired,
+        Phase::Open if stored.first_sequence == 0 => InvoiceStatus::Unknown,
         Phase::Open => {
             let audit = AuditRecord::read(database)?;
             let is_current = get_unix_time_ms().abs_diff(audit.local_time_ms) <= MAX_AUDIT_AGE_MS;

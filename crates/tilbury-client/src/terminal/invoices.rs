@@ -3,10 +3,12 @@
 use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_types::{Amount, AssetId, ShortBytes};
 
+use crate::consumer::{add_to_checksum, read_first_unprocessed_sequence, read_version};
 use crate::database::read_amount;
 use crate::{StorageError, get_unix_time_ms};
 
-/// `first_sequence` is the lane's next payment when the invoice was opened, at the local time `opening_time_ms`.
+/// `first_sequence` is the lane's next payment when the invoice was opened, at the local time `opening_time_ms`. It is
+/// zero if a lost database may have ended the invoice.
 pub(super) const SCHEMA: &str = "
     CREATE TABLE invoices (
         reference BLOB PRIMARY KEY, asset INTEGER NOT NULL, amount TEXT NOT NULL, paid_by_sequence INTEGER,
@@ -61,6 +63,27 @@ pub(super) fn describe_reference(reference: &ShortBytes) -> String {
 pub(super) fn read_invoice(database: &Connection, reference: &ShortBytes) -> rusqlite::Result<Option<StoredInvoice>> {
     let query = "SELECT asset, amount, paid_by_sequence, status, expiry_ms, first_sequence, opening_time_ms \
                  FROM invoices WHERE reference = ?";
+    query_invoice(database, query, reference)
+}
+
+/// As [`read_invoice`], in a database of any format.
+pub(super) fn read_unmigrated_invoice(
+    database: &Connection,
+    reference: &ShortBytes,
+) -> rusqlite::Result<Option<StoredInvoice>> {
+    let query = "SELECT asset, amount, paid_by_sequence, 'open', NULL, 0, 0 FROM invoices WHERE reference = ?";
+    if read_version(database)? == 1 {
+        query_invoice(database, query, reference)
+    } else {
+        read_invoice(database, reference)
+    }
+}
+
+fn query_invoice(
+    database: &Connection,
+    query: &str,
+    reference: &ShortBytes,
+) -> rusqlite::Result<Option<StoredInvoice>> {
     let invoice = database.prepare_cached(query)?.query_row([reference.as_slice()], |row| {
         let invoice =
             Invoice { reference: reference.clone(), asset: AssetId(row.get(0)?), amount: read_amount(row, 1)? };
@@ -92,16 +115,26 @@ pub(super) fn insert_invoice(
         Some(stored) if stored.invoice == *invoice => {}
         Some(_) => return Err(StorageError::InvoiceConflict(describe_reference(reference))),
         None => {
-            let insert = "INSERT INTO invoices SELECT ?, ?, ?, NULL, 'open', ?, next_sequence, ? FROM consumer";
-            let values = params![reference.as_slice(), asset.0, amount.to_string(), expiry_ms, get_unix_time_ms()];
+            let insert = "INSERT INTO invoices VALUES (?, ?, ?, NULL, 'open', ?, ?, ?)";
+            let first_sequence = read_first_unprocessed_sequence(database)?;
+            let values = params![
+                reference.as_slice(),
+                asset.0,
+                amount.to_string(),
+                expiry_ms,
+                first_sequence,
+                get_unix_time_ms()
+            ];
             database.prepare_cached(insert)?.execute(values)?;
         }
     }
     Ok(())
 }
 
+/// Ends the open invoice `reference`.
 pub(super) fn set_phase(database: &Connection, reference: &ShortBytes, phase: Phase) -> rusqlite::Result<()> {
     let sequence = if let Phase::Paid(sequence) = phase { Some(sequence) } else { None };
     let update = "UPDATE invoices SET status = ?, paid_by_sequence = ? WHERE reference = ?";
-    database.prepare_cached(update)?.execute(params![phase.get_name(), sequence, reference.as_slice()]).map(drop)
+    database.prepare_cached(update)?.execute(params![phase.get_name(), sequence, reference.as_slice()])?;
+    add_to_checksum(database, 1)
 }

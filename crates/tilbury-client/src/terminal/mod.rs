@@ -3,6 +3,7 @@
 //! An invoice has one stored status, which leaves `open` once, in a transaction of the database. So a payment, a
 //! cancellation and the expiry can race, and the invoice still has exactly one outcome.
 
+mod acceptance;
 mod checkout;
 mod invoices;
 
@@ -14,8 +15,7 @@ use invoices::{Phase, insert_invoice, read_invoice};
 use rusqlite::{Connection, params};
 use tilbury_types::Reference;
 
-use crate::consumer::open_writable_database;
-use crate::database::begin_write;
+use crate::consumer::{add_to_checksum, commit_shared_write, open_shared_database, raise_revision};
 use crate::guard::Guard;
 use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, StorageError};
 
@@ -34,10 +34,9 @@ impl Terminal {
     /// # Errors
     /// Returns [`StorageError`], and stores nothing, if a reference is already stored with another price.
     pub fn add_invoices(path: &Path, invoices: &[Invoice]) -> Result<(), StorageError> {
-        let database = open_writable_database::<Self>(path)?;
-        let transaction = begin_write(&database)?;
-        invoices.iter().try_for_each(|invoice| insert_invoice(&transaction, invoice, None))?;
-        Ok(transaction.commit()?)
+        commit_shared_write(&open_shared_database::<Self>(path)?, path, |transaction| {
+            invoices.iter().try_for_each(|invoice| insert_invoice(transaction, invoice, None))
+        })
     }
 }
 
@@ -69,7 +68,21 @@ impl PaymentHandler for Terminal {
         let first_sequence = if Guard::ExpiryAfterGap.is_enabled() { completeness.first_sequence } else { 0 };
         let update =
             "UPDATE invoices SET status = 'expired' WHERE status = 'open' AND expiry_ms < ? AND first_sequence >= ?";
-        database.prepare_cached(update)?.execute(params![completeness.until_ms, first_sequence]).map(drop)
+        match database.prepare_cached(update)?.execute(params![completeness.until_ms, first_sequence])? {
+            0 => Ok(()),
+            expired_count => add_to_checksum(database, expired_count as u64).and_then(|()| raise_revision(database)),
+        }
+    }
+
+    fn handle_start(database: &Connection, first_sequence: u64) -> rusqlite::Result<()> {
+        let update = "UPDATE invoices SET first_sequence = ?1 WHERE status = 'open' AND first_sequence > ?1";
+        database.execute(update, [first_sequence]).map(drop)
+    }
+
+    fn compute_checksum(database: &Connection) -> rusqlite::Result<Option<u64>> {
+        let query = "SELECT (SELECT count(*) FROM invoices WHERE status != 'open') \
+                     + (SELECT count(accepted_reference) FROM payments)";
+        database.query_row(query, [], |row| row.get(0))
     }
 
     fn read_demand(&self, database: &Connection) -> rusqlite::Result<Demand> {

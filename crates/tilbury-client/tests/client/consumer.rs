@@ -205,7 +205,7 @@ fn database_belongs_to_one_process_role_account_and_lane() {
     Connection::open(&path).unwrap().pragma_update(None, "user_version", 99).unwrap();
     assert_eq!(
         get_message(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup)),
-        "stored format version is 99, expected 1 to 2"
+        "stored format version is 99, expected 1 to 3"
     );
 }
 

@@ -89,7 +89,7 @@ impl Cluster {
         self.get_process_directory(name).join("data")
     }
 
-    fn get_config_file(&self, name: ProcessName) -> PathBuf {
+    pub(crate) fn get_config_file(&self, name: ProcessName) -> PathBuf {
         self.get_process_directory(name).join("config.toml")
     }
 
@@ -104,6 +104,8 @@ impl Cluster {
     fn build_command(&self, name: ProcessName) -> Command {
         let mut command = Command::new(&self.executable);
         command.args(&self.arguments[&name]);
+        // A terminal or bridge keeps a marker there.
+        command.env("XDG_STATE_HOME", std::path::absolute(self.directory.join("state")).unwrap_or_default());
         command
     }
 

@@ -7,11 +7,11 @@ use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tilbury_api::FinalityMode;
 use tilbury_client::{
-    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, GatewayPool, PaymentHandler, QueryClient,
-    QueryConfig, SubscriptionConfig, read_light_client,
+    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, PaymentHandler, StateStore, SubscriptionConfig,
+    read_light_client,
 };
 use tilbury_light::{LightClient, Settings, VerifiedAccount};
-use tilbury_types::{Address, Genesis, Lane};
+use tilbury_types::{Address, AssetId, Genesis, Lane};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
@@ -20,7 +20,9 @@ use super::client_arguments::{
     GatewayArguments, GenesisArguments, create_finality_parser, create_lane_parser, create_runtime, explain_error,
     parse_operator,
 };
-use super::record_view::{RecordView, print_gap};
+use super::consumer_assets::ConsumerAssets;
+use super::record_view::print_gap;
+use super::trust_arguments::find_state_directory;
 use super::webhook::{WebhookArguments, deliver_records};
 use crate::output::Output;
 
@@ -46,7 +48,7 @@ pub(super) struct ConsumerArguments {
     #[arg(long)]
     cross_check: bool,
     /// The address of the key whose checkpoint files start the state on an old chain, and recover it. The first run pins
-    /// it. The default is the genesis document's authority.
+    /// it, and a later run replaces it. The default is the genesis document's authority.
     #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
     operator: Option<Address>,
     /// States that exactly the payments below N have been processed. A database that is new, or a copy, needs it if the
@@ -56,7 +58,10 @@ pub(super) struct ConsumerArguments {
     /// Give up the gap that starts at payment N, after you have settled its payments by other means.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 62))]
     skip_gap: Vec<u64>,
-    /// Exit once the payment with this sequence number, and all before it, are processed.
+    /// State that the account's outgoing transactions up to number N, which no gateway retains, refund no parked payment.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 62))]
+    skip_refund_gaps: Option<u64>,
+    /// Process no payment after this sequence number, and exit once all up to it are processed.
     #[arg(long, value_name = "N")]
     until_sequence: Option<u64>,
     /// Exit once the lane's counter in a current final block proves that no payment is missing. Fail if a gap remains.
@@ -70,13 +75,21 @@ impl ConsumerArguments {
     /// Opens or creates the database of the application `H`.
     pub(super) fn open_database<H: PaymentHandler>(&self, genesis: &Genesis) -> anyhow::Result<ConsumerDatabase> {
         let read_pinned_key = || read_light_client(&self.state).ok()?.get_settings().operator_key;
-        let operator_key = self.operator.or_else(read_pinned_key).or(Some(genesis.authority));
+        let operator_key = read_pinned_key().or(self.operator).or(Some(genesis.authority));
         let light_client =
             LightClient::from_genesis(genesis)?.with_settings(Settings { operator_key, ..Settings::default() });
         let Self { address, lane, first_sequence, .. } = *self;
         let setup = ConsumerSetup { light_client, address, lane, first_sequence };
-        let database = ConsumerDatabase::open_or_create::<H>(&self.state, &setup)
-            .with_context(|| format!("cannot open --state {}", self.state.display()))?;
+        let marker_directory = find_state_directory();
+        let database =
+            ConsumerDatabase::open_with_marker_directory::<H>(&self.state, &setup, marker_directory.as_deref())
+                .with_context(|| format!("cannot open --state {}", self.state.display()))?;
+        if self.operator.is_some() && self.operator != operator_key {
+            let stored_client = database.load_light_client()?;
+            let settings = Settings { operator_key: self.operator, ..*stored_client.get_settings() };
+            database.save_light_client(&stored_client.with_settings(settings))?;
+        }
+        self.skip_refund_gaps.map_or(Ok(()), |last_sequence| database.skip_refund_gaps(last_sequence))?;
         self.skip_gap.iter().try_for_each(|first_sequence| database.skip_gap(*first_sequence))?;
         Ok(database)
     }
@@ -98,31 +111,45 @@ impl ConsumerArguments {
         let mut webhook = self.webhook.open_webhook(&self.state)?;
         // A cross-check that gets no proof is reported in the log.
         crate::logging::run_with_logging(output, || {
+            let _warning_queue = crate::output::start_warning_queue();
+            let assets = ConsumerAssets {
+                list: AssetList::load(genesis, self.genesis.assets.as_deref())?.into(),
+                genesis,
+                pool: &pool,
+                database_path: &self.state,
+                output,
+                request_lock: Default::default(),
+            };
             let mut consumer = Consumer::new(database, handler, pool.clone(), config)?;
+            self.until_sequence.map_or(Ok(()), |last_sequence| consumer.set_last_sequence(last_sequence))?;
             consumer.set_always_expecting(self.until_current || self.until_sequence.is_some());
             // A commit does not yield, so a signal ends the process between two commits, and after their output.
             create_runtime()?.block_on(async {
                 let signals = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(signal);
-                let [mut interrupt, mut terminate, mut hangup] =
+                // The handler of SIGHUP ignores it, as that of a node does.
+                let [mut interrupt, mut terminate, _hangup] =
                     signals.map(|signal| signal.expect("the signal can be caught"));
-                let (change_sender, mut changes) = watch::channel(());
+                let (change_sender, mut changes) = watch::channel(AssetId(0));
+                let fetch_assets = assets.fetch_needed_assets(changes.clone());
                 // A change that the consumer announces before it ends is still received.
                 let run_webhook = async {
                     loop {
-                        deliver_records::<H>(&mut webhook, || self.load_assets(genesis), output).await?;
+                        deliver_records::<H>(&mut webhook, &assets, output).await?;
                         if changes.changed().await.is_err() {
                             return Ok(());
                         }
                     }
                 };
-                let run_both = async {
-                    tokio::try_join!(self.process_events(consumer, &pool, genesis, change_sender, output), run_webhook)
+                let run_events = self.process_events(consumer, &assets, change_sender, output);
+                let run_assets = async {
+                    fetch_assets.await;
+                    Ok(())
                 };
+                let run_all = async { tokio::try_join!(run_events, run_webhook, run_assets) };
                 tokio::select! {
-                    result = run_both => return result.map(drop),
+                    result = run_all => return result.map(drop),
                     _ = interrupt.recv() => {}
                     _ = terminate.recv() => {}
-                    _ = hangup.recv() => {}
                 }
                 ensure!(!self.until_current && self.until_sequence.is_none(), "stopped by a signal");
                 Ok(())
@@ -130,47 +157,31 @@ impl ConsumerArguments {
         })
     }
 
-    fn load_assets(&self, genesis: &Genesis) -> anyhow::Result<AssetList> {
-        AssetList::load(genesis, self.genesis.assets.as_deref())
-    }
-
-    /// Announces through `change_sender` that the database may have changed.
+    /// Announces through `change_sender` that the database may have changed, and the highest asset of its payments so far.
     async fn process_events<H: PaymentHandler>(
         &self,
         mut consumer: Consumer<H>,
-        pool: &GatewayPool,
-        genesis: &Genesis,
-        change_sender: watch::Sender<()>,
+        assets: &ConsumerAssets<'_>,
+        change_sender: watch::Sender<AssetId>,
         output: Output,
     ) -> anyhow::Result<()> {
-        let mut assets = self.load_assets(genesis)?;
-        // The number of assets for which no proof is needed, or one has been requested.
-        let mut requested_count = assets.records.len();
         let (mut is_current, mut is_stalled, mut reported_lanes) = (false, false, Vec::new());
         consumer.read_gaps()?.iter().try_for_each(|gap| print_gap(gap, output))?;
         while !self.has_reached_sequence(&consumer)? {
             let (event, records) =
                 consumer.process_event().await.map_err(|error| explain_error(error, Some(&self.state)))?;
-            let needed_count = records.iter().map(|it| usize::from(it.payment.transfer.asset.0) + 1).max().unwrap_or(0);
-            if needed_count > assets.records.len() {
-                assets = self.load_assets(genesis).unwrap_or(assets);
-            }
+            // No outcome waits for the list of assets, so the first payment in an unknown asset is printed in base units.
             for record in &records {
-                let view = RecordView::new(H::ROLE, &assets.records, record);
+                let view = assets.create_view(H::ROLE, record);
                 output.print_result(&view, &view)?;
             }
-            // No outcome waits for this, so the first payment in an unknown asset is printed in base units.
-            if needed_count > assets.records.len().max(requested_count) {
-                requested_count = needed_count;
-                let light_client = consumer.get_subscription().get_light_client().clone();
-                match QueryClient::new(pool.clone(), light_client, QueryConfig::default()).fetch_governance(false).await
-                {
-                    Ok((governance, _)) => assets.update_records(&governance.get_state().assets, output),
-                    Err(error) => output.print_warning(format_args!("cannot verify the list of assets: {error}")),
-                }
+            change_sender.send_modify(|asset| {
+                *asset = records.iter().map(|it| it.payment.transfer.asset).fold(*asset, Ord::max)
+            });
+            if let Some(account) = event.kind.get_audit().filter(|_| H::ROLE == Bridge::ROLE) {
+                self.report_other_lanes(account, &mut reported_lanes, output)?;
             }
-            change_sender.send_replace(());
-            let gateway = pool.get_gateway(event.gateway_index).to_string();
+            let gateway = assets.pool.get_gateway(event.gateway_index).to_string();
             let next_sequence = consumer.get_subscription().get_next_sequence();
             match event.kind {
                 EventKind::Subscribed => output.print_result(
@@ -192,18 +203,13 @@ impl ConsumerArguments {
                     print_gap(&gap, output)?;
                 }
                 EventKind::Incomplete(gaps) => self.check_exit_is_possible(&gaps)?,
-                EventKind::Audited(account) => {
-                    if H::ROLE == Bridge::ROLE {
-                        self.report_other_lanes(&account, &mut reported_lanes, output)?;
-                    }
-                    if !is_current {
-                        (is_current, is_stalled) = (true, false);
-                        let (height, lane) = (account.get_block().get_height(), self.lane);
-                        output.print_result(
-                            &json!({ "event": "current", "height": height, "next_sequence": next_sequence }),
-                            format_args!("current: no payment to lane {lane} before height {height} is missing"),
-                        )?;
-                    }
+                EventKind::Audited(account) if !is_current => {
+                    (is_current, is_stalled) = (true, false);
+                    let (height, lane) = (account.get_block().get_height(), self.lane);
+                    output.print_result(
+                        &json!({ "event": "current", "height": height, "next_sequence": next_sequence }),
+                        format_args!("current: no payment to lane {lane} before height {height} is missing"),
+                    )?;
                 }
                 _ => {}
             }

@@ -2,6 +2,7 @@
 
 use std::io::IsTerminal;
 use std::path::PathBuf;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -21,6 +22,12 @@ use super::time_arguments::format_time;
 use crate::output::{ExitError, Output};
 
 const MAX_VALIDITY_S: u64 = 10 * 366 * 24 * 60 * 60;
+/// Time for which `--status` waits for a locked database.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
+/// Time beyond `--timeout-s` for opening the database and the invoice.
+const MAX_OPENING_TIME: Duration = Duration::from_secs(5);
+const TIMEOUT_ERROR: ExitError =
+    ExitError { code: 5, message: "the invoice has no outcome after --timeout-s, and can still be paid" };
 
 /// Open, follow or end an invoice of a terminal, which can be running.
 #[derive(clap::Args)]
@@ -57,7 +64,7 @@ pub(crate) struct Arguments {
     #[arg(long, conflicts_with = "wait")]
     cancel: bool,
     /// Settle the invoice with parked payments that cover its price: those with these sequence numbers, or else all with
-    /// its reference.
+    /// its reference. The running terminal first checks that they have not been refunded.
     #[arg(long, value_name = "N", num_args = 0.., value_delimiter = ',', conflicts_with = "wait")]
     accept: Option<Vec<u64>>,
     /// Wait until the invoice is paid, cancelled or expired, and print each change of its status.
@@ -69,6 +76,31 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    // Every access to the database blocks while a terminal hangs within a commit, so another thread keeps the time.
+    let timeout = match arguments.timeout_s {
+        Some(seconds) => Duration::from_secs(seconds.into()) + MAX_OPENING_TIME,
+        None if arguments.status => STATUS_TIMEOUT,
+        None => return run_action(arguments, output),
+    };
+    let (status_reference, (sender, receiver)) =
+        (arguments.reference.clone().filter(|_| arguments.status), mpsc::channel());
+    std::thread::spawn(move || sender.send(run_action(arguments, output)));
+    match (receiver.recv_timeout(timeout), status_reference) {
+        (Err(RecvTimeoutError::Timeout), Some(reference)) => {
+            let reference = String::from_utf8_lossy(reference.as_slice());
+            output.print_result(
+                &json!({ "reference": reference, "status": InvoiceStatus::Unknown.get_name() }),
+                format_args!(
+                    "unknown: invoice {reference:?}; it may be paid, because another process locks the database"
+                ),
+            )
+        }
+        (Err(RecvTimeoutError::Timeout), None) => Err(TIMEOUT_ERROR.into()),
+        (result, _) => result?,
+    }
+}
+
+fn run_action(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let ((genesis, assets), state) = (arguments.genesis.read_chain()?, arguments.state.display());
     ensure!(arguments.state.exists(), "--state {state} does not exist; the first run of `terminal` creates it");
     check_chain(&arguments.state, &genesis)?;
@@ -84,7 +116,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     if arguments.cancel {
         printer.print_state(&checkout.cancel_invoice(&reference)?)
     } else if let Some(sequences) = &arguments.accept {
-        printer.print_state(&checkout.accept_payments(&reference, sequences)?)
+        printer.print_state(&create_runtime()?.block_on(checkout.audit_and_accept_payments(&reference, sequences))?)
     } else if arguments.status {
         printer.print_state(&create_runtime()?.block_on(checkout.wait_for_first_audit(&reference))?)
     } else if arguments.wait {
@@ -94,7 +126,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             Some(InvoiceStatus::Paid { .. }) => return Ok(()),
             Some(InvoiceStatus::Cancelled) => (3, "the invoice is cancelled"),
             Some(_) => (4, "the invoice has expired unpaid"),
-            None => (5, "the invoice has no outcome after --timeout-s, and can still be paid"),
+            None => return Err(TIMEOUT_ERROR.into()),
         };
         Err(ExitError { code, message }.into())
     } else {

@@ -12,6 +12,7 @@ mod bench_catch_up;
 mod bridge;
 mod client_arguments;
 mod consumer;
+mod consumer_assets;
 #[cfg(feature = "test-tools")]
 mod demo;
 #[cfg(feature = "test-tools")]

@@ -6,7 +6,7 @@ use serde_json::json;
 use tilbury_api::AmountView;
 use tilbury_client::{
     AssetTotals, Bridge, PaymentFilter, PaymentHandler, Terminal, Total, prune_payment_records, read_consumer_role,
-    read_gaps, read_pruned_ranges,
+    read_gaps, read_pruned_ranges, read_skipped_ranges,
 };
 use tilbury_types::{AssetId, AssetRecord};
 
@@ -37,7 +37,8 @@ pub(crate) struct Arguments {
     /// List the balances of the bridge's partner ledger instead.
     #[arg(long, conflicts_with_all = ["from_sequence", "since", "until", "totals"])]
     partner_balances: bool,
-    /// Delete the records of blocks before this time instead, except unresolved parked payments. Nothing is processed again.
+    /// Delete the records of blocks before this time instead, except unresolved parked payments and those that the webhook
+    /// has yet to deliver. Nothing is processed again.
     #[arg(long, value_name = "TIME", value_parser = parse_time_ms)]
     #[arg(conflicts_with_all = ["from_sequence", "since", "until", "totals", "partner_balances"])]
     prune_before: Option<u64>,
@@ -70,14 +71,17 @@ fn print_records<H: PaymentHandler>(
         PaymentFilter { first_sequence: arguments.from_sequence, period_ms: arguments.period.get_period_ms()? };
     read_gaps(path)?.iter().try_for_each(|gap| print_gap(gap, output))?;
     // A period that has pruned payments is refused.
-    for range in
-        read_pruned_ranges(path)?.iter().filter(|it| filter.period_ms.is_none() && *it.end() >= filter.first_sequence)
-    {
-        let (first, last) = (range.start(), range.end());
-        output.print_result(
-            &json!({ "event": "pruned", "first_sequence": first, "last_sequence": last }),
-            format_args!("pruned: payments #{first} to #{last} were processed, and are not listed or counted"),
-        )?;
+    let pruned_ranges = if filter.period_ms.is_none() { read_pruned_ranges(path)? } else { Vec::new() };
+    for (event, ranges, fate) in [
+        ("pruned", pruned_ranges, "processed"),
+        ("skipped", read_skipped_ranges(path)?, "processed elsewhere or given up"),
+    ] {
+        for (first, last) in ranges.into_iter().map(|it| it.into_inner()).filter(|it| it.1 >= filter.first_sequence) {
+            output.print_result(
+                &json!({ "event": event, "first_sequence": first, "last_sequence": last }),
+                format_args!("{event}: payments #{first} to #{last} were {fate}, and are not listed or counted"),
+            )?;
+        }
     }
     if arguments.totals {
         let mut all_totals = filter.compute_totals::<H>(path)?.into_iter();

@@ -5,8 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use tilbury_client::{PaymentHandler, PaymentRecord, Webhook, read_small_file};
 
-use super::assets::AssetList;
-use super::record_view::RecordView;
+use super::consumer_assets::ConsumerAssets;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -30,13 +29,13 @@ impl WebhookArguments {
 /// Delivers the records that are due, if there is a `webhook`.
 pub(super) async fn deliver_records<H: PaymentHandler>(
     webhook: &mut Option<Webhook>,
-    load_assets: impl Fn() -> anyhow::Result<AssetList>,
+    assets: &ConsumerAssets<'_>,
     output: Output,
 ) -> anyhow::Result<()> {
     let Some(webhook) = webhook else { return Ok(()) };
-    let assets = load_assets()?;
-    let format_body = |record: &PaymentRecord| {
-        serde_json::to_string(&RecordView::new(H::ROLE, &assets.records, record)).expect("every key is a string")
+    let prepare_body = |record: PaymentRecord| async move {
+        assets.wait_for_asset(record.payment.transfer.asset).await;
+        serde_json::to_string(&assets.create_view(H::ROLE, &record)).expect("every key is a string")
     };
-    Ok(webhook.deliver_records::<H>(format_body, |message| output.print_warning(message)).await?)
+    Ok(webhook.deliver_prepared_records::<H, _>(prepare_body, |message| output.print_warning(message)).await?)
 }

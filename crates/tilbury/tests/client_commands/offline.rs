@@ -39,6 +39,15 @@ fn expired_terminal_is_refused_until_the_operator_signs_a_checkpoint() {
     }
 
     let terminal = format!("terminal {CHAIN_ARGUMENTS} --state till.db --address {operator} --operator {operator}");
+    let process = workspace.spawn_command(&terminal, "terminal.out");
+    crate::workspace::wait_until("the terminal has retried its unreachable gateway", || {
+        workspace.read_output("terminal.out").len() > 1
+    });
+    drop(process);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let terminal = terminal.replace("127.0.0.1:0", &listener.local_addr().unwrap().to_string());
+    runtime.spawn(axum::serve(listener, axum::Router::new()).into_future());
     assert!(workspace.run_failing_command(&terminal).contains("no gateway serves a current checkpoint file"));
     assert_eq!(workspace.run_command("light status --state till.db")[0]["condition"], "expired");
     assert_eq!(

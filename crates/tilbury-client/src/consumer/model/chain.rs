@@ -4,8 +4,8 @@ use tilbury_api::ServerMessage;
 use tilbury_light::test_chain::{Churn, TestChain};
 use tilbury_types::fixtures::{FEE, derive_account_key};
 use tilbury_types::{
-    AccountRecord, Address, ChainParameters, HeaderProof, Height, Lane, Receipt, ReceiptDetail, ResultCode, Slot, Term,
-    TransactionId, Transfer,
+    AccountRecord, Address, Amount, AssetId, ChainParameters, HeaderProof, Height, Lane, Receipt, ReceiptDetail,
+    Reference, ResultCode, Slot, Term, TransactionId, Transfer,
 };
 
 pub(super) const LANE: Lane = Lane(0);
@@ -16,13 +16,20 @@ pub(super) struct Chain {
     pub(super) address: Address,
     /// The height of each payment's block, in sequence order.
     payment_heights: Vec<Height>,
+    refund_heights: Vec<Height>,
+}
+
+fn create_transaction_id(number: u64) -> TransactionId {
+    let mut id = TransactionId([0; 32]);
+    id.0[..8].copy_from_slice(&number.to_le_bytes());
+    id
 }
 
 impl Chain {
     pub(super) fn new() -> Self {
         let parameters = ChainParameters { epoch_length: 100_000, ..ChainParameters::new(GENESIS_TIME_MS, 4) };
         let (blocks, address) = (TestChain::new(parameters, Churn::Pool), derive_account_key(1).get_address());
-        let mut chain = Self { blocks, address, payment_heights: Vec::new() };
+        let mut chain = Self { blocks, address, payment_heights: Vec::new(), refund_heights: Vec::new() };
         chain.advance_time(0);
         chain
     }
@@ -56,25 +63,50 @@ impl Chain {
     /// Finalizes a block with `transfer`.
     pub(super) fn append_payment(&mut self, transfer: Transfer) {
         let sequence = self.get_payment_count() + 1;
-        let mut id = TransactionId([0; 32]);
-        id.0[..8].copy_from_slice(&sequence.to_le_bytes());
+        let id = create_transaction_id(sequence);
         let detail = ReceiptDetail::Transfer { transfer, incoming_sequence: sequence };
         let (sender, code) = (derive_account_key(0).get_address(), ResultCode::SUCCESS);
         let receipt = Receipt { id, sender, outgoing_sequence: sequence, fee: FEE, code, detail };
         self.payment_heights.push(self.blocks.append_block(vec![receipt]));
-        let record = AccountRecord { incoming_sequences: vec![(LANE, sequence)], ..AccountRecord::default() };
+        self.finalize_receipt();
+    }
+
+    /// Finalizes a block with a refund of the payment `sequence`.
+    pub(super) fn append_refund(&mut self, sequence: u64) {
+        let (recipient, reference) =
+            (derive_account_key(0).get_address(), Reference::Refund(create_transaction_id(sequence)));
+        let transfer = Transfer { recipient, lane: LANE, asset: AssetId(0), amount: Amount(1), reference };
+        let outgoing_sequence = self.refund_heights.len() as u64 + 1;
+        let detail = ReceiptDetail::Transfer { transfer, incoming_sequence: outgoing_sequence };
+        let (id, code) = (create_transaction_id(!outgoing_sequence), ResultCode::SUCCESS);
+        let receipt = Receipt { id, sender: self.address, outgoing_sequence, fee: FEE, code, detail };
+        self.refund_heights.push(self.blocks.append_block(vec![receipt]));
+        self.finalize_receipt();
+    }
+
+    fn finalize_receipt(&mut self) {
+        let (incoming_sequences, outgoing_sequence) =
+            (vec![(LANE, self.get_payment_count())], self.refund_heights.len() as u64);
+        let record = AccountRecord { incoming_sequences, outgoing_sequence, ..AccountRecord::default() };
         self.blocks.set_account(self.address, record);
         self.blocks.append_block(Vec::new());
     }
 
     /// Proves the payment `sequence` through the finalized block, as an honest gateway does.
     pub(super) fn prove_payment(&self, sequence: u64) -> Option<ServerMessage> {
-        let height = *self.payment_heights.get((sequence as usize).checked_sub(1)?)?;
+        Some(self.prove_receipt(*self.payment_heights.get((sequence as usize).checked_sub(1)?)?))
+    }
+
+    pub(super) fn prove_refund(&self, outgoing_sequence: u64) -> ServerMessage {
+        self.prove_receipt(self.refund_heights[outgoing_sequence as usize - 1])
+    }
+
+    fn prove_receipt(&self, height: Height) -> ServerMessage {
         let proof = match self.get_finalized_height() {
             finalized_height if finalized_height == height => self.blocks.prove_finality(height),
             finalized_height => self.blocks.prove_through(Term(0), height, finalized_height),
         };
-        Some(ServerMessage::Payment(self.blocks.prove_payment(HeaderProof::Finality(proof), &[0])))
+        ServerMessage::Payment(self.blocks.prove_payment(HeaderProof::Finality(proof), &[0]))
     }
 
     /// Proves the account before the final block at `height`.

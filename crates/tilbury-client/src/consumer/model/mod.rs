@@ -43,6 +43,19 @@ fn nothing_is_processed_twice_or_skipped_silently() {
 #[test]
 fn disabling_any_guard_causes_a_violation() {
     use Guard::*;
-    let guards = [OldPayment, ChainTime, FileIdentity, Marker, CopiedGap, CounterAhead, Coverage, OpenGap];
+    let guards = [
+        OldPayment,
+        ChainTime,
+        FileIdentity,
+        Marker,
+        CopiedGap,
+        CounterAhead,
+        Coverage,
+        OpenGap,
+        SecondMarker,
+        MarkedGap,
+        CopiedMarker,
+        SkippedPayment,
+    ];
     assert_guards_are_needed(&guards, DEFAULT_SEED_COUNT, find_violation);
 }

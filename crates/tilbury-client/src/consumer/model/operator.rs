@@ -119,6 +119,9 @@ impl Operator {
                 self.start_process(Some(next_sequence))
             }
             StorageError::Position(PositionError::Unconfirmed { .. }) => self.restart_after(self.read_next_sequence()),
+            StorageError::Position(PositionError::Outdated { processed_next_sequence, keeps_gaps: true, .. }) => {
+                self.start_process(Some(processed_next_sequence))
+            }
             StorageError::Position(PositionError::Outdated { processed_next_sequence, .. }) => {
                 self.restart_after(processed_next_sequence)
             }
@@ -269,7 +272,7 @@ impl Operator {
     fn cause_accident(&mut self) -> Verdict {
         self.process = None;
         self.chain.advance_time(self.random.random_range(0..40));
-        let (accident, backup_index) = (self.random.random_range(0..8), self.random.random::<u32>() as usize);
+        let (accident, backup_index) = (self.random.random_range(0..11), self.random.random::<u32>() as usize);
         let backup_index = backup_index.checked_rem(self.backups.len());
         match (accident, backup_index.map(|index| self.backups[index].clone())) {
             (0, _) => {
@@ -296,6 +299,25 @@ impl Operator {
                 self.log.push("new path, and a first_sequence that is too high".into());
                 self.move_to_new_path();
                 self.start_process(Some(self.chain.get_payment_count() + 3))?;
+                self.chain.advance_time(1);
+                return self.follow_honest_gateway();
+            }
+            (8, Some([database, marker])) => {
+                self.log.push(format!("backup {backup_index:?} overwrites the directory"));
+                fs::write(&self.path, database).unwrap();
+                fs::write(self.get_marker_path(), marker).unwrap();
+            }
+            (9, Some([_, marker])) => {
+                self.log.push(format!("the marker of backup {backup_index:?} on a new machine"));
+                self.move_to_new_path();
+                fs::write(self.get_marker_path(), marker).unwrap();
+            }
+            (10, _) => {
+                self.log.push("new path, and a first_sequence that a later payment reaches".into());
+                self.move_to_new_path();
+                self.start_process(Some(self.chain.get_payment_count() + 2))?;
+                self.chain.advance_time(1);
+                self.receive_payment();
                 self.chain.advance_time(1);
                 return self.follow_honest_gateway();
             }

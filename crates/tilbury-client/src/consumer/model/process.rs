@@ -45,7 +45,8 @@ impl Process {
     pub(super) fn start(chain: &Chain, path: &Path, first_sequence: Option<u64>) -> Result<Self, StorageError> {
         let (address, light_client) = (chain.address, chain.blocks.create_client());
         let setup = ConsumerSetup { light_client, address, lane: LANE, first_sequence };
-        let database = ConsumerDatabase::open_or_create::<Terminal>(path, &setup)?;
+        let marker_directory = path.with_file_name("state");
+        let database = ConsumerDatabase::open_with_marker_directory::<Terminal>(path, &setup, Some(&marker_directory))?;
         let (light_client, is_write_failing) = (database.load_light_client()?, Rc::default());
         let handler = FallibleTerminal { is_failing: Rc::clone(&is_write_failing) };
         let (recorder, next_sequence) = Recorder::new(database, handler)?;
@@ -71,6 +72,15 @@ impl Process {
 
     pub(super) fn commit_event(&mut self, kind: EventKind) -> Result<Vec<PaymentRecord>, StorageError> {
         self.recorder.commit_events(&[Event::new(kind, 0)], &self.cursor.light_client, self.cursor.next_sequence)
+    }
+
+    /// Commits the account's outgoing receipt `sequence`.
+    pub(super) fn examine_refund(&mut self, chain: &Chain, sequence: u64) {
+        let stream = ReceiptStream::Outgoing { address: chain.address };
+        let mut cursor = Cursor::new(self.cursor.light_client.clone(), stream, sequence);
+        if let Ok(AcceptedMessage::Receipts(verified)) = cursor.verify_message(chain.prove_refund(sequence)) {
+            self.recorder.commit_refunds(&[verified]).unwrap();
+        }
     }
 
     /// Commits the missing payment `sequence`, which another gateway proves to a copy of the trusted state.

@@ -3,7 +3,8 @@
 //! The database is the queue. A file beside it holds the next sequence number, and is written after the deliveries. So a
 //! crash or the loss of that file repeats deliveries, which the receiver recognizes by their sequence numbers.
 
-use std::io::ErrorKind;
+mod position;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,14 +12,14 @@ use backon::{BackoffBuilder, ExponentialBuilder};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
+pub(crate) use position::WebhookPosition;
 use reqwest::{Client, Url, header, redirect};
 use sha2::Sha256;
 
+use crate::consumer::open_any_database;
+use crate::gateway::ProbingResolver;
 use crate::gateway::tls::build_system_config;
-use crate::{
-    PaymentHandler, PaymentRecord, StorageError, get_unix_time_ms, read_gaps, read_payment_records,
-    write_file_atomically,
-};
+use crate::{PaymentHandler, PaymentRecord, StorageError, get_unix_time_ms, read_gaps, read_payment_records};
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -51,12 +52,12 @@ pub struct Webhook {
     url: Url,
     signer: Hmac<Sha256>,
     database_path: PathBuf,
-    position_path: PathBuf,
+    position: WebhookPosition,
     next_sequence: u64,
 }
 
 impl Webhook {
-    /// Creates the webhook of the consumer whose database is `database_path`.
+    /// Creates the webhook of the consumer whose existing database is `database_path`.
     ///
     /// # Errors
     /// Returns [`WebhookError`] if `url`, `secret` or the stored position is invalid.
@@ -65,21 +66,25 @@ impl Webhook {
             Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or(WebhookError::Url)?;
         let key = BASE64_STANDARD.decode(secret.trim().trim_start_matches("whsec_")).ok();
         let key = key.filter(|key| key.len() >= MIN_SECRET_SIZE).ok_or(WebhookError::Secret)?;
-        let position_path = database_path.with_added_extension("webhook");
-        let next_sequence = match std::fs::read_to_string(&position_path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Some(1),
-            result => result.ok().and_then(|text| text.trim().parse::<i64>().ok()?.try_into().ok()),
+        let database = open_any_database(database_path)?;
+        let position = WebhookPosition::locate(&database, database_path)?;
+        let next_sequence = match position.read_sequence(&database) {
+            Err(StorageError::Io { .. }) => return Err(WebhookError::Position(position.path)),
+            result => result?.unwrap_or(1),
         };
+        // From now on, pruning waits for the deliveries.
+        position.write_sequence(next_sequence)?;
         // A redirect would turn the request into a GET, whose success says nothing about the payment.
         let builder =
             Client::builder().tls_backend_preconfigured(build_system_config()).redirect(redirect::Policy::none());
+        let builder = builder.dns_resolver(ProbingResolver::new(&url));
         Ok(Self {
             client: builder.timeout(RESPONSE_TIMEOUT).build().expect("a preconfigured backend loads no resources"),
             url,
             signer: Hmac::new_from_slice(&key).expect("HMAC takes a key of any size"),
             database_path: database_path.into(),
-            next_sequence: next_sequence.ok_or_else(|| WebhookError::Position(position_path.clone()))?,
-            position_path,
+            position,
+            next_sequence,
         })
     }
 
@@ -97,6 +102,8 @@ impl Webhook {
             .into_iter()
             .zip(sequences)
             .map_while(|(it, sequence)| (it.payment.sequence == sequence).then_some(it))
+            // A payment is delivered with its first outcome, however late or often.
+            .map(|record| PaymentRecord { accepted_reference: None, refund: None, ..record })
             .collect())
     }
 
@@ -122,6 +129,18 @@ impl Webhook {
         format_body: impl Fn(&PaymentRecord) -> String,
         report_warning: impl Fn(String),
     ) -> Result<(), WebhookError> {
+        self.deliver_prepared_records::<H, _>(|record| std::future::ready(format_body(&record)), report_warning).await
+    }
+
+    /// As [`Self::deliver_records`], for a body that can take time to prepare. Later records wait for it.
+    ///
+    /// # Errors
+    /// As [`Self::deliver_records`].
+    pub async fn deliver_prepared_records<H: PaymentHandler, F: Future<Output = String>>(
+        &mut self,
+        prepare_body: impl Fn(PaymentRecord) -> F,
+        report_warning: impl Fn(String),
+    ) -> Result<(), WebhookError> {
         loop {
             let records = self.read_page::<H>()?;
             let Some(first_sequence) = records.first().map(|record| record.payment.sequence) else { return Ok(()) };
@@ -131,8 +150,8 @@ impl Webhook {
                     "the webhook skips payments #{first} to #{last}, which the database does not hold"
                 ));
             }
-            for record in &records {
-                let (sequence, body) = (record.payment.sequence, format_body(record));
+            for record in records {
+                let (sequence, body) = (record.payment.sequence, prepare_body(record).await);
                 let mut delays = ExponentialBuilder::new()
                     .with_min_delay(MIN_RETRY_DELAY)
                     .with_max_delay(MAX_RETRY_DELAY)
@@ -146,7 +165,7 @@ impl Webhook {
                 }
                 self.next_sequence = sequence + 1;
             }
-            write_file_atomically(&self.position_path, format!("{}\n", self.next_sequence).as_bytes())?;
+            self.position.write_sequence(self.next_sequence)?;
         }
     }
 }

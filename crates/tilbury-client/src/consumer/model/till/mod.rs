@@ -1,7 +1,9 @@
 //! The model of a till: sales with payments, late payments, cancellations, expiry, kills, pruning, a wrong clock, and a
 //! gateway that withholds. It is checked against the payments on the chain.
 
-use std::collections::BTreeMap;
+mod accidents;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -17,7 +19,9 @@ use crate::clock::SIMULATED_TIMES_MS;
 use crate::guard::{Guard, assert_guards_are_needed};
 use crate::{Checkout, EventKind, Invoice, InvoiceStatus, Outcome, PaymentRecord, Terminal, prune_payment_records};
 
-const STEP_COUNT: usize = 120;
+const STEP_COUNT: usize = 160;
+/// A clock that is 5 s ahead cannot be told from a delay.
+const MAX_EXPIRY_ERROR_MS: u64 = 7000;
 const PRICE: u64 = 10;
 
 type Verdict = Result<(), String>;
@@ -44,6 +48,9 @@ struct Till {
     payments: Vec<(usize, u64)>,
     /// How often each payment was reported, and whether it has released goods.
     reports: BTreeMap<u64, (usize, bool)>,
+    refunded_sequences: BTreeSet<u64>,
+    /// Whether the process has had a current audit while the local clock was not far ahead.
+    is_clock_confirmed: bool,
     log: Vec<String>,
 }
 
@@ -61,11 +68,11 @@ impl Till {
         self.update_clock();
         self.process = Some(Process::start(&self.chain, &self.path, Some(1)).unwrap());
         let checkout = Checkout::open(&self.path).unwrap();
-        self.open_sale(&checkout);
+        self.open_sale(&checkout)?;
         for _ in 0..STEP_COUNT {
             let sale_index = self.sales.len().saturating_sub(self.random.random_range(1..4));
-            match self.random.random_range(0..100) {
-                0..12 => self.open_sale(&checkout),
+            match self.random.random_range(0..133) {
+                0..12 => self.open_sale(&checkout)?,
                 12..30 => self.pay_sale(sale_index),
                 30..48 => self.chain.advance_time(self.random.random_range(0..20)),
                 48..66 => self.follow_gateway()?,
@@ -76,15 +83,23 @@ impl Till {
                 87..91 => self.accept_payments(&checkout, sale_index)?,
                 91..95 => self.kill_process(),
                 95..97 => drop(prune_payment_records::<Terminal>(&self.path, self.chain.get_time_ms()).unwrap()),
+                100..110 => self.refund_payment(),
+                110..116 => self.examine_refund(),
+                116..124 => self.accept_for_new_sale(&checkout)?,
+                124..127 => self.follow_lagging_gateway(&checkout)?,
+                127..130 => self.restore_database(&checkout)?,
+                130..133 => self.copy_within_commit()?,
                 _ => self.clock_offset_ms = [0, -50_000, 5_000, 3_600_000][self.random.random_range(0..4)],
             }
             self.update_clock();
+            self.process.iter().for_each(|process| _ = process.recorder.update_clock_offset().unwrap());
             (0..self.sales.len()).try_for_each(|index| self.check_status(&checkout, index))?;
         }
         self.chain.advance_time(2 * 3_600_000 / 750);
         self.follow_gateway()?;
         (0..self.payments.len()).try_for_each(|_| self.fill_gap())?;
         self.follow_gateway()?;
+        self.check_refunds()?;
         for index in 0..self.sales.len() {
             self.check_status(&checkout, index)?;
             if self.sales[index].expiry_ms.is_some() && self.sales[index].outcome.is_none() {
@@ -96,12 +111,20 @@ impl Till {
         unaccounted.map_or(Ok(()), |sequence| Err(format!("payment {sequence} is not accounted for once")))
     }
 
-    fn open_sale(&mut self, checkout: &Checkout) {
+    fn open_sale(&mut self, checkout: &Checkout) -> Verdict {
         let invoice = Invoice { reference: get_reference(self.sales.len()), asset: AssetId(0), amount: Amount(PRICE) };
         let validity = self.random.random_bool(0.8).then(|| Duration::from_secs(self.random.random_range(1..20)));
         let expiry_ms = checkout.open_invoice(&invoice, validity).unwrap().expiry_ms;
         self.log.push(format!("sale {} expires at {expiry_ms:?}", self.sales.len()));
         self.sales.push(Sale { expiry_ms, ..Sale::default() });
+        match expiry_ms.zip(validity).filter(|_| self.is_clock_confirmed) {
+            Some((expiry_ms, validity))
+                if expiry_ms.abs_diff(self.chain.get_time_ms() + validity.as_millis() as u64) > MAX_EXPIRY_ERROR_MS =>
+            {
+                Err(format!("an invoice for {validity:?} at {} expires at {expiry_ms}", self.chain.get_time_ms()))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn pay_sale(&mut self, sale_index: usize) {
@@ -132,6 +155,7 @@ impl Till {
     fn kill_process(&mut self) {
         let next_sequence = self.get_process().cursor.next_sequence;
         let mut process = self.process.take().unwrap();
+        self.is_clock_confirmed = false;
         process.is_write_failing.set(true);
         if let Some(kind) = self.chain.prove_payment(next_sequence).and_then(|message| process.verify_message(message))
         {
@@ -149,6 +173,7 @@ impl Till {
         for sequence in self.get_process().cursor.next_sequence..=self.chain.get_payment_count() {
             self.deliver_message(self.chain.prove_payment(sequence).unwrap())?;
         }
+        self.is_clock_confirmed |= self.clock_offset_ms <= 5000;
         self.deliver_message(self.chain.prove_account(self.chain.get_finalized_height()))
     }
 
@@ -262,9 +287,22 @@ impl Till {
 
 fn find_violation(seed: u64) -> Option<String> {
     let directory = super::create_directory();
-    let (process, clock_offset_ms, sales, payments, reports, log) = Default::default();
+    let (process, clock_offset_ms, sales, payments, reports, refunded_sequences, is_clock_confirmed, log) =
+        Default::default();
     let (random, chain, path) = (StdRng::seed_from_u64(seed), Chain::new(), directory.path().join("till.db"));
-    let mut till = Till { random, chain, path, process, clock_offset_ms, sales, payments, reports, log };
+    let mut till = Till {
+        random,
+        chain,
+        path,
+        process,
+        clock_offset_ms,
+        sales,
+        payments,
+        reports,
+        refunded_sequences,
+        is_clock_confirmed,
+        log,
+    };
     let result = till.run_steps();
     SIMULATED_TIMES_MS.set(None);
     Some(format!("seed {seed}: {}\n{}", result.err()?, till.log.join("\n")))
@@ -279,6 +317,19 @@ fn each_invoice_has_one_true_outcome_and_each_payment_is_accounted_for_once() {
 
 #[test]
 fn disabling_any_guard_causes_a_violation() {
-    let guards = [Guard::Cancellation, Guard::LatePayment, Guard::BlockTime, Guard::ExpiryAfterGap];
+    use Guard::*;
+    let guards = [
+        Cancellation,
+        LatePayment,
+        BlockTime,
+        ExpiryAfterGap,
+        Revision,
+        UnknownAcceptance,
+        Checksum,
+        RefundBesideGap,
+        UnexaminedRefund,
+        TimeLowerBound,
+        ClockStep,
+    ];
     assert_guards_are_needed(&guards, super::DEFAULT_SEED_COUNT, find_violation);
 }

@@ -1,0 +1,67 @@
+//! Writes to a consumer's database by other programs than the consumer.
+
+use std::path::Path;
+
+use rusqlite::Connection;
+use tilbury_files::FileLock;
+use tilbury_light::LightClient;
+
+use super::identity::{is_copy, record_identity};
+use super::marker::Markers;
+use super::schema::{FORMAT, read_light_client, read_version, write_light_client};
+use crate::StorageError;
+use crate::database::{Database, begin_write};
+use crate::storage::{StateStore, try_lock_file};
+
+/// Commits `write` to `database`, whose file is `path` and whose consumer can be running, after the checks that the
+/// consumer makes too. It migrates an older format, whose consumer must then be stopped.
+pub(crate) fn commit_shared_write<T>(
+    database: &Database,
+    path: &Path,
+    write: impl FnOnce(&Connection) -> Result<T, StorageError>,
+) -> Result<T, StorageError> {
+    if read_version(database)? < FORMAT.migrations.len() {
+        let _lock = try_lock_file(path)?;
+        database.migrate_file(path, &FORMAT, |_| Ok(()))?;
+    }
+    let transaction = begin_write(database)?;
+    let markers = Markers::locate(&transaction, path)?;
+    markers.check_database(&transaction)?;
+    record_identity(&transaction, path)?;
+    let result = write(&transaction)?;
+    transaction.commit()?;
+    markers.write_progress(database).map(|()| result)
+}
+
+/// The trusted state in the database of a consumer that is stopped. The database keeps its format if it can.
+pub(crate) struct ConsumerState {
+    database: Database,
+    path: Box<Path>,
+    _lock: FileLock,
+}
+
+impl ConsumerState {
+    pub(crate) fn open(path: &Path) -> Result<Self, StorageError> {
+        let lock = try_lock_file(path)?;
+        let database = Database::open_existing(path, &FORMAT)?;
+        database.check_pages()?;
+        Ok(Self { database, path: path.into(), _lock: lock })
+    }
+}
+
+impl StateStore for ConsumerState {
+    fn load_light_client(&self) -> Result<LightClient, StorageError> {
+        read_light_client(&self.database)
+    }
+
+    fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
+        // With a newer header, a copy in format 1 would look like its original.
+        if is_copy(&self.database, &self.path)? {
+            self.database.migrate_file(&self.path, &FORMAT, |_| Ok(()))?;
+            let transaction = begin_write(&self.database)?;
+            record_identity(&transaction, &self.path)?;
+            transaction.commit()?;
+        }
+        write_light_client(&self.database, light_client)
+    }
+}
