@@ -1,0 +1,8 @@
+# A frozen till accepted a payment
+
+- **Found by:** a model tester of terminals and the bridge.
+- **Symptom:** `invoice --accept` settled an invoice with a payment of an abandoned fork.
+- **Cause:** `Checkout` never read the trusted state.
+- **Fix:** Opening and accepting fail while it is frozen.
+- **Cost:** None.
+- **Test:** `frozen_till_opens_and_settles_no_invoice`.
