@@ -1,6 +1,6 @@
 # The npm package reported 12.50 EUR as 1250 of "#2"
 
-**Found by.** A model that read the code; no tester had shown it.
+**Found by.** A model that read the code. A model tester of the clients then showed it.
 
 **How it showed.** A client that had not fetched the governance proof gave amounts of later assets in base units, and the
 till stored them.

@@ -9,6 +9,7 @@
 **Fix.** A response has 15 s in all, and the next page of receipts from that gateway is half as long. An implicit catch-up
 and the audit of a payment also end their gateway's turn, and keep their progress.
 
-**Cost.** A link needs 26 kbit/s for a full catch-up page. `settlePayment` tries each gateway once even after `timeoutMs`.
+**Cost.** Below 26 kbit/s, a full catch-up page fails until its time has doubled enough, up to 120 s. `settlePayment` tries each
+gateway once even after `timeoutMs`.
 
 **Test.** `verifier.test.js`: "leaves a gateway that sends a byte per second".

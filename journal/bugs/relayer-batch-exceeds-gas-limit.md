@@ -1,6 +1,6 @@
 # A batch above the block gas limit stopped the lane
 
-**Found by.** A model that read the code; no tester had shown it.
+**Found by.** A model that read the code. A model tester of the clients then showed it.
 
 **How it showed.** With a limit of 1,300,000 gas, every simulation of 32 payments failed with `InsufficientGas`.
 

@@ -3,8 +3,9 @@
 const MAX_CATCH_UP_PAGE_SIZE = 48 * 1024;
 const MAX_RESPONSE_SIZE = 2 * 1024 * 1024;
 const SILENCE_TIMEOUT_MS = 5_000;
-/** Time for a whole response. A full catch-up page needs 26 kbit/s, and a page of receipts shrinks until it fits. */
+/** Time for a whole response. A page of receipts shrinks until it fits. A catch-up page cannot, so its time doubles. */
 const RESPONSE_TIMEOUT_MS = 15_000;
+const MAX_CATCH_UP_PAGE_TIMEOUT_MS = 8 * RESPONSE_TIMEOUT_MS;
 /** Time after which a request that waits for a catch-up fails, so that another gateway can continue it. */
 const CATCH_UP_TIMEOUT_MS = 15_000;
 /** Time that a new client has at least for the catch-up from its checkpoint. */
@@ -55,12 +56,12 @@ async function readErrorCode(body) {
 }
 
 /** Sends a `GET` request or, with `jsonBody`, a `POST` request. */
-async function fetchBytes(url, maxSize, jsonBody) {
+async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT_MS } = {}) {
   const { publicUrl, headers } = splitCredentials(url);
   const controller = new AbortController();
   let timer;
-  const deadlineError = new Error(`the response is incomplete after ${RESPONSE_TIMEOUT_MS} ms`);
-  const deadlineTimer = setTimeout(() => controller.abort(deadlineError), RESPONSE_TIMEOUT_MS);
+  const deadlineError = new Error(`the response is incomplete after ${timeoutMs} ms`);
+  const deadlineTimer = setTimeout(() => controller.abort(deadlineError), timeoutMs);
   const restartTimer = () => {
     clearTimeout(timer);
     timer = setTimeout(() => controller.abort(new Error(`no answer for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);
@@ -114,6 +115,7 @@ export class LightClient {
   #exports;
   /** By gateway URL, the number of receipts that the next page asks for. */
   #pageLengths = new Map();
+  #catchUpPageTimeoutMs = RESPONSE_TIMEOUT_MS;
 
   constructor(instance) {
     this.#exports = instance.exports;
@@ -163,9 +165,15 @@ export class LightClient {
   async #catchUpWithin(gatewayUrl, timeoutMs) {
     for (const deadline = performance.now() + timeoutMs; performance.now() < deadline; ) {
       const { known_term: term, finalized_height: height } = this.getStatus();
-      const page = await fetchBytes(buildUrl(gatewayUrl, "/v1/proofs/catch-up", { term, height }), MAX_CATCH_UP_PAGE_SIZE);
+      const url = buildUrl(gatewayUrl, "/v1/proofs/catch-up", { term, height });
+      const page = await fetchBytes(url, MAX_CATCH_UP_PAGE_SIZE, { timeoutMs: this.#catchUpPageTimeoutMs }).catch((error) => {
+        if (error.code === "too_slow") this.#catchUpPageTimeoutMs = Math.min(2 * this.#catchUpPageTimeoutMs, MAX_CATCH_UP_PAGE_TIMEOUT_MS);
+        throw error;
+      });
       // A concurrent call can have learned the page's first set.
-      if (this.getStatus().known_term === term && this.verifyCatchUpPage(page).is_complete) return this.getStatus();
+      if (this.getStatus().known_term !== term || !this.verifyCatchUpPage(page).is_complete) continue;
+      this.#catchUpPageTimeoutMs = RESPONSE_TIMEOUT_MS;
+      return this.getStatus();
     }
     throw buildGatewayError(`the catch-up is incomplete after ${timeoutMs} ms`);
   }
@@ -274,7 +282,7 @@ export class LightClient {
   }
 
   async submitTransaction(gatewayUrl, transaction) {
-    const request = JSON.stringify({ transactions: [transaction] });
+    const request = { jsonBody: JSON.stringify({ transactions: [transaction] }) };
     const answer = new TextDecoder().decode(await fetchBytes(buildUrl(gatewayUrl, "/v1/transactions"), MAX_RESPONSE_SIZE, request));
     if (!/"is_accepted":\s*true/.test(answer)) throw buildGatewayError(`transaction is refused: ${answer.slice(0, 500)}`);
   }

@@ -160,7 +160,7 @@ impl Partner {
         Ok(answer.ok_or_else(|| RelayError::Partner(format!("block {block} is unknown")))?.header)
     }
 
-    /// Runs `simulate` in the latest block and, if the contract refuses, at the expected time of the next block.
+    /// Runs `simulate` on the latest state, at the expected time of the next block or, if that fails, of the latest.
     ///
     /// The latest block of an idle chain can be of any age. The pending state is of no use, because it may include the
     /// stuck transaction that this one replaces.
@@ -182,17 +182,18 @@ impl Partner {
             Some((timestamp_s, read_time)) => timestamp_s + read_time.elapsed().as_secs(),
             None => tilbury_client::get_unix_time_ms() / 1000,
         };
-        match simulate(None).await.map_err(convert_error) {
-            Err(first_cause @ RelayError::Reverted(_)) if time_s > latest.timestamp => {
-                match simulate(Some(BlockOverrides::default().with_time(time_s))).await.map_err(convert_error) {
-                    Err(RelayError::SimulationFailed(cause)) => {
-                        Err(RelayError::SimulationFailed(format!("{first_cause}; with a block override: {cause}")))
-                    }
-                    result => result,
-                }
+        let overrides = BlockOverrides::default().with_time(time_s.max(latest.timestamp));
+        let override_error = match simulate(Some(overrides)).await {
+            Ok(output) => return Ok(output),
+            Err(error) => convert_error(error),
+        };
+        // Some nodes refuse block overrides.
+        simulate(None).await.map_err(|error| match (override_error, convert_error(error)) {
+            (RelayError::SimulationFailed(cause), latest_cause @ RelayError::Reverted(_)) => {
+                RelayError::SimulationFailed(format!("{latest_cause}; with a block override: {cause}"))
             }
-            result => result,
-        }
+            (RelayError::SimulationFailed(_), cause) | (cause, _) => cause,
+        })
     }
 
     /// Simulates `request`, and returns its output.

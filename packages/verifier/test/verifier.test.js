@@ -202,6 +202,16 @@ test("leaves a gateway that sends a byte per second, and asks it for a smaller p
   assert.deepEqual(limits, [null, "128"]);
 });
 
+test("doubles the time for a catch-up page that was too slow", async (context) => {
+  const [gatewayUrl, timeouts, { setTimeout }] = [await startGateway(context, () => null), [], globalThis];
+  const client = await LightClient.create({ genesis });
+  context.mock.method(globalThis, "setTimeout", (callback, delayMs, ...values) => setTimeout(callback, delayMs % 15_000, ...values));
+  for (let count = 0; count < 5; count += 1) {
+    await client.catchUp(gatewayUrl).catch(({ message }) => timeouts.push(/incomplete after (\d+)000 ms/.exec(message)?.[1]));
+  }
+  assert.deepEqual(timeouts, ["15", "30", "60", "120", "120"]);
+});
+
 test("finds a payment that a gateway retains below its last missing range", { timeout: 60_000 }, async (context) => {
   const gatewayUrl = await startGateway(context, (url, _request, response) => {
     const range = { first_sequence: 3, last_sequence: 2, earlier_ranges: [{ first_sequence: 2, last_sequence: 2 }] };

@@ -80,7 +80,7 @@ enum Command {
         /// The token's contract.
         #[arg(long, value_parser = parse_evm_address)]
         token: EvmAddress,
-        /// The most that is paid per period. A single payment above it is parked.
+        /// The most that is paid in any period. A single payment above it is parked.
         #[arg(long, value_name = "AMOUNT")]
         limit: String,
     },
@@ -94,6 +94,9 @@ enum Command {
         /// A state file that follows the true chain.
         #[arg(long, value_name = "FILE")]
         state: PathBuf,
+        /// Confirm that the contract's height is that of a false chain, which is longer than the true one.
+        #[arg(long)]
+        allow_lower_height: bool,
     },
     /// Show what the contract trusts, and its next sequence number.
     #[command(after_help = "Example:\n  tilbury relay status --rpc-url URL --key relayer.key --contract 0x...")]
@@ -186,9 +189,16 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
             .await?;
             (partner, target.contract)
         }
-        Command::Trust { target, state } => {
-            let mut partner = target.partner.create_partner()?;
-            trust_header(&mut partner, target.contract, &read_light_client(&state)?).await?;
+        Command::Trust { target, state, allow_lower_height } => {
+            let (mut partner, client) = (target.partner.create_partner()?, read_light_client(&state)?);
+            let (height, contract_height) =
+                (client.get_finalized_height(), partner.fetch_state(target.contract).await?.finalized.height);
+            ensure!(
+                height >= contract_height || allow_lower_height,
+                "--state has height {height}, below the contract's {contract_height}: run `tilbury light sync`, or \
+                 pass --allow-lower-height if the contract has followed a false chain"
+            );
+            trust_header(&mut partner, target.contract, &client).await?;
             (partner, target.contract)
         }
         Command::Status { target } => (target.partner.create_partner()?, target.contract),

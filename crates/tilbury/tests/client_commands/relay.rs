@@ -106,6 +106,14 @@ fn evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transac
     }
     let status = fetch_status();
     assert!(status["status"] == "usable" && status["finalized_height"].as_u64() > Some(20), "{status}");
+
+    let administrator = node.keys[0].parse::<PrivateKeySigner>().unwrap().address();
+    let data = alloy::hex::encode_prefixed(&alloy::primitives::keccak256("freezeClient()")[..4]);
+    call_node("eth_sendTransactionSync", json!([{"from": administrator, "to": contract, "data": data}]));
+    let trust_command = format!("relay trust {} --state light.state", format_target(0));
+    assert!(workspace.run_failing_command(&trust_command).contains("--state has height 0, below"));
+    drop(relayers);
+    assert_eq!(workspace.run_command(&format!("{trust_command} --allow-lower-height"))[0]["status"], "usable");
 }
 
 #[test]
