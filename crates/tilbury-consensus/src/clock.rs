@@ -1,7 +1,7 @@
 //! The slot clock: the monotonic clock plus the median of its recent offsets from the wall clock.
 //!
-//! A wall-clock step that lasts less than 60 s has no effect on a node that has run for two minutes, and a lasting
-//! correction applies after 60 s.
+//! The clock moves above its first offset only once 61 consecutive samples are that high. So a forward step of less than
+//! 60 s never has an effect, and a lasting correction applies after at most 60 s.
 
 use std::collections::VecDeque;
 
@@ -9,13 +9,17 @@ use tilbury_types::Time;
 
 const SAMPLE_INTERVAL_US: u64 = 1_000_000;
 const MAX_SAMPLE_COUNT: usize = 121;
+/// Number of consecutive samples that must show a forward step.
+const FORWARD_SAMPLE_COUNT: usize = 61;
 
 /// Derives [`Time`] from the two clocks of the operating system.
 #[derive(Clone, Debug, Default)]
 pub struct SlotClock {
     /// The wall clock minus the monotonic clock, the oldest sample first.
     offsets_us: VecDeque<i64>,
-    median_offset_us: i64,
+    /// The upper limit of `offset_us`: the first sample, moved only as far as the latest samples all require.
+    max_offset_us: Option<i64>,
+    offset_us: i64,
     next_sample_us: u64,
 }
 
@@ -26,16 +30,25 @@ impl SlotClock {
     pub fn read_time(&mut self, monotonic_us: u64, unix_time_us: u64) -> Time {
         if monotonic_us >= self.next_sample_us {
             self.next_sample_us = monotonic_us + SAMPLE_INTERVAL_US;
-            if self.offsets_us.len() == MAX_SAMPLE_COUNT {
-                self.offsets_us.pop_front();
-            }
-            self.offsets_us.push_back(unix_time_us.wrapping_sub(monotonic_us).cast_signed());
-            let mut offsets_us = Vec::from(self.offsets_us.clone());
-            // Of two middle samples the lower one counts, because a clock that is ahead can certify a future slot.
-            let median_index = (offsets_us.len() - 1) / 2;
-            self.median_offset_us = *offsets_us.select_nth_unstable(median_index).1;
+            self.record_sample(unix_time_us.wrapping_sub(monotonic_us).cast_signed());
         }
-        Time { monotonic_us, slot_clock_ms: monotonic_us.saturating_add_signed(self.median_offset_us) / 1000 }
+        Time { monotonic_us, slot_clock_ms: monotonic_us.saturating_add_signed(self.offset_us) / 1000 }
+    }
+
+    fn record_sample(&mut self, sample_us: i64) {
+        if self.offsets_us.len() == MAX_SAMPLE_COUNT {
+            self.offsets_us.pop_front();
+        }
+        self.offsets_us.push_back(sample_us);
+        let latest_samples_us = self.offsets_us.iter().rev().take(FORWARD_SAMPLE_COUNT).copied();
+        let lowest_us = latest_samples_us.clone().fold(sample_us, i64::min);
+        let highest_us = latest_samples_us.fold(sample_us, i64::max);
+        let max_offset_us = self.max_offset_us.unwrap_or(sample_us).clamp(lowest_us, highest_us);
+        let mut offsets_us = Vec::from(self.offsets_us.clone());
+        // Of two middle samples the lower one counts, because a clock that is ahead can certify a future slot.
+        let median_index = (offsets_us.len() - 1) / 2;
+        self.offset_us = max_offset_us.min(*offsets_us.select_nth_unstable(median_index).1);
+        self.max_offset_us = Some(max_offset_us);
     }
 }
 
@@ -59,6 +72,23 @@ mod tests {
     #[test]
     fn ignores_a_step_of_60_s() {
         assert_eq!(list_errors_s(121..181), [0; 400]);
+    }
+
+    #[test]
+    fn ignores_a_step_of_60_s_at_any_uptime() {
+        for start_s in 1..130 {
+            assert_eq!(list_errors_s(start_s..start_s + 60), [0; 400], "step at {start_s} s");
+        }
+    }
+
+    #[test]
+    fn ignores_repeated_short_steps() {
+        let mut clock = SlotClock::default();
+        for second in 0..400 {
+            let unix_time_s = START_TIME_S + second + if second % 32 == 0 { 0 } else { STEP_S };
+            let time = clock.read_time(second * 1_000_000, unix_time_s * 1_000_000);
+            assert_eq!(time.slot_clock_ms / 1000, START_TIME_S + second);
+        }
     }
 
     #[test]
