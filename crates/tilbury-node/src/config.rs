@@ -142,7 +142,13 @@ impl NodeConfig {
     /// Returns [`NodeError::InvalidFile`] if the file is unreadable, or has an unknown key or an invalid value.
     pub fn read_file(path: &Path) -> Result<Self, NodeError> {
         let text = std::fs::read_to_string(path).map_err(|error| NodeError::from_file(path, error))?;
-        let mut config: Self = toml::from_str(&text).map_err(|error| NodeError::from_file(path, error))?;
+        let mut config: Self = toml::from_str(&text).map_err(|mut error| {
+            // The default message quotes the line, which holds the secret if `path` is a key file.
+            error.set_input(None);
+            let offset = error.span().map_or(0, |span| span.start);
+            let line_number = 1 + text.bytes().take(offset).filter(|byte| *byte == b'\n').count();
+            NodeError::from_file(path, format!("line {line_number}: {}", error.to_string().trim().replace('\n', " ")))
+        })?;
         if config.storage.snapshot_interval_blocks == 0 || config.storage.segment_bytes == 0 {
             return Err(NodeError::from_file(path, "snapshot_interval_blocks and segment_bytes must be positive"));
         }
