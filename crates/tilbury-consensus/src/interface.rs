@@ -189,8 +189,8 @@ pub enum Effect {
         /// The proof for the last block, by the set of that block's term. It has an `ancestor` only for a root.
         proof: FinalityProof,
     },
-    /// A commit certificate for an executed block that is not yet finalized. The block and its ancestors were in an
-    /// earlier [`Effect::Persist`]. Heights ascend, and may have gaps. Only a node without a vote key emits it.
+    /// A commit certificate for an executed block that is not yet finalized. The certificate, the block and its
+    /// ancestors are on disk. Heights ascend, and may have gaps. Only a node without a vote key emits it.
     Committed(FinalityProof),
     /// Add an operation to the pool and gossip it, unless the ledger reports that it has no effect. It may be repeated.
     SubmitOperation(Operation),

@@ -51,9 +51,7 @@ impl BaseRound {
         (tree.is_executed(justified) && tree.is_version_1_block(base)).then_some(base)
     }
 
-    /// The restored blocks are retained, because a peer's attestation can justify any of them.
-    pub(crate) fn list_needs(&self, tree: &BlockTree) -> Vec<Need> {
-        let restored = tree.iter().filter(|entry| entry.is_restored).map(|entry| Need::new(entry.id, Demand::Retain));
-        restored.chain([Need::new(self.find_justified_block(tree), Demand::Execute)]).collect()
+    pub(crate) fn get_need(&self, tree: &BlockTree) -> Need {
+        Need::new(self.find_justified_block(tree), Demand::Execute)
     }
 }

@@ -73,6 +73,11 @@ impl Claim {
         }
     }
 
+    /// Returns whether this is a decision or a commit certificate.
+    pub(crate) fn is_deciding(&self) -> bool {
+        matches!(self, Self::Decision(_) | Self::Commit(_))
+    }
+
     /// Returns whether `other` is the same variant.
     pub fn has_same_kind(&self, other: &Self) -> bool {
         std::mem::discriminant(self) == std::mem::discriminant(other)

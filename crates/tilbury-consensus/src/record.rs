@@ -1,7 +1,7 @@
-//! The state record: what a validator needs after a restart in order to honour its signatures.
+//! The state record: the quorums from which the rounds and the votes continue after a restart. Every node stores it.
 
 use borsh::BorshDeserialize;
-use tilbury_types::{Ack, Attestation, DecodeError, QuorumSignature, decode, encode};
+use tilbury_types::{Ack, Attestation, BlockId, DecodeError, QuorumSignature, decode, encode};
 
 use crate::quorum::{Claim, Quorum};
 
@@ -23,6 +23,25 @@ struct Version1Record {
 }
 
 impl StateRecord {
+    pub(crate) fn contains_claim(&self, claim: &Claim) -> bool {
+        self.quorums.iter().any(|quorum| quorum.claim == *claim)
+    }
+
+    /// Adds those of `quorums` whose claims the record lacks. Obsolete ones have no effect on a node that loads it.
+    pub fn add_quorums(&mut self, quorums: impl IntoIterator<Item = Quorum>) {
+        for quorum in quorums {
+            if !self.contains_claim(&quorum.claim) {
+                self.quorums.push(quorum);
+            }
+        }
+    }
+
+    /// Returns the highest block that the record shows as decided or committed. No continuation of the chain reverts it.
+    pub fn find_decided_block(&self) -> Option<BlockId> {
+        let claims = self.quorums.iter().map(|quorum| quorum.claim);
+        claims.filter(Claim::is_deciding).map(|claim| claim.get_block()).max()
+    }
+
     /// Returns the bytes that the log stores.
     pub fn encode(&self) -> Vec<u8> {
         encode(&(VERSION_2_TAG, &self.quorums))

@@ -5,6 +5,9 @@ use tilbury_types::{ChainParameters, Slot, Time};
 /// The lower bound of the status interval. It keeps short slots from turning scheduling jitter into failures.
 const MIN_STATUS_INTERVAL_US: u64 = 80_000;
 
+/// The lower bound of [`Timeouts::get_staleness_us`]. The timeouts of sessions and of sync do not depend on the slot.
+const MIN_STALENESS_US: u64 = 3_000_000;
+
 /// The timeouts of a chain. The comments give their values for 750 ms slots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timeouts {
@@ -29,6 +32,11 @@ impl Timeouts {
     /// Returns 1.5 s: the time without a new final block after which a peer's higher claim starts a sync.
     pub fn get_stall_us(&self) -> u64 {
         6 * self.status_interval_us
+    }
+
+    /// Returns 3 s: the time in which the chain can leave a node behind by more than the finality lag.
+    pub fn get_staleness_us(&self) -> u64 {
+        (12 * self.status_interval_us).max(MIN_STALENESS_US)
     }
 
     /// Returns these timeouts multiplied by `factor`.

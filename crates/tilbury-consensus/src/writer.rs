@@ -1,13 +1,14 @@
-//! Write before send: a statement is signed only after its watermark, and all that a restart needs, is on disk.
+//! Write before send: a statement is signed only after its watermark, and all that a restart needs, is on disk. The
+//! same holds for a commit certificate that clients receive.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tilbury_types::mutation::{self, Mutation};
-use tilbury_types::{Block, Statement};
+use tilbury_types::{Block, FinalityProof, Statement};
 
 use crate::interface::{Effect, PersistId};
-use crate::quorum::RoundId;
+use crate::quorum::{Claim, Quorum, RoundId};
 use crate::record::StateRecord;
 use crate::signer::SignerState;
 
@@ -33,13 +34,23 @@ pub(crate) struct Writer {
     round_writes: VecDeque<(PersistId, Option<RoundId>)>,
     /// Authorized statements, each with the write that it waits for, once that is requested.
     statements: VecDeque<(Option<PersistId>, Statement)>,
+    /// The same for commit certificates.
+    commits: VecDeque<(Option<PersistId>, FinalityProof)>,
 }
 
 impl Writer {
     pub(crate) fn new(record: StateRecord, signer_state: Option<SignerState>) -> Self {
         let (id, statements) = (PersistId::default(), VecDeque::new());
         let round_writes = VecDeque::from([(id, get_round(signer_state))]);
-        Self { requested_id: id, completed_id: id, record, signer_state, round_writes, statements }
+        Self {
+            requested_id: id,
+            completed_id: id,
+            record,
+            signer_state,
+            round_writes,
+            statements,
+            commits: VecDeque::new(),
+        }
     }
 
     /// Returns the latest state record that was requested or restored.
@@ -58,6 +69,17 @@ impl Writer {
         self.statements.drain(..self.statements.len().saturating_sub(MAX_WAITING_STATEMENT_COUNT));
     }
 
+    /// Holds `proof` until the state record with its certificate is on disk. A later one covers those beyond the limit.
+    pub(crate) fn hold_commit(&mut self, proof: FinalityProof) {
+        self.commits.push_back((None, proof));
+        self.commits.drain(..self.commits.len().saturating_sub(MAX_WAITING_STATEMENT_COUNT));
+    }
+
+    /// Returns whether `quorum` is in no write. A finalization stores its own attestation.
+    pub(crate) fn is_unwritten(&self, quorum: &Quorum) -> bool {
+        !matches!(quorum.claim, Claim::Attestation(_)) && !self.record.contains_claim(&quorum.claim)
+    }
+
     fn allocate_id(&mut self) -> PersistId {
         self.requested_id.0 += 1;
         self.requested_id
@@ -68,14 +90,14 @@ impl Writer {
     }
 
     /// Returns whether the signer file differs from `signer_state`, or a new vote needs the latest state record.
-    pub(crate) fn is_write_due(&self, signer_state: &SignerState) -> bool {
-        self.signer_state.as_ref() != Some(signer_state)
+    pub(crate) fn is_write_due(&self, signer_state: Option<SignerState>) -> bool {
+        self.signer_state != signer_state
             || self.statements.iter().any(|(write_id, statement)| write_id.is_none() && is_vote(statement))
     }
 
     /// Returns the write of `record` and `signer_state`. The blocks of the record must be in earlier writes.
-    pub(crate) fn write_state(&mut self, record: StateRecord, signer_state: SignerState) -> Effect {
-        let (id, previous_signer_state) = (self.allocate_id(), self.signer_state.replace(signer_state));
+    pub(crate) fn write_state(&mut self, record: StateRecord, signer_state: Option<SignerState>) -> Effect {
+        let (id, previous_signer_state) = (self.allocate_id(), std::mem::replace(&mut self.signer_state, signer_state));
         if get_round(self.signer_state) != get_round(previous_signer_state) {
             self.round_writes.push_back((id, get_round(self.signer_state)));
         }
@@ -92,6 +114,9 @@ impl Writer {
         for (write_id, statement) in &mut self.statements {
             write_id.get_or_insert(if is_vote(statement) { self.requested_id } else { round_write_id });
         }
+        for (write_id, _) in &mut self.commits {
+            write_id.get_or_insert(self.requested_id);
+        }
     }
 
     pub(crate) fn record_completion(&mut self, id: PersistId) {
@@ -100,6 +125,12 @@ impl Writer {
         while self.round_writes.get(1).is_some_and(|(write_id, _)| *write_id <= id) {
             self.round_writes.pop_front();
         }
+    }
+
+    /// Takes the oldest commit certificate, if its write is complete.
+    pub(crate) fn take_durable_commit(&mut self) -> Option<FinalityProof> {
+        let commit = self.commits.pop_front_if(|(write_id, _)| write_id.is_some_and(|id| id <= self.completed_id));
+        commit.map(|(_, proof)| proof)
     }
 
     /// Takes the oldest statement whose write is complete.

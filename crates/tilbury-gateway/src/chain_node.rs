@@ -51,8 +51,7 @@ pub trait ChainNode: Send + Sync {
 impl ChainNode for NodeHandle {
     fn get_progress(&self) -> NodeProgress {
         // Unlike `get_status`, this does not list the peers. Every heartbeat calls it.
-        let receiver = self.watch_status();
-        let status = receiver.borrow();
+        let status = self.get_published_status();
         NodeProgress {
             is_caught_up: status.is_caught_up,
             is_seat_reachable: status.is_seat_reachable,

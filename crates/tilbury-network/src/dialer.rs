@@ -39,6 +39,11 @@ pub(crate) async fn run_dial(shared: Arc<Shared>, endpoint: Endpoint) {
     {
         shared.counters.failed_dials.add(1);
         let Endpoint { network_key: peer, address } = endpoint;
+        if matches!(cause, ConnectionError::Refused(Refusal::DuplicateKey))
+            && shared.peers.read().reserved_keys.contains(&peer)
+        {
+            *shared.duplicate_refusal_time.lock() = Some(Instant::now());
+        }
         if cause.is_misconfiguration() && failure_count.is_power_of_two() {
             tracing::warn!(%peer, address, %cause, "cannot connect to peer");
         } else {

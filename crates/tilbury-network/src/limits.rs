@@ -43,6 +43,8 @@ pub const MIN_BUSY_FRAME_SIZE: usize = 32 << 10;
 
 /// Bytes that each queued message counts in addition to its payload, which bounds the number of empty messages.
 pub(crate) const MESSAGE_OVERHEAD: usize = 128;
+/// Number of one peer's hellos that the application may hold. A further session of that peer is refused.
+pub(crate) const MAX_UNPROCESSED_HELLO_COUNT: usize = 64;
 /// Interval at which heartbeats, timeouts and dials are checked.
 pub(crate) const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -8,7 +8,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::frame::Route;
-use crate::limits::MESSAGE_OVERHEAD;
+use crate::limits::{MAX_UNPROCESSED_HELLO_COUNT, MESSAGE_OVERHEAD};
 
 /// A payload from an authenticated peer.
 #[derive(Debug)]
@@ -68,11 +68,18 @@ pub struct Permit {
 #[derive(Debug)]
 pub(crate) struct ReceiveBudget {
     bytes: [Arc<Semaphore>; Route::COUNT],
+    /// Separate from `bytes`, so that unprocessed messages prevent no session.
+    hellos: Arc<Semaphore>,
 }
 
 impl ReceiveBudget {
     pub(crate) fn new() -> Self {
-        Self { bytes: Route::ALL.map(|route| Arc::new(Semaphore::new(route.get_limits().receive_queue_size))) }
+        let bytes = Route::ALL.map(|route| Arc::new(Semaphore::new(route.get_limits().receive_queue_size)));
+        Self { bytes, hellos: Arc::new(Semaphore::new(MAX_UNPROCESSED_HELLO_COUNT)) }
+    }
+
+    pub(crate) fn try_acquire_hello(self: &Arc<Self>) -> Option<Permit> {
+        Some(Permit { _bytes: self.hellos.clone().try_acquire_owned().ok()?, _budget: self.clone() })
     }
 
     pub(crate) fn try_acquire(self: &Arc<Self>, route: Route, size: usize) -> Option<Permit> {

@@ -56,6 +56,8 @@ pub struct NetworkMetrics {
     pub failed_accept_count: u64,
     /// Whether most peers confirm no datagram, which points at this node's firewall.
     pub is_udp_blocked: bool,
+    /// Whether a seed or a known peer refuses this node, because it is connected to another process with its key.
+    pub has_duplicate_key: bool,
     /// Consensus messages over TCP.
     pub consensus: TrafficMetrics,
     /// Fetch and gossip messages over TCP.

@@ -108,6 +108,7 @@ impl Network {
             faults: Arc::default(),
             datagram_queue: Default::default(),
             is_udp_blocked: false.into(),
+            duplicate_refusal_time: Default::default(),
             counters: Default::default(),
             coalescer: Default::default(),
             events: event_sender,
@@ -228,12 +229,14 @@ impl Network {
                 ..counters.traffic[route as usize].read_metrics()
             }
         });
+        let refusal_time = *self.shared.duplicate_refusal_time.lock();
         NetworkMetrics {
             peer_count: peers.sessions.len() as u64,
             session_count: counters.sessions.get_value(),
             failed_dial_count: counters.failed_dials.get_value(),
             failed_accept_count: counters.failed_accepts.get_value(),
             is_udp_blocked: self.shared.is_udp_blocked.load(Ordering::Relaxed),
+            has_duplicate_key: refusal_time.is_some_and(|time| time.elapsed() < crate::limits::HANDSHAKE_TIMEOUT),
             consensus,
             bulk,
             sync,

@@ -90,6 +90,8 @@ pub(crate) struct Shared {
     pub(crate) faults: Arc<FaultInjector>,
     pub(crate) datagram_queue: DatagramQueue,
     pub(crate) is_udp_blocked: AtomicBool,
+    /// When a seed or a known peer last refused a dial because another process has this network key.
+    pub(crate) duplicate_refusal_time: Mutex<Option<tokio::time::Instant>>,
     pub(crate) counters: Counters,
     pub(crate) coalescer: WakeupCoalescer,
     pub(crate) events: UnboundedSender<Event>,
@@ -149,7 +151,7 @@ impl Shared {
         }
         let budget = peers.get_or_create_budget(peer)?;
         let (payload, path_id) = (Bytes::from(parameters.introduction.hello.clone()), parameters.path.get_receive_id());
-        let permit = budget.try_acquire(Route::Consensus, payload.len()).ok_or(Refusal::AtCapacity)?;
+        let permit = budget.try_acquire_hello().ok_or(Refusal::AtCapacity)?;
         let closed = self.shutdown.child_token();
         let session = Arc::new(Session::new(parameters, budget, closed, self.faults.clone(), &self.counters));
         session.send_frame(Route::Sync, build_endpoints_frame(peers.list_endpoints()));

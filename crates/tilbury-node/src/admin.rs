@@ -65,12 +65,12 @@ async fn get_staking(State(node): NodeState) -> Result<Json<StakingView>, (Statu
 async fn check_health(State(node): NodeState) -> (StatusCode, String) {
     let stall_ms = node.view.get_stall_duration().as_millis() as u64;
     if stall_ms <= MAX_HEALTHY_STALL_SLOT_COUNT * node.view.genesis.parameters.slot_duration_ms {
-        return match node.view.status.borrow().is_caught_up {
+        return match node.view.get_status().is_caught_up {
             true => (StatusCode::OK, "healthy\n".into()),
             false => (StatusCode::SERVICE_UNAVAILABLE, "not caught up\n".into()),
         };
     }
-    let reachability = if node.view.status.borrow().is_quorum_reachable { "a" } else { "no" };
+    let reachability = if node.view.get_status().is_quorum_reachable { "a" } else { "no" };
     (
         StatusCode::SERVICE_UNAVAILABLE,
         format!("the finalized block is {stall_ms} ms old; {reachability} quorum is reachable\n"),
@@ -78,7 +78,7 @@ async fn check_health(State(node): NodeState) -> (StatusCode, String) {
 }
 
 async fn check_readiness(State(node): NodeState) -> (StatusCode, &'static str) {
-    match &*node.view.status.borrow() {
+    match node.view.get_status() {
         NodeStatus { needs_trusted_block: true, is_caught_up: false, .. } => {
             (StatusCode::SERVICE_UNAVAILABLE, "expired state; set sync.trusted_block or sync.checkpoint_file\n")
         }

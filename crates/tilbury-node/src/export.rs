@@ -1,16 +1,18 @@
 //! Reads the state after a final block from the data directory of a stopped node.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 
 use tilbury_ledger::{ExportedState, Ledger};
 use tilbury_replica::LedgerJobError;
-use tilbury_storage::StoredBlock;
+use tilbury_storage::{RecoveredLog, StoredBlock};
 use tilbury_types::Height;
 
+use crate::state_record::decode_records;
 use crate::{ChainWriter, NodeConfig, NodeError, read_genesis_file};
 
-/// Returns the state after the final block at `height`, or after the last one. It executes the blocks from the newest
-/// snapshot at or below that height, or from genesis.
+/// Returns the state after the block at `height`, or after the last one that is final, committed or decided. It executes
+/// the blocks from the newest snapshot at or below that height, or from genesis.
 ///
 /// # Errors
 /// Returns [`NodeError`] if the node is running, or its data directory lacks a snapshot or a block that is needed.
@@ -19,14 +21,19 @@ pub fn export_state(config: &NodeConfig, height: Option<Height>) -> Result<Expor
     if !directory.join("blocks").is_dir() {
         return Err(NodeError::from_file(directory, "the directory holds no chain"));
     }
-    let (writer, _) = ChainWriter::open(directory, &genesis, config.storage.segment_bytes)?;
+    let (writer, recovered) = ChainWriter::open(directory, &genesis, config.storage.segment_bytes)?;
     let (blocks, snapshots) = (&writer.stores.blocks, &writer.stores.snapshots);
     let retained_range = blocks.get_retained_range().unwrap_or(Height(1)..=Height(0));
-    let last_height = height.unwrap_or(*retained_range.end());
+    let decided_blocks = list_decided_blocks(&recovered)?;
+    let end_height = decided_blocks.keys().copied().fold(*retained_range.end(), Height::max);
+    let last_height = height.unwrap_or(end_height);
     let read_block = |height: Height| {
-        let (first, last) = (retained_range.start(), retained_range.end());
-        let reason = || format!("block {height} is needed, but the directory has the final blocks {first} to {last}");
-        blocks.read_stored_block(height)?.ok_or_else(|| NodeError::from_file(directory, reason()))
+        let first_height = retained_range.start();
+        let reason = || {
+            format!("block {height} is needed, but the directory has the final blocks {first_height} to {end_height}")
+        };
+        let stored = blocks.read_stored_block(height)?.or_else(|| decided_blocks.get(&height).copied().cloned());
+        stored.ok_or_else(|| NodeError::from_file(directory, reason()))
     };
     read_block(last_height)?;
     let is_usable = |height: &Height| (*retained_range.start()..=last_height).contains(height);
@@ -51,4 +58,13 @@ pub fn export_state(config: &NodeConfig, height: Option<Height>) -> Result<Expor
         result.map_err(|cause| LedgerJobError { height, cause })?;
     }
     Ok(ledger.get_finalized_state().export_state())
+}
+
+/// Returns the blocks above the finalized one that the state record decides. Clients may hold their commit certificates.
+fn list_decided_blocks(recovered: &RecoveredLog) -> Result<BTreeMap<Height, &StoredBlock>, NodeError> {
+    let find_block =
+        |hash| recovered.unfinalized_blocks.iter().find(|stored| stored.block.header.compute_hash() == hash);
+    let decided = decode_records(&recovered.state)?.find_decided_block().and_then(|block| find_block(block.hash));
+    let branch = std::iter::successors(decided, |stored| find_block(stored.block.header.parent_hash));
+    Ok(branch.map(|stored| (stored.block.header.height, stored)).collect())
 }

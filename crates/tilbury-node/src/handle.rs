@@ -40,7 +40,12 @@ impl NodeHandle {
     /// Returns the current status.
     pub fn get_status(&self) -> NodeStatus {
         let peer_count = self.network.get_peers().len();
-        NodeStatus { peer_count, ..self.view.status.borrow().clone() }
+        NodeStatus { peer_count, ..self.view.get_status() }
+    }
+
+    /// Returns the current status without `peer_count`, which takes a lock of the network.
+    pub fn get_published_status(&self) -> NodeStatus {
+        self.view.get_status()
     }
 
     /// Returns a receiver of status changes.
@@ -72,7 +77,7 @@ impl NodeHandle {
     /// Verifies `transactions` and queues the valid ones for broadcast. Returns one result for each, in order.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<TransactionId, SubmitError>> {
         // The driver reads no request while the ledger is loading.
-        if !self.view.status.borrow().is_caught_up {
+        if !self.view.get_status().is_caught_up {
             return vec![Err(SubmitError::NotCaughtUp); transactions.len()];
         }
         self.submitter.submit_transactions(transactions).await

@@ -38,6 +38,7 @@ mod seat_health;
 mod signer;
 mod signer_recovery;
 mod start;
+mod state_record;
 mod submission;
 mod supervisor;
 mod sync;
@@ -61,3 +62,6 @@ pub use signer_recovery::{RecoveryReport, recover_signer};
 pub use start::{GatewayRole, start_node};
 pub use tilbury_mempool::SubmitError;
 pub use trace::{TraceEvent, TraceRecord};
+
+/// SIGXFSZ. The process that runs a node must handle it, because its default action ends the process without a cause.
+pub const FILE_SIZE_SIGNAL: i32 = rustix::process::Signal::XFSZ.as_raw();

@@ -4,14 +4,15 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tilbury_consensus::{Fence, SignerState, Version1SignerState};
-use tilbury_storage::{SignerContent, SignerFile, SignerIdentity};
+use tilbury_storage::{BlockLog, SignerContent, SignerFile, SignerIdentity, StorageError};
 use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
 
 use crate::clock::get_time_ms;
+use crate::state_record::UnfinalizedChain;
 use crate::{NodeConfig, NodeError, read_genesis_file};
 
-/// An export of format 1 holds a [`Version1SignerState`].
-const EXPORT_FORMAT_VERSION: u16 = 2;
+/// An export of format 1 holds a [`Version1SignerState`]. Formats 1 and 2 have no `state_record`.
+const EXPORT_FORMAT_VERSION: u16 = 3;
 /// The largest error of the local clock at which a version 1 signer file of this chain is still adopted.
 const MAX_CLOCK_ERROR_MS: u64 = 60_000;
 
@@ -23,18 +24,25 @@ pub struct SignerExport<State = SignerState> {
     chain_id: ChainId,
     vote_key: BlsPublicKey,
     state: State,
+    /// An encoded [`UnfinalizedChain`].
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    state_record: Vec<u8>,
 }
 
 impl SignerExport {
     fn new(config: &NodeConfig, state: SignerState) -> Result<Self, NodeError> {
         let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
-        Ok(Self { format_version: EXPORT_FORMAT_VERSION, chain_id, vote_key, state })
+        Ok(Self { format_version: EXPORT_FORMAT_VERSION, chain_id, vote_key, state, state_record: Vec::new() })
     }
 }
 
 /// Returns the path of the signer file. Backups must exclude its directory.
 pub fn get_signer_path(config: &NodeConfig) -> PathBuf {
-    config.data_directory.join("signer").join("state")
+    get_signer_directory(config).join("state")
+}
+
+pub(crate) fn get_signer_directory(config: &NodeConfig) -> PathBuf {
+    config.data_directory.join("signer")
 }
 
 /// Creates the signer file of a vote key that has never signed.
@@ -46,7 +54,8 @@ pub fn init_signer(config: &NodeConfig) -> Result<(), NodeError> {
     Ok(())
 }
 
-/// Creates the file `path` with the watermarks of a stopped node, and fences that node.
+/// Creates the file `path` with the watermarks, the state record and the unfinalized blocks of a stopped node, and
+/// fences that node. The result has only the watermarks.
 ///
 /// # Errors
 /// Returns [`NodeError`] if the node is running, its signer file is unusable, or `path` exists.
@@ -54,9 +63,11 @@ pub fn export_signer(config: &NodeConfig, path: &Path) -> Result<SignerExport, N
     let (mut file, state) = open_signer(config)?;
     let state = state.ok_or_else(|| NodeError::SignerRecovery("the signer file is missing or corrupt".into()))?;
     let export = SignerExport::new(config, state)?;
+    let state_record = read_unfinalized_chain(config, export.chain_id)?.encode(&export.chain_id);
+    let text = serde_json::to_vec_pretty(&SignerExport { state_record, ..export.clone() });
+    let text = text.map_err(|error| NodeError::from_file(path, error))?;
     // The fence is durable first, so that no crash leaves two usable copies of the watermarks. A failed export ends it.
     file.write(&encode(&SignerState { fence: Some(Fence::AwaitingNonce), ..state }))?;
-    let text = serde_json::to_vec_pretty(&export).map_err(|error| NodeError::from_file(path, error))?;
     if let Err(error) = tilbury_files::create_file(path, &text, tilbury_files::DEFAULT_MODE) {
         if error.kind() == std::io::ErrorKind::AlreadyExists || !path.exists() {
             file.write(&encode(&state))?;
@@ -66,20 +77,35 @@ pub fn export_signer(config: &NodeConfig, path: &Path) -> Result<SignerExport, N
     Ok(export)
 }
 
-/// Returns the state in the export file `path`, which may have an earlier format.
-fn read_export(config: &NodeConfig, path: &Path) -> Result<SignerState, NodeError> {
+/// An unreadable block log must not prevent the move away from a failing disk.
+fn read_unfinalized_chain(config: &NodeConfig, chain_id: ChainId) -> Result<UnfinalizedChain, NodeError> {
+    let (mut chain, _) = UnfinalizedChain::read_signer_directory(config, chain_id)?;
+    let directory = config.data_directory.join("blocks");
+    match directory.is_dir().then(|| BlockLog::open(&directory, chain_id, config.storage.segment_bytes)) {
+        Some(Ok((_, recovered))) => chain.add_log(recovered)?,
+        Some(Err(error @ StorageError::Locked(_))) => return Err(error.into()),
+        Some(Err(error)) => tracing::warn!(%error, "the export has no blocks, so another node must hold them"),
+        None => {}
+    }
+    Ok(chain)
+}
+
+/// Returns the content of the export file `path`, which may have an earlier format.
+fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<UnfinalizedChain>), NodeError> {
     let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
     let parameters = read_genesis_file(&config.genesis_file)?.parameters;
-    let read_state = || -> Result<SignerState, Box<dyn std::error::Error>> {
+    let read_state = || -> Result<_, Box<dyn std::error::Error>> {
         let export: SignerExport<serde_json::Value> = serde_json::from_slice(&std::fs::read(path)?)?;
         if (export.chain_id, export.vote_key) != (chain_id, vote_key) {
             return Err(format!("the export must have chain_id {chain_id} and vote_key {vote_key}").into());
         }
-        match export.format_version {
-            1 => Ok(serde_json::from_value::<Version1SignerState>(export.state)?.upgrade(&parameters)?),
-            EXPORT_FORMAT_VERSION => Ok(serde_json::from_value(export.state)?),
-            version => Err(format!("format_version {version} is above {EXPORT_FORMAT_VERSION}").into()),
-        }
+        let state = match export.format_version {
+            1 => serde_json::from_value::<Version1SignerState>(export.state)?.upgrade(&parameters)?,
+            2..=EXPORT_FORMAT_VERSION => serde_json::from_value(export.state)?,
+            version => return Err(format!("format_version {version} is above {EXPORT_FORMAT_VERSION}").into()),
+        };
+        let state_record = Some(export.state_record).filter(|bytes| !bytes.is_empty());
+        Ok((state, state_record.map(|bytes| UnfinalizedChain::decode(&chain_id, &bytes)).transpose()?))
     };
     read_state().map_err(|error| NodeError::from_file(path, error))
 }
@@ -90,8 +116,11 @@ fn read_export(config: &NodeConfig, path: &Path) -> Result<SignerState, NodeErro
 /// # Errors
 /// Returns [`NodeError`] if the node is running, or the export is for another format version, chain or key.
 pub fn import_signer(config: &NodeConfig, path: &Path) -> Result<SignerState, NodeError> {
-    let imported_state = read_export(config, path)?;
+    let (imported_state, imported_chain) = read_export(config, path)?;
     let (mut file, state) = open_signer(config)?;
+    if let Some(chain) = imported_chain {
+        chain.write_import(config, read_identity(config)?.chain_id)?;
+    }
     // The watermarks of a corrupt file are unknown, and can be above those of `export`.
     let fence = get_signer_path(config).exists().then_some(Fence::AwaitingNonce);
     let state = state.unwrap_or(SignerState { fence, ..SignerState::default() }).merge(imported_state);

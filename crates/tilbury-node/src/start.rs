@@ -3,7 +3,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use tilbury_consensus::{Consensus, RestoredState, SignerState, StateRecord};
+use tilbury_consensus::{Consensus, RestoredState, SignerState};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, Role};
 use tilbury_storage::{RecoveredLog, SignerFile};
 use tilbury_sync::{ChainSync, SyncConfig};
@@ -14,11 +14,12 @@ use crate::driver::{Driver, Inbox, Outbox, Publisher, ReplicaClock};
 use crate::events::EventSender;
 use crate::faults::InjectedFaults;
 use crate::restore::{RestoredLedger, Restorer, may_replay_from_genesis};
+use crate::state_record::UnfinalizedChain;
 use crate::submission::{ClientRequest, Submitter};
 use crate::supervisor::Supervisor;
 use crate::sync::{SyncRunner, build_sync_config};
 use crate::trace::TraceFile;
-use crate::transport::{Inbound, start_transport};
+use crate::transport::{LoadingInbound, start_transport};
 use crate::view::NodeView;
 use crate::workers::{LedgerWorker, SnapshotWorker, StorageWorker, Workers, get_verifier_count};
 use crate::{
@@ -127,7 +128,7 @@ struct Launcher {
     signer_state: Option<SignerState>,
     recovery_connection_time: Option<Duration>,
     sync_config: SyncConfig,
-    inbound: Inbound,
+    inbound: LoadingInbound,
     client_requests: mpsc::Receiver<ClientRequest>,
     events: EventSender,
     trace: TraceFile,
@@ -165,18 +166,22 @@ impl Launcher {
         publisher.publish_finalized_header(header);
         self.trace.record_event(TraceEvent::Started { finalized: header.compute_id() });
         tracing::info!(height = %header.height, %snapshot_height, "loaded the ledger");
-        key_check::start_key_check(&node)?;
+        let signer_identity = SignerFile::read_identity(&signer::get_signer_path(&self.config))?;
+        key_check::start_key_check(&node, signer_identity.map(|identity| identity.vote_key))?;
         prefault::start_prefault(&node.supervisor, self.config.prefault_bytes)?;
 
         let mut clock = ReplicaClock::new(self.faults.clone());
         let time = clock.read_time();
-        let mut blocks = self.recovered.unfinalized_blocks;
-        blocks.retain(|stored| stored.block.header.height > header.height);
-        let record = self.recovered.state.as_deref().map(StateRecord::decode).transpose();
+        let read_signer_directory = |_| UnfinalizedChain::read_signer_directory(&self.config, node.get_chain_id());
+        let (chain, signer_record) = self.signer_file.as_ref().map(read_signer_directory).transpose()?.unzip();
+        let mut chain = chain.unwrap_or_default();
+        chain.add_log(self.recovered)?;
+        chain.retain_blocks_above(header.height);
+        let UnfinalizedChain { record, blocks } = chain;
         let restored = RestoredState {
             tip: state.to_tip(proof),
             blocks: blocks.iter().map(|stored| Arc::new(stored.block.clone())).collect(),
-            state: record.map_err(|error| NodeError::InconsistentData(error.to_string()))?.unwrap_or_default(),
+            state: record,
             signer_state: self.signer_state,
         };
         let consensus_config = tilbury_consensus::Config {
@@ -200,10 +205,11 @@ impl Launcher {
         let replica = Replica::new(replica_config, consensus, sync, RestoredChain { state, blocks, snapshot_height });
 
         let snapshots = SnapshotWorker::new(&self.config, &self.writer, self.events);
-        let storage = StorageWorker::new(self.writer, self.signer_file, &self.config.storage, self.faults.clone());
+        let mut storage = StorageWorker::new(self.writer, self.signer_file, &self.config.storage, self.faults.clone());
+        storage.signer_record = signer_record;
         let threads = (LedgerWorker { ledger, trace: self.trace }, storage, snapshots);
         let (workers, job_results) = Workers::start(&node.supervisor, node.get_chain_id(), threads, sync_runner)?;
-        let inbox = Inbox::new(node.get_chain_id(), job_results, self.inbound, self.client_requests);
+        let inbox = Inbox::new(node.get_chain_id(), job_results, self.inbound.finish_loading()?, self.client_requests);
         let outbox = Outbox::new(node.network, self.faults, self.role, genesis.parameters);
         Ok(Driver { replica, clock, inbox, outbox, workers, publisher })
     }

@@ -83,7 +83,7 @@ fn record_sample(ReplicaSample { consensus: status, mempool, clock_offset_ms }: 
 pub(crate) fn render_metrics(node: &NodeHandle) -> String {
     let sample = *node.view.sample.lock();
     sample.into_iter().for_each(record_sample);
-    let status = node.view.status.borrow().clone();
+    let status = node.view.get_status();
     let staking = node.view.get_finalized_state().map(|state| state.get_staking_view());
     // After `rotate-key`, the candidate lists its new key, and its seat keeps the old one until an election.
     let candidate = staking.as_ref().and_then(|view| {

@@ -1,12 +1,15 @@
 //! The network thread: peer connections, and the decoding of gossip. Clients have no access to its runtime.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use tilbury_mempool::Gossip;
-use tilbury_network::{Event, Message, Network, NetworkConfig, Permit, StartError};
+use tilbury_network::{Event, Hello, Message, Network, NetworkConfig, Permit, StartError};
 use tilbury_types::{BlsSecretKey, ChainId, Ed25519SecretKey, NetworkKey};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::JoinHandle;
+use tokio_util::sync::CancellationToken;
 
 use crate::supervisor::Supervisor;
 use crate::{NetworkSection, NodeError, peers, telemetry};
@@ -16,11 +19,58 @@ const MAX_INLINE_DECODE_SIZE: usize = 16 << 10;
 /// Number of threads that decode larger messages. One decodes about two million transactions per second.
 const DECODER_THREAD_COUNT: usize = 2;
 
+type GossipReceiver = UnboundedReceiver<(NetworkKey, Gossip, Permit)>;
+
 /// What the peers have sent. Each peer's [`Permit`]s bound its share of these queues.
 pub(crate) struct Inbound {
+    /// The sessions that started before the first of `events`.
+    pub(crate) open_sessions: Vec<Hello>,
     pub(crate) events: UnboundedReceiver<Event>,
-    pub(crate) gossip: UnboundedReceiver<(NetworkKey, Gossip, Permit)>,
+    pub(crate) gossip: GossipReceiver,
     pub(crate) sync: UnboundedReceiver<Message>,
+}
+
+/// The queues of a node that has no ledger yet. Its consensus messages and gossip are discarded, because a full queue
+/// would stop the reading of that peer's connection.
+pub(crate) struct LoadingInbound {
+    pub(crate) sync: UnboundedReceiver<Message>,
+    loaded_token: CancellationToken,
+    discarding_task: JoinHandle<(Vec<Hello>, UnboundedReceiver<Event>, GossipReceiver)>,
+}
+
+impl LoadingInbound {
+    fn start_discarding(
+        runtime: &Handle,
+        mut events: UnboundedReceiver<Event>,
+        mut gossip: GossipReceiver,
+        sync: UnboundedReceiver<Message>,
+    ) -> Self {
+        let loaded_token = CancellationToken::new();
+        let task_token = loaded_token.clone();
+        let discarding_task = runtime.spawn(async move {
+            let mut hellos = BTreeMap::new();
+            loop {
+                tokio::select! {
+                    () = task_token.cancelled() => return (hellos.into_values().collect(), events, gossip),
+                    Some(_) = gossip.recv() => {}
+                    Some(event) = events.recv() => match event {
+                        Event::Connected(hello) => drop(hellos.insert(hello.peer, hello)),
+                        Event::Disconnected(peer) => drop(hellos.remove(&peer)),
+                        Event::Message(_) => {}
+                    },
+                }
+            }
+        });
+        Self { sync, loaded_token, discarding_task }
+    }
+
+    /// Ends the discarding. It blocks until the network thread has released the queues.
+    pub(crate) fn finish_loading(self) -> Result<Inbound, NodeError> {
+        self.loaded_token.cancel();
+        let (open_sessions, events, gossip) =
+            futures_executor::block_on(self.discarding_task).map_err(|_| NodeError::Stopped)?;
+        Ok(Inbound { open_sessions, events, gossip, sync: self.sync })
+    }
 }
 
 pub(crate) fn start_transport(
@@ -29,7 +79,7 @@ pub(crate) fn start_transport(
     chain_id: ChainId,
     secret_key: &Ed25519SecretKey,
     vote_key: Option<&BlsSecretKey>,
-) -> Result<(Network, Inbound), NodeError> {
+) -> Result<(Network, LoadingInbound), NodeError> {
     let started_network = Arc::new(OnceLock::new());
     let runtime = start_network_thread(supervisor, started_network.clone())?;
     let _runtime_guard = runtime.enter();
@@ -59,7 +109,7 @@ pub(crate) fn start_transport(
         })?;
     }
     runtime.spawn(decoder.route_messages(receivers.bulk, large_sender));
-    Ok((network, Inbound { events: receivers.events, gossip, sync: receivers.sync }))
+    Ok((network, LoadingInbound::start_discarding(&runtime, receivers.events, gossip, receivers.sync)))
 }
 
 fn start_network_thread(supervisor: &Supervisor, network: Arc<OnceLock<Network>>) -> Result<Handle, NodeError> {

@@ -1,10 +1,11 @@
 //! What the driver thread publishes for the gateway, the admin API and the metrics. No other thread writes it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tilbury_consensus::{SeatStatus, Status};
+use tilbury_consensus::{SeatStatus, Status, Timeouts};
 use tilbury_ledger::FinalizedState;
 use tilbury_mempool::MempoolMetrics;
 use tilbury_types::{BlsPublicKey, FinalityProof, Genesis, Header, NetworkKey};
@@ -12,7 +13,7 @@ use tokio::sync::watch;
 
 use crate::NodeStatus;
 use crate::chain_monitor::ChainMonitor;
-use crate::clock::get_time_ms;
+use crate::clock::{get_monotonic_us, get_time_ms};
 
 /// The ledger's finalized state with the proof of its header. The genesis block has no proof.
 #[derive(Clone)]
@@ -33,6 +34,8 @@ pub(crate) struct NodeView {
     pub(crate) genesis: Arc<Genesis>,
     /// Its `peer_count` is zero.
     pub(crate) status: watch::Sender<NodeStatus>,
+    /// The monotonic time at which consensus computed `status`.
+    pub(crate) status_time_us: AtomicU64,
     /// `None` until the ledger is loaded.
     pub(crate) proven_state: RwLock<Option<ProvenState>>,
     /// `None` until the replica runs.
@@ -72,10 +75,21 @@ impl NodeView {
         Self {
             genesis,
             status: watch::Sender::new(status),
+            status_time_us: AtomicU64::new(0),
             proven_state: RwLock::default(),
             sample: Mutex::default(),
             seats: Mutex::default(),
             chain_monitor: Mutex::default(),
+        }
+    }
+
+    /// Returns `status`. If the process or its driver has been paused since, it is not caught up and hears no seat.
+    pub(crate) fn get_status(&self) -> NodeStatus {
+        let age_us = get_monotonic_us().saturating_sub(self.status_time_us.load(Ordering::Acquire));
+        let status = self.status.borrow().clone();
+        match age_us > Timeouts::new(&self.genesis.parameters).get_staleness_us() {
+            true => NodeStatus { is_caught_up: false, is_quorum_reachable: false, is_seat_reachable: false, ..status },
+            false => status,
         }
     }
 

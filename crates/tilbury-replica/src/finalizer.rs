@@ -1,7 +1,7 @@
 //! Takes final blocks, from the engine or from sync, to the ledger, the disk and clients.
 //!
-//! The ledger and the log finalize a block concurrently. Clients see it once it is archived. A validator archives it only
-//! after the log's fsync. Any other node need not wait for its own disk, because a quorum stored the block before it voted.
+//! The ledger and the log finalize a block concurrently. It is archived after the log's fsync, and clients see it once it
+//! is archived. So no restart lowers a height that a node has reported.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,24 +23,20 @@ enum Continuation {
 }
 
 pub(crate) struct Finalizer {
-    is_validator: bool,
     /// The highest height that the engine knows as final. The storage jobs up to it are queued.
     finalized_height: Height,
-    stored_height: Height,
     archived_height: Height,
     /// The ledger's states that wait until their block is archived.
     unpublished_states: VecDeque<(FinalizedState, Arc<FinalityProof>)>,
-    /// Each waits for its predecessors, and until its height is stored and archived.
+    /// Each waits for its predecessors, and until its height is archived.
     continuations: VecDeque<(Height, Continuation)>,
     snapshots: SnapshotSchedule,
 }
 
 impl Finalizer {
-    pub(crate) fn new(is_validator: bool, height: Height, snapshots: SnapshotSchedule) -> Self {
+    pub(crate) fn new(height: Height, snapshots: SnapshotSchedule) -> Self {
         Self {
-            is_validator,
             finalized_height: height,
-            stored_height: height,
             archived_height: height,
             unpublished_states: VecDeque::new(),
             continuations: VecDeque::new(),
@@ -65,9 +61,6 @@ impl Finalizer {
         self.finalized_height = finalization.get_height();
         let batches = finalization.blocks.iter().flat_map(|block| &block.stored.batches);
         self.snapshots.record_log_growth(batches.map(|batch| batch.as_bytes().len() as u64).sum());
-        if !self.is_validator {
-            router.push_effect(ReplicaEffect::Run(Job::Archive(finalization.clone())));
-        }
         router.run_storage_job(to_job(finalization.clone()));
         self.continuations.push_back((self.finalized_height, Continuation::PublishStored(finalization)));
     }
@@ -106,11 +99,8 @@ impl Finalizer {
         self.continuations.push_back((self.finalized_height, Continuation::EndImport));
     }
 
-    pub(crate) fn record_stored(&mut self, finalization: Finalization, router: &mut Router) {
-        self.stored_height = finalization.get_height();
-        if self.is_validator {
-            router.push_effect(ReplicaEffect::Run(Job::Archive(finalization)));
-        }
+    pub(crate) fn record_stored(&self, finalization: Finalization, router: &mut Router) {
+        router.push_effect(ReplicaEffect::Run(Job::Archive(finalization)));
     }
 
     pub(crate) fn record_archived(&mut self, finalization: Finalization, router: &mut Router) {
@@ -139,8 +129,7 @@ impl Finalizer {
         {
             router.push_effect(ReplicaEffect::Publish(ChainUpdate::State(state, proof)));
         }
-        let written_height = self.stored_height.min(self.archived_height);
-        while let Some((_, next)) = self.continuations.pop_front_if(|(height, _)| *height <= written_height) {
+        while let Some((_, next)) = self.continuations.pop_front_if(|(height, _)| *height <= self.archived_height) {
             match next {
                 Continuation::PublishStored(finalization) => {
                     let header = Box::new(finalization.proof.get_proven_header().clone());

@@ -123,12 +123,11 @@ pub enum ReplicaEffect {
 pub enum ChainUpdate {
     /// A block that may never become final is valid. Blocks from sync skip this update.
     Executed(Arc<ExecutedBlock>),
-    /// A commit certificate for an executed block. Its executed ancestors are committed too.
+    /// A commit certificate for an executed block, both on disk. Its executed ancestors are committed too.
     Committed(Arc<FinalityProof>),
-    /// Blocks are final and archived. Only on a validator are they also in the log. Heights jump after a snapshot was
-    /// imported.
+    /// Blocks are final, in the log and archived. Heights jump after a snapshot was imported.
     Finalized(Finalization),
-    /// The blocks of an earlier [`ChainUpdate::Finalized`] are in the log, and survive a power loss.
+    /// The blocks of an earlier [`ChainUpdate::Finalized`] count in the node's status from now on.
     Stored(Finalization),
     /// The ledger's state after the block of this proof, which an earlier [`ChainUpdate::Finalized`] contained.
     State(FinalizedState, Arc<FinalityProof>),

@@ -102,6 +102,19 @@ impl SignerFile {
         Ok(SignerContent::Valid(state))
     }
 
+    /// Returns the owner of the file at `path`, without locking or changing it. `None` if the file is missing or
+    /// corrupt, or has version 1.
+    ///
+    /// # Errors
+    /// Returns [`StorageError::UnsupportedVersion`] or the failure of the read.
+    pub fn read_identity(path: &Path) -> Result<Option<SignerIdentity>> {
+        match read_migrated_file(path, FORMAT, &[&|_| Ok(Vec::new())]) {
+            Ok(payload) => Ok(payload.and_then(|payload| SignerIdentity::deserialize(&mut &payload[..]).ok())),
+            Err(StorageError::Corrupt { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     fn check_field<T: PartialEq + ToString>(&self, field_name: &'static str, found: T, expected: T) -> Result<()> {
         if found == expected {
             return Ok(());

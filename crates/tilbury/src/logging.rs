@@ -42,9 +42,10 @@ fn start_logging(output: Output) -> WorkerGuard {
     flush_guard
 }
 
+/// At a thread limit the process ends without this timeout, so that it still reports its cause.
 fn schedule_exit(exit_code: i32) {
-    std::thread::spawn(move || {
+    drop(std::thread::Builder::new().spawn(move || {
         std::thread::sleep(FLUSH_TIMEOUT);
         std::process::exit(exit_code);
-    });
+    }));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tilbury_types::{Block, BlockId, BlockTemplate, Hash, MAX_FINALITY_LAG, NetworkKey, PROTOCOL_VERSION_2, Statement};
 
 use super::Consensus;
-use crate::blocks::{Entry, ImportPlan, Need, check_attestations};
+use crate::blocks::{Demand, Entry, ImportPlan, Need, check_attestations};
 use crate::interface::Effect;
 use crate::message::{Message, Proposal};
 use crate::peers::SyncView;
@@ -35,6 +35,7 @@ impl Consensus {
                 break;
             }
         }
+        self.publish_durable_commits();
         self.send_periodic_messages();
         let deadlines_us = round_deadline_us.into_iter().chain(self.signer.get_next_deadline_us());
         self.deadline_us = deadlines_us.fold(self.statuses.get_next_deadline_us(), u64::min);
@@ -192,12 +193,26 @@ impl Consensus {
         }
     }
 
+    /// A seat that signs writes the record with its watermarks. Any other node writes it when it changes, so that the
+    /// chain can continue from that node's disk alone.
     fn write_state(&mut self) {
-        if self.signer.get_vote_key().is_some() && self.writer.is_write_due(&self.signer.get_state()) {
-            let record = StateRecord { quorums: self.iterate_record().cloned().collect() };
-            self.effects.push(self.writer.write_state(record, self.signer.get_state()));
+        let (term, signer_state) =
+            (self.rounds.get_id().term, self.signer.get_vote_key().map(|_| self.signer.get_state()));
+        let is_signing = self.signer.is_signing(term) && self.terms.get_set(term).own_seat.is_some();
+        if self.writer.is_write_due(signer_state)
+            || (!is_signing && self.iterate_record().any(|quorum| self.writer.is_unwritten(quorum)))
+        {
+            let mut record = StateRecord::default();
+            record.add_quorums(self.iterate_record().chain(self.iterate_waiting_record()).cloned());
+            self.effects.push(self.writer.write_state(record, signer_state));
         }
         self.writer.assign_writes();
+    }
+
+    fn publish_durable_commits(&mut self) {
+        let proofs = std::iter::from_fn(|| self.writer.take_durable_commit());
+        let unfinalized_proofs = proofs.filter(|proof| proof.header.height > self.tree.get_finalized().height);
+        self.effects.extend(unfinalized_proofs.map(Effect::Committed));
     }
 
     /// Returns whether it sent any.
@@ -246,7 +261,10 @@ impl Consensus {
 
     fn list_needs(&self) -> Vec<Need> {
         let mut needs = self.rounds.list_needs(list_contending_blocks(&self.rounds, &self.build_round_view()));
-        needs.extend(self.base_round.iter().flat_map(|round| round.list_needs(&self.tree)));
+        needs.extend(self.base_round.iter().map(|round| round.get_need(&self.tree)));
+        // A peer can hold a quorum for any stored block, and this node may have the only copy of that block.
+        let restored_entries = self.tree.iter().filter(|entry| entry.is_restored);
+        needs.extend(restored_entries.map(|entry| Need::new(entry.id, Demand::Retain)));
         needs.extend(self.votes.list_needs());
         needs.extend(self.pending.list_needs());
         needs

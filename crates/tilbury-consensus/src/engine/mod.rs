@@ -34,6 +34,7 @@ pub struct Consensus {
     counters: Counters,
     /// The result of the last [`Self::advance`]. Drivers read it after every input.
     status: Option<Status>,
+    status_time_us: u64,
     next_proposers: Vec<(Slot, NetworkKey)>,
 
     terms: Terms,
@@ -85,6 +86,7 @@ impl Consensus {
             effects: Vec::new(),
             counters: Counters::default(),
             status: None,
+            status_time_us: time.monotonic_us,
             next_proposers: Vec::new(),
             terms: Terms::new(signer.get_vote_key()),
             verifier: Verifier::new(chain_id, signature_scheme.clone()),
@@ -103,7 +105,7 @@ impl Consensus {
             retransmitter: Retransmitter::new(timeouts),
             sync: SyncTracker::new(timeouts, random_seed[0]),
             witness: Witness::new(chain_id, signature_scheme),
-            writer: Writer::new(state.clone(), signer_state),
+            writer: Writer::new(state.clone(), signer.get_vote_key().and(signer_state)),
             signer,
             tree,
         };
@@ -118,7 +120,7 @@ impl Consensus {
         self.time = time;
         if self.route_input(input) || time.monotonic_us >= self.deadline_us {
             self.advance();
-            self.status = Some(self.compute_status());
+            (self.status, self.status_time_us) = (Some(self.compute_status()), time.monotonic_us);
         }
         std::mem::take(&mut self.effects)
     }
@@ -170,6 +172,11 @@ impl Consensus {
     /// Returns the state as of the last input. Only `reachable_stake` can be older, by at most one status interval.
     pub fn get_status(&self) -> Status {
         Status { counters: self.counters, ..self.status.unwrap_or_else(|| self.compute_status()) }
+    }
+
+    /// Returns the monotonic time as of which [`Self::get_status`] holds.
+    pub fn get_status_time_us(&self) -> u64 {
+        self.status_time_us
     }
 
     fn compute_status(&self) -> Status {

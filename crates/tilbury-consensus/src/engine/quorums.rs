@@ -171,7 +171,7 @@ impl Consensus {
         if self.signer.get_vote_key().is_none() {
             let header = self.tree.find_header(certificate.claim.get_block()).expect("the block is executed").clone();
             let certificate = FinalityCertificate::Commit(certificate.signature.clone());
-            self.effects.push(Effect::Committed(FinalityProof { header, certificate, ancestor: None }));
+            self.writer.hold_commit(FinalityProof { header, certificate, ancestor: None });
         }
         self.votes.record_commit(&self.tree, certificate);
     }
@@ -252,8 +252,11 @@ impl Consensus {
             !matches!(quorum.claim, Claim::Attestation(_))
                 && matches!(self.tree.get_branch(quorum.claim.get_block()), Branch::WithoutBatches | Branch::Available)
         };
-        let restored =
-            self.writer.get_record().quorums.iter().filter(|quorum| self.pending.find_quorum(&quorum.claim).is_some());
-        restored.chain(self.iterate_record()).any(is_unexecuted)
+        self.iterate_waiting_record().chain(self.iterate_record()).any(is_unexecuted)
+    }
+
+    /// Iterates over the quorums of the restored state record that have not taken effect yet.
+    pub(super) fn iterate_waiting_record(&self) -> impl Iterator<Item = &Quorum> {
+        self.writer.get_record().quorums.iter().filter(|quorum| self.pending.find_quorum(&quorum.claim).is_some())
     }
 }

@@ -358,3 +358,18 @@ fn sends_from_thread_outside_the_runtime() {
     first.broadcast_message(Priority::Gossip, "batch".into());
     assert_eq!(second.receivers.bulk.blocking_recv().unwrap().payload, "batch");
 }
+
+#[tokio::test]
+async fn admits_a_peer_whose_earlier_messages_fill_its_receive_queue() {
+    let (first, second) = start_pair().await;
+    // Each message counts 128 bytes in addition to its payload.
+    let message_count = 8;
+    let payload = Bytes::from(vec![0; CONSENSUS_LIMITS.receive_queue_size / message_count - 128]);
+    (0..message_count).for_each(|_| second.send_message(first.key, Priority::Consensus, payload.clone()));
+    let get_queue_size = || first.network.get_metrics().consensus.receive_queue_size;
+    wait_until(|| get_queue_size() == CONSENSUS_LIMITS.receive_queue_size as u64).await;
+    drop(second);
+    wait_until(|| first.network.get_peers().is_empty()).await;
+    let restarted = Node::start(build_config(1, &[&first]));
+    wait_until(|| first.network.get_peers() == [restarted.key]).await;
+}

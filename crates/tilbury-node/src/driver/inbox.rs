@@ -36,7 +36,11 @@ impl Inbox {
     ///
     /// Consensus never waits behind bulk data. Gossip, sync and clients take turns at random.
     pub(super) async fn receive_input(&mut self, timeout: Duration) -> Result<ReplicaInput, NodeError> {
-        let Self { job_results, inbound: Inbound { events, gossip, sync }, client_requests, hellos, replies } = self;
+        let Self { job_results, inbound, client_requests, hellos, replies } = self;
+        let Inbound { open_sessions, events, gossip, sync } = inbound;
+        if let Some(hello) = open_sessions.pop() {
+            return Ok(ReplicaInput::Network(NetworkEvent::Connected(hello.peer, hellos.verify_hello(&hello))));
+        }
         let receive_bulk_input = async {
             tokio::select! {
                 Some((peer, gossip, _permit)) = gossip.recv() => Ok(ReplicaInput::Network(NetworkEvent::Gossip(peer, gossip))),

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tilbury_consensus::{SigningStatus, StatementSignature, Status};
 use tilbury_ledger::FinalizedState;
@@ -83,6 +84,12 @@ impl Publisher {
 
     /// Returns the status of consensus if it has changed.
     pub(super) fn publish_status(&mut self, replica: &Replica) -> Option<Status> {
+        let changed_status = self.apply_status(replica);
+        self.view.status_time_us.store(replica.get_engine().get_status_time_us(), Ordering::Release);
+        changed_status
+    }
+
+    fn apply_status(&mut self, replica: &Replica) -> Option<Status> {
         let needs_trusted_block = replica.get_sync().needs_trusted_block();
         if std::mem::replace(&mut self.needs_trusted_block, needs_trusted_block) != needs_trusted_block {
             self.view.publish_trust(needs_trusted_block);

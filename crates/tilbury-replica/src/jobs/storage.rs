@@ -22,7 +22,7 @@ pub trait Storage {
     /// Marks the stored chain `ids` as final. `proof` proves the last of them.
     fn append_finalized(&mut self, ids: &[BlockId], proof: &FinalityProof) -> Result<(), StorageError>;
 
-    /// Makes all appends to the log durable.
+    /// Makes all appends to the log durable, and also a copy of the state record beside the signer file.
     fn sync_log(&mut self) -> Result<(), StorageError>;
 
     /// Atomically and durably replaces the log's blocks with the final block `stored`, and keeps the state record.

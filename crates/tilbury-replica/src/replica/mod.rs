@@ -58,7 +58,7 @@ impl Replica {
             fetcher: Fetcher::new(!random_seed),
             sync,
             peers: PeerTable::new(state.get_child_validator_set().clone()),
-            finalizer: Finalizer::new(is_validator, state.get_header().height, snapshots),
+            finalizer: Finalizer::new(state.get_header().height, snapshots),
             router,
             mempool: Mempool::new(mempool_config, state),
             is_caught_up: false,

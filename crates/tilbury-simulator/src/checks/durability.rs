@@ -29,6 +29,14 @@ pub(super) fn check_reported_block(node: usize, disk: &Disk, header: &Header) ->
     }
 }
 
+/// Checks that `disk` holds the committed block of `header`, and a quorum that commits it.
+pub(super) fn check_reported_commit(node: usize, disk: &Disk, header: &Header) -> CheckResult {
+    let commits_block = |claim: Claim| matches!(claim, Claim::Commit(commit) if commit.block.height >= header.height);
+    let is_stored = disk.contains_block(&header.compute_hash())
+        && disk.read_state_record().quorums.iter().any(|quorum| commits_block(quorum.claim));
+    if is_stored { Ok(()) } else { check_reported_block(node, disk, header) }
+}
+
 /// Returns what `statement` depends on and `disk` lacks.
 fn find_missing_data(chain: &FinalChain, disk: &Disk, statement: &Statement) -> Option<&'static str> {
     let finalized_height = disk.get_finalized_height();

@@ -165,9 +165,13 @@ impl Safety {
 
     /// Checks what the honest `node` shows to its clients.
     pub(crate) fn check_update(&self, cluster: &Cluster<'_>, node: usize, update: &ChainUpdate) -> CheckResult {
+        let disk = &cluster.get_machines()[node].hardware.disk;
         let proof = match update {
             ChainUpdate::Executed(_) => return Ok(()),
-            ChainUpdate::Committed(proof) => return self.chain.check_proof(node, proof),
+            ChainUpdate::Committed(proof) => {
+                self.chain.check_proof(node, proof)?;
+                return durability::check_reported_commit(node, disk, &proof.header);
+            }
             ChainUpdate::Finalized(finalization) => {
                 self.chain.check_proof(node, &finalization.proof)?;
                 &finalization.proof
@@ -175,10 +179,7 @@ impl Safety {
             ChainUpdate::State(_, proof) => proof,
             ChainUpdate::Stored(finalization) => &finalization.proof,
         };
-        if cluster.get_machines()[node].validator.is_none() && !matches!(update, ChainUpdate::Stored(_)) {
-            return Ok(());
-        }
-        durability::check_reported_block(node, &cluster.get_machines()[node].hardware.disk, proof.get_proven_header())
+        durability::check_reported_block(node, disk, proof.get_proven_header())
     }
 
     /// Checks a change of the status of the honest `node`.

@@ -62,6 +62,13 @@ impl DataDirectory {
     }
 }
 
+/// The synced content of `signer/`.
+#[derive(Clone, Default)]
+struct SignerDirectory {
+    file: Option<Vec<u8>>,
+    state: Option<Vec<u8>>,
+}
+
 /// What a process starts from.
 pub(super) struct RestoredLedger {
     pub(super) ledger: Ledger,
@@ -73,10 +80,10 @@ pub(super) struct RestoredLedger {
 
 pub(crate) struct Disk {
     data: DataDirectory,
-    signer_file: Option<Vec<u8>>,
+    signer: SignerDirectory,
     unsynced_records: Vec<Record>,
     /// The content before each fsync, if a fault may roll this disk back.
-    backups: Option<Vec<(DataDirectory, Option<Vec<u8>>)>>,
+    backups: Option<Vec<(DataDirectory, SignerDirectory)>>,
     /// Number of operations that succeed before the power fails, while it is failing.
     remaining_operation_count: Option<usize>,
 }
@@ -86,7 +93,7 @@ impl Disk {
     pub(super) fn new(genesis: &Arc<Genesis>) -> Self {
         Self {
             data: DataDirectory::new(genesis),
-            signer_file: Some(encode(&SignerState::default())),
+            signer: SignerDirectory { file: Some(encode(&SignerState::default())), state: None },
             unsynced_records: Vec::new(),
             backups: None,
             remaining_operation_count: None,
@@ -113,16 +120,18 @@ impl Disk {
 
     pub(crate) fn read_state_record(&self) -> StateRecord {
         let decode_record = |bytes: &Vec<u8>| StateRecord::decode(bytes).expect("the state record is intact");
-        self.data.state.as_ref().map(decode_record).unwrap_or_default()
+        let mut record = StateRecord::default();
+        record.add_quorums(self.data.state.iter().chain(&self.signer.state).flat_map(|it| decode_record(it).quorums));
+        record
     }
 
     pub(crate) fn read_signer_state(&self) -> Option<SignerState> {
-        self.signer_file.as_ref().map(|bytes| decode(bytes).expect("the signer file is intact"))
+        self.signer.file.as_ref().map(|bytes| decode(bytes).expect("the signer file is intact"))
     }
 
     /// Replaces the signer file of a node that is not running.
     pub(super) fn replace_signer_state(&mut self, signer_state: &SignerState) {
-        self.signer_file = Some(encode(signer_state));
+        self.signer.file = Some(encode(signer_state));
     }
 
     /// Stores `snapshot`, and returns the height of the oldest one that the node must keep.
@@ -147,8 +156,8 @@ impl Disk {
     /// Applies `damage` to the disk of a node that is not running.
     pub(super) fn apply_damage(&mut self, genesis: &Arc<Genesis>, damage: DiskDamage, random: &mut Random) {
         let backups = self.backups.as_deref().unwrap_or_default();
-        let (files, (data, signer_file)) = match damage {
-            DiskDamage::Wipe(files) => (files, (DataDirectory::new(genesis), None)),
+        let (files, (data, signer)) = match damage {
+            DiskDamage::Wipe(files) => (files, (DataDirectory::new(genesis), SignerDirectory::default())),
             DiskDamage::Rollback(files) if !backups.is_empty() => {
                 let first_index = if random.random() { backups.len().saturating_sub(10) } else { 0 };
                 (files, backups[random.random_range(first_index..backups.len())].clone())
@@ -160,7 +169,7 @@ impl Disk {
             self.data.store.discard_snapshot();
         }
         if files != DamagedFiles::Log {
-            self.signer_file = signer_file;
+            self.signer = signer;
         }
     }
 
@@ -207,7 +216,7 @@ impl Disk {
     fn start_durable_operation(&mut self) -> Result<(), StorageError> {
         self.start_operation()?;
         if let Some(backups) = &mut self.backups {
-            backups.push((self.data.clone(), self.signer_file.clone()));
+            backups.push((self.data.clone(), self.signer.clone()));
         }
         Ok(())
     }
@@ -234,7 +243,12 @@ impl Storage for Disk {
 
     fn sync_log(&mut self) -> Result<(), StorageError> {
         self.start_durable_operation()?;
-        self.unsynced_records.drain(..).for_each(|record| self.data.apply_record(record));
+        for record in self.unsynced_records.drain(..) {
+            if let Record::State(state) = &record {
+                self.signer.state = Some(state.clone());
+            }
+            self.data.apply_record(record);
+        }
         Ok(())
     }
 
@@ -254,7 +268,7 @@ impl Storage for Disk {
 
     fn write_signer_file(&mut self, content: &[u8]) -> Result<(), StorageError> {
         self.start_durable_operation()?;
-        self.signer_file = Some(content.to_vec());
+        self.signer.file = Some(content.to_vec());
         Ok(())
     }
 }

@@ -82,7 +82,7 @@ enum Action {
         /// The node's configuration file.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// The last block whose transactions count. The default is the node's last final block.
+        /// The last block whose transactions count. The default is the node's last final, committed or decided block.
         #[arg(long)]
         height: Option<u64>,
         /// The file to write, which a ceremony file names as `exported_state_file`.

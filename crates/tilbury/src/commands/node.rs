@@ -59,6 +59,8 @@ async fn run_node(config: NodeConfig, gateway_config: Option<GatewayConfig>) -> 
     for kind in [SignalKind::hangup(), SignalKind::user_defined1(), SignalKind::user_defined2()] {
         drop(signal(kind)?);
     }
+    // With a handler, a write beyond the file size limit fails with an error that names the file.
+    drop(signal(SignalKind::from_raw(tilbury_node::FILE_SIZE_SIGNAL))?);
     let open_gateway = |gateway_config: GatewayConfig| -> anyhow::Result<_> {
         let genesis = Arc::new(tilbury_node::read_genesis_file(&config.genesis_file)?);
         let receipt_retention_ms = gateway_config.get_retention(&genesis.parameters).max_age_ms.unwrap_or(u64::MAX);

@@ -140,7 +140,7 @@ impl<'a> Node<'a> {
 
     /// Starts a process whose writes fail beyond `max_file_size` bytes of any file.
     pub(crate) fn start_with_file_size_limit(&mut self, max_file_size: u64) {
-        self.start_after_script(&format!("trap '' XFSZ; ulimit -f {}", max_file_size / 512));
+        self.start_after_script(&format!("ulimit -f {}", max_file_size / 512));
     }
 
     /// Starts a process from a shell that has run `script`.

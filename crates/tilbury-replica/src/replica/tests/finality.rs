@@ -35,14 +35,15 @@ fn validator_publishes_nothing_and_writes_no_snapshot_before_the_log_is_synced()
 }
 
 #[test]
-fn gateway_publishes_before_the_log_is_synced_and_writes_its_snapshot_afterwards() {
+fn gateway_publishes_nothing_before_the_log_is_synced() {
     let mut harness = Harness::with_role(Role::Gateway, 2);
     harness.execute_blocks(2);
     harness.finalize_blocks(1, 2);
     harness.run_ledger_jobs();
-    assert_eq!((&harness.outputs, harness.stored_height), (&vec!["final 2".into(), "state 2".into()], Height(0)));
+    assert_eq!((harness.outputs.len(), harness.stored_height), (0, Height(0)));
     harness.run_storage_jobs();
-    assert_eq!((&harness.outputs[2..], harness.stored_height), (&["snapshot 2".into()][..], Height(2)));
+    assert_eq!(harness.outputs, ["final 2", "state 2", "snapshot 2"]);
+    assert_eq!(harness.stored_height, Height(2));
 }
 
 #[test]
