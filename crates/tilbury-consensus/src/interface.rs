@@ -64,6 +64,16 @@ pub struct RestoredState {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PersistId(pub u64);
 
+/// What the driver's sync knows about the node's state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SyncEvidence {
+    /// Whether the state has expired, or is below the operator's trusted block. The node is then not caught up, and signs
+    /// nothing, even if its own seat is a quorum.
+    pub is_untrusted: bool,
+    /// The highest height whose finality the sync has verified. It can be in a term whose set consensus lacks.
+    pub proven_height: Height,
+}
+
 /// An event. An answer to an effect that has become obsolete is ignored.
 #[derive(Clone, Debug)]
 pub enum Input {
@@ -112,6 +122,8 @@ pub enum Input {
     /// that descend from the tip. Outstanding [`Effect::Persist`]s must still be answered, and earlier
     /// [`Effect::ExecuteBlock`]s and [`Effect::BuildBlock`]s must not be.
     Synced(Box<FinalizedTip>),
+    /// The evidence has changed. Unless it is the default, it must be the first input.
+    SyncEvidence(SyncEvidence),
     /// Ends an [`Effect::Sync`], whether or not it reached its target.
     SyncFinished {
         /// The peers that did not serve what they claimed. The next syncs ask them last.

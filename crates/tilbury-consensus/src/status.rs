@@ -49,7 +49,7 @@ pub struct Status {
     pub round: RoundId,
     /// This node's seat in `term`.
     pub seat: Option<SeatIndex>,
-    /// Whether peers with a quorum of stake have shown no higher finalized block, and the wait at start has ended.
+    /// Whether the state is trusted, nothing shows a higher finalized block, and the wait at start has ended.
     pub is_caught_up: bool,
     /// Whether an [`crate::Effect::Sync`] is outstanding.
     pub is_syncing: bool,
@@ -57,6 +57,8 @@ pub struct Status {
     pub is_yielding: bool,
     /// Whether the node signs.
     pub signing: SigningStatus,
+    /// Whether an active signer has lost its connections to a quorum or its trusted state, and signs nothing meanwhile.
+    pub is_suspended: bool,
     /// The first term in which a fenced node signs again. `None` until its nonce is final.
     pub fence_end_term: Option<Term>,
     /// Stake of the seats of `term` that are not silent, this node included.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sysinfo::Signal;
 use tilbury_keys::SecretKey;
 use tilbury_ledger::fixture::{derive_account_key, derive_authority_key, derive_owner_key};
-use tilbury_node::NodeStatus;
+use tilbury_node::{NodeConfig, NodeStatus, confirm_block, get_time_ms, read_genesis_file};
 use tilbury_types::{Address, Height, SeatIndex};
 
 use crate::cluster::{
@@ -185,9 +185,24 @@ impl Devnet {
         result
     }
 
+    /// Lets the stopped nodes continue after any downtime. Nobody else holds a devnet's retired keys.
+    fn confirm_old_states(&self) -> Result<()> {
+        let parameters = read_genesis_file(&self.get_genesis_file())?.parameters;
+        if get_time_ms().saturating_sub(parameters.genesis_time_ms) < parameters.trusting_period_ms / 2 {
+            return Ok(());
+        }
+        for node in
+            self.cluster.list_nodes().into_iter().filter(|node| !self.cluster.get_handle(node.name).is_running())
+        {
+            confirm_block(&NodeConfig::read_file(&self.cluster.get_config_file(node.name))?, None)?;
+        }
+        Ok(())
+    }
+
     async fn start_and_wait(&self) -> Result<()> {
         self.write_key_files()?;
         self.cluster.prepare_files()?;
+        self.confirm_old_states()?;
         self.cluster.signal_processes(&self.cluster.list_processes(), Signal::Continue);
         self.cluster.start_processes(&self.cluster.list_processes())?;
         let election_driver = ProcessHandle::in_directory(&self.get_election_directory());

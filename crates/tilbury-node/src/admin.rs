@@ -79,8 +79,11 @@ async fn check_health(State(node): NodeState) -> (StatusCode, String) {
 
 async fn check_readiness(State(node): NodeState) -> (StatusCode, &'static str) {
     match node.view.get_status() {
-        NodeStatus { needs_trusted_block: true, is_caught_up: false, .. } => {
+        NodeStatus { needs_trusted_block: true, .. } => {
             (StatusCode::SERVICE_UNAVAILABLE, "expired state; set sync.trusted_block or sync.checkpoint_file\n")
+        }
+        NodeStatus { finalized, .. } if finalized.height < node.view.trusted_height => {
+            (StatusCode::SERVICE_UNAVAILABLE, "not caught up; waiting for the trusted block\n")
         }
         NodeStatus { is_caught_up: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "not caught up\n"),
         NodeStatus { is_fenced: true, .. } => (StatusCode::SERVICE_UNAVAILABLE, "fenced\n"),

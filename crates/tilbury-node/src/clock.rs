@@ -3,7 +3,10 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
-use tilbury_types::Time;
+use tilbury_types::{ChainParameters, Height, Time};
+
+/// The largest error of the local clock at which a height of this chain still counts as possible.
+const MAX_CLOCK_ERROR_MS: u64 = 60_000;
 
 /// Returns the Unix time in microseconds.
 pub(crate) fn get_time_us() -> u64 {
@@ -13,6 +16,11 @@ pub(crate) fn get_time_us() -> u64 {
 /// Returns the Unix time in milliseconds.
 pub fn get_time_ms() -> u64 {
     get_time_us() / 1000
+}
+
+/// Returns the highest height that the chain can have now. No height exceeds its block's slot.
+pub(crate) fn get_max_height(parameters: &ChainParameters) -> Height {
+    Height(parameters.get_slot(get_time_ms() + MAX_CLOCK_ERROR_MS).0)
 }
 
 /// Returns the monotonic time in microseconds. Unlike [`std::time::Instant`], it includes suspended time.

@@ -56,9 +56,9 @@ pub enum NodeError {
     /// The data directory lacks something that it must contain.
     #[error("data directory is inconsistent: {0}")]
     InconsistentData(String),
-    /// The stored chain contradicts the `[sync]` section.
+    /// The stored chain contradicts a trusted block.
     #[error(
-        "the [sync] section names block {} at height {}, but the data directory holds block {stored} there",
+        "the trusted block is {} at height {}, but the data directory holds block {stored} there",
         trusted.hash,
         trusted.height
     )]
@@ -68,6 +68,12 @@ pub enum NodeError {
         /// The hash of the stored block at that height.
         stored: Hash,
     },
+    /// The trusted block is above the current slot.
+    #[error(
+        "this chain cannot have reached height {0} of the trusted block, so the [sync] section belongs to another chain \
+         or the clock is wrong"
+    )]
+    FutureTrustedBlock(tilbury_types::Height),
     /// The ledger cannot follow the chain.
     #[error(transparent)]
     Ledger(#[from] LedgerJobError),

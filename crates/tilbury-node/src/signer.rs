@@ -5,16 +5,15 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tilbury_consensus::{Fence, SignerState, Version1SignerState};
 use tilbury_storage::{BlockLog, SignerContent, SignerFile, SignerIdentity, StorageError};
-use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, decode, encode};
+use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, Height, decode, encode};
 
-use crate::clock::get_time_ms;
+use crate::clock::get_max_height;
 use crate::state_record::UnfinalizedChain;
+use crate::sync::read_trusted_height;
 use crate::{NodeConfig, NodeError, read_genesis_file};
 
 /// An export of format 1 holds a [`Version1SignerState`]. Formats 1 and 2 have no `state_record`.
 const EXPORT_FORMAT_VERSION: u16 = 3;
-/// The largest error of the local clock at which a version 1 signer file of this chain is still adopted.
-const MAX_CLOCK_ERROR_MS: u64 = 60_000;
 
 /// The JSON document in which watermarks move between machines.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,14 +92,13 @@ fn read_unfinalized_chain(config: &NodeConfig, chain_id: ChainId) -> Result<Unfi
 /// Returns the content of the export file `path`, which may have an earlier format.
 fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<UnfinalizedChain>), NodeError> {
     let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
-    let parameters = read_genesis_file(&config.genesis_file)?.parameters;
     let read_state = || -> Result<_, Box<dyn std::error::Error>> {
         let export: SignerExport<serde_json::Value> = serde_json::from_slice(&std::fs::read(path)?)?;
         if (export.chain_id, export.vote_key) != (chain_id, vote_key) {
             return Err(format!("the export must have chain_id {chain_id} and vote_key {vote_key}").into());
         }
         let state = match export.format_version {
-            1 => serde_json::from_value::<Version1SignerState>(export.state)?.upgrade(&parameters)?,
+            1 => upgrade_state(config, serde_json::from_value(export.state)?)?,
             2..=EXPORT_FORMAT_VERSION => serde_json::from_value(export.state)?,
             version => return Err(format!("format_version {version} is above {EXPORT_FORMAT_VERSION}").into()),
         };
@@ -151,13 +149,17 @@ fn read_identity(config: &NodeConfig) -> Result<SignerIdentity, NodeError> {
     Ok(SignerIdentity { chain_id, vote_key: read_vote_key(config)?.get_public_key() })
 }
 
-/// Upgrades the state of a version 1 file, which names no chain. No height of a chain exceeds its current slot.
-fn migrate_state(bytes: &[u8], parameters: &ChainParameters) -> Result<Vec<u8>, String> {
-    let old_state: Version1SignerState = decode(bytes).map_err(|error| error.to_string())?;
-    let state = old_state.upgrade(parameters).map_err(|error| error.to_string())?;
-    let max_height = parameters.get_slot(get_time_ms() + MAX_CLOCK_ERROR_MS).0;
+fn upgrade_state(config: &NodeConfig, state: Version1SignerState) -> Result<SignerState, Box<dyn std::error::Error>> {
+    let genesis = read_genesis_file(&config.genesis_file)?;
+    Ok(state.upgrade_at_height(&genesis.parameters, read_trusted_height(config, &genesis)?)?)
+}
+
+/// Upgrades the state of a version 1 file, which names no chain. No height of this chain exceeds `max_height`.
+fn migrate_state(config: &NodeConfig, bytes: &[u8], max_height: Height) -> Result<Vec<u8>, String> {
+    let old_state = decode(bytes).map_err(|error| error.to_string())?;
+    let state = upgrade_state(config, old_state).map_err(|error| error.to_string())?;
     match state.version_1_watermark.map(|watermark| watermark.target_height) {
-        Some(height) if height.0 > max_height => Err(format!(
+        Some(height) if height > max_height => Err(format!(
             "this chain cannot have reached its target_height {height}, so the file belongs to another chain or the \
              clock is wrong"
         )),
@@ -169,7 +171,7 @@ fn migrate_state(bytes: &[u8], parameters: &ChainParameters) -> Result<Vec<u8>, 
 pub(crate) fn open_signer(config: &NodeConfig) -> Result<(SignerFile, Option<SignerState>), NodeError> {
     let (path, parameters) = (get_signer_path(config), read_genesis_file(&config.genesis_file)?.parameters);
     let mut file = SignerFile::open(&path, read_identity(config)?)?;
-    let state = match file.load(&|bytes| migrate_state(bytes, &parameters))? {
+    let state = match file.load(&|bytes| migrate_state(config, bytes, get_max_height(&parameters)))? {
         SignerContent::Valid(bytes) => decode(&bytes).map_err(|error| error.to_string()),
         SignerContent::Corrupt(reason) => Err(reason),
         SignerContent::Missing => Err("the file does not exist".to_string()),

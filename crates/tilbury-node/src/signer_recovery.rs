@@ -1,70 +1,88 @@
 //! `signer recover`: rebuilds a lost signer file from what the reachable nodes hold.
 //!
-//! The command runs the node, which catches up and asks a quorum for its key's signatures as at every start. The signer
-//! then ends its fence. The result is safe only if no signature of the key exists that all responders lack. A key that
-//! signs in conflict with such a signature counts as one Byzantine fault, so recovery is an operator's explicit command.
+//! The command runs the node, which catches up and asks its peers for its key's signatures as at every start. Consensus
+//! then decides whether the fence ends. The result is safe only if no signature of the key exists that all responders
+//! lack. A key that signs in conflict with such a signature counts as one Byzantine fault, so recovery is an operator's
+//! explicit command.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tilbury_consensus::SignerState;
+use tilbury_consensus::{CompletedRecovery, RecoveryObstacle, RecoveryRequest, SignerState, Timeouts};
+use tilbury_types::BlockId;
 
-use crate::{NodeConfig, NodeError, NodeHandle, signer, start};
+use crate::{GatewayRole, NodeConfig, NodeError, NodeHandle, signer, start};
 
-/// Number of slots, beyond the connection time, for which the node may make no progress. It covers the wait at start.
-const PROGRESS_TIMEOUT_SLOT_COUNT: u64 = 20;
+/// Number of staleness timeouts, beyond the connection time, for which the node may make no progress. It covers the wait
+/// at start, and the time that a peer has to prove its claim.
+const PROGRESS_TIMEOUT_FACTOR: u64 = 4;
+/// Number of bytes of a proven chain whose download counts as progress. The traffic of an idle sync stays far below it.
+const PROGRESS_BYTE_COUNT: u64 = 256 << 10;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The outcome of [`recover_signer`].
 #[derive(Clone, Debug, Serialize)]
 pub struct RecoveryReport {
     /// The new content of the signer file.
     pub state: SignerState,
-    /// Number of nodes that were connected.
-    pub peer_count: usize,
+    /// The block and the answers on which it rests.
+    #[serde(flatten)]
+    pub recovery: CompletedRecovery,
 }
 
 /// Raises the watermarks of a stopped node to the statements that its peers hold, and ends the fence.
 ///
-/// Peers are dialed for at least `connection_time`, unless the chain is running.
+/// Peers are dialed for at least `connection_time`, unless the chain is running. See [`RecoveryRequest::final_block`].
 ///
 /// # Errors
-/// Returns [`NodeError::SignerRecovery`] unless the responders and this key hold a quorum of the open term, or the
-/// error that stops the node.
-pub async fn recover_signer(config: &NodeConfig, connection_time: Duration) -> Result<RecoveryReport, NodeError> {
+/// Returns [`NodeError::SignerRecovery`] with the [`RecoveryObstacle`], or the error that stops the node.
+pub async fn recover_signer(
+    config: &NodeConfig,
+    gateway: Option<GatewayRole>,
+    connection_time: Duration,
+    final_block: Option<BlockId>,
+) -> Result<RecoveryReport, NodeError> {
     signer::read_vote_key(config)?;
-    let node = start::start_with_recovery(config.clone(), None, Some(connection_time)).await?;
+    let connection_time_us = connection_time.as_micros().try_into().unwrap_or(u64::MAX);
+    let request = RecoveryRequest { connection_time_us, final_block };
+    let node = start::start_with_recovery(config.clone(), gateway, Some(request)).await?;
     let result = tokio::select! {
         error = node.wait_for_failure() => Err(error),
-        result = wait_until_unfenced(&node, connection_time) => result,
+        result = wait_for_recovery(&node, connection_time) => result.map_err(NodeError::SignerRecovery),
     };
     node.shut_down().await;
-    let peer_count = result?;
-    let (_, state) = signer::open_signer(config)?;
-    let state = state.ok_or_else(|| NodeError::SignerRecovery("the node did not write its signer file".into()))?;
-    Ok(RecoveryReport { state, peer_count })
+    let recovery = result?;
+    let open_term = node.get_genesis().parameters.get_open_term(recovery.finalized.height);
+    let state =
+        signer::open_signer(config)?.1.filter(|state| state.fence.is_none_or(|fence| !fence.forbids(open_term)));
+    let state = state.ok_or_else(|| NodeError::SignerRecovery("the signer file is still fenced".into()))?;
+    Ok(RecoveryReport { state, recovery })
 }
 
-/// Returns the number of peers. The timeout restarts while the node loads its ledger or catches up.
-async fn wait_until_unfenced(node: &NodeHandle, connection_time: Duration) -> Result<usize, NodeError> {
-    let slot_duration_ms = node.get_genesis().parameters.slot_duration_ms;
-    let timeout = connection_time + Duration::from_millis(PROGRESS_TIMEOUT_SLOT_COUNT * slot_duration_ms);
-    let mut statuses = node.watch_status();
+/// The timeout restarts while the node loads its ledger or catches up.
+async fn wait_for_recovery(node: &NodeHandle, connection_time: Duration) -> Result<CompletedRecovery, String> {
+    let staleness_us = Timeouts::new(&node.get_genesis().parameters).get_staleness_us();
+    let timeout = connection_time + Duration::from_micros(PROGRESS_TIMEOUT_FACTOR * staleness_us);
+    let (mut progress_time, mut finalized, mut byte_count) = (Instant::now(), node.get_status().finalized, 0);
     loop {
-        let (status, is_loaded) = (node.get_status(), node.get_staking_view().is_some());
-        if status.is_caught_up && !status.is_fenced {
-            return Ok(status.peer_count);
-        }
-        let next_status = statuses.wait_for(|next| match next.is_caught_up {
-            true => !next.is_fenced,
-            false => next.finalized != status.finalized,
-        });
-        if tokio::time::timeout(timeout, next_status).await.is_err() && (is_loaded || status.peer_count == 0) {
-            let status = node.get_status();
-            return Err(NodeError::SignerRecovery(format!(
-                "no quorum of term {} has answered, with {} nodes connected; start more nodes, and stop every other \
-                 process with this vote key",
-                status.term, status.peer_count
-            )));
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let (status, outcome) = (node.get_status(), node.view.recovery_outcome.lock().clone());
+        let (is_catching_up, cause) = match &outcome {
+            Some(Ok(recovery)) => return Ok(recovery.clone()),
+            Some(Err(obstacle @ RecoveryObstacle::NotFenced)) => return Err(obstacle.to_string()),
+            _ if status.needs_trusted_block => return Err(RecoveryObstacle::UntrustedState.to_string()),
+            Some(Err(obstacle)) => (!status.is_caught_up, obstacle.to_string()),
+            None => (true, "the node has no ledger, and no peer to load one from".to_string()),
+        };
+        let received_count = node.network.get_metrics().sync.received_byte_count;
+        let is_loading = outcome.is_none() && status.peer_count > 0;
+        let is_downloading =
+            matches!(outcome, Some(Err(RecoveryObstacle::MissingBlock(_) | RecoveryObstacle::UntrustedState)))
+                && received_count >= byte_count + PROGRESS_BYTE_COUNT;
+        if is_loading || is_downloading || (is_catching_up && status.finalized != finalized) {
+            (progress_time, finalized, byte_count) = (Instant::now(), status.finalized, received_count);
+        } else if progress_time.elapsed() > timeout {
+            return Err(cause);
         }
     }
 }

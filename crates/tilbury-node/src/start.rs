@@ -1,9 +1,8 @@
 //! Opens a node's files and starts its threads.
 
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
-use tilbury_consensus::{Consensus, RestoredState, SignerState};
+use tilbury_consensus::{Consensus, RecoveryRequest, RestoredState, SignerState};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, Role};
 use tilbury_storage::{RecoveredLog, SignerFile};
 use tilbury_sync::{ChainSync, SyncConfig};
@@ -43,11 +42,11 @@ pub async fn start_node(config: NodeConfig, gateway: Option<GatewayRole>) -> Res
     start_with_recovery(config, gateway, None).await
 }
 
-/// With a `recovery_connection_time`, the signer ends its fence: see [`Consensus::request_recovery`].
+/// With a `recovery`, the signer ends its fence: see [`Consensus::request_recovery`].
 pub(crate) async fn start_with_recovery(
     config: NodeConfig,
     gateway: Option<GatewayRole>,
-    recovery_connection_time: Option<Duration>,
+    recovery: Option<RecoveryRequest>,
 ) -> Result<NodeHandle, NodeError> {
     let genesis = Arc::new(read_genesis_file(&config.genesis_file)?);
     if config.testing.is_some() && !genesis.is_test_network {
@@ -82,7 +81,12 @@ pub(crate) async fn start_with_recovery(
     let finalized =
         recovered.finalized.as_ref().map_or(genesis.build_header(), |tip| tip.proof.get_proven_header().clone());
     let public_vote_key = vote_key.as_ref().map(BlsSecretKey::get_public_key);
-    let view = Arc::new(NodeView::new(genesis, &finalized, network_key.get_network_key(), public_vote_key));
+    let trusted_height = sync_config.trusted_block.map(|block| block.height).unwrap_or_default();
+    if trusted_height > finalized.height {
+        tracing::info!(%trusted_height, "the node signs and serves nothing until it has reached its trusted block");
+    }
+    let view =
+        Arc::new(NodeView::new(genesis, &finalized, trusted_height, network_key.get_network_key(), public_vote_key));
     let (submitter, client_requests) = Submitter::create_channel(chain_id);
     let events = EventSender { events, stop_token: supervisor.stop_token.clone() };
     let stores = writer.stores.clone();
@@ -102,7 +106,7 @@ pub(crate) async fn start_with_recovery(
         signer_locked_at_us,
         signer_file,
         signer_state: signer_state.flatten(),
-        recovery_connection_time,
+        recovery,
         sync_config,
         inbound,
         client_requests,
@@ -126,7 +130,7 @@ struct Launcher {
     signer_locked_at_us: u64,
     signer_file: Option<SignerFile>,
     signer_state: Option<SignerState>,
-    recovery_connection_time: Option<Duration>,
+    recovery: Option<RecoveryRequest>,
     sync_config: SyncConfig,
     inbound: LoadingInbound,
     client_requests: mpsc::Receiver<ClientRequest>,
@@ -190,9 +194,7 @@ impl Launcher {
             ..tilbury_consensus::Config::new(&genesis, self.vote_key, rand::random())
         };
         let mut consensus = Consensus::new(consensus_config, restored, time);
-        if let Some(connection_time) = self.recovery_connection_time {
-            consensus.request_recovery(connection_time.as_micros().try_into().unwrap_or(u64::MAX));
-        }
+        self.recovery.into_iter().for_each(|request| consensus.request_recovery(request));
         let sync = ChainSync::new(self.sync_config, header, time);
         let replica_config = ReplicaConfig {
             genesis: genesis.clone(),

@@ -45,7 +45,10 @@ pub(crate) fn report_warning(warning: &Warning) {
     }
 }
 
-fn record_sample(ReplicaSample { consensus: status, mempool, clock_offset_ms }: ReplicaSample) {
+fn record_sample(ReplicaSample { consensus: status, mempool, clock_offset_ms }: ReplicaSample, is_refused: bool) {
+    // Peers refuse a copy with the same network key before consensus sees it.
+    let is_waiting = status.is_suspended || matches!(status.signing, SigningStatus::Starting | SigningStatus::Fenced);
+    let has_duplicate = status.signing == SigningStatus::DuplicateKey || (is_refused && is_waiting);
     clock_offset_ms.into_iter().for_each(|it| gauge!("tilbury_clock_offset_seconds").set(it as f64 / 1000.0));
     for (name, value) in [
         ("tilbury_head_height", status.head.height.0),
@@ -53,7 +56,7 @@ fn record_sample(ReplicaSample { consensus: status, mempool, clock_offset_ms }: 
         ("tilbury_finality_lag_blocks", status.get_lag()),
         ("tilbury_term", status.term.0),
         ("tilbury_seated", status.seat.is_some().into()),
-        ("tilbury_duplicate_vote_key", (status.signing == SigningStatus::DuplicateKey).into()),
+        ("tilbury_duplicate_vote_key", has_duplicate.into()),
         ("tilbury_reachable_stake", status.reachable_stake.0),
         ("tilbury_total_stake", status.total_stake.0),
         ("tilbury_yielding", status.is_yielding.into()),
@@ -82,7 +85,8 @@ fn record_sample(ReplicaSample { consensus: status, mempool, clock_offset_ms }: 
 /// Samples the node's gauges, and returns all metrics in the Prometheus text format.
 pub(crate) fn render_metrics(node: &NodeHandle) -> String {
     let sample = *node.view.sample.lock();
-    sample.into_iter().for_each(record_sample);
+    let network = node.network.get_metrics();
+    sample.into_iter().for_each(|sample| record_sample(sample, network.has_duplicate_key));
     let status = node.view.get_status();
     let staking = node.view.get_finalized_state().map(|state| state.get_staking_view());
     // After `rotate-key`, the candidate lists its new key, and its seat keeps the old one until an election.
@@ -92,7 +96,6 @@ pub(crate) fn render_metrics(node: &NodeHandle) -> String {
         view.candidates.iter().find(|it| Some(it.vote_key) == status.vote_key || it.seat.is_some_and(holds_seat))
     });
     let seat_stakes = staking.iter().flat_map(|view| view.validator_set.iter()).map(|seat| seat.stake.0);
-    let network = node.network.get_metrics();
     for (name, value) in [
         ("tilbury_finalized_height", status.finalized.height.0),
         ("tilbury_largest_seat_stake", seat_stakes.max().unwrap_or(0)),

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use tilbury_consensus::{SeatStatus, Status, Timeouts};
+use tilbury_consensus::{RecoveryOutcome, SeatStatus, Status, Timeouts};
 use tilbury_ledger::FinalizedState;
 use tilbury_mempool::MempoolMetrics;
-use tilbury_types::{BlsPublicKey, FinalityProof, Genesis, Header, NetworkKey};
+use tilbury_types::{BlsPublicKey, FinalityProof, Genesis, Header, Height, NetworkKey};
 use tokio::sync::watch;
 
 use crate::NodeStatus;
@@ -32,6 +32,8 @@ pub(crate) struct ReplicaSample {
 
 pub(crate) struct NodeView {
     pub(crate) genesis: Arc<Genesis>,
+    /// The height of the block that the operator has named, or zero.
+    pub(crate) trusted_height: Height,
     /// Its `peer_count` is zero.
     pub(crate) status: watch::Sender<NodeStatus>,
     /// The monotonic time at which consensus computed `status`.
@@ -42,6 +44,8 @@ pub(crate) struct NodeView {
     pub(crate) sample: Mutex<Option<ReplicaSample>>,
     /// The seats of the open term, at most a second old.
     pub(crate) seats: Mutex<Vec<SeatStatus>>,
+    /// `None` unless the replica runs for `signer recover`.
+    pub(crate) recovery_outcome: Mutex<Option<RecoveryOutcome>>,
     pub(crate) chain_monitor: Mutex<ChainMonitor>,
 }
 
@@ -50,6 +54,7 @@ impl NodeView {
     pub(crate) fn new(
         genesis: Arc<Genesis>,
         finalized: &Header,
+        trusted_height: Height,
         network_key: NetworkKey,
         vote_key: Option<BlsPublicKey>,
     ) -> Self {
@@ -74,11 +79,13 @@ impl NodeView {
         };
         Self {
             genesis,
+            trusted_height,
             status: watch::Sender::new(status),
             status_time_us: AtomicU64::new(0),
             proven_state: RwLock::default(),
             sample: Mutex::default(),
             seats: Mutex::default(),
+            recovery_outcome: Mutex::default(),
             chain_monitor: Mutex::default(),
         }
     }
@@ -122,5 +129,24 @@ impl NodeView {
 
     pub(crate) fn get_finalized_state(&self) -> Option<FinalizedState> {
         self.proven_state.read().as_ref().map(|proven| proven.state.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_types::fixtures::build_genesis;
+    use tilbury_types::{ChainParameters, Stake};
+
+    use super::*;
+
+    #[test]
+    fn status_from_before_a_pause_is_not_caught_up() {
+        let genesis = Arc::new(build_genesis(ChainParameters::new(0, 1), &[Stake(1)], 0).0);
+        let view = NodeView::new(genesis.clone(), &genesis.build_header(), Height(0), NetworkKey::ZERO, None);
+        view.update_status(|status| status.is_caught_up = true);
+        for (status_time_us, is_caught_up) in [(u64::MAX, true), (get_monotonic_us() - 3_000_001, false)] {
+            view.status_time_us.store(status_time_us, Ordering::Release);
+            assert_eq!(view.get_status().is_caught_up, is_caught_up);
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The operator who runs `signer recover` when fenced validators halt the chain.
 
-use tilbury_consensus::SigningStatus;
+use tilbury_consensus::{RecoveryRequest, SigningStatus};
 
 use crate::checks::Safety;
 use crate::cluster::{Cluster, ProcessId};
@@ -8,11 +8,13 @@ use crate::keys::FaultyValidators;
 
 /// Number of blocks from the final block within which a set must have a quorum.
 const HANDOFF_DISTANCE: u64 = 3;
+/// Time after which `signer recover` has failed, and is repeated with the last final block of the highest node.
+const RECOVERY_TIMEOUT_MS: u64 = 12_000;
 
 #[derive(Default)]
 pub(crate) struct Operator {
-    /// The processes that were started to recover their signer.
-    recovering_processes: Vec<ProcessId>,
+    /// The processes that were started to recover their signer, each with its start time.
+    recovering_processes: Vec<(ProcessId, u64)>,
 }
 
 impl Operator {
@@ -32,12 +34,21 @@ impl Operator {
         if safety.chain.list_nearby_sets(HANDOFF_DISTANCE).iter().all(|set| set.is_quorum(available_validators)) {
             return Vec::new();
         }
-        fenced_nodes
-            .retain(|node| cluster.find_process(*node).is_some_and(|it| !self.recovering_processes.contains(&it.id)));
-        for node in fenced_nodes.iter().copied() {
+        let now_ms = cluster.get_now_ms();
+        let honest_machines = cluster.get_machines().iter().filter(|machine| faulty.is_honest(machine.validator));
+        let highest_block =
+            honest_machines.filter_map(|machine| Some(machine.process.as_ref()?.status.finalized)).max();
+        fenced_nodes.retain(|&node| {
+            let id = cluster.find_process(node).map(|process| process.id);
+            let attempt = self.recovering_processes.iter().find(|(process, _)| Some(*process) == id);
+            if attempt.is_some_and(|(_, start_ms)| now_ms < start_ms + RECOVERY_TIMEOUT_MS) {
+                return false;
+            }
+            let request = RecoveryRequest { connection_time_us: 0, final_block: attempt.and(highest_block) };
             safety.statements.forget_history(node);
-            self.recovering_processes.push(cluster.restart_for_recovery(node));
-        }
+            self.recovering_processes.push((cluster.restart_for_recovery(node, request), now_ms));
+            true
+        });
         fenced_nodes
     }
 }

@@ -22,8 +22,6 @@ const BACKFILL_RETRY_INTERVAL_US: u64 = 30_000_000;
 pub struct ChainSync {
     session: Session,
     server: Server,
-    /// Whether the node started as [`Trust::Expired`]. Only a restart with a trusted block changes that.
-    is_expired: bool,
     run: Option<Run>,
     /// The peers and the target of a [`SyncInput::Start`] that waits for the end of `run`.
     waiting_start: Option<(Vec<NetworkKey>, Height)>,
@@ -36,11 +34,9 @@ pub struct ChainSync {
 impl ChainSync {
     /// Creates the sync of a node whose ledger is at the final header `finalized`.
     pub fn new(config: SyncConfig, finalized: &Header, time: Time) -> Self {
-        let trust = Trust::assess_state(&config.parameters, finalized, config.trusted_block, time.slot_clock_ms);
         Self {
             session: Session::new(config, finalized.clone(), time),
             server: Server::default(),
-            is_expired: trust == Trust::Expired,
             run: None,
             waiting_start: None,
             is_run_requested: false,
@@ -59,17 +55,27 @@ impl ChainSync {
 
     /// Returns the node's trust as of the latest input.
     pub fn get_trust(&self) -> Trust {
-        if self.is_expired { Trust::Expired } else { self.session.assess_trust() }
+        self.session.assess_trust()
     }
 
-    /// Returns whether consensus may hear peers. Without their statuses it is not caught up, and so signs nothing.
+    /// Advances the time at which trust is assessed. A state also expires while the sync receives no input.
+    pub fn set_time(&mut self, time: Time) {
+        self.session.time = time;
+    }
+
+    /// Returns the highest height whose finality this sync has verified.
+    pub fn get_proven_height(&self) -> Height {
+        self.session.proven_height
+    }
+
+    /// Returns whether consensus may hear peers.
     pub fn is_consensus_allowed(&self) -> bool {
         self.get_trust().allows_participation()
     }
 
     /// Returns whether the node cannot catch up until its operator names a recent [`SyncConfig::trusted_block`].
     pub fn needs_trusted_block(&self) -> bool {
-        self.is_expired || self.session.is_beyond_trust
+        self.get_trust() == Trust::Expired || self.session.is_beyond_trust
     }
 
     /// Returns whether the store is known to hold all headers and terms of [`SyncConfig::get_history_retention`].
@@ -159,7 +165,8 @@ impl ChainSync {
     fn advance_run(&mut self) -> bool {
         self.session.deadline_us = None;
         let Some(run) = &mut self.run else { return self.start_run() };
-        if (run.is_backfill() && self.waiting_start.is_some()) || run.advance(&mut self.session) {
+        let is_expired = self.session.assess_trust() == Trust::Expired;
+        if is_expired || (run.is_backfill() && self.waiting_start.is_some()) || run.advance(&mut self.session) {
             if !run.is_backfill() || self.waiting_start.is_some() {
                 self.next_backfill_us = 0;
             }
@@ -180,8 +187,7 @@ impl ChainSync {
         let session = &mut self.session;
         self.is_run_requested = self.waiting_start.is_some();
         let (claimants, target_height) = match self.waiting_start.take() {
-            Some((peers, target_height)) if self.is_expired || target_height > session.get_height_limit() => {
-                session.is_beyond_trust = true;
+            Some((peers, target_height)) if trust == Trust::Expired || target_height > session.get_height_limit() => {
                 let failed_peers = peers.into_iter().take(1).collect();
                 session.effects.push(SyncEffect::Finished { failed_peers });
                 return true;
@@ -189,7 +195,7 @@ impl ChainSync {
             Some(start) => start,
             None => {
                 let target_height = trust.get_anchor().map(|block| block.height).or(session.min_snapshot_height);
-                let is_possible = !self.is_expired && !session.connected_peers.is_empty();
+                let is_possible = trust != Trust::Expired && !session.connected_peers.is_empty();
                 match target_height {
                     Some(height) if is_possible && session.wait_until(self.next_retry_us) => (Vec::new(), height),
                     None if is_possible => return self.start_backfill(),

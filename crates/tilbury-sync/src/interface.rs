@@ -9,6 +9,7 @@ use tilbury_types::{Batch, BlockId, ChainParameters, FinalityProof, Hash, Header
 
 use crate::jobs::{SyncJob, SyncJobId, SyncJobResult};
 use crate::retention::HistoryRetention;
+use crate::trust::TrustTimes;
 
 /// What a node needs from a sync.
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +18,8 @@ pub struct SyncConfig {
     pub parameters: ChainParameters,
     /// A final block that the operator vouches for. The caller has checked that the stored chain does not contradict it.
     pub trusted_block: Option<BlockId>,
+    /// The age of `trusted_block`. If the store holds its header, the caller must supply its timestamp.
+    pub trust_times: TrustTimes,
     /// Age up to which the node wants to execute every block: a gateway's receipt retention, and 0 on a validator.
     pub replay_window_ms: u64,
     /// Whether the node keeps every block. A snapshot never replaces an archive's blocks.

@@ -37,5 +37,5 @@ pub use memory_store::MemoryStore;
 pub use protocol::{Inventory, Request, SnapshotOffer, SyncMessage};
 pub use retention::HistoryRetention;
 pub use store::{StoreResult, SyncStore};
-pub use trust::Trust;
+pub use trust::{Trust, TrustTimes};
 pub use verifier::{BlsVerifier, ProofVerifier, TrustedTerm};

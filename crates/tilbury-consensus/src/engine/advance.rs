@@ -41,28 +41,31 @@ impl Consensus {
         self.deadline_us = deadlines_us.fold(self.statuses.get_next_deadline_us(), u64::min);
     }
 
-    fn build_sync_view(&self) -> SyncView<'_> {
+    pub(super) fn build_sync_view(&self) -> SyncView<'_> {
         SyncView::new(self.time.monotonic_us, &self.peers, &self.terms, &self.tree, &self.pending)
     }
 
     fn poll_sync_and_signer(&mut self, may_sign: bool) {
         let (now_us, finalized_height) = (self.time.monotonic_us, self.tree.get_finalized().height);
         let sync_view = SyncView::new(now_us, &self.peers, &self.terms, &self.tree, &self.pending);
+        self.sync.update_caught_up(&sync_view, self.time.slot_clock_ms, self.signer.is_starting());
         self.effects.extend(self.sync.poll(&sync_view));
+        self.witness.set_position((self.tree.get_open_term(), finalized_height), self.rounds.get_id());
         if may_sign {
             self.signer.enter_round(self.rounds.get_id().term, self.rounds.get_id().round);
         }
-        let view =
-            ChainView { validator_set: &sync_view.set.set, finalized_height, is_caught_up: self.sync.is_caught_up };
+        let view = ChainView {
+            validator_set: &sync_view.set.set,
+            finalized_height,
+            is_caught_up: self.sync.is_caught_up,
+            is_trusted: !self.sync.evidence.is_untrusted,
+        };
         self.effects.extend(self.signer.poll(now_us, view).into_iter().map(|effect| match effect {
             SignerEffect::Send { to, message } => Effect::Send { to, message: Message::Signer(message) },
             SignerEffect::SubmitOperation(operation) => Effect::SubmitOperation(operation),
         }));
-        if may_sign && self.signer.is_recovery_due() {
-            let votes: Vec<_> =
-                self.iterate_record().filter_map(|quorum| Some(quorum.to_attestation()?.vote)).collect();
-            let is_transition_term = self.tree.is_transition_root(self.tree.get_root());
-            self.signer.recover(finalized_height, is_transition_term.then_some(&votes));
+        if may_sign {
+            self.advance_recovery();
         }
         if self.sync.is_caught_up {
             let operations = self.checkpoint.poll(now_us, &self.signer, &self.retired_keys);
@@ -124,7 +127,7 @@ impl Consensus {
                 let is_allowed = !is_seated || self.sign_statement(Statement::RoundAck(round.with_block(ack.block)));
                 is_allowed.then(|| self.rounds.record_ack(ack)).is_some()
             }
-            Action::Propose => self.signer.is_signing(round.term) && self.start_proposal(),
+            Action::Propose => self.signer.can_sign(round.term) && self.start_proposal(),
             Action::Reevaluate => false,
         }
     }
@@ -198,7 +201,7 @@ impl Consensus {
     fn write_state(&mut self) {
         let (term, signer_state) =
             (self.rounds.get_id().term, self.signer.get_vote_key().map(|_| self.signer.get_state()));
-        let is_signing = self.signer.is_signing(term) && self.terms.get_set(term).own_seat.is_some();
+        let is_signing = self.signer.can_sign(term) && self.terms.get_set(term).own_seat.is_some();
         if self.writer.is_write_due(signer_state)
             || (!is_signing && self.iterate_record().any(|quorum| self.writer.is_unwritten(quorum)))
         {
@@ -218,7 +221,9 @@ impl Consensus {
     /// Returns whether it sent any.
     fn send_durable_statements(&mut self) -> bool {
         let mut has_sent = false;
-        while let Some(statement) = self.writer.take_durable_statement() {
+        while !self.signer.is_suspended()
+            && let Some(statement) = self.writer.take_durable_statement()
+        {
             if let Some(signature) = self.signer.sign(&statement) {
                 self.send_signature(StatementSignature { statement, signature });
                 has_sent = true;

@@ -5,18 +5,21 @@ mod advance;
 mod gossip;
 mod quorums;
 mod receive;
+mod recovery;
 
 use tilbury_types::{BlockId, BlsPublicKey, ChainId, FinalizedTip, NetworkKey, SeatIndex, Slot, Time};
 
+use self::recovery::RunningRecovery;
 use crate::blocks::{BlockTree, Entry, ExecutionTimer, Fetches};
 use crate::interface::{Config, Effect, Input, RestoredState};
 use crate::migration::BaseRound;
 use crate::peers::{Peers, Retransmitter, StatusSchedule, SyncTracker};
 use crate::quorum::Progress;
 use crate::quorums::{PendingQuorums, SignaturePool};
+use crate::recovery::RecoveryOutcome;
 use crate::rounds::Rounds;
 use crate::signature_scheme::StatementSignature;
-use crate::signer::{Signer, SignerConfig, SigningStatus, Witness};
+use crate::signer::{Signer, SignerConfig, Witness};
 use crate::status::{Counters, SeatStatus, Status};
 use crate::terms::Terms;
 use crate::timing::Timeouts;
@@ -55,6 +58,8 @@ pub struct Consensus {
     retransmitter: Retransmitter,
     sync: SyncTracker,
     signer: Signer,
+    recovery: Option<RunningRecovery>,
+    recovery_outcome: Option<RecoveryOutcome>,
     witness: Witness,
     writer: Writer,
 }
@@ -104,6 +109,8 @@ impl Consensus {
             statuses: StatusSchedule::new(timeouts),
             retransmitter: Retransmitter::new(timeouts),
             sync: SyncTracker::new(timeouts, random_seed[0]),
+            recovery: None,
+            recovery_outcome: None,
             witness: Witness::new(chain_id, signature_scheme),
             writer: Writer::new(state.clone(), signer.get_vote_key().and(signer_state)),
             signer,
@@ -154,6 +161,7 @@ impl Consensus {
             Input::BuildFailed(slot) => tracing::warn!(%slot, "the driver built no block for this node's turn"),
             Input::Persisted(id) => self.writer.record_completion(id),
             Input::Synced(tip) => self.apply_sync(&tip),
+            Input::SyncEvidence(evidence) => self.sync.record_evidence(self.time.monotonic_us, evidence),
             Input::SyncFinished { failed_peers } => self.sync.finish_sync(&failed_peers),
         }
         true
@@ -165,6 +173,7 @@ impl Consensus {
             self.discard_blocks(dropped_hashes);
             self.fetches.apply_sync();
             self.signer.observe_sync();
+            self.sync.record_progress(self.time.monotonic_us);
             self.adopt_tip(tip);
         }
     }
@@ -183,7 +192,7 @@ impl Consensus {
         let (term, signing) = (self.tree.get_open_term(), self.signer.get_status());
         let (set, head) = (self.terms.get_set(term), self.find_head());
         let parent = self.tree.find_entry(head).map_or(head, Entry::get_parent);
-        let own_seat = set.own_seat.filter(|_| self.signer.is_signing(term));
+        let own_seat = set.own_seat.filter(|_| self.signer.can_sign(term));
         let reachable_stake = self.peers.sum_reachable_stake(self.time.monotonic_us, set, own_seat);
         Status {
             head,
@@ -195,10 +204,11 @@ impl Consensus {
             term,
             round: self.rounds.get_id(),
             seat: set.own_seat,
-            is_caught_up: self.sync.is_caught_up && signing != SigningStatus::Starting,
+            is_caught_up: self.sync.is_caught_up && !self.signer.is_starting(),
             is_syncing: self.sync.is_running,
             is_yielding: self.is_yielding(),
             signing,
+            is_suspended: self.signer.is_suspended(),
             fence_end_term: self.signer.get_fence_end_term(),
             reachable_stake,
             total_stake: set.set.get_total_stake(),
@@ -239,12 +249,6 @@ impl Consensus {
     /// Returns the latest statements of `vote_key` that this node has received. Their signatures are not verified.
     pub fn get_latest_signatures(&self, vote_key: &BlsPublicKey) -> Vec<StatementSignature> {
         self.witness.get_latest_signatures(vote_key)
-    }
-
-    /// Requests the end of the fence once the wait at start has ended, for `signer recover`. Without a new final block,
-    /// that wait lasts at least `connection_time_us`.
-    pub fn request_recovery(&mut self, connection_time_us: u64) {
-        self.signer.request_recovery(connection_time_us);
     }
 
     fn find_head(&self) -> BlockId {

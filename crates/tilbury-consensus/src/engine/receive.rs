@@ -151,11 +151,13 @@ impl Consensus {
     /// Adds a signature of `seat`, which is in the set of the claim's term. Returns whether an action can follow.
     pub(super) fn pool_signature(&mut self, seat: SeatIndex, claim: Claim, signed: &StatementSignature) -> bool {
         let set = self.terms.get_set(claim.get_term());
-        if !self.pool.insert(set, seat, claim, signed.signature) {
-            return false;
-        }
+        let is_pooled = self.pool.insert(set, seat, claim, signed.signature);
+        // A seat can fill its part of the pool with higher statements, which must not hide this one.
         let evidence = self.witness.observe_signature(set.get_vote_key(seat), signed);
         self.submit_evidence(evidence);
+        if !is_pooled {
+            return false;
+        }
         let is_unjoined_ack = matches!(claim, Claim::Certificate(ack)
             if RoundId::from_statement(&ack) == self.rounds.get_id() && !self.rounds.has_acked(ack.block));
         self.aggregate_quorum(claim) || is_unjoined_ack
@@ -199,6 +201,8 @@ impl Consensus {
         let (finished_round, execution_ms) = (self.rounds.get_finished_id(), self.execution_timer.get_average_ms());
         self.peers.record_status(self.time, OwnPace { finished_round, execution_ms }, peer, status)
             || !self.sync.is_caught_up
+            || self.signer.is_starting()
+            || self.recovery.is_some()
     }
 
     fn receive_block(&mut self, peer: NetworkKey, block: Arc<Block>) -> Outcome {

@@ -1,7 +1,8 @@
 //! The caught-up rule, and the decision to sync.
 //!
 //! Any peer's claim can start a sync, which runs in the background and verifies what it downloads. Only a verified
-//! attestation, or claims that include an honest one, show that this node is behind.
+//! proof, or claims that include an honest one, show that this node is behind. A quorum of the node's own set may have
+//! lost its disks too, so any claim delays a node that is catching up, for as long as the sync proves more of it.
 
 use std::collections::VecDeque;
 
@@ -9,7 +10,7 @@ use tilbury_types::{Height, MAX_FINALITY_LAG, NetworkKey, SeatIndex};
 
 use super::table::{Peer, Peers};
 use crate::blocks::BlockTree;
-use crate::interface::Effect;
+use crate::interface::{Effect, SyncEvidence};
 use crate::quorum::Claim;
 use crate::quorums::PendingQuorums;
 use crate::terms::{TermSet, Terms};
@@ -17,6 +18,8 @@ use crate::timing::Timeouts;
 
 /// Number of peers in one [`Effect::Sync`].
 const SYNC_PEER_COUNT: usize = 8;
+/// Age of the finalized block, in slots, up to which no claim delays a node. A running chain stays within it.
+const MAX_CURRENT_AGE_SLOT_COUNT: u64 = 8;
 /// Number of failed peers that are remembered.
 const MAX_FAILED_PEER_COUNT: usize = 1024;
 
@@ -29,6 +32,7 @@ pub(crate) struct SyncView<'a> {
     finalized_height: Height,
     /// The highest height that a verified attestation finalizes.
     proven_height: Height,
+    tree: &'a BlockTree,
 }
 
 impl<'a> SyncView<'a> {
@@ -44,12 +48,32 @@ impl<'a> SyncView<'a> {
             _ => None,
         });
         let (set, finalized_height) = (terms.get_set(tree.get_open_term()), tree.get_finalized().height);
-        Self { now_us, peers, set, finalized_height, proven_height: proven_heights.fold(finalized_height, Height::max) }
+        Self {
+            now_us,
+            peers,
+            set,
+            finalized_height,
+            proven_height: proven_heights.fold(finalized_height, Height::max),
+            tree,
+        }
     }
 
     /// Returns whether a node is not caught up with a chain that has finalized `height`.
     fn is_far_ahead(&self, height: Height) -> bool {
         height.0 > self.finalized_height.0 + MAX_FINALITY_LAG
+    }
+
+    /// The same, for a proof from the sync. During an upgrade, a Byzantine seat alone can hold a proof that is far ahead
+    /// within the open term, and withhold its blocks.
+    fn is_proof_far_ahead(&self, height: Height) -> bool {
+        self.is_far_ahead(height)
+            && (self.tree.get_finalized_lag_state().is_lag_rule_active
+                || self.tree.parameters.get_term(height) > self.tree.get_open_term())
+    }
+
+    fn is_finalized_block_current(&self, slot_clock_ms: u64) -> bool {
+        let header = self.tree.find_header(self.tree.get_finalized()).expect("the finalized header is held");
+        self.tree.parameters.get_slot(slot_clock_ms).0.abs_diff(header.slot.0) <= MAX_CURRENT_AGE_SLOT_COUNT
     }
 
     fn find_claim(&self, peer: &Peer) -> Option<Height> {
@@ -71,6 +95,12 @@ pub(crate) struct SyncTracker {
     start_height: Option<Height>,
     /// Whether the sync before it had started at that height too, and so has failed.
     is_repeated: bool,
+    pub(crate) evidence: SyncEvidence,
+    /// The time until which an unverified claim delays the node. Only verified progress extends it.
+    claim_deadline_us: Option<u64>,
+    last_update_us: Option<u64>,
+    /// Until this time, the peers' latest statuses can be those that were queued during a pause of the process.
+    stale_claims_end_us: u64,
     /// The finalized height above which peers have claims, and since when.
     behind_since: Option<(Height, u64)>,
     earliest_start_us: u64,
@@ -89,6 +119,10 @@ impl SyncTracker {
             is_running: false,
             start_height: None,
             is_repeated: false,
+            evidence: SyncEvidence::default(),
+            claim_deadline_us: None,
+            last_update_us: None,
+            stale_claims_end_us: 0,
             behind_since,
             earliest_start_us,
             seed,
@@ -103,19 +137,57 @@ impl SyncTracker {
         self.is_running && !is_failing && view.is_far_ahead(view.proven_height)
     }
 
-    /// Updates [`Self::is_caught_up`], and returns the sync to start. It is polled at least once per status interval.
-    pub(crate) fn poll(&mut self, view: &SyncView<'_>) -> Option<Effect> {
-        let is_caught_up = if self.is_caught_up {
+    pub(crate) fn record_evidence(&mut self, now_us: u64, evidence: SyncEvidence) {
+        if std::mem::replace(&mut self.evidence, evidence).proven_height < evidence.proven_height {
+            self.record_progress(now_us);
+        }
+    }
+
+    /// Records that the sync has verified or imported a higher block.
+    pub(crate) fn record_progress(&mut self, now_us: u64) {
+        self.claim_deadline_us = Some(now_us + self.timeouts.get_staleness_us());
+    }
+
+    /// Returns whether the sync still has time to prove a claim. The first call starts that time.
+    pub(crate) fn wait_for_proof(&mut self, now_us: u64) -> bool {
+        now_us < *self.claim_deadline_us.get_or_insert(now_us + self.timeouts.get_staleness_us())
+    }
+
+    /// Returns the highest height that the node has verified as final.
+    pub(crate) fn get_proven_height(&self, view: &SyncView<'_>) -> Height {
+        view.proven_height.max(self.evidence.proven_height)
+    }
+
+    /// Updates [`Self::is_caught_up`], at least once per status interval. `is_starting` tells whether the signer waits.
+    pub(crate) fn update_caught_up(&mut self, view: &SyncView<'_>, slot_clock_ms: u64, is_starting: bool) {
+        let pause_us = view.now_us - self.last_update_us.replace(view.now_us).unwrap_or(view.now_us);
+        if pause_us > self.timeouts.get_staleness_us() {
+            self.stale_claims_end_us = view.now_us + self.timeouts.get_silence_us();
+        }
+        let is_far_claim = |(_, peer)| view.find_claim(peer).is_some_and(|height| view.is_far_ahead(height));
+        let has_open_claim = (is_starting || !self.is_caught_up)
+            && !view.is_finalized_block_current(slot_clock_ms)
+            && view.peers.iter().any(is_far_claim)
+            && self.wait_for_proof(view.now_us);
+        let is_confirmed_by_set = if self.is_caught_up {
             let stake_ahead = view.set.sum_stake(view.select_seats(|height| view.is_far_ahead(height)));
             !view.is_far_ahead(view.proven_height) && !view.set.is_third(stake_ahead)
         } else {
             let seats = view.select_seats(|height| height <= view.finalized_height).chain(view.set.own_seat);
             view.proven_height <= view.finalized_height && view.set.set.is_quorum(view.set.sum_stake(seats))
         };
+        let is_caught_up = is_confirmed_by_set
+            && !has_open_claim
+            && !self.evidence.is_untrusted
+            && !view.is_proof_far_ahead(self.evidence.proven_height)
+            && view.now_us >= self.stale_claims_end_us;
         if is_caught_up != std::mem::replace(&mut self.is_caught_up, is_caught_up) {
             tracing::info!(is_caught_up, finalized_height = %view.finalized_height, "sync state changed");
         }
+    }
 
+    /// Returns the sync to start. It is polled at least once per status interval.
+    pub(crate) fn poll(&mut self, view: &SyncView<'_>) -> Option<Effect> {
         let highest_claim = view.peers.iter().filter_map(|(_, peer)| view.find_claim(peer)).max();
         let Some(highest_claim) = highest_claim.filter(|height| *height > view.finalized_height) else {
             self.behind_since = None;
@@ -123,7 +195,7 @@ impl SyncTracker {
         };
         self.behind_since.take_if(|(height, _)| *height != view.finalized_height);
         let (_, behind_since_us) = *self.behind_since.get_or_insert((view.finalized_height, view.now_us));
-        let is_far_behind = view.is_far_ahead(if is_caught_up { view.proven_height } else { highest_claim });
+        let is_far_behind = view.is_far_ahead(if self.is_caught_up { view.proven_height } else { highest_claim });
         let is_due = is_far_behind || view.now_us >= behind_since_us + self.timeouts.get_stall_us();
         (is_due && !self.is_running && view.now_us >= self.earliest_start_us).then(|| self.start_sync(view))
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tilbury_types::{BlsPublicKey, Height, NetworkKey, SeatIndex, SignerBitmap, Stake, Term, Time};
 
 use crate::message::PeerStatus;
-use crate::quorum::RoundId;
+use crate::quorum::{Progress, RoundId};
 use crate::status::SeatPeer;
 use crate::terms::{TermSet, Terms};
 use crate::timing::Timeouts;
@@ -106,6 +106,11 @@ impl Peers {
     pub(crate) fn find_claimed_height(&self, now_us: u64, peer: &Peer) -> Option<Height> {
         let (received_at_us, status) = peer.status.as_ref()?;
         self.is_recent(now_us, Some(*received_at_us)).then_some(status.progress.finalized_height)
+    }
+
+    /// Iterates over the progress in the latest status of each peer.
+    pub(crate) fn iterate_progress(&self) -> impl Iterator<Item = (NetworkKey, Progress)> {
+        self.iter().filter_map(|(key, peer)| Some((key, peer.status.as_ref()?.1.progress)))
     }
 
     /// Returns the time from which the silence of `vote_key` is measured.

@@ -40,7 +40,11 @@ pub struct Signer {
     wait: Option<StartupWait>,
     processes: Processes,
     has_duplicate: bool,
+    /// The term for whose set the connected peers are known to be a quorum.
+    connected_term: Option<Term>,
     is_recovery_requested: bool,
+    /// Whether only the requested recovery keeps `wait` from ending.
+    is_recovery_due: bool,
     pending_nonce: Option<PendingNonce>,
     random_count: u64,
     /// The time and the open term of the latest poll.
@@ -65,7 +69,9 @@ impl Signer {
             wait: None,
             processes: Processes::default(),
             has_duplicate: false,
+            connected_term: None,
             is_recovery_requested: false,
+            is_recovery_due: false,
             pending_nonce: None,
             random_count: 0,
             now_us,
@@ -97,7 +103,7 @@ impl Signer {
             Some(_) if self.get_state().fence.is_some_and(|fence| fence.forbids(self.open_term)) => {
                 SigningStatus::Fenced
             }
-            Some(_) if self.wait.is_some() => SigningStatus::Starting,
+            Some(_) if !self.has_started() => SigningStatus::Starting,
             Some(_) => SigningStatus::Active,
         }
     }
@@ -110,9 +116,34 @@ impl Signer {
         }
     }
 
-    /// Returns whether the wait has ended and no fence forbids `term`.
+    /// Returns whether the wait at start has ended and no fence forbids `term`. Peers are told this during a suspension
+    /// too, so that a gateway still passes transactions to the seats that it hears.
     pub fn is_signing(&self, term: Term) -> bool {
-        self.is_active() && self.rule.check_term(term).is_ok()
+        self.has_started() && self.rule.check_term(term).is_ok()
+    }
+
+    /// As [`Signer::is_signing`], but `false` during a suspension.
+    pub fn can_sign(&self, term: Term) -> bool {
+        self.is_signing(term) && !self.is_suspended()
+    }
+
+    /// Returns whether the process has lost its connections to a quorum, or its trusted state, after its wait at start.
+    pub fn is_suspended(&self) -> bool {
+        self.wait.as_ref().is_some_and(|wait| wait.is_resumption)
+    }
+
+    /// Returns whether the wait at start lacks answers.
+    pub fn is_starting(&self) -> bool {
+        self.own_key.is_some() && !self.has_started() && !self.has_duplicate && !self.is_recovery_due
+    }
+
+    /// Returns whether `peer` has answered the requests of the wait, and sees no duplicate.
+    pub fn has_answer(&self, peer: &NetworkKey) -> bool {
+        self.processes.0.get(peer).is_some_and(|process| process.answer == Some(Answer::Confirmed))
+    }
+
+    fn has_started(&self) -> bool {
+        self.is_active() || self.is_suspended()
     }
 
     fn is_active(&self) -> bool {
@@ -167,7 +198,7 @@ impl Signer {
     /// A term has one final root, so a checkpoint needs no watermark, and a fenced node signs it too.
     pub fn sign(&self, statement: &Statement) -> Option<BlsSignature> {
         let is_allowed = match get_statement_term(statement) {
-            Some(term) => self.is_signing(term) && self.get_state().covers(statement),
+            Some(term) => self.can_sign(term) && self.get_state().covers(statement),
             None => !self.has_duplicate && matches!(statement, Statement::Checkpoint(_) | Statement::FenceNonce(_)),
         };
         let secret_key = self.config.vote_key.as_ref().filter(|_| is_allowed)?;
@@ -184,7 +215,7 @@ impl Signer {
             self.rule.set_fence(Fence::AwaitingNonce);
         }
         // The statement may be that of a running process.
-        if self.is_active() {
+        if self.has_started() {
             self.start_wait();
         }
     }
@@ -212,15 +243,16 @@ impl Signer {
         self.wait.iter_mut().for_each(|wait| wait.postpone_requests(self.now_us + connection_time_us));
     }
 
-    /// Returns whether a recovery is requested, and the wait has ended.
+    /// Returns whether a recovery is requested, and the wait can end. Until [`Signer::recover`], the requests continue.
     pub fn is_recovery_due(&self) -> bool {
-        self.is_recovery_requested && self.is_active()
+        self.is_recovery_due
     }
 
     /// Performs the recovery that is due, if the node is fenced. The arguments are as in [`Recovery`].
     pub fn recover(&mut self, finalized_height: Height, transition_votes: Option<&[Vote]>) {
         assert!(self.is_recovery_due(), "a recovery needs a request and the answers of a quorum");
-        self.is_recovery_requested = false;
+        (self.is_recovery_requested, self.is_recovery_due) = (false, false);
+        self.end_wait();
         if let Some(round) = self.round.filter(|_| self.get_status() == SigningStatus::Fenced) {
             let mut state = self.get_state();
             state.recover(&Recovery { round, finalized_height, transition_votes });
@@ -229,13 +261,21 @@ impl Signer {
     }
 
     /// Handles a new connection. `vote_key` is the key that `peer` has proved.
+    ///
+    /// Every new peer is asked for the key's statements, also before and after the wait: its set can be out of date.
     pub fn connect_peer(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
         self.processes.insert(peer, vote_key);
+        self.connected_term = None;
+        let request_id =
+            self.wait.as_ref().filter(|wait| wait.has_requested).map_or(Hash::ZERO, |wait| wait.request_id);
+        let process = self.processes.0.get_mut(&peer).filter(|_| self.own_key.is_some());
+        self.effects.extend(process.map(|process| process.request_signatures(peer, request_id)));
     }
 
     /// Handles the end of a connection.
     pub fn disconnect_peer(&mut self, peer: NetworkKey) {
         self.processes.0.remove(&peer);
+        self.connected_term = None;
     }
 
     /// Handles a status in which `peer` says whether it signs.
@@ -260,10 +300,11 @@ impl Signer {
                 self.effects.push(SignerEffect::Send { to: peer, message });
             }
             SignerMessage::SignatureResponse { request_id, statements, has_duplicate } => {
-                let is_current = self.wait.as_ref().is_some_and(|wait| wait.request_id == request_id);
-                if is_current && std::mem::take(&mut process.is_response_due) {
-                    let answer = if has_duplicate { Answer::Duplicate } else { Answer::Confirmed };
-                    let answer = self.observe_shown_statements(&statements).then_some(answer);
+                let Some(due_count) = process.due_response_count.checked_sub(1) else { return };
+                process.due_response_count = due_count;
+                let answer = if has_duplicate { Answer::Duplicate } else { Answer::Confirmed };
+                let answer = self.observe_shown_statements(&statements).then_some(answer);
+                if self.wait.as_ref().is_some_and(|wait| wait.request_id == request_id) {
                     self.processes.0.entry(peer).and_modify(|process| process.answer = answer);
                 }
             }
@@ -290,6 +331,7 @@ impl Signer {
         (self.now_us, self.open_term) = (now_us, self.config.parameters.get_open_term(view.finalized_height));
         if let Some(own_key) = self.own_key {
             self.detect_duplicate(&view, &own_key);
+            self.check_connections(&view, &own_key);
             self.advance_wait(&view, &own_key);
             self.submit_nonce(&view, own_key);
         }
@@ -318,7 +360,7 @@ impl Signer {
     /// A process that waits is blocked by any duplicate. One that signs stops only for a duplicate that signs too.
     fn detect_duplicate(&mut self, view: &ChainView<'_>, own_key: &BlsPublicKey) {
         let has_duplicate = self.processes.is_duplicate_attested(view.validator_set)
-            || self.processes.iterate_with_key(own_key).any(|other| other.is_signing || self.wait.is_some());
+            || self.processes.iterate_with_key(own_key).any(|other| other.is_signing || !self.has_started());
         let had_duplicate = std::mem::replace(&mut self.has_duplicate, has_duplicate);
         if has_duplicate && !had_duplicate {
             tracing::error!(
@@ -331,14 +373,38 @@ impl Signer {
         }
     }
 
+    /// A copy with the same network key is invisible to this process, but it needs the sessions of a quorum too.
+    fn check_connections(&mut self, view: &ChainView<'_>, own_key: &BlsPublicKey) {
+        if !self.is_active() || (view.is_trusted && self.connected_term == Some(self.open_term)) {
+            return;
+        }
+        let set = view.validator_set;
+        if view.is_trusted && set.is_quorum(self.processes.sum_stake(set, None, Some(own_key))) {
+            self.connected_term = Some(self.open_term);
+        } else {
+            tracing::warn!(
+                view.is_trusted,
+                "signing is suspended until a quorum is connected and the state is trusted"
+            );
+            self.wait = Some(StartupWait::new_resumption(self.timeouts, self.generate_random_hash(), self.now_us));
+            self.processes.forget_answers(Answer::Confirmed);
+        }
+    }
+
     fn advance_wait(&mut self, view: &ChainView<'_>, own_key: &BlsPublicKey) {
         let Some(wait) = &mut self.wait else { return };
         wait.send_requests(self.now_us, view, &mut self.processes, &mut self.effects);
-        if !self.has_duplicate && wait.is_complete(self.now_us, view, &self.processes, own_key) {
-            self.wait = None;
-            self.processes.forget_answers(Answer::Duplicate);
-            self.round.into_iter().for_each(|round| self.rule.enter_round(round));
+        let is_complete = !self.has_duplicate && wait.is_complete(self.now_us, view, &self.processes, own_key);
+        self.is_recovery_due = is_complete && self.is_recovery_requested;
+        if is_complete && !self.is_recovery_requested {
+            self.end_wait();
         }
+    }
+
+    fn end_wait(&mut self) {
+        self.wait = None;
+        self.processes.forget_answers(Answer::Duplicate);
+        self.round.into_iter().for_each(|round| self.rule.enter_round(round));
     }
 
     fn submit_nonce(&mut self, view: &ChainView<'_>, vote_key: BlsPublicKey) {

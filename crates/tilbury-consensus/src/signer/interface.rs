@@ -30,8 +30,10 @@ pub struct ChainView<'a> {
     pub validator_set: &'a ValidatorSet,
     /// The node's final height.
     pub finalized_height: Height,
-    /// Whether peers with a quorum of stake have shown no higher final block. It must not depend on who signs.
+    /// Whether nothing shows a higher final block. It must not depend on who signs.
     pub is_caught_up: bool,
+    /// Whether the node's state is within the trusting period, and has reached the trusted block.
+    pub is_trusted: bool,
 }
 
 /// Whether a node signs.

@@ -1,11 +1,14 @@
 //! The connected processes, and what each has said about this node's key.
 //!
 //! The network layer keeps one session per network key, and never lets another process replace a responsive one. So
-//! two processes with one vote key are either two peers here, or only one of them is connected.
+//! two processes with one vote key are either two peers here, or each peer is connected to only one of them. In that
+//! case at most one of them is connected to a quorum.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tilbury_types::{BlsPublicKey, NetworkKey, Stake, ValidatorSet};
+use tilbury_types::{BlsPublicKey, Hash, NetworkKey, Stake, ValidatorSet};
+
+use super::interface::{SignerEffect, SignerMessage};
 
 /// A peer's answer to this node's current signature request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,9 +24,16 @@ pub(super) struct Process {
     pub(super) vote_key: Option<BlsPublicKey>,
     /// Whether its latest status says that it signs.
     pub(super) is_signing: bool,
-    /// Whether a request to it is unanswered. One response is verified per request.
-    pub(super) is_response_due: bool,
+    /// Number of unanswered requests to it, up to 2. At most one response is verified per request.
+    pub(super) due_response_count: u8,
     pub(super) answer: Option<Answer>,
+}
+
+impl Process {
+    pub(super) fn request_signatures(&mut self, peer: NetworkKey, request_id: Hash) -> SignerEffect {
+        self.due_response_count = (self.due_response_count + 1).min(2);
+        SignerEffect::Send { to: peer, message: SignerMessage::SignatureRequest { request_id } }
+    }
 }
 
 /// The network layer bounds the number of connections.
@@ -32,7 +42,7 @@ pub(super) struct Processes(pub(super) BTreeMap<NetworkKey, Process>);
 
 impl Processes {
     pub(super) fn insert(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
-        self.0.insert(peer, Process { vote_key, is_signing: false, is_response_due: false, answer: None });
+        self.0.insert(peer, Process { vote_key, is_signing: false, due_response_count: 0, answer: None });
         if self.iterate_duplicates(&peer).next().is_some() {
             tracing::warn!(?vote_key, %peer, "two connected processes have one vote key");
         }
@@ -52,9 +62,14 @@ impl Processes {
         self.0.values().filter(move |process| process.vote_key.as_ref() == Some(vote_key))
     }
 
-    /// Returns the stake in `set` of the keys whose answer is `answer`, and of `added_key`.
-    pub(super) fn sum_stake(&self, set: &ValidatorSet, answer: Answer, added_key: Option<&BlsPublicKey>) -> Stake {
-        let answered = self.0.values().filter(|process| process.answer == Some(answer));
+    /// Returns the stake in `set` of `added_key`, and of the keys with `answer`. `None` selects all connected keys.
+    pub(super) fn sum_stake(
+        &self,
+        set: &ValidatorSet,
+        answer: Option<Answer>,
+        added_key: Option<&BlsPublicKey>,
+    ) -> Stake {
+        let answered = self.0.values().filter(|process| answer.is_none() || process.answer == answer);
         let vote_keys: BTreeSet<_> =
             answered.filter_map(|process| process.vote_key.as_ref()).chain(added_key).collect();
         set.sum_stake(vote_keys.into_iter().filter_map(|vote_key| set.find_seat(vote_key)))
@@ -63,7 +78,7 @@ impl Processes {
     /// Returns whether the seats that see a duplicate of this node prevent a quorum, and so include an honest one.
     pub(super) fn is_duplicate_attested(&self, set: &ValidatorSet) -> bool {
         self.0.values().any(|process| process.answer == Some(Answer::Duplicate))
-            && !set.is_quorum(Stake(set.get_total_stake().0 - self.sum_stake(set, Answer::Duplicate, None).0))
+            && !set.is_quorum(Stake(set.get_total_stake().0 - self.sum_stake(set, Some(Answer::Duplicate), None).0))
     }
 
     pub(super) fn forget_answers(&mut self, forgotten: Answer) {

@@ -3,10 +3,12 @@
 //! The node first waits for a new final block or a timeout, so that its earlier signatures have arrived everywhere.
 //! It then asks its peers for them, until a quorum has answered and sees no other process with its key. Two quorums
 //! share an honest seat, so of two processes that stay connected, at most one ends its wait.
+//!
+//! A process that has lost its connections to a quorum repeats only the requests: another one may have signed meanwhile.
 
 use tilbury_types::{BlsPublicKey, Hash, Height};
 
-use super::interface::{ChainView, SignerEffect, SignerMessage};
+use super::interface::{ChainView, SignerEffect};
 use super::processes::{Answer, Processes};
 
 /// The durations of the wait. The comments give their values for 750 ms slots.
@@ -34,7 +36,9 @@ pub(super) struct StartupWait {
     pub(super) request_id: Hash,
     /// The time of the next requests. The first ones are sent earlier after a new final block.
     next_request_us: u64,
-    has_requested: bool,
+    pub(super) has_requested: bool,
+    /// Whether the process has already ended a whole wait, and only repeats the requests.
+    pub(super) is_resumption: bool,
     /// The time and the final height at which the node was first caught up.
     first_contact: Option<(u64, Height)>,
 }
@@ -42,7 +46,11 @@ pub(super) struct StartupWait {
 impl StartupWait {
     pub(super) fn new(timeouts: StartupTimeouts, request_id: Hash, now_us: u64) -> Self {
         let next_request_us = now_us + timeouts.final_block_us;
-        Self { timeouts, request_id, next_request_us, has_requested: false, first_contact: None }
+        Self { timeouts, request_id, next_request_us, has_requested: false, is_resumption: false, first_contact: None }
+    }
+
+    pub(super) fn new_resumption(timeouts: StartupTimeouts, request_id: Hash, now_us: u64) -> Self {
+        Self { next_request_us: now_us, is_resumption: true, ..Self::new(timeouts, request_id, now_us) }
     }
 
     pub(super) fn get_next_deadline_us(&self) -> u64 {
@@ -72,9 +80,7 @@ impl StartupWait {
         (self.next_request_us, self.has_requested) = (now_us + self.timeouts.retry_us, true);
         for (peer, process) in &mut processes.0 {
             if process.answer != Some(Answer::Confirmed) {
-                process.is_response_due = true;
-                let message = SignerMessage::SignatureRequest { request_id: self.request_id };
-                effects.push(SignerEffect::Send { to: *peer, message });
+                effects.push(process.request_signatures(*peer, self.request_id));
             }
         }
     }
@@ -86,12 +92,19 @@ impl StartupWait {
         processes: &Processes,
         own_key: &BlsPublicKey,
     ) -> bool {
+        let set = view.validator_set;
+        let stake = processes.sum_stake(set, Some(Answer::Confirmed), Some(own_key));
+        if self.is_resumption {
+            return view.is_trusted && set.is_quorum(stake);
+        }
         let Some((contact_us, _)) = self.first_contact.filter(|_| self.has_requested && view.is_caught_up) else {
             return false;
         };
-        let set = view.validator_set;
-        let stake = processes.sum_stake(set, Answer::Confirmed, Some(own_key));
         let has_waited = self.has_new_final_block(view) || now_us >= contact_us + self.timeouts.response_us;
-        set.is_quorum(stake) && (has_waited || stake == set.get_total_stake())
+        // The set can be out of date, so the peers without a seat in it count too.
+        let has_all_answers = stake == set.get_total_stake()
+            && !processes.0.is_empty()
+            && processes.0.values().all(|process| process.answer.is_some());
+        set.is_quorum(stake) && (has_waited || has_all_answers)
     }
 }

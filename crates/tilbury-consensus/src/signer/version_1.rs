@@ -32,7 +32,7 @@ pub struct Version1SignerState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "the signer's target_height {target_height} exceeds {max_target_height}, the limit for an upgrade in term {term}; \
-     run the previous release until finality resumes"
+     run the previous release until finality resumes, or name a final block of a later term as the trusted block"
 )]
 pub struct UpgradeError {
     /// The watermark's term.
@@ -50,10 +50,22 @@ impl Version1SignerState {
     /// # Errors
     /// Returns [`UpgradeError`] if the watermark's target is too high for the chain of `parameters`.
     pub fn upgrade(&self, parameters: &ChainParameters) -> Result<SignerState, UpgradeError> {
+        self.upgrade_at_height(parameters, Height(0))
+    }
+
+    /// As [`Self::upgrade`], for a node that signs nothing until it has finalized `trusted_height`.
+    ///
+    /// # Errors
+    /// As [`Self::upgrade`], unless the watermark's term has ended at that height. It then forbids no vote.
+    pub fn upgrade_at_height(
+        &self,
+        parameters: &ChainParameters,
+        trusted_height: Height,
+    ) -> Result<SignerState, UpgradeError> {
         let mut state = SignerState { fence: self.fence, ..SignerState::default() };
         if let Some(StoredWatermark { term, source_height, target_height, .. }) = self.vote_watermark {
             let max_target_height = Height(parameters.get_last_height(term.next()).0.saturating_sub(TARGET_MARGIN));
-            if target_height > max_target_height {
+            if target_height > max_target_height && trusted_height < parameters.get_last_height(term) {
                 return Err(UpgradeError { term, target_height, max_target_height });
             }
             state.version_1_watermark = Some(Version1Watermark { term, source_height, target_height });

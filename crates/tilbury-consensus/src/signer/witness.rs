@@ -5,13 +5,14 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use tilbury_types::{
-    BlsPublicKey, ChainId, Evidence, Operation, QuorumSignature, SignedStatement, Statement, Term, ValidatorSet,
+    BlsPublicKey, ChainId, Evidence, Height, Operation, QuorumSignature, SignedStatement, Statement, Term, ValidatorSet,
 };
 
-use crate::{SignatureScheme, StatementSignature, VerificationKey};
+use crate::{RoundId, SignatureScheme, StatementSignature, VerificationKey};
 
-/// Number of positions that are kept per key of each kind of slashable statement.
-const SLASHABLE_POSITION_COUNT: usize = 4;
+/// Number of positions that are kept per key of each kind of slashable statement: the highest, and those that are
+/// nearest to the node's own position.
+const SLASHABLE_POSITION_COUNT: usize = 8;
 /// Number of kinds of statement that are kept: votes, commits, proposals, acks and locks.
 pub const WITNESSED_KIND_COUNT: usize = 5;
 
@@ -48,7 +49,7 @@ struct KeyRecord {
 }
 
 impl KeyRecord {
-    fn insert(&mut self, signed: &StatementSignature) {
+    fn insert(&mut self, signed: &StatementSignature, own_position: (Term, u64)) {
         let Some((position, capacity)) = get_position(&signed.statement) else { return };
         let kind = discriminant(&signed.statement);
         let Some(list) = self.lists.iter_mut().find(|list| discriminant(&list[0].statement) == kind) else {
@@ -57,7 +58,14 @@ impl KeyRecord {
         if let Err(index) = list.binary_search_by(|held| Some((position, capacity)).cmp(&get_position(&held.statement)))
         {
             list.insert(index, *signed);
-            list.truncate(capacity);
+        }
+        if list.len() > capacity {
+            let get_distance = |index: &usize| {
+                let ((term, number), _) = get_position(&list[*index].statement)?;
+                Some((term != own_position.0, number.abs_diff(own_position.1)))
+            };
+            let farthest_index = (1..list.len()).max_by_key(get_distance).expect("the capacity is at least 1");
+            list.remove(farthest_index);
         }
     }
 
@@ -72,18 +80,33 @@ impl KeyRecord {
     }
 }
 
-/// Holds the highest statements of each key, however old.
+/// Holds the highest statements of each key, however old, and those around the node's own position.
 pub struct Witness {
     chain_id: ChainId,
     signature_scheme: Arc<dyn SignatureScheme>,
     records: BTreeMap<BlsPublicKey, KeyRecord>,
     invalid_senders: Vec<BlsPublicKey>,
+    /// The positions of the votes and of the proposals that the node expects.
+    vote_position: (Term, u64),
+    round_position: (Term, u64),
 }
 
 impl Witness {
     /// Returns a witness that holds no statement.
     pub fn new(chain_id: ChainId, signature_scheme: Arc<dyn SignatureScheme>) -> Self {
-        Self { chain_id, signature_scheme, records: BTreeMap::new(), invalid_senders: Vec::new() }
+        Self {
+            chain_id,
+            signature_scheme,
+            records: BTreeMap::new(),
+            invalid_senders: Vec::new(),
+            vote_position: (Term(0), 0),
+            round_position: (Term(0), 0),
+        }
+    }
+
+    /// Records the node's open term with its final height, and its round.
+    pub fn set_position(&mut self, (term, finalized_height): (Term, Height), round: RoundId) {
+        (self.vote_position, self.round_position) = ((term, finalized_height.next().0), (round.term, round.round.0));
     }
 
     /// Records `signed`, and returns evidence if it conflicts with another statement of `vote_key`.
@@ -93,7 +116,9 @@ impl Witness {
         let record = self.records.entry(vote_key).or_default();
         let conflict = record.find_conflict(&signed.statement);
         let conflict = conflict.and_then(|conflict| self.verify_or_drop(vote_key, &conflict));
-        self.records.entry(vote_key).or_default().insert(signed);
+        let is_vote = matches!(signed.statement, Statement::Vote(_) | Statement::Commit(_));
+        let own_position = if is_vote { self.vote_position } else { self.round_position };
+        self.records.entry(vote_key).or_default().insert(signed, own_position);
         let statements = [conflict?, self.verify_or_drop(vote_key, signed)?];
         Some(self.convict_key(vote_key, statements))
     }

@@ -1,11 +1,13 @@
 //! One scripted scenario per rule of the protocol. Each runs one real engine against scripted peers.
 
 mod blocks;
+mod catching_up;
 mod chain;
 mod handoff;
 mod migration;
 mod node;
 mod peers;
+mod recovery;
 mod restart;
 mod rounds;
 mod votes;

@@ -56,7 +56,7 @@ impl TestNode {
     }
 
     /// Returns a node that has connected to its peers at `unix_time_ms`.
-    fn load(seat: Option<usize>, disk: RestoredState, unix_time_ms: u64) -> Self {
+    pub(crate) fn load(seat: Option<usize>, disk: RestoredState, unix_time_ms: u64) -> Self {
         let config = Config::new(&GENESIS, seat.map(derive_vote_key), [0; 32]);
         let time = Time { monotonic_us: 1000 * unix_time_ms, slot_clock_ms: unix_time_ms };
         let mut node = Self {
@@ -167,6 +167,12 @@ impl TestNode {
             }
             self.submit_input(Input::Timer);
         }
+    }
+
+    /// Lets `duration_ms` pass without any input, as for a paused process.
+    pub(crate) fn pause_process(&mut self, duration_ms: u64) {
+        self.unix_time_ms += duration_ms;
+        self.submit_input(Input::Timer);
     }
 
     /// Sends a timely status of a peer that is as far as the node, unless a test has changed that.

@@ -206,3 +206,17 @@ fn no_early_vote_is_for_a_block_beside_the_decided_chain() {
     assert_eq!(node.get_status().justified, chain[1].get_id());
     assert!(!node.has_signed(Statement::Vote(rival_child.to_vote())));
 }
+
+#[test]
+fn higher_statements_of_a_seat_hide_none_of_its_conflicts() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(2));
+    for height in 100..120 {
+        let [source, target] = [height, height + 1].map(|height| BlockId { height: Height(height), hash: Hash::ZERO });
+        node.send_signatures(&[1], Statement::Vote(Vote { term: Term(0), source, target }));
+    }
+    for block in [chain[2].clone(), chain[2].build_rival()] {
+        assert_eq!(node.get_status().counters.evidence_count, 0);
+        node.send_signatures(&[1], Statement::Vote(block.to_vote()));
+    }
+    assert_eq!(node.get_status().counters.evidence_count, 1);
+}

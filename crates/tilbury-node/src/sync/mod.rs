@@ -8,4 +8,5 @@ mod trusted_block;
 
 pub(crate) use self::join::{DownloadedSnapshot, download_snapshot};
 pub(crate) use self::runner::SyncRunner;
-pub(crate) use self::trusted_block::{build_sync_config, report_missing_trust};
+pub use self::trusted_block::confirm_block;
+pub(crate) use self::trusted_block::{build_sync_config, read_trusted_height, report_missing_trust};

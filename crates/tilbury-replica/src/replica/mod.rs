@@ -5,7 +5,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use tilbury_consensus::{Consensus, Effect, Input, Message, StatementSignature};
+use tilbury_consensus::{Consensus, Effect, Input, Message, StatementSignature, SyncEvidence};
 use tilbury_fetch::{FetchInput, Fetcher, Item};
 use tilbury_ledger::FinalizedState;
 use tilbury_mempool::{Mempool, MempoolConfig, MempoolInput};
@@ -38,6 +38,8 @@ pub struct Replica {
     router: Router,
     /// The value that the mempool was last given.
     is_caught_up: bool,
+    /// The value that consensus was last given.
+    sync_evidence: SyncEvidence,
     /// The `busy_us` of the next [`MempoolInput::Executed`].
     ledger_busy_us: u64,
 }
@@ -62,6 +64,7 @@ impl Replica {
             router,
             mempool: Mempool::new(mempool_config, state),
             is_caught_up: false,
+            sync_evidence: SyncEvidence::default(),
             ledger_busy_us: 0,
         }
     }
@@ -96,8 +99,12 @@ impl Replica {
 
     /// Handles `input`, and returns the effects in the order in which they must be executed.
     pub fn handle(&mut self, time: Time, input: ReplicaInput) -> Vec<ReplicaEffect> {
+        self.sync.set_time(time);
+        self.detect_evidence_change().into_iter().for_each(|step| self.run_step(time, step));
         self.route_input(time, input);
-        while let Some(step) = self.router.pop_step().or_else(|| self.detect_caught_up_change()) {
+        while let Some(step) =
+            self.router.pop_step().or_else(|| self.detect_evidence_change()).or_else(|| self.detect_caught_up_change())
+        {
             self.run_step(time, step);
         }
         self.router.take_effects()
@@ -133,6 +140,15 @@ impl Replica {
                 effects.into_iter().for_each(|it| self.router.route_sync_effect(it))
             }
         }
+    }
+
+    fn detect_evidence_change(&mut self) -> Option<Step> {
+        let evidence = SyncEvidence {
+            is_untrusted: !self.sync.is_consensus_allowed(),
+            proven_height: self.sync.get_proven_height(),
+        };
+        let has_changed = std::mem::replace(&mut self.sync_evidence, evidence) != evidence;
+        has_changed.then_some(Step::Consensus(Input::SyncEvidence(evidence)))
     }
 
     fn detect_caught_up_change(&mut self) -> Option<Step> {

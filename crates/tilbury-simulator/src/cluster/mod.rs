@@ -75,7 +75,7 @@ impl<'a> Cluster<'a> {
             if keeps_backups {
                 disk.start_backups();
             }
-            let hardware = Hardware { disk, clock_skew_ms, max_slot_clock_ms: 0, is_recovery_requested: false };
+            let hardware = Hardware { disk, clock_skew_ms, max_slot_clock_ms: 0, recovery: None };
             Machine { validator, hardware, process: None, start_count: 0 }
         };
         let machines: Vec<Machine> =
@@ -271,9 +271,13 @@ impl<'a> Cluster<'a> {
     }
 
     /// Restarts the running `node` as `signer recover` does.
-    pub(crate) fn restart_for_recovery(&mut self, node: usize) -> ProcessId {
+    pub(crate) fn restart_for_recovery(
+        &mut self,
+        node: usize,
+        request: tilbury_consensus::RecoveryRequest,
+    ) -> ProcessId {
         self.crash_process(node);
-        self.machines[node].hardware.is_recovery_requested = true;
+        self.machines[node].hardware.recovery = Some(request);
         self.start_process(node);
         ProcessId { node, start_count: self.machines[node].start_count }
     }

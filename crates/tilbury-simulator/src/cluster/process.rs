@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use tilbury_consensus::{Config, Consensus, RestoredState, SlotClock, Status};
+use tilbury_consensus::{Config, Consensus, RecoveryRequest, RestoredState, SlotClock, Status};
 use tilbury_replica::{NetworkEvent, Replica, ReplicaConfig, ReplicaEffect, ReplicaInput, RestoredChain, Role};
 use tilbury_sync::{ChainSync, SyncConfig};
 use tilbury_types::{PROTOCOL_VERSION_2, Priority, Time};
@@ -32,8 +32,8 @@ pub(crate) struct Hardware {
     pub(super) clock_skew_ms: i64,
     /// The highest time that the slot clock of any of its processes has shown.
     pub(crate) max_slot_clock_ms: u64,
-    /// Whether its next process is that of `signer recover`.
-    pub(super) is_recovery_requested: bool,
+    /// Present if its next process is that of `signer recover`.
+    pub(super) recovery: Option<RecoveryRequest>,
 }
 
 pub(crate) struct Process {
@@ -96,13 +96,18 @@ impl Process {
             signer_state: hardware.disk.read_signer_state(),
         };
         let mut engine = Consensus::new(engine_config, engine_state, time);
-        if std::mem::take(&mut hardware.is_recovery_requested) {
-            engine.request_recovery(0);
+        if let Some(request) = hardware.recovery.take() {
+            engine.request_recovery(request);
         }
         let role = if validator.is_some() { Role::Validator } else { Role::Gateway };
         let replay_window_ms = if role.is_gateway() { u64::MAX } else { 0 };
-        let sync_config =
-            SyncConfig { parameters: genesis.parameters, trusted_block: None, replay_window_ms, is_archive: false };
+        let sync_config = SyncConfig {
+            parameters: genesis.parameters,
+            trusted_block: None,
+            trust_times: Default::default(),
+            replay_window_ms,
+            is_archive: false,
+        };
         let sync = ChainSync::new(sync_config, state.get_header(), time);
         let config = ReplicaConfig {
             genesis,

@@ -37,6 +37,8 @@ pub(crate) struct Session {
     pub(crate) config: SyncConfig,
     pub(crate) time: Time,
     pub(crate) finalized: Header,
+    /// The highest height whose finality a response has proved.
+    pub(crate) proven_height: Height,
     /// For a node without a ledger: the lowest height of a snapshot that it can start from.
     pub(crate) min_snapshot_height: Option<Height>,
     /// An interrupted download that the store still holds.
@@ -69,6 +71,7 @@ impl Session {
             config,
             time,
             finalized,
+            proven_height: Height(0),
             min_snapshot_height: None,
             partial_snapshot: None,
             connected_peers: Vec::new(),
@@ -87,13 +90,9 @@ impl Session {
         }
     }
 
-    /// A node that started on a current genesis has seen the chain stay there, so it is never [`Trust::Expired`].
     pub(crate) fn assess_trust(&self) -> Trust {
-        let SyncConfig { parameters, trusted_block, .. } = &self.config;
-        match Trust::assess_state(parameters, &self.finalized, *trusted_block, self.time.slot_clock_ms) {
-            Trust::Expired => Trust::Stale,
-            trust => trust,
-        }
+        let SyncConfig { parameters, trusted_block, trust_times, .. } = &self.config;
+        Trust::assess_state(parameters, &self.finalized, *trusted_block, *trust_times, self.time.slot_clock_ms)
     }
 
     pub(crate) fn get_height_limit(&self) -> Height {
@@ -135,7 +134,27 @@ impl Session {
     ) -> Option<Event> {
         let (query_id, peer) = self.checks.remove(&id)?;
         let response = result.map_err(|reason| self.requests.reject_response(query_id, peer, &reason)).ok()?;
-        Some(Event::Response(self.requests.accept_response(query_id)?, peer, response))
+        let query = self.requests.accept_response(query_id)?;
+        self.observe_response(&query, &response);
+        Some(Event::Response(query, peer, response))
+    }
+
+    /// Records what the final headers in `response` show: the chain's height, and the age of the trusted block.
+    fn observe_response(&mut self, query: &Query, response: &Response) {
+        let headers: Vec<&Header> = match (query, response) {
+            (_, Response::Range { headers, .. } | Response::Headers { headers, .. }) => headers.iter().collect(),
+            (_, Response::TrustedTerm(term)) => vec![&term.header],
+            (Query::Handoffs(query), Response::OfferVerdict { is_valid: true }) => {
+                query.last_proof.iter().map(|proof| proof.get_proven_header()).collect()
+            }
+            _ => return,
+        };
+        for header in headers {
+            self.proven_height = self.proven_height.max(header.height);
+            if self.config.trusted_block.is_some_and(|block| block.height == header.height) {
+                self.config.trust_times.block_time_ms = Some(self.config.parameters.get_slot_start_ms(header.slot));
+            }
+        }
     }
 
     /// Writes run one at a time, in order.

@@ -7,8 +7,8 @@ use tilbury_types::{Height, NetworkKey};
 use super::plan::{Needs, Plan, rank_plans};
 use super::session::{Event, Session};
 use crate::protocol::Inventory;
-use crate::query::{Query, Response};
 use crate::requests::{HEDGE_DELAY_US, SILENCE_TIMEOUT_US, Target};
+use crate::query::{HandoffQuery, Query, Response};
 
 /// Time for further peers to connect and answer, before a node skips blocks that it wants to execute.
 const PEER_CONNECTION_TIME_US: u64 = 2_000_000;
@@ -22,6 +22,7 @@ pub(super) struct Survey {
     is_repeated: bool,
     /// When a plan was first known.
     first_plan_us: Option<u64>,
+    has_requested_handoffs: bool,
     /// The peers that were asked, in order of preference.
     peers: Vec<NetworkKey>,
     awaited_peers: BTreeSet<NetworkKey>,
@@ -40,6 +41,7 @@ impl Survey {
             start_us: session.time.monotonic_us,
             is_repeated: false,
             first_plan_us: None,
+            has_requested_handoffs: false,
             peers: Vec::new(),
             awaited_peers: BTreeSet::new(),
             inventories: BTreeMap::new(),
@@ -100,6 +102,9 @@ impl Survey {
             *self = Self { is_repeated: true, ..Self::start(session, &self.peers) };
             return self.advance(session);
         }
+        if plans.is_empty() && self.request_handoffs(session) {
+            return None;
+        }
         session.is_beyond_trust = plans.is_empty() && !untrusted.is_empty();
         if plans.is_empty() && needs.max_snapshot_height < needs.min_snapshot_height && session.config.is_archive {
             let lacks_block = |inventory: &Inventory| inventory.first_height > session.finalized.height.next();
@@ -115,6 +120,27 @@ impl Survey {
             );
         }
         Some(plans)
+    }
+
+    /// Asks the peers that claim a later term to prove it, so that a node which cannot catch up still learns that it is
+    /// behind. Consensus cannot verify the sets of those terms. Returns whether it has asked any.
+    fn request_handoffs(&mut self, session: &mut Session) -> bool {
+        let parameters = session.config.parameters;
+        let first_term = parameters.get_open_term(session.finalized.height);
+        // The first handoff can be within the finality lag.
+        let max_term = first_term.next().next();
+        if std::mem::replace(&mut self.has_requested_handoffs, true) || !session.assess_trust().allows_participation() {
+            return false;
+        }
+        for (peer, inventory) in &self.inventories {
+            let last_term = parameters.get_term(inventory.finalized_height).min(max_term);
+            if last_term > first_term && parameters.get_root_height(last_term) > session.proven_height {
+                let query = HandoffQuery { first_term, last_term, trusted: None, last_proof: None };
+                session.requests.add_query(Query::Handoffs(Box::new(query)), Target::Peer(*peer));
+                self.awaited_peers.insert(*peer);
+            }
+        }
+        !self.awaited_peers.is_empty()
     }
 }
 

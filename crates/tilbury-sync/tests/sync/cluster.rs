@@ -73,7 +73,13 @@ pub(crate) fn get_key(peer_index: usize) -> NetworkKey {
 }
 
 pub(crate) fn build_config(chain: &Chain, trusted_block: Option<BlockId>) -> SyncConfig {
-    SyncConfig { parameters: chain.genesis.parameters, trusted_block, replay_window_ms: 0, is_archive: false }
+    SyncConfig {
+        parameters: chain.genesis.parameters,
+        trusted_block,
+        trust_times: Default::default(),
+        replay_window_ms: 0,
+        is_archive: false,
+    }
 }
 
 fn run_job(chain: &Chain, job: SyncJob) -> SyncJobResult {

@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
-use tilbury_sync::{ChainSync, Request, SyncInput, SyncMessage, SyncStore, Trust};
-use tilbury_types::{Height, Term, encode};
+use tilbury_sync::{ChainSync, Request, SyncConfig, SyncInput, SyncMessage, SyncStore, Trust};
+use tilbury_types::{Height, Term, Time, encode};
 
 use crate::catch_up::build_chains;
 use crate::chain::{Chain, TRUSTED_SLOT_COUNT};
@@ -75,18 +75,56 @@ fn old_node_follows_no_chain_that_has_run_for_a_trusting_period() {
     }
 }
 
+/// Retired keys can sign exactly such a chain, so a node cannot resume without its operator.
 #[test]
-fn node_of_a_halted_chain_resumes_unattended() {
-    let mut chain = CHAINS.old_node.clone();
+fn node_of_a_halted_chain_resumes_only_after_its_operator_has_confirmed_a_block() {
+    let (node, mut chain) = (&CHAINS.old_node, CHAINS.old_node.clone());
     chain.extend_to(OLD_HEIGHT + 7);
     chain.skip_slots(10 * TRUSTED_SLOT_COUNT);
     chain.extend_to(OLD_HEIGHT + 30);
     for first_height in [1, OLD_HEIGHT + 30] {
-        let mut cluster = Cluster::new(&CHAINS.old_node, &[&chain.prune_blocks(first_height)]);
-        assert_eq!((cluster.sync.get_trust(), cluster.sync.is_consensus_allowed()), (Trust::Stale, true));
-        assert_eq!((cluster.run_sync(), cluster.sync.get_trust()), (vec![], Trust::Current));
-        cluster.assert_equals_chain(&chain);
+        let peer = chain.prune_blocks(first_height);
+        let mut cluster = Cluster::new(node, &[&peer]);
+        assert_eq!((cluster.run_sync(), cluster.sync.get_trust()), (vec![0], Trust::Expired));
+        assert_stores_nothing(&cluster);
+        assert_serves_nothing(&mut cluster);
+
+        for height in [OLD_HEIGHT, OLD_HEIGHT + 7] {
+            let mut config = build_config(node, Some(chain.get_id(height)));
+            let mut cluster = Cluster::with_sync(node, &[&peer], |time| ChainSync::new(config, node.get_tip(), time));
+            cluster.run_sync();
+            assert!(cluster.node.get_tip().height.0 <= height && cluster.sync.get_trust() == Trust::Expired);
+
+            config.trust_times.confirmation_time_ms = Some(chain.get_time_ms());
+            let mut cluster = Cluster::with_sync(node, &[&peer], |time| ChainSync::new(config, node.get_tip(), time));
+            cluster.run_sync();
+            assert_eq!(cluster.sync.get_trust(), Trust::Current);
+            cluster.assert_equals_chain(&chain);
+        }
     }
+}
+
+#[test]
+fn corrected_clock_ends_the_expiry() {
+    let node = &CHAINS.new_node;
+    let build_time = |slot_clock_ms| Time { monotonic_us: 0, slot_clock_ms };
+    let mut sync =
+        ChainSync::new(build_config(node, None), node.get_tip(), build_time(CHAINS.true_chain.get_time_ms()));
+    assert!(sync.needs_trusted_block());
+    sync.set_time(build_time(node.get_time_ms()));
+    assert!(!sync.needs_trusted_block() && sync.is_consensus_allowed());
+}
+
+#[test]
+fn archive_that_cannot_catch_up_verifies_that_it_is_behind() {
+    let (node, mut chain) = (&CHAINS.old_node, CHAINS.old_node.clone());
+    let root_height = node.genesis.parameters.get_root_height(Term(2));
+    chain.extend_to(root_height.0 + 5);
+    let config = SyncConfig { is_archive: true, ..build_config(node, None) };
+    let peer = chain.prune_blocks(root_height.0 + 5);
+    let mut cluster = Cluster::with_sync(node, &[&peer], |time| ChainSync::new(config, node.get_tip(), time));
+    cluster.run_sync();
+    assert_eq!((cluster.sync.get_proven_height(), cluster.imported_block_count), (root_height, 0));
 }
 
 #[test]

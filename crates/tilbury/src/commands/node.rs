@@ -1,11 +1,12 @@
 //! `tilbury node`: runs one validator or gateway.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
 use tilbury_gateway::{Gateway, GatewayConfig};
 use tilbury_node::{GatewayRole, NodeConfig};
+use tilbury_types::{BlockId, Height};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::logging::run_with_logging;
@@ -28,12 +29,41 @@ pub(crate) struct Arguments {
     /// Create the signer file of a vote key that has never signed, and exit.
     #[arg(long)]
     init: bool,
+    /// Confirm the chain's last final block to a stopped node whose state has expired, and exit. The node may continue
+    /// from that block for one trusting period.
+    #[arg(long, value_name = "HEIGHT:HASH", value_parser = parse_block_id, conflicts_with = "init")]
+    trust_block: Option<BlockId>,
+}
+
+pub(super) fn parse_block_id(text: &str) -> anyhow::Result<BlockId> {
+    let (height, hash) = text.split_once(':').context("expected HEIGHT:HASH")?;
+    Ok(BlockId { height: Height(height.parse()?), hash: hash.parse()? })
+}
+
+pub(super) fn read_config(path: &Path) -> anyhow::Result<(NodeConfig, Option<GatewayConfig>)> {
+    let config = NodeConfig::read_file(path)?;
+    let gateway_config = (config.gateway.clone().map(|section| section.try_into()).transpose())
+        .with_context(|| format!("{}: invalid [gateway] section", path.display()))?;
+    Ok((config, gateway_config))
+}
+
+pub(super) fn open_gateway(
+    config: &NodeConfig,
+    gateway_config: GatewayConfig,
+) -> anyhow::Result<(GatewayRole, Gateway)> {
+    let genesis = Arc::new(tilbury_node::read_genesis_file(&config.genesis_file)?);
+    let receipt_retention_ms = gateway_config.get_retention(&genesis.parameters).max_age_ms.unwrap_or(u64::MAX);
+    let gateway = Gateway::open(gateway_config, genesis, &config.data_directory)?;
+    Ok((GatewayRole { events: gateway.get_event_sender(), receipt_retention_ms }, gateway))
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
-    let config = NodeConfig::read_file(&arguments.config)?;
-    let gateway_config: Option<GatewayConfig> = (config.gateway.clone().map(|section| section.try_into()).transpose())
-        .with_context(|| format!("{}: invalid [gateway] section", arguments.config.display()))?;
+    let (config, gateway_config) = read_config(&arguments.config)?;
+    if let Some(block) = arguments.trust_block {
+        tilbury_node::confirm_block(&config, Some(block))?;
+        let text = format!("The node may continue from block {} for one trusting period", block.height);
+        return output.print_result(&serde_json::json!({ "trusted_block": block }), text);
+    }
     if arguments.init {
         tilbury_node::init_signer(&config)?;
         let text = format!("Created the signer file in {}", config.data_directory.display());
@@ -61,13 +91,7 @@ async fn run_node(config: NodeConfig, gateway_config: Option<GatewayConfig>) -> 
     }
     // With a handler, a write beyond the file size limit fails with an error that names the file.
     drop(signal(SignalKind::from_raw(tilbury_node::FILE_SIZE_SIGNAL))?);
-    let open_gateway = |gateway_config: GatewayConfig| -> anyhow::Result<_> {
-        let genesis = Arc::new(tilbury_node::read_genesis_file(&config.genesis_file)?);
-        let receipt_retention_ms = gateway_config.get_retention(&genesis.parameters).max_age_ms.unwrap_or(u64::MAX);
-        let gateway = Gateway::open(gateway_config, genesis, &config.data_directory)?;
-        Ok((GatewayRole { events: gateway.get_event_sender(), receipt_retention_ms }, gateway))
-    };
-    let (role, mut gateway) = gateway_config.map(open_gateway).transpose()?.unzip();
+    let (role, mut gateway) = gateway_config.map(|it| open_gateway(&config, it)).transpose()?.unzip();
     let node = tilbury_node::start_node(config, role).await?;
     let run_gateway = async {
         let Some(gateway) = &mut gateway else { return std::future::pending().await };

@@ -3,8 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tilbury_node::NodeConfig;
+use tilbury_node::{NodeConfig, RecoveryReport};
+use tilbury_types::BlockId;
 
+use super::node::{open_gateway, parse_block_id, read_config};
 use crate::output::Output;
 
 /// Export, import or recover the signer file of a stopped validator. No command lowers a watermark.
@@ -45,7 +47,11 @@ enum Action {
         config: PathBuf,
         /// Time for connecting to peers.
         #[arg(long, default_value_t = 3, value_name = "SECONDS")]
-        connection_time_s: u64,
+        connection_time_s: u32,
+        /// The last final block of the highest surviving node, gateways included. With it, the command does not wait for
+        /// silent nodes or unproven claims. A block that is too low forks the chain.
+        #[arg(long, value_name = "HEIGHT:HASH", value_parser = parse_block_id)]
+        final_block: Option<BlockId>,
     },
 }
 
@@ -60,12 +66,26 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             let state = tilbury_node::import_signer(&NodeConfig::read_file(&config)?, &input)?;
             output.print_result(&state, format!("Imported the watermarks: {}", serde_json::to_string(&state)?))
         }
-        Action::Recover { config, connection_time_s } => {
-            let config = NodeConfig::read_file(&config)?;
-            let recovery = tilbury_node::recover_signer(&config, Duration::from_secs(connection_time_s));
-            let report = tokio::runtime::Runtime::new()?.block_on(recovery)?;
-            let state = serde_json::to_string(&report.state)?;
-            output.print_result(&report, format!("Recovered with {} connected nodes: {state}", report.peer_count))
+        Action::Recover { config, connection_time_s, final_block } => {
+            let (config, gateway_config) = read_config(&config)?;
+            // The node catches up, so a gateway must store the receipts of those blocks.
+            let (role, gateway) = gateway_config.map(|it| open_gateway(&config, it)).transpose()?.unzip();
+            let (runtime, connection_time) =
+                (tokio::runtime::Runtime::new()?, Duration::from_secs(connection_time_s.into()));
+            let result = runtime.block_on(tilbury_node::recover_signer(&config, role, connection_time, final_block));
+            gateway.map(|gateway| runtime.block_on(gateway.shut_down())).transpose()?;
+            let report = result?;
+            output.print_result(&report, format_report(&report)?)
         }
     }
+}
+
+fn format_report(RecoveryReport { state, recovery }: &RecoveryReport) -> serde_json::Result<String> {
+    let (BlockId { height, hash }, state) = (recovery.finalized, serde_json::to_string(state)?);
+    let mut text =
+        format!("Recovered at block {height} ({hash}) with the answers of {} nodes: {state}", recovery.peer_count);
+    if !recovery.silent_seats.is_empty() {
+        text += &format!("\nThese seats have not answered: {}", serde_json::to_string(&recovery.silent_seats)?);
+    }
+    Ok(text)
 }

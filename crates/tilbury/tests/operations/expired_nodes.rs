@@ -37,3 +37,27 @@ fn wiped_validator_of_an_old_chain_follows_nothing_until_its_operator_names_a_bl
     set_trusted_block(node, BlockId { hash: Hash::ZERO, ..trusted_block });
     assert!(node.run_failing_command("node").contains(&format!("holds block {}", trusted_block.hash)));
 }
+
+#[test]
+fn chain_that_has_halted_for_a_trusting_period_continues_only_from_a_confirmed_block() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "parameters.trusting_period_ms = 20000");
+    network.assemble_genesis();
+    let node = &mut network.validators[0];
+    node.start_process();
+    set_trusted_block(node, node.wait_for_blocks(2).finalized);
+    node.stop_process();
+    std::thread::sleep(std::time::Duration::from_secs(21));
+    node.start_process();
+    let BlockId { height, hash } = node.wait_for_status("has expired", |status| status.needs_trusted_block).finalized;
+    // Its own seat is a quorum, and its wait at start lasts 1 s.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let status = node.fetch_status();
+    assert_eq!((status.finalized.height, status.is_caught_up), (height, false));
+    node.stop_process();
+    assert!(node.run_failing_command("signer recover").contains("has expired"));
+    assert!(node.run_failing_command(&format!("node --trust-block {height}:{}", Hash::ZERO)).contains("holds block"));
+    node.run_command(&format!("node --trust-block {height}:{hash}"));
+    node.start_process();
+    node.wait_for_blocks(4);
+}

@@ -69,8 +69,10 @@ fn signer_recover_restarts_a_chain_that_lost_a_third_of_its_disks() {
     intact_nodes[1].wait_for_status("has loaded its ledger", |status| status.term.0 >= 1);
     assert_eq!(intact_nodes[0].fetch_status().finalized, halted_block);
 
-    for node in wiped_nodes {
-        assert_eq!(node.run_command("signer recover")["state"]["fence"], Value::Null);
+    // The second wiped node is still stopped during the first recovery.
+    let final_block = format!("--final-block {}:{}", halted_block.height, halted_block.hash);
+    for (node, arguments) in wiped_nodes.iter_mut().zip([&final_block, ""]) {
+        assert_eq!(node.run_command(&format!("signer recover {arguments}"))["state"]["fence"], Value::Null);
         node.start_process();
         node.wait_for_status("has loaded its ledger", |status| status.term.0 >= 1);
     }
@@ -140,6 +142,20 @@ fn second_process_with_the_same_directory_or_vote_key_signs_nothing() {
 }
 
 #[test]
+fn second_process_with_the_same_network_key_is_reported() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let twin = &mut network.spare;
+    twin.set_config("vote_key_file = '../validator-0/vote.key'\nnetwork_key_file = '../validator-0/network.key'");
+    twin.start_process();
+    wait_until("one of the two processes reports the other", || {
+        let pages = [&network.spare, &network.validators[0]].map(|node| node.fetch_admin_page("/metrics"));
+        pages.iter().flatten().any(|(_, metrics)| metrics.contains("\ntilbury_duplicate_vote_key 1\n"))
+    });
+    network.assert_nobody_is_slashed();
+}
+
+#[test]
 fn signer_file_of_another_chain_is_refused() {
     let workspaces = [Workspace::create(), Workspace::create()];
     let [rehearsal, network] = workspaces.each_ref().map(|workspace| Network::assemble_traced(workspace, "", ""));
@@ -160,7 +176,7 @@ fn signer_file_of_another_chain_is_refused() {
 }
 
 #[test]
-fn export_of_format_1_is_imported() {
+fn exports_of_formats_1_and_2_are_imported() {
     let workspace = Workspace::create();
     let network = Network::assemble_traced(&workspace, "", "");
     let node = &network.validators[0];
@@ -173,4 +189,9 @@ fn export_of_format_1_is_imported() {
     let state = node.run_command("signer import --input old.json");
     assert_eq!(state["version_1_watermark"], json!({ "term": 0, "source_height": 6, "target_height": 8 }));
     assert_eq!(state["fence"], Value::Null);
+
+    (export["format_version"], export["state"]) = (2.into(), state.clone());
+    workspace.write_file("old.json", export.to_string());
+    std::fs::remove_file(node.get_path(SIGNER_FILE)).unwrap();
+    assert_eq!(node.run_command("signer import --input old.json"), state);
 }

@@ -1,7 +1,11 @@
-//! `signer recover` on a node that is behind, and beside a running process with its key.
+//! `signer recover`, and halts after several validators have lost their data.
+
+use tilbury_node::{ChainWriter, TraceEvent, read_genesis_file};
+use tilbury_types::BlockId;
 
 use crate::network::Network;
-use crate::workspace::Workspace;
+use crate::node::Node;
+use crate::workspace::{Workspace, wait_until};
 
 #[test]
 fn node_that_is_behind_catches_up_before_it_is_recovered() {
@@ -14,8 +18,12 @@ fn node_that_is_behind_catches_up_before_it_is_recovered() {
     network.gateway.wait_for_status("has passed three handoffs", |status| status.term.0 >= term);
     network.validators[1].stop_process();
     let node = &mut network.validators[0];
-    let state = &node.run_command("signer recover")["state"];
-    assert!(state["fence"].is_null(), "{state}");
+    let error = node.run_failing_command("signer recover");
+    assert!(error.contains("and the connected nodes [] have not answered"), "{error}");
+    let BlockId { height, hash } = network.gateway.fetch_status().finalized;
+    assert!(!error.contains(&hash.to_string()), "{error}");
+    let report = node.run_command(&format!("signer recover --final-block {height}:{hash}"));
+    assert!(report["state"]["fence"].is_null() && report["silent_seats"].as_array().unwrap().len() == 1, "{report}");
     node.start_process();
     assert!(node.wait_for_vote().term.0 >= term);
     network.assert_nobody_is_slashed();
@@ -29,4 +37,73 @@ fn key_of_a_running_process_is_not_recovered() {
     twin.set_config("vote_key_file = '../validator-0/vote.key'");
     let error = twin.run_failing_command("signer recover");
     assert!(error.ends_with("stop every other process with this vote key"), "{error}");
+}
+
+#[test]
+fn chain_continues_from_the_disk_of_its_gateway_alone() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "");
+    network.assemble_genesis();
+    network.start_nodes();
+    network.pay_merchant("7");
+    network.gateway.stop_process();
+    let validator = &mut network.validators[0];
+    validator.wipe_disk();
+    let error = validator.run_failing_command("signer recover --connection-time-s 0");
+    assert!(error.starts_with("no other node has answered"), "{error}");
+    network.gateway.start_process();
+    validator.run_command("signer recover");
+    validator.start_process();
+    network.gateway.wait_for_blocks(4);
+    network.wait_for_balance(&network.merchant, "USD", "7.00", "");
+}
+
+#[test]
+fn chain_continues_after_every_validator_has_moved_or_has_kept_only_its_signer_directory() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    for is_moved in [true, false] {
+        // The gateway receives everything that the validators have sent before it stops.
+        network.validators[..2].iter_mut().for_each(Node::stop_process);
+        wait_until("the chain has halted", || network.gateway.fetch_admin_page("/health").unwrap().0 == 503);
+        network.validators[2..].iter_mut().chain([&mut network.gateway]).for_each(Node::stop_process);
+        for node in &network.validators {
+            if is_moved {
+                node.run_command(&format!("signer export --output {}.export", node.name));
+                std::fs::remove_dir_all(node.get_path("data")).unwrap();
+                node.run_command(&format!("signer import --input {}.export", node.name));
+            } else {
+                for name in ["blocks", "history", "terms", "snapshots"] {
+                    std::fs::remove_dir_all(node.get_path("data").join(name)).unwrap();
+                }
+            }
+        }
+        erase_state_record(&workspace, &network.gateway);
+        network.start_nodes();
+        network.assert_nobody_is_slashed();
+    }
+}
+
+/// Leaves the log of a stopped gateway as release 0.2.0 wrote it, so that only the validators can supply a certificate.
+fn erase_state_record(workspace: &Workspace, node: &Node) {
+    let genesis = read_genesis_file(&workspace.get_path("genesis.json")).unwrap();
+    let (mut writer, _) = ChainWriter::open(&node.get_path("data"), &genesis, 1 << 30).unwrap();
+    writer.log.append_state(b"STR2\0\0\0\0").unwrap();
+    writer.log.sync().unwrap();
+}
+
+#[test]
+fn export_includes_the_last_block_whose_commit_certificate_the_gateway_has_served() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let find_block = |event| if let TraceEvent::Committed { block } = event { Some(block) } else { None };
+    let count_commits = || network.gateway.read_trace().filter_map(find_block).count();
+    let commit_count = count_commits();
+    wait_until("a further block is committed", || count_commits() > commit_count);
+    network.gateway.kill_process();
+    let committed = network.gateway.read_trace().filter_map(find_block).max().unwrap();
+    let command = "genesis export --output state.bin";
+    let result = network.gateway.run_command(&format!("{command} --height {}", committed.height));
+    assert_eq!(result["block"]["hash"], committed.hash.to_string());
+    assert!(network.gateway.run_command(command)["block"]["height"].as_u64() >= Some(committed.height.0));
 }

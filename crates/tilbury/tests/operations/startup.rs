@@ -17,6 +17,7 @@ fn start_fails_with_the_cause_of_a_bad_configuration() {
     let original_config = std::fs::read(node.get_path("node.toml")).unwrap();
     let wrong_key_error = format!("vote key {other} differs from {registered}, which the chain records");
     let foreign_signer_error = format!("validator-0/data/signer/state has vote_key {registered}, expected {other}");
+    let future_block = format!("sync.trusted_block = {{ height = 5, hash = '{}' }}", "0".repeat(64));
     for (overrides, expected_error) in [
         ("vote_key_file = 'absent.key'", "key file validator-0/absent.key: No such file or directory"),
         ("vote_key_file = 'owner.key'", "key file validator-0/owner.key: kind is Account, expected Vote"),
@@ -25,6 +26,7 @@ fn start_fails_with_the_cause_of_a_bad_configuration() {
         ("testing = {}", "the [testing] section requires a genesis with is_test_network = true"),
         ("storage.retention = 1", "unknown field `retention`"),
         ("storage.segment_bytes = 0", "snapshot_interval_blocks and segment_bytes must be positive"),
+        (&future_block, "this chain cannot have reached height 5 of the trusted block"),
         ("data_directory = ''", "data_directory is empty"),
         (
             "network.advertised_address = 'http://node:7400'",
@@ -44,6 +46,43 @@ fn start_fails_with_the_cause_of_a_bad_configuration() {
     let expected_error =
         format!("vote_key_file is not set, but the chain records vote key {registered} for this node's network key");
     assert_eq!(node.run_failing_command("node"), expected_error);
+}
+
+#[test]
+fn key_file_that_is_given_as_the_configuration_is_not_printed() {
+    let workspace = Workspace::create();
+    workspace.run_command("key generate --kind vote --output vote.key");
+    let error = workspace.run_failing_command("node --config vote.key");
+    let longest_digit_count = error.split(|character: char| !character.is_ascii_hexdigit()).map(str::len).max();
+    assert!(error.starts_with("vote.key: line 1: ") && longest_digit_count < Some(8), "{error}");
+}
+
+#[test]
+fn candidate_that_names_the_network_key_of_a_gateway_does_not_stop_it() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let action = "set-endpoint --network-key gateway/network.key --address 127.0.0.1:1";
+    network.run_staking_command(&network.validators[0], action);
+    network.gateway.stop_process();
+    network.gateway.start_process();
+    network.gateway.wait_for_blocks(1);
+    network.gateway.wait_for_blocks(12);
+    assert_ne!(network.gateway.find_log_entries("a candidate names this node's network key").len(), 0);
+}
+
+#[test]
+fn loading_node_discards_consensus_messages() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "");
+    let node = &mut network.spare;
+    node.remove_config_key("allocations_file");
+    node.start_process();
+    node.wait_for_status("has peers", |status| status.peer_count >= 4);
+    network.gateway.wait_for_blocks(4);
+    wait_until("the receive queue is empty", || {
+        node.fetch_metric("tilbury_network_receive_queue_bytes{channel=\"consensus\"}") == 0.0
+    });
+    assert_eq!(node.fetch_status().finalized.height.0, 0);
 }
 
 #[test]

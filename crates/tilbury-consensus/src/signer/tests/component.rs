@@ -81,7 +81,12 @@ impl Network {
     }
 
     fn poll_signer(&mut self, index: usize) {
-        let view = ChainView { validator_set: &self.set, finalized_height: self.finalized_height, is_caught_up: true };
+        let view = ChainView {
+            validator_set: &self.set,
+            finalized_height: self.finalized_height,
+            is_caught_up: true,
+            is_trusted: true,
+        };
         for effect in self.signers[index].poll(self.now_us, view) {
             match effect {
                 SignerEffect::Send { to, message } => {
@@ -262,4 +267,50 @@ fn less_than_a_third_of_the_stake_cannot_stop_a_signer() {
         network.run_for(50);
         assert_eq!(network.signers[0].get_status(), expected);
     }
+}
+
+#[test]
+fn signer_without_a_connected_quorum_signs_nothing_until_a_quorum_has_answered_again() {
+    for has_copy_signed in [false, true] {
+        let mut network = Network::new(Some(SignerState::default()));
+        network.run_for(3200);
+        network.set_links(0, [2, 3], false);
+        network.run_for(50);
+        let proposal = RoundProposal(build_subject(0, 11, 1));
+        network.signers[0].enter_round(Term(0), Round(11));
+        assert_eq!(network.signers[0].authorize(&proposal), Err(SignerError::Inactive));
+        if has_copy_signed {
+            let rival = sign_statement(0, RoundProposal(build_subject(0, 11, 2)));
+            network.witnesses[2].observe_signature(get_vote_key(0), &rival);
+        }
+        network.set_links(0, [2], true);
+        network.run_for(100);
+        assert_eq!(network.signers[0].get_status(), if has_copy_signed { Fenced } else { Active });
+        assert_eq!(network.signers[0].authorize(&proposal).is_err(), has_copy_signed);
+    }
+}
+
+#[test]
+fn peer_that_connects_after_the_wait_still_shows_an_old_signer_file() {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.witnesses[3].observe_signature(get_vote_key(0), &sign_statement(0, build_vote(7, 1500, 1, 1)));
+    network.set_links(0, [3], false);
+    network.run_for(3200);
+    assert_eq!(network.signers[0].get_status(), Active);
+    network.set_links(0, [3], true);
+    network.run_for(100);
+    assert_eq!(network.signers[0].get_status(), Fenced);
+}
+
+#[test]
+fn version_1_state_of_a_long_stall_is_upgraded_once_its_term_has_ended() {
+    let parameters = ChainParameters::new(0, 4);
+    let watermark = (Term(0), Height(5), Height(5000), tilbury_types::Hash::ZERO);
+    let bytes = tilbury_types::encode(&(Some(watermark), tilbury_types::Slot(5000), None::<Fence>));
+    let state: Version1SignerState = tilbury_types::decode(&bytes).unwrap();
+    let last_height = parameters.get_last_height(Term(0));
+    assert!(state.upgrade_at_height(&parameters, Height(last_height.0 - 1)).is_err());
+    let mut rule = SignerRule::new(state.upgrade_at_height(&parameters, last_height).unwrap());
+    assert!(rule.authorize(&build_vote(0, last_height.0, 1, 1)).is_err());
+    assert_eq!(rule.authorize(&build_vote(1, last_height.0 + 1, 1, 1)), Ok(()));
 }

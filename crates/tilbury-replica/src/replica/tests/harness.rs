@@ -95,7 +95,13 @@ impl Harness {
         let chain = (1..=CHAIN_LENGTH).map(Slot).map(build_block).collect();
         let (parameters, state) = (genesis.parameters, ledger.get_finalized_state());
         let time = Time { monotonic_us: 0, slot_clock_ms: parameters.genesis_time_ms };
-        let sync_config = SyncConfig { parameters, trusted_block: None, replay_window_ms: 0, is_archive: false };
+        let sync_config = SyncConfig {
+            parameters,
+            trusted_block: None,
+            trust_times: Default::default(),
+            replay_window_ms: 0,
+            is_archive: false,
+        };
         let sync = ChainSync::new(sync_config, state.get_header(), time);
         let restored = RestoredState {
             tip: state.to_tip(None),

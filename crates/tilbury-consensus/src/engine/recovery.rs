@@ -1,0 +1,124 @@
+//! Decides when `signer recover` may end the fence. A key that continues from an old block forks the chain, so every
+//! sign of a later one prevents it.
+
+use tilbury_types::{Height, NetworkKey, SeatIndex};
+
+use super::Consensus;
+use crate::quorum::RoundId;
+use crate::recovery::{CompletedRecovery, RecoveryObstacle, RecoveryOutcome, RecoveryRequest};
+use crate::signer::{RoundWatermark, SigningStatus};
+
+pub(super) struct RunningRecovery {
+    request: RecoveryRequest,
+    was_fenced: bool,
+    /// The highest claims, each with its peer. They outlast the peer's connection.
+    finalized_claim: Option<(Height, NetworkKey)>,
+    decided_claim: Option<(Height, NetworkKey)>,
+    round_claim: Option<(RoundId, NetworkKey)>,
+}
+
+fn find_claimant<T: Ord>(claim: Option<(T, NetworkKey)>, own_value: T) -> Option<NetworkKey> {
+    claim.and_then(|(value, peer)| (value > own_value).then_some(peer))
+}
+
+impl Consensus {
+    /// Requests the end of the fence, for `signer recover`. It must precede the first input.
+    pub fn request_recovery(&mut self, request: RecoveryRequest) {
+        self.signer.request_recovery(request.connection_time_us);
+        let (finalized_claim, decided_claim, round_claim) = Default::default();
+        self.recovery =
+            Some(RunningRecovery { request, was_fenced: false, finalized_claim, decided_claim, round_claim });
+    }
+
+    /// Returns the state of the requested recovery as of the last input.
+    pub fn get_recovery_outcome(&self) -> Option<&RecoveryOutcome> {
+        self.recovery_outcome.as_ref()
+    }
+
+    pub(super) fn advance_recovery(&mut self) {
+        let Some(mut recovery) = self.recovery.take() else { return };
+        recovery.was_fenced |= self.signer.get_status() == SigningStatus::Fenced;
+        for (peer, progress) in self.peers.iterate_progress() {
+            recovery.finalized_claim = recovery.finalized_claim.max(Some((progress.finalized_height, peer)));
+            recovery.decided_claim = recovery.decided_claim.max(Some((progress.decided_height, peer)));
+            recovery.round_claim = recovery.round_claim.max(Some((progress.round, peer)));
+        }
+        let outcome = self.check_recovery(&recovery);
+        if matches!(outcome, Ok(_) | Err(RecoveryObstacle::NotFenced)) {
+            let votes: Vec<_> =
+                self.iterate_record().filter_map(|quorum| Some(quorum.to_attestation()?.vote)).collect();
+            let is_transition_term = self.tree.is_transition_root(self.tree.get_root());
+            self.signer.recover(self.tree.get_finalized().height, is_transition_term.then_some(&votes));
+        } else {
+            self.recovery = Some(recovery);
+        }
+        self.recovery_outcome = Some(outcome);
+    }
+
+    fn check_recovery(&mut self, recovery: &RunningRecovery) -> RecoveryOutcome {
+        let (completed, silent_peers) = self.summarize_answers();
+        if self.signer.is_recovery_due() && self.signer.get_status() != SigningStatus::Fenced {
+            return if recovery.was_fenced { Ok(completed) } else { Err(RecoveryObstacle::NotFenced) };
+        }
+        self.check_verified_state()?;
+        let progress = self.get_progress();
+        let mut claimant = find_claimant(recovery.finalized_claim, progress.finalized_height)
+            .or(find_claimant(recovery.decided_claim, progress.decided_height))
+            .or(find_claimant(recovery.round_claim, progress.round));
+        match recovery.request.final_block {
+            Some(block) if block != completed.finalized => {
+                return Err(RecoveryObstacle::OtherFinalBlock(progress.finalized_height));
+            }
+            // The operator's word does not cover a committed block, so an honest peer still has time to show one.
+            Some(_) => claimant = claimant.filter(|_| self.sync.wait_for_proof(self.time.monotonic_us)),
+            None if !(completed.silent_seats.is_empty() && silent_peers.is_empty()) => {
+                return Err(RecoveryObstacle::SilentNodes { seats: completed.silent_seats, peers: silent_peers });
+            }
+            None if completed.peer_count == 0 => return Err(RecoveryObstacle::NoPeer),
+            None => {}
+        }
+        if let Some(peer) = claimant {
+            return Err(RecoveryObstacle::UnprovenClaim(peer));
+        }
+        let RoundId { term, round } = progress.round;
+        let can_run_round = (self.base_round.is_some() || self.tree.is_executed(self.rounds.get_parent()))
+            && self.signer.get_state().round_watermark <= Some(RoundWatermark { term, round });
+        if can_run_round { Ok(completed) } else { Err(RecoveryObstacle::MissingCertificate(progress.round)) }
+    }
+
+    /// Checks what no operator can override.
+    fn check_verified_state(&self) -> Result<(), RecoveryObstacle> {
+        let proven_height = self.sync.get_proven_height(&self.build_sync_view());
+        let waiting_claim = self
+            .pending
+            .iterate_claims()
+            .find(|claim| claim.is_deciding() && claim.get_block().height > self.votes.get_decided().height);
+        if self.sync.evidence.is_untrusted {
+            Err(RecoveryObstacle::UntrustedState)
+        } else if proven_height > self.tree.get_finalized().height {
+            Err(RecoveryObstacle::MissingBlock(proven_height))
+        } else if let Some(claim) = waiting_claim {
+            Err(RecoveryObstacle::MissingBlock(claim.get_block().height))
+        } else if self.signer.is_recovery_due() {
+            Ok(())
+        } else {
+            Err(RecoveryObstacle::NoQuorum { term: self.tree.get_open_term(), peer_count: self.peers.iter().count() })
+        }
+    }
+
+    /// Also returns the silent peers. A peer has answered if it has shown the key's statements and a recent status.
+    fn summarize_answers(&self) -> (CompletedRecovery, Vec<NetworkKey>) {
+        let (responders, silent_peers): (Vec<_>, Vec<_>) = self.peers.iter().partition(|(key, peer)| {
+            self.signer.has_answer(key) && self.peers.find_claimed_height(self.time.monotonic_us, peer).is_some()
+        });
+        let set = self.terms.get_set(self.tree.get_open_term());
+        let is_silent = |seat: &SeatIndex| {
+            set.own_seat != Some(*seat)
+                && responders.iter().all(|(_, peer)| peer.vote_key != Some(set.get_vote_key(*seat)))
+        };
+        let silent_seats = (0..).map(SeatIndex).take(set.get_seat_count()).filter(is_silent).collect();
+        let completed =
+            CompletedRecovery { finalized: self.tree.get_finalized(), peer_count: responders.len(), silent_seats };
+        (completed, silent_peers.into_iter().map(|(key, _)| key).collect())
+    }
+}

@@ -1,0 +1,142 @@
+//! `signer recover`, and the data from which a chain continues after lost disks.
+
+use tilbury_consensus::*;
+use tilbury_types::*;
+
+use crate::catching_up::{START_MS, prove_height, run_with_lying_peers};
+use crate::chain::*;
+use crate::node::*;
+
+const END_MS: u64 = START_MS + 7000;
+
+fn start_recovery_from(disk: RestoredState, final_block: Option<BlockId>) -> TestNode {
+    let mut node = TestNode::load(Some(0), disk, GENESIS_TIME_MS + START_MS);
+    node.engine.request_recovery(RecoveryRequest { connection_time_us: 0, final_block });
+    node
+}
+
+fn build_empty_disk() -> RestoredState {
+    RestoredState { signer_state: None, ..TestNode::build_disk(LagState::NEW_CHAIN) }
+}
+
+/// Starts from an empty disk. With `has_final_block`, the operator has named the genesis block.
+fn start_recovery(has_final_block: bool) -> TestNode {
+    start_recovery_from(build_empty_disk(), has_final_block.then(|| TestBlock::from_genesis().get_id()))
+}
+
+/// Returns the silent seats of a completed recovery, and checks that only such a recovery ends the fence.
+fn finish_recovery(mut node: TestNode) -> Result<Vec<SeatIndex>, RecoveryObstacle> {
+    node.wait_until(END_MS);
+    let outcome = node.engine.get_recovery_outcome().unwrap().clone();
+    assert_eq!(node.disk.signer_state.unwrap().fence.is_none(), outcome.is_ok());
+    outcome.map(|recovery| recovery.silent_seats)
+}
+
+#[test]
+fn silent_seat_or_connected_node_prevents_a_recovery_without_the_final_block() {
+    assert_eq!(finish_recovery(start_recovery(false)), Ok(vec![]));
+    let (seats, peer) = (vec![SeatIndex(6)], NetworkKey([99; 32]));
+    let recover_after = |input: &Input, has_final_block| {
+        let mut node = start_recovery(has_final_block);
+        node.submit_input(input.clone());
+        finish_recovery(node)
+    };
+    let disconnection = Input::PeerDisconnected(get_peer(6));
+    assert_eq!(recover_after(&disconnection, true), Ok(seats.clone()));
+    assert_eq!(recover_after(&disconnection, false), Err(RecoveryObstacle::SilentNodes { seats, peers: vec![] }));
+    let loading_peer = Input::PeerConnected { peer, vote_key: None };
+    assert_eq!(recover_after(&loading_peer, true), Ok(vec![]));
+    assert_eq!(
+        recover_after(&loading_peer, false),
+        Err(RecoveryObstacle::SilentNodes { seats: vec![], peers: vec![peer] })
+    );
+}
+
+#[test]
+fn unproven_claim_prevents_a_recovery_also_after_it_has_ended() {
+    let edits: [fn(&mut Progress); 3] =
+        [|it| it.finalized_height.0 += 1, |it| it.decided_height.0 += 1, |it| it.round = it.round.next()];
+    for edit_progress in edits {
+        let mut node = start_recovery(false);
+        let mut status = node.get_last_status().clone();
+        edit_progress(&mut status.progress);
+        node.send_message(6, Message::Status(Box::new(status)));
+        assert_eq!(finish_recovery(node), Err(RecoveryObstacle::UnprovenClaim(get_peer(6))));
+    }
+}
+
+#[test]
+fn liars_change_no_watermark_and_cannot_prevent_a_recovery_with_the_final_block() {
+    let (mut node, mut control, chain) = (start_recovery(true), start_recovery(false), build_chain(ROOT_HEIGHT + 3));
+    node.edit_status = Box::new(|seat, status| status.progress.finalized_height.0 += if seat >= 5 { 90 } else { 0 });
+    let claim = Claim::Attestation(chain[ROOT_HEIGHT + 3].to_vote());
+    let signers = SignerBitmap::from_signers(SEAT_COUNT, (0..5).map(SeatIndex));
+    let signature = QuorumSignature { signers, ..sign_quorum(claim).signature };
+    node.send_message(6, Message::Quorum(Quorum { claim, signature }));
+    run_with_lying_peers(&mut node, END_MS);
+    control.wait_until(END_MS);
+    assert_eq!(node.disk.signer_state, control.disk.signer_state);
+    assert!(finish_recovery(node).is_ok());
+}
+
+#[test]
+fn final_block_overrides_no_verified_evidence() {
+    let (mut node, chain) = (start_recovery(true), build_chain(1));
+    prove_height(&mut node, 1);
+    assert_eq!(finish_recovery(node), Err(RecoveryObstacle::MissingBlock(Height(1))));
+
+    let mut node = start_recovery(true);
+    node.send_quorum(sign_quorum(Claim::Commit(chain[1].to_commit())));
+    assert_eq!(finish_recovery(node), Err(RecoveryObstacle::MissingBlock(Height(1))));
+
+    let mut node = start_recovery(true);
+    node.submit_input(Input::SyncEvidence(SyncEvidence { is_untrusted: true, proven_height: Height(0) }));
+    assert_eq!(finish_recovery(node), Err(RecoveryObstacle::UntrustedState));
+
+    let node = start_recovery_from(build_empty_disk(), Some(chain[1].get_id()));
+    assert_eq!(finish_recovery(node), Err(RecoveryObstacle::OtherFinalBlock(Height(0))));
+}
+
+#[test]
+fn recovery_fails_if_it_cannot_help() {
+    let chain = build_chain(4);
+    let tip = build_tip(&chain, 3, build_proof(&chain, 3), LagState::NEW_CHAIN);
+    let node = start_recovery_from(RestoredState { tip, ..build_empty_disk() }, None);
+    let first_round = RoundId { term: Term(0), round: Round(1) };
+    assert_eq!(finish_recovery(node), Err(RecoveryObstacle::MissingCertificate(first_round)));
+
+    let mut node = start_recovery_from(TestNode::build_disk(LagState::NEW_CHAIN), None);
+    node.wait_until(END_MS);
+    assert_eq!(node.engine.get_recovery_outcome(), Some(&Err(RecoveryObstacle::NotFenced)));
+}
+
+#[test]
+fn gateway_stores_its_quorums_before_it_serves_a_commit_certificate() {
+    let (mut node, chain) = (TestNode::start(None, build_empty_disk(), 0), build_chain(1));
+    node.decide_block(&chain[1]);
+    node.is_held = |input| matches!(input, Input::Persisted(_));
+    let commit = sign_quorum(Claim::Commit(chain[1].to_commit()));
+    node.send_quorum(commit.clone());
+    assert!(!node.has_effect(|effect| matches!(effect, Effect::Committed(_))));
+    node.release_held_inputs();
+    assert!(node.has_effect(|effect| matches!(effect, Effect::Committed(_))));
+    assert_eq!(node.disk.state.quorums, [chain[1].to_decision(1), commit, chain[1].to_certificate(1)]);
+    assert_eq!(node.disk.signer_state, None);
+}
+
+#[test]
+fn restarted_node_serves_a_stored_block_that_no_quorum_of_its_own_names() {
+    let block = TestBlock::from_genesis().build_child(1, &[]);
+    let mut node = TestNode::start(None, RestoredState { blocks: vec![block.0.clone()], ..build_empty_disk() }, 0);
+    node.send_message(1, Message::BlockRequest(block.get_id().hash));
+    assert!(node.list_messages_to(1).contains(&Message::Block(block.0)));
+}
+
+#[test]
+fn restored_certificate_stays_stored_while_its_block_is_missing() {
+    let chain = build_chain(2);
+    let state = StateRecord { quorums: vec![chain[2].to_certificate(2)] };
+    let mut node = TestNode::start(Some(0), RestoredState { state, ..TestNode::build_disk(LagState::NEW_CHAIN) }, 0);
+    node.decide_block(&chain[1]);
+    assert!(node.disk.state.quorums.contains(&chain[2].to_certificate(2)));
+}
