@@ -8,9 +8,12 @@ use crate::quorum::RoundId;
 use crate::recovery::{CompletedRecovery, RecoveryObstacle, RecoveryOutcome, RecoveryRequest};
 use crate::signer::{RoundWatermark, SigningStatus};
 
+#[derive(Default)]
 pub(super) struct RunningRecovery {
     request: RecoveryRequest,
     was_fenced: bool,
+    /// The time from which the request's `final_block` overrides silent nodes and unproven claims.
+    override_us: Option<u64>,
     /// The highest claims, each with its peer. They outlast the peer's connection.
     finalized_claim: Option<(Height, NetworkKey)>,
     decided_claim: Option<(Height, NetworkKey)>,
@@ -25,9 +28,7 @@ impl Consensus {
     /// Requests the end of the fence, for `signer recover`. It must precede the first input.
     pub fn request_recovery(&mut self, request: RecoveryRequest) {
         self.signer.request_recovery(request.connection_time_us);
-        let (finalized_claim, decided_claim, round_claim) = Default::default();
-        self.recovery =
-            Some(RunningRecovery { request, was_fenced: false, finalized_claim, decided_claim, round_claim });
+        self.recovery = Some(RunningRecovery { request, ..RunningRecovery::default() });
     }
 
     /// Returns the state of the requested recovery as of the last input.
@@ -43,7 +44,7 @@ impl Consensus {
             recovery.decided_claim = recovery.decided_claim.max(Some((progress.decided_height, peer)));
             recovery.round_claim = recovery.round_claim.max(Some((progress.round, peer)));
         }
-        let outcome = self.check_recovery(&recovery);
+        let outcome = self.check_recovery(&mut recovery);
         if matches!(outcome, Ok(_) | Err(RecoveryObstacle::NotFenced)) {
             let votes: Vec<_> =
                 self.iterate_record().filter_map(|quorum| Some(quorum.to_attestation()?.vote)).collect();
@@ -55,30 +56,33 @@ impl Consensus {
         self.recovery_outcome = Some(outcome);
     }
 
-    fn check_recovery(&mut self, recovery: &RunningRecovery) -> RecoveryOutcome {
+    fn check_recovery(&self, recovery: &mut RunningRecovery) -> RecoveryOutcome {
         let (completed, silent_peers) = self.summarize_answers();
         if self.signer.is_recovery_due() && self.signer.get_status() != SigningStatus::Fenced {
             return if recovery.was_fenced { Ok(completed) } else { Err(RecoveryObstacle::NotFenced) };
         }
         self.check_verified_state()?;
         let progress = self.get_progress();
-        let mut claimant = find_claimant(recovery.finalized_claim, progress.finalized_height)
+        let claimant = find_claimant(recovery.finalized_claim, progress.finalized_height)
             .or(find_claimant(recovery.decided_claim, progress.decided_height))
             .or(find_claimant(recovery.round_claim, progress.round));
-        match recovery.request.final_block {
-            Some(block) if block != completed.finalized => {
-                return Err(RecoveryObstacle::OtherFinalBlock(progress.finalized_height));
-            }
-            // The operator's word does not cover a committed block, so an honest peer still has time to show one.
-            Some(_) => claimant = claimant.filter(|_| self.sync.wait_for_proof(self.time.monotonic_us)),
-            None if !(completed.silent_seats.is_empty() && silent_peers.is_empty()) => {
-                return Err(RecoveryObstacle::SilentNodes { seats: completed.silent_seats, peers: silent_peers });
-            }
-            None if completed.peer_count == 0 => return Err(RecoveryObstacle::NoPeer),
-            None => {}
+        if let Some(block) = recovery.request.final_block
+            && block != completed.finalized
+        {
+            return Err(RecoveryObstacle::OtherFinalBlock(progress.finalized_height));
         }
-        if let Some(peer) = claimant {
-            return Err(RecoveryObstacle::UnprovenClaim(peer));
+        let obstacle = if !(completed.silent_seats.is_empty() && silent_peers.is_empty()) {
+            Some(RecoveryObstacle::SilentNodes { seats: completed.silent_seats.clone(), peers: silent_peers })
+        } else {
+            claimant
+                .map(RecoveryObstacle::UnprovenClaim)
+                .or((completed.peer_count == 0).then_some(RecoveryObstacle::NoPeer))
+        };
+        // The operator's word covers neither signatures nor committed blocks, so honest peers still get time to show them.
+        let now_us = self.time.monotonic_us;
+        let override_us = *recovery.override_us.get_or_insert(now_us + self.timeouts.get_staleness_us());
+        if let Some(obstacle) = obstacle.filter(|_| recovery.request.final_block.is_none() || now_us < override_us) {
+            return Err(obstacle);
         }
         let RoundId { term, round } = progress.round;
         let can_run_round = (self.base_round.is_some() || self.tree.is_executed(self.rounds.get_parent()))

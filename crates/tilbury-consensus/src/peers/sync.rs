@@ -40,7 +40,7 @@ impl<'a> SyncView<'a> {
         now_us: u64,
         peers: &'a Peers,
         terms: &'a Terms,
-        tree: &BlockTree,
+        tree: &'a BlockTree,
         pending: &PendingQuorums,
     ) -> Self {
         let proven_heights = pending.iterate_claims().filter_map(|claim| match claim {
@@ -149,7 +149,7 @@ impl SyncTracker {
     }
 
     /// Returns whether the sync still has time to prove a claim. The first call starts that time.
-    pub(crate) fn wait_for_proof(&mut self, now_us: u64) -> bool {
+    fn wait_for_proof(&mut self, now_us: u64) -> bool {
         now_us < *self.claim_deadline_us.get_or_insert(now_us + self.timeouts.get_staleness_us())
     }
 
