@@ -3,7 +3,7 @@
 use serde_json::Value;
 use tilbury_client::get_unix_time_ms;
 
-use crate::expired_nodes::set_trusted_block;
+use crate::expired_nodes::{resume_expired_chain, set_trusted_block};
 use crate::network::{Network, select_ports};
 use crate::node::{GATEWAY_CONFIG, Node, send_request};
 use crate::workspace::{Workspace, wait_until};
@@ -66,6 +66,7 @@ fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
     let expiry_ms = get_unix_time_ms() + TRUSTING_PERIOD_MS + 1000;
     wait_until("the halt has outlasted the trusting period", || get_unix_time_ms() > expiry_ms);
     network.validators[..2].iter_mut().for_each(Node::start_process);
+    resume_expired_chain(&mut network);
     network.validators.iter().for_each(|node| _ = node.wait_for_vote());
     for node in &network.validators {
         assert!(!node.get_path("data/history/headers.log").exists(), "{} keeps its first headers", node.name);

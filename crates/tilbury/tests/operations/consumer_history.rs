@@ -87,6 +87,7 @@ fn old_and_new_terminals_work_after_a_halt_that_outlasts_the_trusting_period() {
     let expiry_ms = get_unix_time_ms() + TRUSTING_PERIOD_MS + 1000;
     wait_until("every trusted state has expired", || get_unix_time_ms() > expiry_ms);
     network.validators.iter_mut().for_each(Node::start_process);
+    crate::expired_nodes::resume_expired_chain(&mut network);
     let block = network.gateway.wait_for_blocks(4).finalized;
     assert!(workspace.run_failing_command(&old_terminal).contains("light import-checkpoint --state old.db"));
     let error = workspace.run_failing_command(&format_publication(&network, BlockId { hash: Hash::ZERO, ..block }));

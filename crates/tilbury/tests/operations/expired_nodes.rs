@@ -10,6 +10,18 @@ pub(crate) fn set_trusted_block(node: &Node, block: BlockId) {
     node.set_config(&format!("sync.trusted_block = {{ height = {}, hash = '{}' }}", block.height, block.hash));
 }
 
+/// Restarts a halted chain whose state has expired, by the runbook. Every node is running.
+pub(crate) fn resume_expired_chain(network: &mut Network) {
+    let mut nodes: Vec<_> = network.validators.iter_mut().chain([&mut network.gateway]).collect();
+    let statuses = nodes.iter().map(|node| node.wait_for_status("has expired", |status| status.needs_trusted_block));
+    let BlockId { height, hash } = statuses.map(|status| status.finalized).max().unwrap();
+    for node in &mut nodes {
+        node.stop_process();
+        node.run_command(&format!("node --trust-block {height}:{hash}"));
+    }
+    nodes.into_iter().for_each(Node::start_process);
+}
+
 #[test]
 fn wiped_validator_of_an_old_chain_follows_nothing_until_its_operator_names_a_block() {
     let workspace = Workspace::create();

@@ -15,7 +15,10 @@ use crate::workspace::{Workspace, wait_until};
 /// Waits until every node of `peers` has deleted the segments that it holds now.
 fn wait_for_pruning<'a>(peers: impl IntoIterator<Item = &'a Node<'a>>) {
     let get_newest_segment = |node: &'a Node<'a>| (node, node.list_data_files("blocks", "log").pop().unwrap());
-    for (node, segment) in peers.into_iter().map(get_newest_segment).collect::<Vec<_>>() {
+    let segments: Vec<_> = peers.into_iter().map(get_newest_segment).collect();
+    // Consensus serves its last 32 final blocks from memory, also after the log has pruned them.
+    segments[0].0.wait_for_blocks(36);
+    for (node, segment) in segments {
         let successor_number = parse_file_number(&segment) + 1;
         wait_until(&format!("{} has pruned {}", node.name, segment.display()), || {
             parse_file_number(&node.list_data_files("blocks", "log")[0]) > successor_number
