@@ -7,8 +7,8 @@ use tilbury_types::{Height, NetworkKey};
 use super::plan::{Needs, Plan, rank_plans};
 use super::session::{Event, Session};
 use crate::protocol::Inventory;
-use crate::requests::{HEDGE_DELAY_US, SILENCE_TIMEOUT_US, Target};
 use crate::query::{HandoffQuery, Query, Response};
+use crate::requests::{HEDGE_DELAY_US, SILENCE_TIMEOUT_US, Target};
 
 /// Time for further peers to connect and answer, before a node skips blocks that it wants to execute.
 const PEER_CONNECTION_TIME_US: u64 = 2_000_000;
