@@ -53,6 +53,9 @@ pub enum CeremonyError {
         /// The account.
         address: Address,
     },
+    /// A registration is signed by a key that cannot sign for its account alone.
+    #[error("validator {0} is signed by a key that the account has replaced; register with a new owner key")]
+    ReplacedOwnerKey(Address),
     /// One seat could stop finality alone.
     #[error("validator {owner} has {stake} base units of stake, which is a third of its set; the limit is {limit}")]
     SeatTooLarge {
@@ -146,7 +149,12 @@ pub fn verify_genesis(genesis: &Genesis, initial_state: &InitialState) -> Result
     }
     genesis.validate()?;
     check_account_keys(genesis, initial_state)?;
-    Ledger::from_initial_state(genesis, initial_state)?;
+    let state = Ledger::from_initial_state(genesis, initial_state)?.get_finalized_state();
+    for &GenesisValidator { owner, .. } in &genesis.validators {
+        if state.get_account_controls(&owner).signers.is_some_and(|it| it.threshold > 1 || !it.keys.contains(&owner)) {
+            return Err(CeremonyError::ReplacedOwnerKey(owner));
+        }
+    }
     // The ceremony of a chain that started with protocol version 1 had no such limit.
     let is_version_1 = genesis.allocations_hash == compute_allocations_hash(&initial_state.allocations);
     if is_version_1 { Ok(()) } else { check_seat_weights(genesis) }

@@ -1,8 +1,10 @@
 //! The ceremony from its files to a verified genesis document.
 
-use tilbury_ceremony::{Ceremony, CeremonyError, verify_genesis};
+use tilbury_ceremony::{Ceremony, CeremonyError, encode_exported_state, verify_genesis};
+use tilbury_ledger::fixture::GenesisBuilder;
+use tilbury_ledger::{AccountControls, Ledger};
 use tilbury_types::fixtures::{derive_account_key, derive_network_key, derive_owner_key, derive_vote_key};
-use tilbury_types::{Address, Amount, Endpoint, GenesisError, GenesisValidator, Hash, Stake};
+use tilbury_types::{Address, Amount, Endpoint, GenesisError, GenesisValidator, Hash, SignerSet, Stake};
 
 fn read_ceremony(parameters: &str, balance_rows: &[(usize, &str)]) -> Result<Ceremony, CeremonyError> {
     let directory = tempfile::tempdir().unwrap();
@@ -97,4 +99,22 @@ fn rejects_a_small_order_account() {
 fn syntax_error_names_its_line_without_quoting_it() {
     let message = read_ceremony(r#"{"secret": "0123abcd"}"#, &[]).unwrap_err().to_string();
     assert!(message.contains("line 6") && !message.contains("0123abcd"), "{message}");
+}
+
+#[test]
+fn rejects_an_owner_key_that_the_exported_state_has_replaced() {
+    let (genesis, allocations) = GenesisBuilder::new(1, 0, 1).build();
+    let mut state = Ledger::from_genesis(&genesis, &allocations).unwrap().get_finalized_state().export_state();
+    let signers = Some(SignerSet::new(1, vec![derive_account_key(0).get_address()]).unwrap());
+    let controls =
+        AccountControls { address: genesis.validators[0].owner, signers, frozen_assets: Vec::new(), is_removed: false };
+    state.initial_state.carried.as_mut().unwrap().controls.push(controls);
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("state.bin"), encode_exported_state(&state)).unwrap();
+    let document = "network_name = 'test'\ngenesis_time = 2027-03-01T12:00:00Z\nexported_state_file = 'state.bin'";
+    std::fs::write(directory.path().join("ceremony.toml"), document).unwrap();
+    let ceremony = Ceremony::read_file(&directory.path().join("ceremony.toml")).unwrap();
+    let results =
+        [0, 1].map(|index| ceremony.assemble_genesis(vec![sign_registration(&ceremony.draft.ceremony_id, index)]));
+    assert!(matches!(results, [Err(CeremonyError::ReplacedOwnerKey(_)), Ok(_)]), "{results:?}");
 }
