@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tilbury_fetch::PeerInfo;
-use tilbury_types::{BlsPublicKey, NetworkKey, ValidatorSet};
+use tilbury_types::{BlsPublicKey, NetworkKey, SeatIndex, ValidatorSet};
 
 struct Peer {
     vote_key: Option<BlsPublicKey>,
+    /// A later session has a higher number.
+    session_number: u64,
     round_trip_us: Option<u64>,
     /// This node's slot clock at the arrival of the peer's last status, minus the clock in that status.
     status_age_ms: Option<i64>,
@@ -25,7 +27,8 @@ impl PeerTable {
     }
 
     pub(crate) fn insert_peer(&mut self, key: NetworkKey, vote_key: Option<BlsPublicKey>) {
-        self.peers.insert(key, Peer { vote_key, round_trip_us: None, status_age_ms: None });
+        let session_number = self.peers.values().map(|peer| peer.session_number + 1).max().unwrap_or(0);
+        self.peers.insert(key, Peer { vote_key, session_number, round_trip_us: None, status_age_ms: None });
     }
 
     pub(crate) fn remove_peer(&mut self, key: &NetworkKey) {
@@ -46,14 +49,16 @@ impl PeerTable {
     pub(crate) fn estimate_clock_offset_ms(&self) -> Option<i64> {
         let estimate_offset_ms =
             |peer: &Peer| Some(peer.status_age_ms?.saturating_sub((peer.round_trip_us? / 2000).cast_signed()));
-        let seated_peers = self.peers.values().filter(|peer| self.is_seated(peer));
+        let seated_peers = self.peers.values().filter(|peer| self.find_seat(peer).is_some());
         let mut offsets_ms: Vec<_> = seated_peers.filter_map(estimate_offset_ms).collect();
         offsets_ms.sort_unstable();
         offsets_ms.get(offsets_ms.len() / 2).copied()
     }
 
-    fn is_seated(&self, peer: &Peer) -> bool {
-        peer.vote_key.is_some_and(|vote_key| self.validator_set.find_seat(&vote_key).is_some())
+    /// Returns the seat of `peer`. A vote key can open many sessions, and only the newest counts.
+    fn find_seat(&self, peer: &Peer) -> Option<SeatIndex> {
+        let is_newer = |other: &Peer| other.session_number > peer.session_number && other.vote_key == peer.vote_key;
+        self.validator_set.find_seat(&peer.vote_key?).filter(|_| !self.peers.values().any(is_newer))
     }
 
     /// Returns whether `validator_set` differs from the previous one.
@@ -68,7 +73,7 @@ impl PeerTable {
     pub(crate) fn list_peers(&self) -> Arc<[PeerInfo]> {
         let to_info = |(key, peer): (&NetworkKey, &Peer)| PeerInfo {
             key: *key,
-            stake: self.validator_set.sum_stake(peer.vote_key.and_then(|it| self.validator_set.find_seat(&it))),
+            stake: self.validator_set.sum_stake(self.find_seat(peer)),
             round_trip_us: peer.round_trip_us,
         };
         self.peers.iter().map(to_info).collect()
@@ -81,6 +86,19 @@ mod tests {
     use tilbury_types::{ChainParameters, Stake};
 
     use super::*;
+
+    #[test]
+    fn seat_counts_once_however_many_sessions_it_has() {
+        let genesis = build_genesis(ChainParameters::new(0, 3), &[Stake(1); 3], 0).0;
+        let mut table = PeerTable::new(Arc::new(genesis.build_validator_set().unwrap()));
+        for index in [0, 2, 1] {
+            table.insert_peer(NetworkKey([index; 32]), Some(derive_vote_key(0).get_public_key()));
+        }
+        let list_stakes = |table: &PeerTable| Vec::from_iter(table.list_peers().iter().map(|peer| peer.stake.0));
+        assert_eq!(list_stakes(&table), [0, 1, 0]);
+        table.remove_peer(&NetworkKey([1; 32]));
+        assert_eq!(list_stakes(&table), [0, 1]);
+    }
 
     #[test]
     fn clock_offset_is_the_median_of_the_seats_without_the_network_delay() {
