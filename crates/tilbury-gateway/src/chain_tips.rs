@@ -1,6 +1,7 @@
 //! The newest blocks that the gateway knows: finalized, committed, and executed but not final.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -45,6 +46,8 @@ pub(crate) struct ChainTips {
     pub(crate) readable_height: watch::Sender<Height>,
     /// The height up to which the receipt store is complete.
     pub(crate) stored_height: watch::Sender<Height>,
+    /// The highest block that the node has skipped by loading a snapshot. No subscriber got its receipts.
+    pub(crate) skipped_height: AtomicU64,
     /// The executed blocks that are not final.
     pub(crate) pending_blocks: Mutex<Vec<Arc<IndexedBlock>>>,
 }
@@ -58,6 +61,7 @@ impl ChainTips {
             committed: watch::Sender::new(tip),
             readable_height: watch::Sender::new(Height(0)),
             stored_height: watch::Sender::new(Height(0)),
+            skipped_height: AtomicU64::new(0),
             pending_blocks: Mutex::default(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
@@ -25,6 +25,7 @@ use crate::receipt_archive::ReceiptArchive;
 use crate::receipt_importer::ReceiptImporter;
 use crate::receipt_store::ReceiptStore;
 use crate::receipt_writer::{WRITER_QUEUE_CAPACITY, run_writer};
+use crate::store_identity::bind_store;
 use crate::{ChainNode, GatewayConfig, http};
 
 /// Maximum number of queued chain events.
@@ -36,6 +37,9 @@ pub enum GatewayError {
     /// A file operation failed.
     #[error("gateway storage failed: {0}")]
     Storage(#[from] StorageError),
+    /// The receipts are not of the configured chain.
+    #[error("{} holds the receipts of another chain; move it away", .0.display())]
+    ForeignReceipts(PathBuf),
     /// The listening socket cannot be opened.
     #[error("cannot listen on gateway.listen_address {0}: {1}")]
     Listen(SocketAddr, io::Error),
@@ -94,6 +98,7 @@ impl Gateway {
         let (receipt_directory, retention) =
             (data_directory.join("receipts"), config.get_retention(&genesis.parameters));
         let store = ReceiptStore::open(&receipt_directory, retention)?;
+        bind_store(&store, &receipt_directory, &genesis)?;
         let receipts = Arc::new(ReceiptArchive {
             recent: Default::default(),
             executed: store.get_source().clone(),

@@ -79,7 +79,7 @@ impl ImportedStores {
         }
         let unused_number = (height.0..).find(|number| !self.stores.contains_key(number));
         let new_number = unused_number.filter(|_| self.stores.len() < MAX_STORE_COUNT);
-        new_number.or(lower_store.map(|(_, number)| number)).ok_or(ImportLimit::StoreCount)
+        lower_store.map(|(_, number)| number).or(new_number).ok_or(ImportLimit::StoreCount)
     }
 
     /// Appends the verified `block` to the store `number`, which [`Self::choose_store`] has returned for it.

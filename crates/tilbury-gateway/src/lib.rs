@@ -32,6 +32,7 @@ mod receipt_importer;
 pub mod receipt_store;
 mod receipt_writer;
 mod recent_blocks;
+mod store_identity;
 mod telemetry;
 mod websocket;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tilbury_api::{ErrorCode, ExportedBlock, HeightRange, paths};
-use tilbury_client::{Gateway, GatewayError, GatewayPool, limit_response_time};
+use tilbury_client::{Gateway, GatewayError, GatewayPool};
 use tilbury_storage::{HistoryStore, StorageError};
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{ChainParameters, Height, Receipt};
@@ -19,7 +19,9 @@ use crate::receipt_store::BlockReceipts;
 
 /// Time after which the sources are asked again for blocks that none of them had.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time that one source gets before the next is asked. It doubles while it is too short for any block.
+const MIN_TURN_DURATION: Duration = Duration::from_secs(10);
+const MAX_TURN_DURATION: Duration = Duration::from_secs(1280);
 /// The highest value that a chain's block limit can have.
 const MAX_BLOCK_RECEIPT_COUNT: u32 = 1 << 20;
 
@@ -37,6 +39,12 @@ enum ImportError {
     Limit(#[from] ImportLimit),
 }
 
+/// The sources take turns, so that a slow or faulty one cannot keep the others from being asked.
+struct Turns {
+    first_index: usize,
+    duration: Duration,
+}
+
 pub(crate) struct ReceiptImporter {
     pub(crate) sources: Option<GatewayPool>,
     pub(crate) stores: ImportedStores,
@@ -50,7 +58,7 @@ impl ReceiptImporter {
     /// Runs until a local write fails. It blocks its thread during disk I/O, and is safe to cancel.
     pub(crate) async fn import_continuously(&mut self) -> Result<std::convert::Infallible, StorageError> {
         let mut stored_height = self.tips.stored_height.subscribe();
-        let mut previous_ranges = Vec::new();
+        let (mut previous_ranges, mut turns) = (Vec::new(), Turns { first_index: 0, duration: MIN_TURN_DURATION });
         loop {
             self.prune_stores()?;
             let (sources, ranges) = (self.sources.clone(), self.list_required_ranges()?);
@@ -64,7 +72,11 @@ impl ReceiptImporter {
             for range in &ranges {
                 due_ranges.extend(self.is_import_due(range, &previous_ranges)?.then_some(*range));
             }
-            if !self.import_next_range(&sources, &due_ranges).await? {
+            // In descending order each range needs a store, and in ascending order all need one.
+            if self.stores.count_stores() + due_ranges.len() > MAX_STORE_COUNT / 4 {
+                due_ranges.reverse();
+            }
+            if !self.import_next_range(&sources, &due_ranges, &mut turns).await? {
                 previous_ranges = ranges;
                 tokio::time::sleep(RETRY_INTERVAL).await;
             }
@@ -108,13 +120,30 @@ impl ReceiptImporter {
 
     /// Imports from the first source that has a part of one of `ranges`. Returns whether that stored any block. It
     /// passes the blocks that a source cannot read only if no source has served any.
-    async fn import_next_range(&mut self, sources: &GatewayPool, ranges: &[HeightRange]) -> Result<bool, StorageError> {
-        let attempts = itertools::iproduct!(ranges, sources.get_gateways(), [false]);
-        let mut attempts = VecDeque::from_iter(attempts);
+    async fn import_next_range(
+        &mut self,
+        sources: &GatewayPool,
+        ranges: &[HeightRange],
+        turns: &mut Turns,
+    ) -> Result<bool, StorageError> {
+        let (mut sources, duration) = (Vec::from_iter(sources.get_gateways()), turns.duration);
+        sources.rotate_left(turns.first_index);
+        turns.first_index = (turns.first_index + 1) % sources.len();
+        let mut attempts = VecDeque::from_iter(itertools::iproduct!(ranges, sources, [false]));
         while let Some((range, source, is_damaged)) = attempts.pop_front() {
-            let start_height = if is_damaged { skip_damaged_blocks(source, range).await } else { range.first_height };
-            let mut next_height = start_height;
-            match self.import_range(source, &mut next_height, range.last_height).await {
+            let (mut start_height, mut next_height) = (range.first_height, range.first_height);
+            let import = async {
+                if is_damaged {
+                    start_height = skip_damaged_blocks(source, range).await;
+                    next_height = start_height;
+                }
+                self.import_range(source, &mut next_height, range.last_height).await
+            };
+            let result = tokio::time::timeout(duration, import).await.unwrap_or_else(|_| {
+                turns.duration = MAX_TURN_DURATION.min(2 * duration);
+                if next_height > start_height { Ok(()) } else { Err(GatewayError::Timeout(duration).into()) }
+            });
+            match result {
                 Ok(()) | Err(ImportError::Limit(ImportLimit::Size)) => {}
                 Err(ImportError::Storage(error)) => return Err(error),
                 Err(error) => {
@@ -125,6 +154,7 @@ impl ReceiptImporter {
                 }
             }
             if next_height > start_height {
+                turns.duration = MIN_TURN_DURATION;
                 self.stores.sync_stores()?;
                 tracing::info!(%source, last_height = next_height.0 - 1, "imported receipts");
                 return Ok(true);
@@ -189,7 +219,7 @@ impl ReceiptImporter {
 
 async fn fetch_page(source: &Gateway, height: Height, index: usize) -> Result<Vec<ExportedBlock>, GatewayError> {
     let path = format!("{}?from_height={height}&from_index={index}", paths::RECEIPT_EXPORT);
-    limit_response_time(RESPONSE_TIMEOUT, source.fetch_binary(&path)).await
+    source.fetch_binary(&path).await
 }
 
 fn is_read_failure(error: &GatewayError) -> bool {

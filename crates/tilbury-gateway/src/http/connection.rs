@@ -18,7 +18,7 @@ pub(super) struct Connection {
     pub(super) _permit: Arc<OwnedSemaphorePermit>,
 }
 
-/// The HTTP connections that wait for a request, by the start of the wait and their number.
+/// The HTTP connections that wait for a request or for its body, by the start of the wait and their number.
 #[derive(Default)]
 pub(super) struct IdleConnections(Mutex<BTreeMap<(Instant, u64), Arc<Notify>>>);
 

@@ -111,6 +111,7 @@ async fn serve_connection(stream: TcpStream, connection: Connection, tracker: Ar
     let close_request = tracker.close_request.clone();
     let service = hyper::service::service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(connection.clone());
+        request.extensions_mut().insert(tracker.clone());
         tracker.set_idle(false);
         let tracker = tracker.clone();
         router.clone().oneshot(request).inspect(move |_| tracker.set_idle(true))

@@ -9,6 +9,7 @@ use futures_util::TryStreamExt;
 use serde::de::DeserializeOwned;
 use tilbury_api::{ErrorCode, MAX_REQUEST_BODY_SIZE};
 
+use super::connection::IdleTracker;
 use super::state::GatewayState;
 use crate::buffer_pool::Reservation;
 use crate::failure::{Failure, Result};
@@ -54,7 +55,10 @@ impl FromRequest<Arc<GatewayState>> for BufferedBody {
     type Rejection = Failure;
 
     async fn from_request(request: Request, state: &Arc<GatewayState>) -> Result<Self> {
-        read_body(request, state).await
+        // The client decides how long an upload takes, so a new connection can replace this one meanwhile.
+        let tracker = request.extensions().get::<Arc<IdleTracker>>().cloned().expect("the listener adds the tracker");
+        tracker.set_idle(true);
+        read_body(request, state).await.inspect(|_| tracker.set_idle(false))
     }
 }
 

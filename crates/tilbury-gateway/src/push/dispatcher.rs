@@ -113,6 +113,10 @@ impl Dispatcher {
     ) -> Result<(), SendError<WriterCommand>> {
         let proof_time = Instant::now();
         let proven_height = proof.as_ref().map(|proof| proof.get_proven_header().height);
+        let parent_height = blocks.first().and_then(|block| block.id.height.previous()).unwrap_or_default();
+        if parent_height > self.tips.get_finalized_height() {
+            self.tips.skipped_height.store(parent_height.0, Ordering::Relaxed);
+        }
         let blocks = Vec::from_iter(blocks.into_iter().map(|executed| self.add_recent_block(executed)));
         if let Some(proof) = proof {
             let tip = self.create_tip(proof);

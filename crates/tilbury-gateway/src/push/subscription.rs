@@ -3,6 +3,7 @@
 //! An idle task is a large part of a connection's memory, so the futures of rare paths are boxed.
 
 use std::net::IpAddr;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -126,6 +127,9 @@ impl Subscription {
                     if self.audit_deadline.take_if(|it| *it <= Instant::now() || !self.prover.is_stalled()).is_some() {
                         Box::pin(self.send_account_proof()).await?;
                     }
+                    if self.has_skipped_blocks() {
+                        Box::pin(self.replay_backlog()).await?;
+                    }
                     if self.last_send_time.elapsed() >= self.heartbeat_interval {
                         self.send_heartbeat().await?;
                     }
@@ -143,6 +147,13 @@ impl Subscription {
                 Box::pin(self.replay_backlog()).await?;
             }
         }
+    }
+
+    /// Returns whether the node has skipped blocks since the latest replay, and its state counts their receipts.
+    fn has_skipped_blocks(&self) -> bool {
+        let skipped_height = Height(self.prover.tips.skipped_height.load(Ordering::Relaxed));
+        skipped_height > self.replayed_height
+            && self.prover.node.get_proven_state().is_some_and(|(state, _)| state.get_header().height > skipped_height)
     }
 
     fn get_wake_time(&self) -> Instant {

@@ -1,11 +1,14 @@
 //! Gaps in the receipts: how a gateway reports them, and fills them from another.
 
 use std::num::NonZeroU64;
+use std::time::Duration;
 
-use axum::routing::get;
+use axum::routing::{MethodRouter, get};
+use futures_util::FutureExt;
 use tilbury_api::{ErrorCode, ExportedBlock, ReceiptPage, Status, StreamRange, paths};
-use tilbury_gateway::GatewayConfig;
-use tilbury_types::{Amount, Height, encode};
+use tilbury_gateway::{ChainNode, Gateway, GatewayConfig, GatewayError};
+use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
+use tilbury_types::{Amount, Genesis, Height, encode};
 
 use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
 use crate::subscriber::Subscriber;
@@ -30,6 +33,14 @@ async fn fetch_lane_range(chain: &ScriptedChain) -> (u64, u64) {
 fn configure_sources(addresses: &[&str]) -> GatewayConfig {
     let receipt_sources = addresses.iter().map(|address| format!("http://{address}")).collect();
     GatewayConfig { receipt_sources, listen_address: ([127, 0, 0, 1], 0).into(), ..GatewayConfig::default() }
+}
+
+/// Starts a server that answers export requests with `route`, and returns its address.
+async fn start_source(route: MethodRouter) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(axum::serve(listener, axum::Router::new().route(paths::RECEIPT_EXPORT, route)).into_future());
+    address
 }
 
 #[tokio::test]
@@ -98,11 +109,7 @@ async fn altered_receipts_of_a_source_are_not_stored() {
     let expected: Vec<ExportedBlock> = honest.get_binary(&export_path).await;
     let mut altered = expected.clone();
     altered[0].receipts[1].fee = Amount(0);
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(
-        axum::serve(listener, axum::Router::new().route(paths::RECEIPT_EXPORT, get(encode(&altered)))).into_future(),
-    );
+    let address = start_source(get(encode(&altered))).await;
 
     let mut importer = ScriptedChain::start_with(configure_sources(&[&address, &honest.address]));
     importer.skip_blocks(3, 2).await;
@@ -191,4 +198,78 @@ async fn import_takes_more_ranges_of_a_source_than_there_are_stores() {
     importer.skip_blocks(80, 1).await;
     importer.produce_blocks(1, 0).await;
     wait_for_missing_ranges(&importer, &Vec::from_iter((1..80).step_by(2).map(|height| (height, height)))).await;
+
+    let mut complete = ScriptedChain::start();
+    complete.produce_blocks(80, 1).await;
+    importer.config = configure_sources(&[&complete.address]);
+    importer.restart_gateway().await;
+    importer.produce_blocks(1, 0).await;
+    wait_for_missing_ranges(&importer, &[]).await;
+}
+
+#[tokio::test]
+async fn source_that_never_completes_a_block_yields_to_the_next() {
+    let mut honest = ScriptedChain::start();
+    honest.produce_blocks(2, 1).await;
+    let receipts = vec![honest.finalizations[0].0[0].receipts[0].clone()];
+    let page = encode(&vec![ExportedBlock { height: Height(1), receipt_count: 1 << 20, receipts }]);
+    let address = start_source(get(move || tokio::time::sleep(Duration::from_secs(1)).map(|()| page))).await;
+    let mut importer = ScriptedChain::start_with(configure_sources(&[&address, &honest.address]));
+    importer.skip_blocks(2, 1).await;
+    importer.produce_blocks(1, 0).await;
+    wait_for_missing_ranges(&importer, &[]).await;
+}
+
+#[tokio::test]
+async fn open_subscription_reports_the_receipts_that_a_snapshot_has_skipped() {
+    let mut chain = ScriptedChain::start();
+    let mut subscriber = Subscriber::connect(&chain, get_lane_stream(1), 1).await;
+    subscriber.assert_backlog(&[]).await;
+    chain.skip_blocks(2, 1).await;
+    chain.produce_blocks(1, 0).await;
+    tokio::time::timeout(TIMEOUT, subscriber.assert_messages(&["error pruned"])).await.unwrap();
+}
+
+#[tokio::test]
+async fn receipts_of_another_chain_are_refused() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(2, 1).await;
+    chain.stop_gateway().await;
+    let mut genesis = Genesis::clone(&chain.genesis);
+    genesis.parameters.genesis_time_ms += 3000;
+    let assert_refused = || {
+        let result = Gateway::open(chain.config.clone(), genesis.clone().into(), chain.directory.path());
+        assert!(matches!(result, Err(GatewayError::ForeignReceipts(_))));
+    };
+    assert_refused();
+    // Earlier releases wrote no such file.
+    std::fs::remove_file(chain.directory.path().join("receipts/chain-id")).unwrap();
+    assert_refused();
+    chain.start_gateway();
+}
+
+#[tokio::test]
+async fn import_waits_for_the_older_headers_of_its_range() {
+    let (mut source, mut importer) = (ScriptedChain::start(), ScriptedChain::start());
+    source.produce_blocks(40, 0).await;
+    importer.skip_blocks(40, 0).await;
+    importer.produce_blocks(1, 0).await;
+    // This node has no header yet, and gets them newest first.
+    let mut joining = ScriptedChain::start();
+    joining.stop_gateway().await;
+    (importer.node, importer.config) = (joining.node.clone(), configure_sources(&[&source.address]));
+    importer.restart_gateway().await;
+    let blocks = source.finalizations.iter().map(|(blocks, _)| blocks[0].header.clone());
+    let headers = Vec::from_iter([source.genesis.build_header()].into_iter().chain(blocks));
+    for height in (1..=40).rev() {
+        let mut frontier = MerkleFrontier::default();
+        headers[..height].iter().for_each(|header| frontier.append(hash_history_leaf(&header.compute_hash())));
+        joining.node.get_stores().history.insert_headers(&frontier, &headers[height..=height]).unwrap();
+        importer.produce_blocks(1, 0).await;
+        // An importer that does not wait has this long to start another store.
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    wait_for_missing_ranges(&importer, &[]).await;
+    let stores = tilbury_storage::list_file_numbers(&importer.directory.path().join("receipts"), "imported").unwrap();
+    assert_eq!(stores, [1]);
 }

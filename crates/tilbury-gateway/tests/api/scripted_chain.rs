@@ -180,15 +180,19 @@ impl ScriptedChain {
         chain
     }
 
-    fn start_gateway(&mut self) {
+    pub(crate) fn start_gateway(&mut self) {
         let mut gateway = Gateway::open(self.config.clone(), self.genesis.clone(), self.directory.path()).unwrap();
         self.address = gateway.serve(self.node.clone()).unwrap().to_string();
         self.gateway = Some(gateway);
     }
 
+    pub(crate) async fn stop_gateway(&mut self) {
+        self.gateway.take().unwrap().shut_down().await.unwrap();
+    }
+
     /// Restarts the gateway on another port.
     pub(crate) async fn restart_gateway(&mut self) {
-        self.gateway.take().unwrap().shut_down().await.unwrap();
+        self.stop_gateway().await;
         self.start_gateway();
     }
 

@@ -147,3 +147,14 @@ async fn incomplete_stream_messages_count_against_the_limit() {
     let closure = select_all(sockets.iter_mut().map(StreamExt::next));
     assert!(matches!(tokio::time::timeout(TIMEOUT, closure).await.expect("no stream is closed").0, Some(Err(_))));
 }
+
+#[tokio::test]
+async fn new_connection_replaces_an_upload_without_a_body() {
+    let chain = ScriptedChain::start_with(GatewayConfig { max_connections: NonZeroUsize::MIN, ..Default::default() });
+    let mut upload = TcpStream::connect(&chain.address).await.unwrap();
+    let head = format!("POST {} HTTP/1.1\r\ncontent-length: 1\r\n\r\n", paths::TRANSACTIONS);
+    upload.write_all(head.as_bytes()).await.unwrap();
+    let request_status = async { while send_request(chain.build_get(paths::STATUS)).await.is_err() {} };
+    tokio::time::timeout(TIMEOUT, request_status).await.unwrap();
+    assert!(upload.read_u8().await.is_err(), "the upload has lasted until its timeout");
+}

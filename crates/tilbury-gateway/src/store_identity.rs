@@ -1,0 +1,25 @@
+//! Binds a directory of receipts to one chain. A store ignores the heights that it has, whichever chain they are from.
+
+use std::path::Path;
+
+use tilbury_storage::{FileFormat, read_atomic_file, write_atomic_file};
+use tilbury_types::{Genesis, Slot};
+
+use crate::GatewayError;
+use crate::receipt_store::ReceiptStore;
+
+const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRCID", version: 1 };
+
+/// Checks that `store`, which is open in `directory`, belongs to the chain of `genesis`, and records that it does.
+pub(crate) fn bind_store(store: &ReceiptStore, directory: &Path, genesis: &Genesis) -> Result<(), GatewayError> {
+    let (path, chain_id, parameters) = (directory.join("chain-id"), genesis.compute_chain_id(), &genesis.parameters);
+    // A store of an earlier release has no such file. Its last block must then be in a slot that its height can have.
+    let has_valid_slot = store.get_last_block().is_none_or(|(height, timestamp_ms)| {
+        parameters.get_slot_start_ms(parameters.get_slot(timestamp_ms).max(Slot(height.0))) == timestamp_ms
+    });
+    match read_atomic_file(&path, FORMAT)? {
+        Some(stored_id) if stored_id == chain_id.0 => Ok(()),
+        None if has_valid_slot => Ok(write_atomic_file(&path, FORMAT, &chain_id.0)?),
+        _ => Err(GatewayError::ForeignReceipts(directory.into())),
+    }
+}
