@@ -180,7 +180,10 @@ impl Mempool {
             Gossip::ResponseEnd(_) => {}
             Gossip::Operation(operation) => operations.receive_operation(environment, peer, *operation),
             Gossip::Probe(id) => environment.send_message(vec![peer], &Gossip::ProbeReply(id)),
-            Gossip::ProbeReply(id) => probes.record_reply(environment, peer, id),
+            Gossip::ProbeReply(id) => {
+                probes.record_reply(environment, peer, id);
+                origin.record_delivery_delay(environment.time.monotonic_us, probes.get_confirmed_delay_us());
+            }
             Gossip::Capacity(transaction_count) => capacity.record_report(&environment.peers, peer, transaction_count),
             Gossip::OriginReport(reported) => forwarder.record_report(environment, &peer, reported),
             Gossip::RelayRequest(batch) if !is_penalized && environment.config.is_validator => {

@@ -37,6 +37,10 @@ impl DeliveryProbes {
         self.open.front().map_or(0, |probe| now_us - probe.sent_us).max(self.confirmed_delay_us)
     }
 
+    pub(crate) fn get_confirmed_delay_us(&self) -> u64 {
+        self.confirmed_delay_us
+    }
+
     pub(crate) fn send_due(&mut self, environment: &mut Environment) {
         let sent_us = environment.time.monotonic_us;
         if sent_us < self.next_probe_us {

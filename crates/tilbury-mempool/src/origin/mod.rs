@@ -116,8 +116,7 @@ impl Origin {
     }
 
     fn count_backlog(&mut self, environment: &Environment, pool: &BatchPool) -> usize {
-        let count_batched =
-            || pool.count_backlog_of(&environment.config.own_key).max(self.unsettled.count_backlog(pool));
+        let count_batched = || pool.count_own_backlog(environment).max(self.unsettled.count_backlog(pool));
         *self.batched_backlog_count.get_or_insert_with(count_batched)
             + self.queue.count_ready()
             + self.submissions.unverified_count
@@ -222,8 +221,18 @@ impl Origin {
             entry.get_valid_until_ms() < next_block_ms || environment.get_view().is_settled(entry)
         };
         entries.extract_if(.., is_obsolete).for_each(|entry| self.accepted.remove_entry(&entry));
+        // A delayed sender can have lost its funds since, and would make other senders' batches fail the fee check.
+        let view = environment.get_view();
+        let is_unpaid =
+            |entry: &mut BatchEntry| self.queue.is_delayed(&entry.get_sender()) && view.quote_fee(entry).is_none();
+        let unpaid = Vec::from_iter(entries.extract_if(.., is_unpaid));
+        entries.extend(self.accepted.renew_reservations(view, &unpaid));
         self.unsettled.send_entries(environment, pool, entries);
         self.invalidate_backlog();
+    }
+
+    pub(crate) fn record_delivery_delay(&mut self, now_us: u64, delay_us: u64) {
+        self.unsettled.relays.record_delivery_delay(now_us, delay_us);
     }
 
     /// Records that `peer` sent the batch `digest`.

@@ -29,6 +29,9 @@ const SMOOTHING_DIVISOR: u64 = 8;
 /// Number of echoes, each awaited for that long beyond the round trip, from which the relays' uploads count as full.
 const MIN_CONGESTED_ECHO_COUNT: usize = 4;
 const CONGESTED_DELAY_US: u64 = 300_000;
+/// Delivery delay above which this gateway's own upload counts as full, and the time for which it then does.
+const MAX_DELIVERY_DELAY_US: u64 = 350_000;
+const FULL_UPLOAD_DURATION_US: u64 = 30_000_000;
 /// Time between probes of an excluded relay.
 const PROBE_INTERVAL_US: u64 = 5_000_000;
 
@@ -50,9 +53,21 @@ pub(super) struct Relays {
     excluded: BTreeMap<NetworkKey, u64>,
     /// The smoothed time that an echo takes beyond the round trip.
     usual_delay_us: u64,
+    full_upload_end_us: u64,
 }
 
 impl Relays {
+    pub(super) fn record_delivery_delay(&mut self, now_us: u64, delay_us: u64) {
+        if delay_us > MAX_DELIVERY_DELAY_US {
+            self.full_upload_end_us = now_us + FULL_UPLOAD_DURATION_US;
+        }
+    }
+
+    /// Returns whether the gateway lacks the bandwidth to send a batch to every peer itself.
+    pub(super) fn is_upload_full(&self, now_us: u64) -> bool {
+        now_us < self.full_upload_end_us
+    }
+
     fn get_timeout_us(&self) -> u64 {
         (ECHO_TIMEOUT_FACTOR * self.usual_delay_us).clamp(MIN_ECHO_TIMEOUT_US, MAX_ECHO_DELAY_US)
     }
@@ -62,9 +77,12 @@ impl Relays {
         timely.map(|echo| echo.earliest_us + self.get_timeout_us()).min()
     }
 
-    /// Returns whether the relays fall behind. Those that are slower than the others do not count.
+    /// Returns whether the relays fall behind. Those that are slower than the others count only if the links are
+    /// known to be narrow.
     pub(super) fn is_congested(&self, now_us: u64) -> bool {
-        let is_slow = |echo: &&AwaitedEcho| !echo.is_overdue && echo.earliest_us + CONGESTED_DELAY_US <= now_us;
+        let is_slow = |echo: &&AwaitedEcho| {
+            (!echo.is_overdue || self.is_upload_full(now_us)) && echo.earliest_us + CONGESTED_DELAY_US <= now_us
+        };
         self.awaited.iter().filter(is_slow).count() >= MIN_CONGESTED_ECHO_COUNT
     }
 

@@ -73,6 +73,10 @@ impl SendQueue {
         self.ready.signature_count
     }
 
+    pub(super) fn is_delayed(&self, sender: &Address) -> bool {
+        self.delayed.contains_key(sender)
+    }
+
     /// Returns whether there is room for another transaction of `sender`. There always is unless that sender is delayed.
     pub(super) fn has_capacity(&self, sender: &Address) -> bool {
         let is_below_limits = |queue: &EntryQueue| {

@@ -89,7 +89,7 @@ impl UnsettledBatches {
     }
 
     fn send_batch(&mut self, environment: &mut Environment, pool: &mut BatchPool, batch: Arc<Batch>, uses_relay: bool) {
-        if uses_relay {
+        if uses_relay || self.relays.is_upload_full(environment.time.monotonic_us) {
             self.relays.send_batch(environment, &batch);
         } else {
             environment.broadcast_batch(&batch);
@@ -161,6 +161,10 @@ impl UnsettledBatches {
                 && (may_broadcast || unsettled.count_signatures() >= MIN_RELAYED_COUNT);
             if is_due {
                 let funded = accepted.renew_reservations(view, entries);
+                if funded.len() < unsettled.batch.get_entries().len() {
+                    // A gateway runs no fee check, so the batch would count as backlog until it expires.
+                    pool.update_batch(&unsettled.batch.get_digest(), |pooled| pooled.pending = None);
+                }
                 self.repeat_bucket.take_tokens(
                     REPEAT_LIMIT,
                     now_us,

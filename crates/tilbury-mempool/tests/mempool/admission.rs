@@ -201,3 +201,13 @@ fn small_submission_passes_the_large_ones_that_wait_for_verification() {
     }
     assert_eq!(node.job_count, 5, "only the four jobs that had started may precede it");
 }
+
+#[test]
+fn unverified_batches_of_many_peers_count_as_one_origin() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..51));
+    for peer_index in 6..200 {
+        let salts = (0..50).map(|index| 100 * u64::from(peer_index) + index);
+        node.receive_batch(peer_index, &to_batch(&Vec::from_iter(salts.map(|salt| forge_entry(&entries[0], salt)))));
+    }
+    entries.chunks(50).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
+}

@@ -112,3 +112,16 @@ fn shared_account_is_limited_by_its_signatures_and_excludes_no_other_sender() {
     assert!((BLOCK_LIMIT / 10..=2 * BLOCK_LIMIT / 10).contains(&accepted_count), "{accepted_count}");
     assert!(node.submit_entries(&build_entries(2, 0..1))[0].is_ok());
 }
+
+#[test]
+fn backlog_of_a_frozen_sender_enters_no_further_batch_and_is_released() {
+    let mut node = Node::start_gateway();
+    node.advance_time(2 * SLOT_MS);
+    assert!(node.submit_entries(&build_entries(1, 0..4500)).iter().all(Result::is_ok));
+    import_action(&mut node, &derive_authority_key(), GovernanceAction::Freeze(PAYMENT_ASSET, get_address(1)));
+    let backlog_count = node.mempool.get_metrics().backlog_count;
+    node.import_block(&[]);
+    assert_eq!(node.mempool.get_metrics().backlog_count, backlog_count);
+    import_empty_blocks(&mut node, 10);
+    assert_eq!(node.mempool.get_metrics().backlog_count, 0);
+}

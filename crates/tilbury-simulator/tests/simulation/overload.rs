@@ -56,11 +56,25 @@ fn relays_with_nearly_full_uploads_send_no_second_copies() {
 }
 
 /// The run itself checks P4, and that every accepted transfer becomes final.
-#[test]
-fn excess_over_the_links_capacity_is_refused() {
+fn overload_narrow_links() -> Report {
     let mut scenario = build_small_scenario("narrow-links");
     scenario.set_rate(16_000);
     (scenario.timing.link_mbit_per_second, scenario.clients.empty_region_count) = (30, 0);
-    let report = run_passing_scenario(&scenario);
+    run_passing_scenario(&scenario)
+}
+
+#[test]
+fn excess_over_the_links_capacity_is_refused() {
+    let report = overload_narrow_links();
     assert!(report.refused_count > 0, "{report}");
+    assert_p99_within(&report, 5500);
+}
+
+/// 15 relays with 30 Mbit/s can send about 14,000 transfers/s to 24 recipients.
+#[test]
+#[should_panic(expected = "known issue: overloaded links carry less than two thirds of their capacity")]
+fn known_issue_overloaded_links_carry_most_of_their_capacity() {
+    let report = overload_narrow_links();
+    let transfers_per_second = report.transfer_count * 1000 / report.virtual_ms;
+    assert!(transfers_per_second >= 9300, "known issue: overloaded links carry less than two thirds of their capacity");
 }
