@@ -12,3 +12,6 @@ batches are still told from stopped ones.
 **Cost.** Memory of the size of the journal.
 
 **Test.** `dry_run_leaves_a_released_journal_in_its_format`.
+
+`payments --since` and `invoice --status` migrated a terminal's database in the same way, and now only read it:
+`reading_changes_no_file_of_an_earlier_release`.

@@ -42,7 +42,7 @@ impl<'a> Batch<'a> {
     }
 
     pub(super) fn get_next_round(&self) -> u64 {
-        self.attempts.last().map_or(0, |attempt| attempt.round + 1)
+        self.attempts.iter().map(|attempt| attempt.round + 1).max().unwrap_or(0)
     }
 
     fn iterate_pending_attempts(&self) -> impl Iterator<Item = &Attempt> {

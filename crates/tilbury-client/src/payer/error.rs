@@ -141,6 +141,14 @@ pub enum PayError {
         /// The mismatch.
         problem: RefundProblem,
     },
+    /// The payment to redeem has been refunded, or still can be.
+    #[error("payment {original_id} cannot be redeemed: transaction {refund_id} refunds it")]
+    RefundedRedemption {
+        /// The payment.
+        original_id: TransactionId,
+        /// Its refund.
+        refund_id: TransactionId,
+    },
     /// Anyone can sign for the address that a row names.
     #[error("line {line_number}: {address} is a small-order key, for which anyone can sign")]
     SmallOrderKey {
@@ -199,6 +207,9 @@ pub enum RefundProblem {
     /// Another transaction has refunded the original, or still can.
     #[error("transaction {0} already refunds it")]
     AlreadyRefunded(TransactionId),
+    /// The issuer has burned the original, and pays it out elsewhere.
+    #[error("transaction {0} has redeemed it")]
+    AlreadyRedeemed(TransactionId),
     /// Another row refunds the original.
     #[error("line {0} refunds it too")]
     RepeatedInInput(u64),

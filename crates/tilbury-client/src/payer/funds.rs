@@ -53,6 +53,16 @@ pub(super) async fn check_funds(
     Fees::fetch(chain, sender).await?.check_rows(chain, sender, &account, rows).await
 }
 
+/// Checks only the fees of `rows`.
+pub(super) async fn check_fees(
+    chain: &mut impl Chain,
+    sender: &Sender,
+    rows: &[PayableRow<'_>],
+) -> Result<(), PayError> {
+    let fees = Fees::fetch(chain, sender).await?;
+    rows.iter().try_for_each(|payable| fees.compute_cost(sender, payable.row).map(drop))
+}
+
 impl Fees {
     async fn fetch(chain: &mut impl Chain, sender: &Sender) -> Result<Self, PayError> {
         let Some(state) = chain.fetch_governance().await? else {

@@ -111,6 +111,26 @@ impl Plan {
         rows.iter().zip(&self.rows).filter_map(to_payable_row).collect()
     }
 
+    /// Returns the rows whose live attempts are `is_open`, as if those were still to be signed.
+    pub(super) fn list_open_rows<'a>(
+        &self,
+        rows: &'a [Row],
+        attempts: &'a [Attempt],
+        is_open: impl Fn(&Attempt) -> bool,
+    ) -> Vec<PayableRow<'a>> {
+        let to_open_row = |(row, state): (&'a Row, &RowState)| {
+            let RowState::Live(index) = *state else { return None };
+            let attempt @ &Attempt { occurrence, first_sequence, .. } = &attempts[index];
+            is_open(attempt).then_some(PayableRow {
+                row,
+                occurrence,
+                unpaid_attempt: Some(attempt),
+                first_sequence: Some(first_sequence),
+            })
+        };
+        rows.iter().zip(&self.rows).filter_map(to_open_row).collect()
+    }
+
     /// Returns an orphaned attempt, and one of `payable_rows` that can be an edit of its row. A row is no edit of an
     /// attempt if it was itself signed with that attempt or after it.
     pub(super) fn find_edit<'a>(
@@ -127,11 +147,11 @@ impl Plan {
     }
 }
 
-/// A row that needs a signature.
+/// A row that needs a signature, or whose transaction is to be sent again.
 pub(super) struct PayableRow<'a> {
     pub(super) row: &'a Row,
     pub(super) occurrence: usize,
-    /// The row's latest attempt, which is proven not to have paid.
+    /// The row's latest attempt, which has not paid.
     pub(super) unpaid_attempt: Option<&'a Attempt>,
     /// The lowest [`Attempt::first_sequence`] of the row's attempts.
     pub(super) first_sequence: Option<u64>,

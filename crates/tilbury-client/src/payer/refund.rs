@@ -1,17 +1,24 @@
 //! A refund goes to the sender of a proven payment to this account, is at most its amount, and is made once.
+//! An issuer either refunds a payment or redeems it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use tilbury_types::{Address, AssetRecord, TransactionId, Transfer};
+use tilbury_types::{Action, GovernanceAction, GovernanceRequest, Receipt, TransactionId, Transfer};
 
 use super::chain::Chain;
 use super::error::{PayError, RefundProblem};
+use super::identity::BatchSigner;
 use super::journal::Attempt;
-use super::other_payments::OtherPayments;
+use super::other_payments::{OtherPayments, encode_group_key};
 use super::plan::PayableRow;
-use super::row::{describe_amount, get_refunded_id, get_transfer};
+use super::row::{describe_amount, format_redemption_name, get_redeemed_id, get_refunded_id, get_transfer};
+use super::sender::Sender;
 use crate::ClientError;
 use crate::guard::Guard;
+
+/// The proven receipts of the payments that a batch refunds or redeems.
+pub(super) type Originals = HashMap<TransactionId, Receipt>;
 
 /// Iterates over the line number, the refunded transaction and the transfer of each refund among `payable_rows`.
 fn iterate_refunds<'a>(payable_rows: &[PayableRow<'a>]) -> impl Iterator<Item = (u64, TransactionId, &'a Transfer)> {
@@ -30,7 +37,11 @@ pub(super) fn check_repeated_refunds(
     let mut record_payment = |id, action: &_| {
         problems.extend(get_refunded_id(action).map(|original_id| (original_id, RefundProblem::AlreadyRefunded(id))));
     };
-    own_attempts.iter().filter(|it| it.is_live()).for_each(|it| record_payment(it.id, it.get_action()));
+    let checked_ids: HashSet<_> = payable_rows.iter().filter_map(|payable| Some(payable.unpaid_attempt?.id)).collect();
+    own_attempts
+        .iter()
+        .filter(|it| it.is_live() && !checked_ids.contains(&it.id))
+        .for_each(|it| record_payment(it.id, it.get_action()));
     for recipient in recipients {
         let payments = others.list_payments(&recipient.0)?;
         payments.iter().filter(|it| it.is_live).for_each(|it| record_payment(it.id, &it.action));
@@ -44,19 +55,70 @@ pub(super) fn check_repeated_refunds(
     Ok(())
 }
 
-/// Compares each refund among `payable_rows`, which `sender` pays, with its proven original.
-pub(super) async fn check_originals(
-    chain: &mut impl Chain,
-    assets: &[AssetRecord],
-    sender: Address,
+/// Refuses to redeem a payment that is refunded, and to refund one that is redeemed. A foreign burn below
+/// `recognizable_sequence` can be a redemption although `sender` does not recognize it.
+pub(super) fn check_redemptions(
+    (sender, recognizable_sequence): (&Sender, u64),
+    originals: &Originals,
+    others: &OtherPayments<'_>,
     payable_rows: &[PayableRow<'_>],
 ) -> Result<(), PayError> {
+    for original_id in payable_rows.iter().filter_map(|it| get_redeemed_id(others.batch_name, &it.row.action)) {
+        let payments = others.list_payments(&originals[&original_id].sender.0)?;
+        if let Some(refund) = payments.iter().find(|it| it.is_live && get_refunded_id(&it.action) == Some(original_id))
+        {
+            return Err(PayError::RefundedRedemption { original_id, refund_id: refund.id });
+        }
+    }
+    for (line_number, original_id, _) in iterate_refunds(payable_rows) {
+        let Some((&Transfer { asset, amount, .. }, _)) = originals[&original_id].get_payment() else { continue };
+        let request = GovernanceRequest { fee_asset: asset, action: GovernanceAction::Burn(asset, amount) };
+        let (burn, name) = (Action::Governance(Box::new(request)), format_redemption_name(original_id));
+        for payment in others.list_payments(&encode_group_key(&burn))?.into_iter().filter(|it| it.is_live) {
+            let is_redemption = payment.batch.as_ref().map(|batch| batch.name == name).unwrap_or_else(|| {
+                let index = others.foreign_receipts.partition_point(|it| it.summary.sequence < payment.sequence);
+                let receipts = [(payment.id, others.foreign_receipts[index].summary.timestamp_ms)].into();
+                !BatchSigner::new(&sender.chain_id, &sender.signer, &name)
+                    .recognize_receipts(&burn, 0, receipts)
+                    .is_empty()
+            });
+            if is_redemption {
+                let problem = RefundProblem::AlreadyRedeemed(payment.id);
+                return Err(PayError::InvalidRefund { line_number, original_id, problem });
+            }
+            if payment.batch.is_none() && payment.sequence < recognizable_sequence {
+                return Err(PayError::UnrecognizedReceipt { line_number, id: payment.id });
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Adds the payments that `payable_rows` of the batch `batch_name` refund or redeem to `originals`, and compares each
+/// refund with its original.
+pub(super) async fn fetch_originals(
+    chain: &mut impl Chain,
+    (Sender { assets, signer, .. }, batch_name): (&Sender, &str),
+    payable_rows: &[PayableRow<'_>],
+    originals: &mut Originals,
+) -> Result<(), PayError> {
+    for PayableRow { row, .. } in payable_rows {
+        if let Some(id) = get_redeemed_id(batch_name, &row.action).filter(|id| !originals.contains_key(id)) {
+            originals.insert(id, chain.fetch_receipt(&id).await?);
+        }
+    }
+    let sender = signer.get_address();
     for (line_number, original_id, refund) in iterate_refunds(payable_rows).collect::<Vec<_>>() {
         let to_error = |problem| PayError::InvalidRefund { line_number, original_id, problem };
-        let receipt = chain.fetch_receipt(&original_id).await.map_err(|error| match error {
-            ClientError::Unavailable(_) => to_error(RefundProblem::Unproven(error.to_string())),
-            error => error.into(),
-        })?;
+        let receipt = match originals.entry(original_id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(chain.fetch_receipt(&original_id).await.map_err(|error| match error {
+                    ClientError::Unavailable(_) => to_error(RefundProblem::Unproven(error.to_string())),
+                    error => error.into(),
+                })?)
+            }
+        };
         let payment = receipt.get_payment().filter(|(original, _)| original.recipient == sender);
         let (original, _) = payment.ok_or_else(|| to_error(RefundProblem::NotReceived))?;
         if refund.recipient != receipt.sender {

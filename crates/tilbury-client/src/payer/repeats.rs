@@ -21,7 +21,7 @@ use super::error::PayError;
 use super::journal::BatchRecord;
 use super::other_payments::{OtherPayment, OtherPayments, encode_group_key};
 use super::plan::PayableRow;
-use super::row::{Row, get_payment_key};
+use super::row::{Row, get_payment_key, is_obligation_name};
 use crate::guard::Guard;
 
 /// What decides which payments stop a batch's rows.
@@ -164,6 +164,11 @@ impl Comparison<'_> {
     /// Returns the error if the live `payment` stops one of the `similar` or `equal` rows under any batch name.
     fn detect_retry(&self, payment: &OtherPayment, similar: &RowGroup, equal: Option<&RowGroup>) -> Option<PayError> {
         let id = payment.id;
+        let is_other_obligation =
+            equal.is_none() || payment.batch.as_ref().is_some_and(|it| is_obligation_name(&it.name));
+        if is_obligation_name(self.others.batch_name) && is_other_obligation {
+            return None;
+        }
         let is_stopped = |batch: &BatchRecord| self.stopped_batches.iter().any(|stopped| stopped.name == batch.name);
         match (equal.and_then(|group| group.payable_line_number), &payment.batch) {
             (Some(line_number), Some(batch)) if is_stopped(batch) && Guard::UnreportedPayment.is_enabled() => {

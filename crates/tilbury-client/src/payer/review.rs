@@ -11,7 +11,7 @@ use super::journal::{Attempt, BatchRecord};
 use super::other_payments::OtherPayments;
 use super::outcome::Fate;
 use super::plan::{PayableRow, Plan};
-use super::refund::check_repeated_refunds;
+use super::refund::{Originals, check_redemptions, check_repeated_refunds};
 use super::repeats::Comparison;
 use super::row::{Row, describe_action, get_refunded_id};
 use super::sender::Sender;
@@ -49,7 +49,7 @@ impl Review<'_> {
     /// Refuses `payable_rows`, which are those of the `plan` for `batch`, if one of them could be paid twice.
     pub(super) fn compare_rows(
         &self,
-        (batch, history): (&Batch, &History),
+        (batch, history, originals): (&Batch, &History, &Originals),
         plan: &Plan,
         payable_rows: &[PayableRow<'_>],
     ) -> Result<(), PayError> {
@@ -63,6 +63,8 @@ impl Review<'_> {
             if self.needs_history(batch) { Some(1) } else { attempts.first().map(|first| first.first_sequence) };
         let others = OtherPayments::load(journal, &record.name, first_sequence)?;
         check_repeated_refunds(attempts, &others, payable_rows)?;
+        let recognizable_sequence = if config.allows_repeats { 0 } else { self.find_recognizable_sequence(&others)? };
+        check_redemptions((self.sender, recognizable_sequence), originals, &others, payable_rows)?;
         if !config.allows_repeats {
             let earlier_attempts = (0..).zip(attempts).filter(|(index, _)| !self.signed_attempts.contains(index));
             let comparison = Comparison {
@@ -71,11 +73,7 @@ impl Review<'_> {
                 is_derived: self.is_derived,
                 start_sequence: earlier_attempts.map(|(_, attempt)| attempt.first_sequence).min(),
                 has_unknown_rows: record.is_adopted || !record.is_reported,
-                recognizable_sequence: if record.has_chosen_name() {
-                    self.find_recognizable_sequence(&others)?
-                } else {
-                    0
-                },
+                recognizable_sequence: if record.has_chosen_name() { recognizable_sequence } else { 0 },
             };
             comparison.check_rows(self.rows, payable_rows)?;
             payable_rows.iter().try_for_each(|payable| check_hidden_execution(record, &others, payable))?;

@@ -17,6 +17,36 @@ pub enum BatchName {
     Unnamed,
 }
 
+const DEPOSIT_PREFIXES: [&str; 2] = ["mint for deposit ", "transfer of deposit "];
+const REDEMPTION_PREFIX: &str = "redemption ";
+
+impl BatchName {
+    /// Returns the names of the mint and of the transfer of the deposit with `reference`.
+    pub fn from_deposit(reference: &[u8]) -> [Self; 2] {
+        DEPOSIT_PREFIXES.map(|prefix| Self::Explicit(format!("{prefix}{}", String::from_utf8_lossy(reference))))
+    }
+
+    /// Returns the name of the burn that redeems the payment `id`. It excludes a refund of that payment.
+    pub fn from_redemption(id: TransactionId) -> Self {
+        Self::Explicit(format_redemption_name(id))
+    }
+}
+
+pub(super) fn format_redemption_name(id: TransactionId) -> String {
+    format!("{REDEMPTION_PREFIX}{id}")
+}
+
+/// Returns the payment that the batch `batch_name` redeems with `action`.
+pub(super) fn get_redeemed_id(batch_name: &str, action: &Action) -> Option<TransactionId> {
+    batch_name.strip_prefix(REDEMPTION_PREFIX)?.parse().ok().filter(|_| matches!(action, Action::Governance(_)))
+}
+
+/// Returns whether `batch_name` identifies what is owed: a deposit, a redemption or a payment request. Two such batches
+/// are never retries of each other.
+pub(super) fn is_obligation_name(batch_name: &str) -> bool {
+    DEPOSIT_PREFIXES.into_iter().chain([REDEMPTION_PREFIX, "tilbury:til1"]).any(|prefix| batch_name.starts_with(prefix))
+}
+
 /// One transaction to execute once.
 #[derive(Clone, Debug)]
 pub(super) struct Row {

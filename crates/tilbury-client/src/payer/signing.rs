@@ -46,7 +46,7 @@ pub(super) fn list_signable_rows<'a>(
 /// Returns attempts for the first of `rows`, which belong to `batch`, with one expiry.
 pub(super) fn sign_chunk(
     chain: &impl Chain,
-    (sender, signer): (&Sender, &BatchSigner),
+    (Review { sender, signed_attempts, .. }, signer): (&Review, &BatchSigner),
     (batch, history): (&Batch, &History),
     rows: &[PayableRow],
 ) -> Result<Vec<Attempt>, PayError> {
@@ -57,7 +57,8 @@ pub(super) fn sign_chunk(
         Signer::Offline(file) => file.first_sequence.clamp(1, history.next_sequence),
         _ => history.next_sequence,
     };
-    let (round, mut attempts) = (batch.get_next_round(), Vec::new());
+    let own_round = signed_attempts.iter().next().map(|index| batch.get_attempts()[*index].round);
+    let (round, mut attempts) = (own_round.unwrap_or_else(|| batch.get_next_round()), Vec::new());
     let sign_row = |&PayableRow { row, occurrence, .. }: &PayableRow| {
         let transaction = signer.sign_row(&row.action, occurrence, valid_until_ms)?;
         let id = transaction.body.compute_id(chain_id);

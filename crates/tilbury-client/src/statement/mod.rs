@@ -17,7 +17,7 @@ pub use stream_reader::MissingRange;
 use stream_reader::{StreamReader, count_earlier_receipts};
 use tilbury_api::ReceiptStream;
 use tilbury_light::{VerifiedAccount, VerifyError};
-use tilbury_types::{AccountProof, Address, AssetId, HeaderProof, Height, Lane};
+use tilbury_types::{AccountProof, Address, AssetId, HeaderProof, Height, Lane, Receipt};
 use tokio::sync::Semaphore;
 use totals::Totals;
 pub use totals::{AssetSummary, Reconciliation, Turnover};
@@ -238,6 +238,28 @@ pub async fn fetch_statement_with(
         assets,
         missing_ranges,
     })
+}
+
+/// Returns the first retained payment to `lane` of `account` that `is_match`.
+///
+/// # Errors
+/// Returns [`StatementError`] if the gateways fail, or withhold a receipt.
+pub async fn find_payment(
+    client: &mut QueryClient,
+    account: &VerifiedAccount,
+    lane: Lane,
+    is_match: impl Fn(&Receipt) -> bool,
+) -> Result<Option<Receipt>, StatementError> {
+    let (stream, permits) =
+        (ReceiptStream::new(account.get_address(), Some(lane)), Arc::new(Semaphore::new(MAX_REQUEST_COUNT)));
+    let sequences = 1..stream.get_counter(account.get_record()) + 1;
+    let mut reader = StreamReader::new(client, stream, sequences, PREFETCH_PAGE_COUNT, permits);
+    while let Some(receipts) = reader.read_receipts(client).await? {
+        if let Some(receipt) = receipts.get_receipts().iter().find(|receipt| is_match(receipt)) {
+            return Ok(Some(receipt.clone()));
+        }
+    }
+    Ok(None)
 }
 
 /// Verifies `proof` through a current proof of its block, because the client may no longer trust its signers.

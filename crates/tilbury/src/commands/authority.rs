@@ -1,13 +1,15 @@
 //! `tilbury authority`: the actions of the chain's authority, other than `staking admit`.
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use tilbury_client::payment_file::parse_typed_amount;
 use tilbury_types::{
-    Action, Address, Amount, AssetFees, AssetId, AssetRecord, GovernanceAction, GovernanceRequest, STAKING_ASSET, Term,
-    VersionSchedule,
+    Action, Address, Amount, AssetFees, AssetId, AssetRecord, Genesis, GovernanceAction, GovernanceRequest,
+    STAKING_ASSET, Term, VersionSchedule,
 };
 
+use super::assets::AssetList;
 use super::sender_arguments::SenderArguments;
+use super::staking::fetch_validators;
 use crate::output::Output;
 
 /// As the authority, add an asset, remove a candidate, or change the chain's limits, version or authority.
@@ -65,6 +67,9 @@ enum Command {
         /// The candidate's owner account.
         #[arg(long, value_name = "ADDRESS")]
         owner: Address,
+        /// Confirm that the candidate keeps its seat for now, because no election of this set can unseat a validator.
+        #[arg(long)]
+        allow_seated: bool,
         #[command(flatten)]
         request: RequestArguments,
     },
@@ -114,10 +119,26 @@ pub(super) fn build_request(fee_asset: AssetId, action: GovernanceAction) -> any
 
 impl RequestArguments {
     pub(super) fn execute_request(&self, action: GovernanceAction, output: Output) -> anyhow::Result<()> {
-        self.sender.execute_action(output, |_, assets, _| {
-            let fee_asset = self.fee_asset.as_deref().map(|code| assets.require_asset(Some(code))).transpose()?;
-            build_request(fee_asset.unwrap_or(STAKING_ASSET), action.clone())
-        })
+        self.sender.execute_action(output, |_, assets, _| self.build_action(assets, action.clone()))
+    }
+
+    fn build_action(&self, assets: &AssetList, action: GovernanceAction) -> anyhow::Result<Action> {
+        let fee_asset = self.fee_asset.as_deref().map(|code| assets.require_asset(Some(code))).transpose()?;
+        build_request(fee_asset.unwrap_or(STAKING_ASSET), action)
+    }
+
+    /// Refuses to remove `owner` if it would keep its seat. An election unseats at most a third of the set.
+    fn check_removal(&self, genesis: &Genesis, owner: Address) -> anyhow::Result<()> {
+        let (view, max_swap_count) =
+            (fetch_validators(&self.sender.payer.chain.gateways)?, genesis.parameters.max_swap_count);
+        let seat_count = view.elected_seats.len();
+        ensure!(
+            (seat_count >= 3 && max_swap_count > 0)
+                || !view.candidates.iter().any(|it| it.owner == owner && it.elected_seat.is_some()),
+            "the candidate would keep its seat: an election unseats nobody while the set has fewer than 3 seats or \
+             max_swap_count is 0, and they are {seat_count} and {max_swap_count}. Pass --allow-seated to record the removal"
+        );
+        Ok(())
     }
 }
 
@@ -141,7 +162,14 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             let asset = AssetRecord { code, decimals, supply: Amount(0), fee: Amount(0), issuer };
             (request, GovernanceAction::AddAsset { fees: fees.parse_fees(&asset)?, code: asset.code, decimals, issuer })
         }
-        Command::RemoveCandidate { owner, request } => (request, GovernanceAction::RemoveCandidate(owner)),
+        Command::RemoveCandidate { owner, allow_seated: false, request } => {
+            return request.sender.execute_checked_action(
+                output,
+                |_, assets, _| request.build_action(assets, GovernanceAction::RemoveCandidate(owner)),
+                |genesis, _| request.check_removal(genesis, owner),
+            );
+        }
+        Command::RemoveCandidate { owner, request, .. } => (request, GovernanceAction::RemoveCandidate(owner)),
         Command::SetBlockLimit { limit, request } => (request, GovernanceAction::SetBlockLimit(limit)),
         Command::ScheduleVersion { protocol_version: version, term, request } => {
             (request, GovernanceAction::ScheduleVersion(VersionSchedule { version, term: Term(term) }))

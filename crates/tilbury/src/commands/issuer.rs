@@ -1,16 +1,18 @@
 //! `tilbury issuer`: the actions of an asset's issuer.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tilbury_client::parse_reference_text;
 use tilbury_client::payer::BatchName;
+use tilbury_client::statement::find_payment;
 use tilbury_types::{
-    Action, Address, Amount, AssetId, GovernanceAction, Lane, Reference, ShortBytes, TransactionId, Transfer,
+    Action, Address, Amount, AssetId, GovernanceAction, Lane, Receipt, Reference, ShortBytes, TransactionId, Transfer,
 };
 
 use super::assets::AssetList;
 use super::authority::{FeeArguments, build_request};
 use super::client_arguments::{create_lane_parser, create_runtime};
-use super::sender_arguments::{ProvenFailure, SenderArguments};
+use super::governance::ChainArguments;
+use super::sender_arguments::{ProvenFailure, Sender, SenderArguments};
 use crate::output::Output;
 
 /// As an asset's issuer, take a deposit, redeem one, freeze an account, or set the fees.
@@ -151,15 +153,41 @@ fn take_deposit(
 ) -> anyhow::Result<()> {
     let mut sender = arguments.issuer.sender.load_sender(output)?;
     let (asset, amount) = sender.parse_input(|_, assets| arguments.parse_price(assets))?;
-    let name_batch = |step| BatchName::Explicit(format!("{step} {}", String::from_utf8_lossy(reference.as_slice())));
+    let [mint_name, transfer_name] = BatchName::from_deposit(reference.as_slice());
     let transfer = Transfer { recipient: to, lane, asset, amount, reference: Reference::Invoice(reference.clone()) };
     let mint = build_request(asset, GovernanceAction::Mint(asset, amount))?;
-    sender.complete_action(name_batch("mint for deposit"), mint)?;
-    sender.complete_action(name_batch("transfer of deposit"), Action::Transfer(transfer)).map_err(|error| {
+    if !arguments.issuer.sender.build_config().allows_repeats {
+        let result = check_other_issuers(&sender, &arguments.issuer.sender.payer.chain, &transfer);
+        sender.refusal = result.err().map(|error| format!("{error:#}"));
+    }
+    sender.complete_action(mint_name, mint)?;
+    sender.complete_action(transfer_name, Action::Transfer(transfer)).map_err(|error| {
         let state =
             if error.is::<ProvenFailure>() { "but not paid; remove the cause, and" } else { "and may be paid;" };
         error.context(format!("the deposit is minted {state} run the same command again"))
     })
+}
+
+/// Refuses the `transfer` of a deposit that the issuer before a hand-over can have made. Only the depositor's receipts
+/// show that, because the chain does not list former issuers.
+fn check_other_issuers(sender: &Sender, chain: &ChainArguments, transfer: &Transfer) -> anyhow::Result<()> {
+    let (issuer, state) =
+        (sender.get_account()?, chain.trust.load_state(&sender.genesis, &chain.gateways.create_pool()?)?);
+    let is_deposit = |receipt: &Receipt| {
+        let has_reference =
+            |(payment, _): (&Transfer, _)| (payment.asset, &payment.reference) == (transfer.asset, &transfer.reference);
+        receipt.sender != issuer && receipt.get_payment().is_some_and(has_reference)
+    };
+    let (mut client, runtime) = (state.create_client(), create_runtime()?);
+    let (account, _) =
+        runtime.block_on(client.fetch_account(&transfer.recipient)).map_err(|error| state.explain_error(error))?;
+    let result = runtime.block_on(find_payment(&mut client, &account, transfer.lane, is_deposit));
+    state.save_state(client.get_light_client(), sender.output);
+    let Some(Receipt { id, sender, .. }) = result? else { return Ok(()) };
+    bail!(
+        "the depositor has received transaction {id} with this reference from {sender}, which may be a former issuer; \
+         pass --allow-repeat if that was not this deposit"
+    )
 }
 
 fn redeem_payment(id: TransactionId, arguments: &SenderArguments, output: Output) -> anyhow::Result<()> {
@@ -173,7 +201,7 @@ fn redeem_payment(id: TransactionId, arguments: &SenderArguments, output: Output
         proven.get_receipts()[0].get_payment().with_context(|| format!("{id} is not a successful payment"))?;
     ensure!(payment.recipient == issuer, "payment {id} went to {}, not to this issuer", payment.recipient);
     let burn = build_request(payment.asset, GovernanceAction::Burn(payment.asset, payment.amount))?;
-    sender.complete_action(BatchName::Explicit(format!("redemption {id}")), burn)
+    sender.complete_action(BatchName::from_redemption(id), burn)
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {

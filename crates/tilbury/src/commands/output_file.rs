@@ -19,9 +19,11 @@ fn resolve_path(path: &Path) -> Option<PathBuf> {
 
 fn identify_content(bytes: &[u8]) -> Option<&'static str> {
     let has_field = |name| serde_json::from_slice::<Value>(bytes).is_ok_and(|value| value.get(name).is_some());
+    // A key of the partner ledger is 32 bytes in hexadecimal.
+    let digits = bytes.trim_ascii().strip_prefix(b"0x").unwrap_or(bytes.trim_ascii());
     if bytes.starts_with(b"SQLite format 3\0") {
         Some("a journal or a database")
-    } else if has_field("secret") {
+    } else if has_field("secret") || (digits.len() == 64 && digits.iter().all(u8::is_ascii_hexdigit)) {
         Some("a key")
     } else if has_field("allocations_hash") {
         Some("a genesis document")

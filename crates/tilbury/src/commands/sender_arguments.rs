@@ -121,9 +121,21 @@ impl SenderArguments {
         output: Output,
         build_action: impl Fn(&Genesis, &AssetList, Address) -> anyhow::Result<Action>,
     ) -> anyhow::Result<()> {
+        self.execute_checked_action(output, build_action, |_, _| Ok(()))
+    }
+
+    /// As [`Self::execute_action`], but signs nothing if `check_state` fails. An earlier run's action, which can have
+    /// caused that state, is still reported.
+    pub(super) fn execute_checked_action(
+        &self,
+        output: Output,
+        build_action: impl Fn(&Genesis, &AssetList, Address) -> anyhow::Result<Action>,
+        check_state: impl FnOnce(&Genesis, Address) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let mut sender = self.load_sender(output)?;
         let account = sender.get_account()?;
         let action = sender.parse_input(|genesis, assets| build_action(genesis, assets, account))?;
+        sender.refusal = check_state(&sender.genesis, account).err().map(|error| format!("{error:#}"));
         sender.complete_action(self.get_explicit_batch().unwrap_or(BatchName::Unnamed), action)
     }
 }

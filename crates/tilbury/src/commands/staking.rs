@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use anyhow::ensure;
 use tilbury_api::{ValidatorsView, format_amount, parse_amount, paths};
 use tilbury_client::QueryConfig;
-use tilbury_client::payer::BatchName;
 use tilbury_types::{Action, Address, Amount, Genesis, Hash, ProvenVoteKey, Registration, Stake, StakingAction};
 
 use super::client_arguments::{GatewayArguments, create_runtime};
@@ -111,17 +110,20 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Command::Bond(AmountArguments { amount, sender }) => {
             sender.execute_staking(output, |genesis, _| parse_stake(genesis, &amount).map(StakingAction::Bond))
         }
-        Command::Unbond { arguments: AmountArguments { amount, sender: arguments }, allow_below_minimum } => {
-            let mut sender = arguments.load_sender(output)?;
-            let (owner, stake) = (sender.get_account()?, parse_stake(&sender.genesis, &amount)?);
-            if !allow_below_minimum {
-                // The stake can be low because this command has executed already.
-                let result = check_remaining_stake(&arguments.payer.chain.gateways, &sender.genesis, &owner, stake);
-                sender.refusal = result.err().map(|error| format!("{error:#}"));
-            }
-            let batch_name = arguments.get_explicit_batch().unwrap_or(BatchName::Unnamed);
-            sender.complete_action(batch_name, Action::Staking(StakingAction::Unbond(stake)))
-        }
+        Command::Unbond { arguments: AmountArguments { amount, sender }, allow_below_minimum } => sender
+            .execute_checked_action(
+                output,
+                |genesis, _, _| Ok(Action::Staking(StakingAction::Unbond(parse_stake(genesis, &amount)?))),
+                |genesis, owner| match allow_below_minimum {
+                    true => Ok(()),
+                    false => check_remaining_stake(
+                        &sender.payer.chain.gateways,
+                        genesis,
+                        &owner,
+                        parse_stake(genesis, &amount)?,
+                    ),
+                },
+            ),
         Command::Withdraw(sender) => sender.execute_staking(output, |_, _| Ok(StakingAction::Withdraw)),
         Command::Unjail(sender) => sender.execute_staking(output, |_, _| Ok(StakingAction::Unjail)),
         Command::RotateKey(VoteKeyArguments { vote_key, sender }) => sender
@@ -150,7 +152,7 @@ impl SenderArguments {
     }
 }
 
-fn fetch_validators(gateways: &GatewayArguments) -> anyhow::Result<ValidatorsView> {
+pub(super) fn fetch_validators(gateways: &GatewayArguments) -> anyhow::Result<ValidatorsView> {
     Ok(create_runtime()?.block_on(tilbury_client::fetch_claim(
         gateways.create_pool()?,
         paths::VALIDATORS,

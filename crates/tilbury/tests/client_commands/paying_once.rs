@@ -123,6 +123,8 @@ fn output_options_replace_no_key_or_journal() {
     sender.write_payroll("payroll.csv", &[("1.00", "a")]);
     sender.assert_refused("--file payroll.csv --results payer.key.journal", "must not be the same file as --journal");
     sender.assert_refused("--file payroll.csv --results recipient.key", "holds a key");
+    sender.workspace.write_file("admin.key", format!("0x{}\n", "ab".repeat(32)));
+    sender.assert_refused("--to TO --amount 1 --proof admin.key", "holds a key");
     sender.assert_refused("--to TO --amount 1 --proof genesis.json", "holds a genesis document");
     sender.run_transfer("--file payroll.csv");
     sender.copy_file("payer.key.journal", "backup");

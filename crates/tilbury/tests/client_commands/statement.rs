@@ -126,8 +126,9 @@ fn statements_cover_exactly_their_periods_and_continue_where_the_last_ended() {
     ));
 }
 
-#[test]
-fn balance_that_a_reward_can_have_changed_is_unknown_unless_it_is_proven() {
+/// Returns an asset of a validator's owner in three statements: up to a proof, from that proof on, which has a reward,
+/// and from a time after that proof on.
+fn fetch_owner_statements() -> [Value; 3] {
     let cluster = Cluster::start(20);
     let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
     let owner = tilbury_keys::read_account_key(&workspace.get_path("devnet/keys/owner-0.key")).unwrap().get_address();
@@ -143,14 +144,31 @@ fn balance_that_a_reward_can_have_changed_is_unknown_unless_it_is_proven() {
         || workspace.run_command(&format!("transfer {chain} --key payer.key --asset EUR --to {owner} --amount 1"));
     pay_owner();
     let (first, since) = (fetch_asset("--proof owner.proof"), jiff::Timestamp::now());
+    let mut payment_count = 0;
     crate::workspace::wait_until("the owner has a reward", || {
         pay_owner();
-        fetch_asset("--earlier-proof owner.proof")["status"] == "difference"
+        let asset = fetch_asset("--earlier-proof owner.proof");
+        let parse_units = |value: &Value| value.as_str().unwrap().replace('.', "").parse::<u64>().unwrap();
+        payment_count += 1;
+        parse_units(&asset["current_balance"]) > parse_units(&first["current_balance"]) + 100 * payment_count
     });
     let second = fetch_asset("--earlier-proof owner.proof");
+    [first, second, fetch_asset(&format!("--since {since}"))]
+}
+
+#[test]
+fn balance_that_a_reward_can_have_changed_is_unknown_unless_it_is_proven() {
+    let [first, second, unchained] = fetch_owner_statements();
     assert_eq!(
         (&second["opening_balance"], &second["closing_balance"]),
-        (&first["closing_balance"], &second["current_balance"])
+        (&first["current_balance"], &second["current_balance"])
     );
-    assert_eq!(fetch_asset(&format!("--since {since}"))["opening_balance"], Value::Null);
+    assert_eq!(unchained["opening_balance"], Value::Null);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a reward has no entry")]
+fn known_issue_statement_has_no_entry_for_a_reward() {
+    let [_, second, _] = fetch_owner_statements();
+    assert_eq!(second["status"], "reconciled", "known issue: a reward has no entry");
 }

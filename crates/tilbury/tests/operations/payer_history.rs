@@ -72,3 +72,48 @@ fn pruned_receipts_never_cause_a_second_payment_and_do_not_stop_other_rows() {
     network.gateway.wait_for_blocks(2);
     network.wait_for_balance(merchant, "USD", "3.00", "");
 }
+
+/// Makes a deposit and hands the asset over. Returns the same deposit's command for the new issuer.
+fn hand_over_after_deposit(workspace: &Workspace, network: &Network) -> String {
+    let options = format!("{} --asset USD", network.format_chain_arguments());
+    let successor = tilbury_keys::read_account_key(&workspace.get_path("payer.key")).unwrap().get_address();
+    let deposit = format!("issuer deposit {options} --amount 50 --to {}", network.merchant);
+    workspace.run_command(&format!("issuer mint {options} --key authority.key --amount 1"));
+    workspace.run_command(&format!("{deposit} --key authority.key --reference WIRE-1"));
+    workspace.run_command(&format!("issuer hand-over {options} --key authority.key --to {successor}"));
+    format!("{deposit} --key payer.key --reference WIRE-1")
+}
+
+#[test]
+fn checks_of_the_chain_stop_an_ineffective_or_repeated_action_but_not_a_rerun() {
+    let workspace = Workspace::create();
+    let network = Network::start_traced(&workspace, "parameters.max_swap_count = 0", "");
+    let deposit = hand_over_after_deposit(&workspace, &network);
+    assert!(workspace.run_failing_command(&deposit).contains("which may be a former issuer"));
+    workspace.run_command(&format!("{deposit}0"));
+
+    let (chain, owner) = (network.format_chain_arguments(), network.validators[0].show_key("owner.key"));
+    let removal = format!("authority remove-candidate {chain} --key authority.key --owner {owner} --batch removal");
+    assert!(workspace.run_failing_command(&removal).starts_with("the candidate would keep its seat"));
+    workspace.run_command(&format!("{removal} --allow-seated"));
+    assert_eq!(workspace.run_command(&removal)[0]["is_from_earlier_run"], true);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new issuer repeats a deposit whose receipt is pruned")]
+fn known_issue_new_issuer_repeats_a_pruned_deposit() {
+    let workspace = Workspace::create();
+    let mut network = Network::assemble_traced(&workspace, "", "");
+    network.gateway.set_config("gateway = { receipt_retention_s = 10, segment_bytes = 1024 }");
+    network.start_nodes();
+    let deposit = hand_over_after_deposit(&workspace, &network);
+    let url = format!(
+        "{}{}?address={}&lane=0&from_sequence=1",
+        network.gateway.get_gateway_url(),
+        paths::RECEIPT_PROOFS,
+        network.merchant
+    );
+    wait_until("the receipt is pruned", || send_request(&url, None).unwrap().0 == 410);
+    let status = workspace.build_command(&deposit).output().unwrap().status;
+    assert!(!status.success(), "known issue: a new issuer repeats a deposit whose receipt is pruned");
+}

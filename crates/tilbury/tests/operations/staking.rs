@@ -49,7 +49,9 @@ fn unbonding_below_the_minimum_stake_needs_a_confirmation() {
     let owner = &network.validators[0];
     let error = workspace.run_failing_command(&network.format_staking_command(owner, "unbond --amount 100.01"));
     assert!(error.starts_with("the remaining stake of 899.99 TIL would be below minimum_stake 900.00"), "{error}");
-    network.run_staking_command(owner, "unbond --amount 100");
+    for _ in 0..2 {
+        network.run_staking_command(owner, "unbond --amount 100 --batch once");
+    }
     network.run_staking_command(owner, "unbond --amount 0.01 --allow-below-minimum");
     wait_until("the stake is reduced", || network.fetch_candidate(owner)["bonded_stake"] == "899.99");
 }

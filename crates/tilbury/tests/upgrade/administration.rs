@@ -152,3 +152,23 @@ fn operator_issues_a_currency_on_an_upgraded_chain() {
     let supply = parse_cents(&operator.run_command("governance")["assets"][2]["supply"]);
     assert_eq!((supply, statements.iter().map(|(balance, fees)| balance + fees).sum()), (400_100, supply));
 }
+
+#[test]
+#[ignore = "needs the released binary, which scripts/check-upgrade builds"]
+#[should_panic(expected = "known issue: release 0.1.0 cannot decode a governance receipt")]
+fn known_issue_first_release_cannot_decode_a_governance_receipt() {
+    let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS, 0);
+    let status = devnet.read_status();
+    let (gateway, recipient) =
+        (format!("--gateway {}", get_text(&status["gateway_urls"][0])), get_text(&status["accounts"][0]["address"]));
+    devnet.run_command(Released, "light init --genesis net/genesis.json --state light.state");
+    let is_readable = |action: &str| {
+        let options = format!("--genesis net/genesis.json {gateway} --key net/keys/authority.key --asset USD");
+        let id = get_text(&devnet.run_command(Current, &format!("{action} {options}"))["id"]);
+        let arguments = format!("light fetch-proof --state light.state {gateway} {id} --output {id}.proof");
+        devnet.build_command(Released, &arguments).output().unwrap().status.success()
+    };
+    let is_mint_readable = is_readable("issuer mint --amount 10");
+    assert!(is_readable(&format!("transfer --amount 1 --to {recipient}")));
+    assert!(is_mint_readable, "known issue: release 0.1.0 cannot decode a governance receipt");
+}

@@ -3,6 +3,7 @@
 mod lock;
 mod other_chains;
 mod receipts;
+mod records;
 mod schema;
 #[cfg(test)]
 mod tests;
@@ -11,13 +12,13 @@ use std::path::{Path, PathBuf};
 
 pub(super) use lock::BatchLock;
 pub(super) use receipts::{ForeignReceipt, ReceiptSummary};
+pub(super) use records::{Attempt, BatchRecord, Changes};
 use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_types::{
-    Action, Address, AssetId, Authorization, ChainId, Ed25519Signature, GovernanceAction, GovernanceRequest, Height,
-    ResultCode, Transaction, TransactionId, decode, encode, is_single_use_salt,
+    Action, Address, AssetId, ChainId, GovernanceAction, GovernanceRequest, Height, ResultCode, Transaction, decode,
+    encode, is_single_use_salt,
 };
 
-use super::chain::FinalReceipt;
 use super::identity::EXPIRY_STEP_MS;
 use super::outcome::Fate;
 use super::row::get_transfer;
@@ -26,86 +27,6 @@ use crate::database::{Database, begin_write, check_field};
 
 const ATTEMPT_COLUMNS: &str = "signed_transaction, occurrence, round, first_sequence, height, result_code";
 const BATCH_COLUMNS: &str = "name, is_named, is_reported, is_adopted, allows_repeats";
-
-/// One signed transaction for one row.
-#[derive(Clone, Debug)]
-pub(super) struct Attempt {
-    pub(super) id: TransactionId,
-    pub(super) transaction: Transaction,
-    /// Distinguishes the equal rows of a batch.
-    pub(super) occurrence: usize,
-    /// Equal for the attempts that a batch signed together, and higher for later ones.
-    pub(super) round: u64,
-    /// The lowest outgoing sequence number that the attempt's receipt can have.
-    pub(super) first_sequence: u64,
-    pub(super) fate: Option<Fate>,
-}
-
-impl Attempt {
-    /// The signature of an attempt that was recognized by its receipt. It has a fate, so it is never sent.
-    pub(super) const ADOPTED_AUTHORIZATION: Authorization = Authorization::Ed25519(Ed25519Signature::ZERO);
-
-    /// Returns whether the attempt was signed without this journal. Its `round` is then that of its adoption.
-    pub(super) fn is_adopted(&self) -> bool {
-        self.transaction.authorization == Self::ADOPTED_AUTHORIZATION
-    }
-
-    pub(super) fn get_action(&self) -> &Action {
-        &self.transaction.body.action
-    }
-
-    pub(super) fn is_offline(&self) -> bool {
-        self.transaction.body.offline_max_fee.is_some()
-    }
-
-    /// Returns whether the attempt has paid, or is not proven not to.
-    pub(super) fn is_live(&self) -> bool {
-        self.fate.is_none_or(Fate::is_paid)
-    }
-}
-
-/// A stored batch.
-#[derive(Clone, Debug)]
-pub(super) struct BatchRecord {
-    pub(super) name: String,
-    pub(super) is_named: bool,
-    /// Whether the user has got the fate of every row since the batch last signed.
-    pub(super) is_reported: bool,
-    /// Whether the batch has also run without this journal.
-    pub(super) is_adopted: bool,
-    /// Whether its first run had [`super::PayerConfig::allows_repeats`].
-    pub(super) allows_repeats: bool,
-}
-
-impl BatchRecord {
-    /// The start of the name that an offline file without a batch name gets. 16 random hexadecimal digits follow.
-    pub(super) const OFFLINE_NAME_PREFIX: &str = "offline-";
-
-    /// Returns whether the name comes from the user, who can have used it with another signer or other rows.
-    pub(super) fn has_chosen_name(&self) -> bool {
-        let is_random = |suffix: &str| suffix.len() == 16 && u64::from_str_radix(suffix, 16).is_ok();
-        self.is_named && !self.name.strip_prefix(Self::OFFLINE_NAME_PREFIX).is_some_and(is_random)
-    }
-}
-
-/// The changes to one batch that a commit stores.
-#[derive(Default)]
-pub(super) struct Changes {
-    /// Number of attempts that were stored before.
-    pub(super) stored_attempt_count: usize,
-    /// The stored attempts that have got a fate.
-    pub(super) resolved_attempts: Vec<usize>,
-    /// New receipts, each with whether it belongs to an attempt.
-    pub(super) receipts: Vec<(FinalReceipt, bool)>,
-    /// A sequence number up to which every receipt is stored.
-    pub(super) complete_sequence: u64,
-    /// A sequence number up to which every receipt is stored or accepted as pruned.
-    pub(super) accepted_sequence: u64,
-    /// Whether one of the new attempts was signed without this journal.
-    pub(super) is_adopted: bool,
-    /// Whether one of the new attempts is signed now, which clears [`BatchRecord::is_reported`].
-    pub(super) is_unreported: bool,
-}
 
 /// Returns the bytes by which attempts are indexed. Those of a transfer start with its recipient.
 pub(super) fn encode_action_key(action: &Action) -> Vec<u8> {
@@ -267,10 +188,11 @@ impl Journal {
         Ok(body.is_some_and(|body| body.valid_until_ms % EXPIRY_STEP_MS != 0 || !is_single_use_salt(body.salt)))
     }
 
-    /// Returns the number of different actions in the batch `name`, or `None` if it has also run without this journal.
+    /// Returns the number of different actions in the batch `name`, or `None` if it can have rows without an attempt:
+    /// it has also run without this journal, or has not signed its last chunk.
     pub(super) fn count_actions(&self, name: &str) -> Result<Option<usize>, StorageError> {
         let query = "SELECT nullif(count(DISTINCT action_key), 0) FROM batches JOIN attempts ON id = batch_id \
-                     WHERE name = ? AND NOT is_adopted";
+                     WHERE name = ? AND NOT is_adopted AND (is_reported OR NOT is_named)";
         Ok(self.database.query_row(query, [name], |row| row.get(0))?)
     }
 

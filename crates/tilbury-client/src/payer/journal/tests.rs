@@ -1,8 +1,9 @@
 //! What the migrations make of the journals that the released versions wrote.
 
-use tilbury_types::{Ed25519SecretKey, Receipt, ReceiptDetail};
+use tilbury_types::{Ed25519SecretKey, Receipt, ReceiptDetail, TransactionId};
 
 use super::*;
+use crate::payer::chain::FinalReceipt;
 use crate::payer::identity::BatchSigner;
 
 /// Opens a copy of the fixture `name`, and returns it with the attempts of its batch `payroll`.

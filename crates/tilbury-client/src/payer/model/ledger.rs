@@ -38,6 +38,8 @@ pub(super) struct Ledger {
     pub(super) failure_probability: f64,
     /// Number of blocks that a slow signer has taken since the last call.
     pub(super) signing_block_count: Arc<AtomicU64>,
+    /// The published fees, if they are not those of genesis.
+    pub(super) governance: Option<GovernanceState>,
     pub(super) reports: Reports,
 }
 
@@ -60,6 +62,7 @@ impl Ledger {
             pruned_count,
             failure_probability,
             reports,
+            governance: None,
             signing_block_count,
         }
     }
@@ -103,7 +106,8 @@ impl Ledger {
         };
         let detail = match body.action {
             Action::Transfer(transfer) => ReceiptDetail::Transfer { transfer, incoming_sequence: 1 },
-            _ => ReceiptDetail::Staking,
+            Action::Governance(request) => ReceiptDetail::Governance(request),
+            Action::Staking(_) => ReceiptDetail::Staking,
         };
         let outgoing_sequence = self.receipts.len() as u64 + 1;
         let receipt = Receipt { id, sender: body.sender, outgoing_sequence, fee: Amount(0), code, detail };
@@ -194,7 +198,8 @@ impl Chain for Connection<'_, '_> {
     }
 
     async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError> {
-        self.count_call().map(|()| None)
+        let governance = self.ledger.governance.clone();
+        self.count_call().map(|()| governance)
     }
 
     async fn count_new_accounts(&mut self, _: &[Address]) -> Result<usize, ClientError> {

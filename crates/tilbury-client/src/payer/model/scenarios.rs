@@ -94,7 +94,7 @@ impl Operator {
     }
 
     /// Adds a payment to the operator, and returns its refund.
-    fn receive_payment(&mut self) -> Action {
+    pub(super) fn receive_payment(&mut self) -> Action {
         let (id, sender) = (TransactionId([self.ledger.reports.month; 32]), get_recipient(8));
         let transfer = build_transfer(self.senders[0].signer.get_address(), 50, Reference::None);
         let (detail, code) = (ReceiptDetail::Transfer { transfer, incoming_sequence: 1 }, ResultCode::SUCCESS);
@@ -169,13 +169,15 @@ impl Operator {
         self.ledger.append_blocks(QUIET_BLOCK_COUNT);
     }
 
+    pub(super) fn build_governance(&self) -> GovernanceState {
+        let (authority, assets, account_prices) = (get_recipient(9), self.senders[0].assets.clone(), vec![Amount(0)]);
+        GovernanceState { protocol_version: 2, schedule: None, authority, block_limit: 1, assets, account_prices }
+    }
+
     /// Returns the signed offline file of `actions`, or `None` if the payer refuses to build it.
-    fn build_signed_file(&mut self, name: &BatchName, actions: &[Action]) -> Option<TransactionFile> {
-        let (authority, rows, assets) = (get_key().get_address(), number_rows(actions), self.senders[0].assets.clone());
+    pub(super) fn build_signed_file(&mut self, name: &BatchName, actions: &[Action]) -> Option<TransactionFile> {
+        let (authority, rows, governance) = (get_key().get_address(), number_rows(actions), self.build_governance());
         self.senders[0].signer = Signer::Offline(TransactionFile::new(CHAIN_ID, authority));
-        let account_prices = vec![Amount(0)];
-        let governance =
-            GovernanceState { protocol_version: 2, schedule: None, authority, block_limit: 1, assets, account_prices };
         let (terms, mut connection) =
             (OfflineTerms { day_count: 1, governance }, Connection::new(&mut self.ledger, Faults::default(), None));
         let mut run = Run::start(&self.senders[0], name, &rows).unwrap();

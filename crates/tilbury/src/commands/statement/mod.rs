@@ -17,7 +17,7 @@ use tilbury_client::statement::{
 };
 use tilbury_client::{ClientError, QueryClient, get_unix_time_ms, write_file_atomically};
 use tilbury_light::VerifiedAccount;
-use tilbury_types::{Address, Proof};
+use tilbury_types::{Address, PROTOCOL_VERSION_2, Proof};
 use views::{EntryView, SummaryView};
 use writer::{Format, StatementWriter};
 
@@ -88,14 +88,18 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let result = runtime.block_on(fetch_closing_account(&mut client, &address, end_ms));
     state.save_state(client.get_light_client(), output);
     let (account, proof) = result.map_err(|error| state.explain_error(error))?;
-    // A version 1 chain has no such proof, and no new assets. An unknown asset is written by index, in base units.
-    let _ = chain.fetch_governance(&genesis, &mut assets, Demand::Optional, output);
-    // This claim can only turn a derived balance into an unknown one.
-    let validators: ValidatorsView = runtime.block_on(client.fetch_json(paths::VALIDATORS))?;
+    // A version 1 chain has no such proof, and no new assets.
+    if account.get_block().get_header().protocol_version >= PROTOCOL_VERSION_2
+        && chain.fetch_governance(&genesis, &mut assets, Demand::Optional, output).is_err()
+    {
+        chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
+    }
+    // This claim, or its absence, can only turn a derived balance into an unknown one.
+    let validators = runtime.block_on(client.fetch_json::<ValidatorsView>(paths::VALIDATORS)).ok();
     let context = StatementContext {
         previous_end: previous_end.flatten(),
         is_validator_owner: genesis.validators.iter().any(|validator| validator.owner == address)
-            || validators.candidates.iter().any(|candidate| candidate.owner == address),
+            || validators.is_none_or(|view| view.candidates.iter().any(|candidate| candidate.owner == address)),
         is_staking_issuer: [&genesis.assets, &assets.records].iter().any(|records| records[0].issuer == address),
     };
 

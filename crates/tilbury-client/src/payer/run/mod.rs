@@ -3,22 +3,23 @@
 //! Rows are signed in chunks. A chunk is stored in the transaction that repeats its comparison, and only if the sender's
 //! receipts were requested just before. After a later pause of any length, its transactions have simply expired.
 
+mod checks;
+
 use std::collections::HashSet;
 
 use super::adoption::find_own_receipts;
 use super::batch::Batch;
 use super::chain::Chain;
 use super::error::PayError;
-use super::expiry::choose_expiry;
-use super::funds::check_funds;
+use super::funds::check_fees;
 use super::history::{History, reconcile_journal};
 use super::identity::BatchSigner;
 use super::journal::{Attempt, BatchLock, BatchRecord, Journal};
 use super::offline::OfflineTerms;
 use super::outcome::{Fate, Progress, RowResult};
 use super::plan::{PayableRow, Plan, RowState};
-use super::refund::check_originals;
-use super::review::{Review, check_gap, check_keys};
+use super::refund::{Originals, fetch_originals};
+use super::review::{Review, check_keys};
 use super::row::{BatchName, Row};
 use super::sender::Sender;
 use super::signing::{check_salt_lifetime, list_signable_rows, sign_chunk};
@@ -27,6 +28,8 @@ use crate::guard::Guard;
 
 /// Time after which the sender's receipts are requested again before signed rows are stored.
 const MAX_HISTORY_AGE_MS: u64 = 2000;
+/// The same for the published fees. From protocol version 3, they bound the fee of what is signed within 300 s.
+const MAX_FEE_AGE_MS: u64 = 60_000;
 
 pub(super) struct Run<'a> {
     sender: &'a Sender,
@@ -36,6 +39,7 @@ pub(super) struct Run<'a> {
     review: Review<'a>,
     /// The foreign receipts that are known not to belong to the batch.
     tested_sequences: HashSet<u64>,
+    originals: Originals,
     lock: BatchLock,
 }
 
@@ -97,6 +101,7 @@ impl<'a> Run<'a> {
             batch: Batch::load(journal, record)?,
             review: Review { sender, rows, is_derived, signed_attempts: HashSet::new() },
             tested_sequences: HashSet::new(),
+            originals: Originals::new(),
             lock,
         })
     }
@@ -117,31 +122,31 @@ impl<'a> Run<'a> {
         if paid_count == self.rows.len() && paid_count > 0 && self.batch.get_record().is_reported {
             return Ok(());
         }
-        let mut max_chunk_length = usize::MAX;
+        let (mut max_chunk_length, mut fee_time_ms) = (usize::MAX, chain.get_time_ms());
         let history = loop {
             let mut history = self.reconcile_batch(chain).await?;
-            let open_attempts = self.list_open_attempts(&history);
-            if !open_attempts.is_empty() {
-                // An offline transaction outlives the salt of another one whose receipt can be in the gap.
-                if open_attempts.iter().any(|(index, _)| self.batch.get_attempts()[*index].is_offline()) {
-                    check_gap(&history)?;
-                }
-                if !self.settle_attempts(chain, &mut history, report_progress).await? {
+            if !self.list_open_attempts(&history).is_empty() {
+                let is_resent = self.check_open_rows(chain, &history, report_progress).await?;
+                if !self.settle_attempts(chain, &mut history, is_resent, report_progress).await? {
                     break history;
                 }
                 continue;
             }
             let revision = self.sender.journal.read_revision()?;
             let attempts = {
-                let rows = self.check_payable_rows(chain, &history).await?;
-                if rows.is_empty() {
+                if !self.check_payable_rows(chain, &history).await? {
                     break history;
                 }
+                let rows = self.list_signable_rows(&self.create_plan());
                 let chunk = &rows[..rows.len().min(max_chunk_length)];
-                sign_chunk(chain, (self.sender, &self.signer), (&self.batch, &history), chunk)?
+                sign_chunk(chain, (&self.review, &self.signer), (&self.batch, &history), chunk)?
             };
             let first_index = self.batch.get_attempts().len();
             let (indices, ids) = (first_index..first_index + attempts.len(), attempts.iter().map(|it| it.id).collect());
+            if chain.get_time_ms().abs_diff(fee_time_ms) > MAX_FEE_AGE_MS {
+                fee_time_ms = chain.get_time_ms();
+                check_fees(chain, self.sender, &self.list_signable_rows(&self.create_plan())).await?;
+            }
             if Guard::RecentHistory.is_enabled() {
                 if chain.get_time_ms().abs_diff(history.request_time_ms) > MAX_HISTORY_AGE_MS {
                     history = self.reconcile_batch(chain).await?;
@@ -153,7 +158,7 @@ impl<'a> Run<'a> {
             }
             self.commit_attempts(&history, attempts, revision)?;
             report_progress(Progress::Signed(ids));
-            let is_settled = self.settle_attempts(chain, &mut history, report_progress).await?;
+            let is_settled = self.settle_attempts(chain, &mut history, true, report_progress).await?;
             let chunk = &self.batch.get_attempts()[indices];
             let executed_count = chunk.iter().filter_map(|attempt| attempt.fate?.get_code()).count();
             if !is_settled || executed_count == 0 || self.list_signable_rows(&self.create_plan()).is_empty() {
@@ -199,12 +204,13 @@ impl<'a> Run<'a> {
         terms: &OfflineTerms,
     ) -> Result<TransactionFile, PayError> {
         let (history, Sender { chain_id, signer, journal, .. }) = (self.reconcile_batch(chain).await?, self.sender);
+        self.batch.commit_changes()?;
         let plan = self.create_plan();
         let rows = plan.list_payable_rows(self.rows, self.batch.get_attempts());
         if !rows.is_empty() {
             self.check_refusal()?;
-            self.review.compare_rows((&self.batch, &history), &plan, &rows)?;
-            check_originals(chain, &self.sender.assets, signer.get_address(), &rows).await?;
+            fetch_originals(chain, (self.sender, &self.batch.get_record().name), &rows, &mut self.originals).await?;
+            self.review.compare_rows((&self.batch, &history, &self.originals), &plan, &rows)?;
         }
         let used_ids: HashSet<_> = journal.list_receipts(1, u64::MAX)?.iter().map(|receipt| receipt.id).collect();
         let is_used = |row: &FileRow| used_ids.contains(&row.body.compute_id(chain_id));
@@ -273,16 +279,17 @@ impl<'a> Run<'a> {
         live_attempts.filter(|(index, _)| is_open(&attempts[*index], history)).collect()
     }
 
-    /// Sends the open attempts that have a row, and waits until none is open. Returns `false` after a timeout.
+    /// Waits until no attempt is open. With `is_sending`, it sends those that have a row. Returns `false` after a timeout.
     async fn settle_attempts(
         &mut self,
         chain: &mut impl Chain,
         history: &mut History,
+        is_sending: bool,
         report_progress: &mut impl FnMut(Progress),
     ) -> Result<bool, PayError> {
         let mut open_attempts = self.list_open_attempts(history);
         let total_count = open_attempts.len();
-        let sendable_attempts = open_attempts.iter().filter(|(_, has_row)| *has_row);
+        let sendable_attempts = open_attempts.iter().filter(|(_, has_row)| *has_row && is_sending);
         let sendable_attempts = sendable_attempts.map(|(index, _)| &self.batch.get_attempts()[*index]);
         let transactions = sendable_attempts.map(|it| (it.id, self.signer.renew_signatures(&it.transaction))).collect();
         chain.start_settlement(history.next_sequence, transactions);
@@ -318,63 +325,6 @@ impl<'a> Run<'a> {
 
     fn list_signable_rows(&self, plan: &Plan) -> Vec<PayableRow<'_>> {
         list_signable_rows((&self.review, &self.signer), &self.batch, plan)
-    }
-
-    fn check_refusal(&self) -> Result<(), PayError> {
-        self.sender.refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))
-    }
-
-    /// Returns the rows to sign, or the reason against one. The funds are checked once, for all chunks.
-    async fn check_payable_rows(
-        &self,
-        chain: &mut impl Chain,
-        history: &History,
-    ) -> Result<Vec<PayableRow<'_>>, PayError> {
-        let (Sender { assets, signer, journal, config, .. }, plan) = (self.sender, self.create_plan());
-        if plan.iterate_matched_attempts().count() < self.rows.len() {
-            self.check_refusal()?;
-        }
-        let rows = self.list_signable_rows(&plan);
-        if rows.is_empty() {
-            return Ok(rows);
-        }
-        self.review.compare_rows((&self.batch, history), &plan, &rows)?;
-        if self.review.signed_attempts.is_empty() {
-            choose_expiry(config, self.batch.get_attempts(), chain.get_time_ms() + history.clock_lag_ms)?;
-            check_originals(chain, assets, signer.get_address(), &rows).await?;
-            // An audit lacks the receipts of its own block, of which a run that has just ended is one.
-            let record = &history.audit.record;
-            let is_outdated = config.is_balance_checked
-                && self.review.needs_history(&self.batch)
-                && journal.read_last_sequence()? > record.outgoing_sequence;
-            check_funds(chain, self.sender, (!is_outdated).then_some(record), &rows).await?;
-        }
-        Ok(rows)
-    }
-
-    /// Stores `attempts`, whose rows were compared with the journal at `revision`, if that comparison still holds.
-    fn commit_attempts(
-        &mut self,
-        history: &History,
-        attempts: Vec<Attempt>,
-        revision: (u64, u64),
-    ) -> Result<(), PayError> {
-        let Self { sender, rows, batch, signer, review, .. } = self;
-        let first_index = batch.get_attempts().len();
-        batch.commit_signed_attempts(attempts, |batch| {
-            check_gap(history)?;
-            let has_changed = sender.journal.read_revision()? != revision && Guard::AtomicComparison.is_enabled();
-            if has_changed || sender.config.allows_repeats {
-                let plan = Plan::new(rows, batch.get_attempts());
-                let rows = list_signable_rows((review, signer), batch, &plan);
-                review.compare_rows((batch, history), &plan, &rows)?;
-                review.record_confirmation(history, &rows)?;
-            }
-            Ok(())
-        })?;
-        review.signed_attempts.extend(first_index..batch.get_attempts().len());
-        // They can have expired during a pause, and another batch can have sent an identical refund.
-        Ok(batch.resolve_attempts(&history.audit)?)
     }
 }
 

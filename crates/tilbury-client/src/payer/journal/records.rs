@@ -1,0 +1,86 @@
+//! What the journal stores of a batch.
+
+use tilbury_types::{Action, Authorization, Ed25519Signature, Transaction, TransactionId};
+
+use crate::payer::chain::FinalReceipt;
+use crate::payer::outcome::Fate;
+
+/// One signed transaction for one row.
+#[derive(Clone, Debug)]
+pub(in crate::payer) struct Attempt {
+    pub(in crate::payer) id: TransactionId,
+    pub(in crate::payer) transaction: Transaction,
+    /// Distinguishes the equal rows of a batch.
+    pub(in crate::payer) occurrence: usize,
+    /// Equal for the attempts that one run of a batch signed, and higher for later ones.
+    pub(in crate::payer) round: u64,
+    /// The lowest outgoing sequence number that the attempt's receipt can have.
+    pub(in crate::payer) first_sequence: u64,
+    pub(in crate::payer) fate: Option<Fate>,
+}
+
+impl Attempt {
+    /// The signature of an attempt that was recognized by its receipt. It has a fate, so it is never sent.
+    pub(in crate::payer) const ADOPTED_AUTHORIZATION: Authorization = Authorization::Ed25519(Ed25519Signature::ZERO);
+
+    /// Returns whether the attempt was signed without this journal. Its `round` is then that of its adoption.
+    pub(in crate::payer) fn is_adopted(&self) -> bool {
+        self.transaction.authorization == Self::ADOPTED_AUTHORIZATION
+    }
+
+    pub(in crate::payer) fn get_action(&self) -> &Action {
+        &self.transaction.body.action
+    }
+
+    pub(in crate::payer) fn is_offline(&self) -> bool {
+        self.transaction.body.offline_max_fee.is_some()
+    }
+
+    /// Returns whether the attempt has paid, or is not proven not to.
+    pub(in crate::payer) fn is_live(&self) -> bool {
+        self.fate.is_none_or(Fate::is_paid)
+    }
+}
+
+/// A stored batch.
+#[derive(Clone, Debug)]
+pub(in crate::payer) struct BatchRecord {
+    pub(in crate::payer) name: String,
+    pub(in crate::payer) is_named: bool,
+    /// Whether the user has got the fate of every row since the batch last signed.
+    pub(in crate::payer) is_reported: bool,
+    /// Whether the batch has also run without this journal.
+    pub(in crate::payer) is_adopted: bool,
+    /// Whether its first run had [`crate::payer::PayerConfig::allows_repeats`].
+    pub(in crate::payer) allows_repeats: bool,
+}
+
+impl BatchRecord {
+    /// The start of the name that an offline file without a batch name gets. 16 random hexadecimal digits follow.
+    pub(in crate::payer) const OFFLINE_NAME_PREFIX: &str = "offline-";
+
+    /// Returns whether the name comes from the user, who can have used it with another signer or other rows.
+    pub(in crate::payer) fn has_chosen_name(&self) -> bool {
+        let is_random = |suffix: &str| suffix.len() == 16 && u64::from_str_radix(suffix, 16).is_ok();
+        self.is_named && !self.name.strip_prefix(Self::OFFLINE_NAME_PREFIX).is_some_and(is_random)
+    }
+}
+
+/// The changes to one batch that a commit stores.
+#[derive(Default)]
+pub(in crate::payer) struct Changes {
+    /// Number of attempts that were stored before.
+    pub(in crate::payer) stored_attempt_count: usize,
+    /// The stored attempts that have got a fate.
+    pub(in crate::payer) resolved_attempts: Vec<usize>,
+    /// New receipts, each with whether it belongs to an attempt.
+    pub(in crate::payer) receipts: Vec<(FinalReceipt, bool)>,
+    /// A sequence number up to which every receipt is stored.
+    pub(in crate::payer) complete_sequence: u64,
+    /// A sequence number up to which every receipt is stored or accepted as pruned.
+    pub(in crate::payer) accepted_sequence: u64,
+    /// Whether one of the new attempts was signed without this journal.
+    pub(in crate::payer) is_adopted: bool,
+    /// Whether one of the new attempts is signed now, which clears [`BatchRecord::is_reported`].
+    pub(in crate::payer) is_unreported: bool,
+}
