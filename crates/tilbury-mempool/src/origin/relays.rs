@@ -29,6 +29,8 @@ const SMOOTHING_DIVISOR: u64 = 8;
 /// Number of echoes, each awaited for that long beyond the round trip, from which the relays' uploads count as full.
 const MIN_CONGESTED_ECHO_COUNT: usize = 4;
 const CONGESTED_DELAY_US: u64 = 300_000;
+/// The same as a number of signatures, while small batches go to relays too.
+const MIN_CONGESTED_SIGNATURE_COUNT: usize = 512;
 /// Delivery delay above which this gateway's own upload counts as full, and the time for which it then does.
 const MAX_DELIVERY_DELAY_US: u64 = 350_000;
 const FULL_UPLOAD_DURATION_US: u64 = 30_000_000;
@@ -77,13 +79,16 @@ impl Relays {
         timely.map(|echo| echo.earliest_us + self.get_timeout_us()).min()
     }
 
-    /// Returns whether the relays fall behind. Those that are slower than the others count only if the links are
-    /// known to be narrow.
+    /// Returns whether the relays fall behind. Those that are slower than the others count only if the upload is
+    /// full too, and a load explains their delay.
     pub(super) fn is_congested(&self, now_us: u64) -> bool {
-        let is_slow = |echo: &&AwaitedEcho| {
-            (!echo.is_overdue || self.is_upload_full(now_us)) && echo.earliest_us + CONGESTED_DELAY_US <= now_us
-        };
-        self.awaited.iter().filter(is_slow).count() >= MIN_CONGESTED_ECHO_COUNT
+        let slow_echoes = self.awaited.iter().filter(|echo| echo.earliest_us + CONGESTED_DELAY_US <= now_us);
+        match self.is_upload_full(now_us) {
+            true => {
+                slow_echoes.map(|echo| echo.batch.count_signatures()).sum::<usize>() >= MIN_CONGESTED_SIGNATURE_COUNT
+            }
+            false => slow_echoes.filter(|echo| !echo.is_overdue).count() >= MIN_CONGESTED_ECHO_COUNT,
+        }
     }
 
     pub(super) fn send_batch(&mut self, environment: &mut Environment, batch: &Arc<Batch>) {
