@@ -31,10 +31,10 @@ pub enum InvoiceError {
     /// The terminal has verified two conflicting blocks.
     #[error("the trusted state is frozen by two conflicting proofs; see \"Frozen bridge\" in the runbook")]
     Frozen,
-    /// The payment was parked before this database was copied or restored.
+    /// The payment was parked before this database was copied, restored or frozen.
     #[error(
-        "this database is a copy or was restored, and its original may have accepted payment #{0}; if it did not, \
-         refund the payment"
+        "payment #{0} was parked before this database was copied, restored or frozen, so it may have been accepted \
+         already, or be from an abandoned fork; otherwise refund it"
     )]
     UnknownAcceptance(u64),
     /// The terminal lacks outgoing receipts that can refund the payment.

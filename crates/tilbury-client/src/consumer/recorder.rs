@@ -17,6 +17,7 @@ use super::refunds;
 use super::schema::check_role;
 use crate::clock::get_monotonic_time_ms;
 use crate::database::begin_write;
+use crate::gateway::{DEFAULT_MAX_STALENESS, check_age};
 use crate::guard::Guard;
 use crate::storage::StateStore;
 use crate::subscription::{Event, EventKind};
@@ -51,8 +52,11 @@ impl Start {
     /// that is older than the start.
     fn estimate_latest_time_ms(&self, light_client: &LightClient) -> u64 {
         let block_time_ms = light_client.get_finalized().get_timestamp_ms();
-        let is_behind = get_unix_time_ms() + MIN_CLOCK_OFFSET_MS < block_time_ms && Guard::ChainTime.is_enabled();
-        if is_behind { block_time_ms } else { self.estimate_time_ms(light_client) }
+        let (local_time_ms, parameters) = (get_unix_time_ms(), light_client.get_parameters());
+        let is_current = local_time_ms + MIN_CLOCK_OFFSET_MS >= block_time_ms
+            && check_age(parameters, local_time_ms.saturating_sub(block_time_ms), DEFAULT_MAX_STALENESS).is_ok();
+        let time_ms = self.estimate_time_ms(light_client);
+        if is_current || !Guard::ChainTime.is_enabled() { time_ms } else { time_ms.max(block_time_ms) }
     }
 }
 

@@ -6,6 +6,7 @@ use rusqlite::Connection;
 use tilbury_files::FileLock;
 use tilbury_light::LightClient;
 
+use super::effects::record_unknown_acceptances;
 use super::identity::{is_copy, record_identity};
 use super::marker::Markers;
 use super::schema::{FORMAT, read_light_client, read_version, write_light_client};
@@ -55,11 +56,14 @@ impl StateStore for ConsumerState {
     }
 
     fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
+        // The parked payments of a frozen database can be from an abandoned fork.
+        let is_recovered = light_client.get_conflict().is_none() && self.load_light_client()?.get_conflict().is_some();
         // With a newer header, a copy in format 1 would look like its original.
-        if is_copy(&self.database, &self.path)? {
+        if is_recovered || is_copy(&self.database, &self.path)? {
             self.database.migrate_file(&self.path, &FORMAT, |_| Ok(()))?;
             let transaction = begin_write(&self.database)?;
             record_identity(&transaction, &self.path)?;
+            record_unknown_acceptances(&transaction)?;
             transaction.commit()?;
         }
         write_light_client(&self.database, light_client)

@@ -8,7 +8,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::header::{self, HeaderName};
-use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode, Url, redirect};
 use serde::de::DeserializeOwned;
 use tilbury_api::{
     BINARY_MEDIA_TYPE, DELIVERY_DELAY_HEADER, ErrorCode, MAX_RESPONSE_BODY_SIZE, MAX_SERVER_MESSAGE_SIZE, ReceiptPage,
@@ -28,6 +28,7 @@ use crate::query::format_receipts_path;
 /// Size of a WebSocket's read buffer. It holds a typical payment proof, and is small because a process can have
 /// thousands of subscriptions.
 const READ_BUFFER_SIZE: usize = 4096;
+const MAX_REDIRECT_COUNT: usize = 10;
 const MAX_PAGE_LENGTH: u64 = tilbury_api::MAX_PAGE_RECEIPT_COUNT as u64;
 
 pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -51,6 +52,7 @@ impl LinkConfig {
         let builder = (Client::builder().tls_backend_preconfigured(self.tls.clone()).http1_only().referer(false))
             // Heartbeats and timeouts detect a dead peer, and keepalive probes would triple an idle terminal's traffic.
             .tcp_keepalive(None)
+            .redirect(redirect::Policy::none())
             .dns_resolver(super::ProbingResolver::new(url))
             .user_agent(concat!("tilbury/", env!("CARGO_PKG_VERSION")));
         let builder = if self.uses_proxy { builder } else { builder.no_proxy() };
@@ -272,7 +274,7 @@ impl Gateway {
             .header(header::UPGRADE, "websocket")
             .header(header::SEC_WEBSOCKET_VERSION, "13")
             .header(header::SEC_WEBSOCKET_KEY, &key);
-        let response = request.send().await?;
+        let response = follow_redirects(request).await?;
         if response.status() != StatusCode::SWITCHING_PROTOCOLS {
             return match self.read_body(response, MAX_RESPONSE_BODY_SIZE).await {
                 Ok(_) | Err(GatewayError::HttpStatus(..=501)) => Ok(None),
@@ -298,7 +300,7 @@ impl Gateway {
     async fn send_request(&self, request: RequestBuilder, max_response_size: usize) -> Result<Bytes, GatewayError> {
         let start_time = Instant::now();
         self.link.simulate_trips(1).await;
-        let result = self.read_body(request.send().await?, max_response_size).await;
+        let result = self.read_body(follow_redirects(request).await?, max_response_size).await;
         self.link.simulate_trips(1).await;
         result.inspect(|_| record_min_time(&self.min_response_time_us, start_time))
     }
@@ -329,6 +331,25 @@ impl Gateway {
         }
         Err(error)
     }
+}
+
+/// Sends `request`, and repeats it at each redirection. The HTTP client would drop a submission at status 301 or 302, by
+/// turning it into a `GET` request.
+async fn follow_redirects(request: RequestBuilder) -> Result<Response, GatewayError> {
+    let (client, request) = request.build_split();
+    let mut request = request?;
+    for _ in 0..=MAX_REDIRECT_COUNT {
+        let response = client.execute(request.try_clone().expect("no body is a stream")).await?;
+        let location = response.headers().get(header::LOCATION).filter(|_| response.status().is_redirection());
+        let Some(url) = location.and_then(|value| request.url().join(value.to_str().ok()?).ok()) else {
+            return Ok(response);
+        };
+        if url.origin() != request.url().origin() {
+            request.headers_mut().remove(header::AUTHORIZATION);
+        }
+        *request.url_mut() = url;
+    }
+    Err(GatewayError::Transport("too many redirects".into()))
 }
 
 /// Returns the body of a request that submits the transactions with the canonical `encodings`.

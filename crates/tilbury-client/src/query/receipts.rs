@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tilbury_api::{ReceiptStream, StreamRange, paths};
 use tilbury_light::{Recovery, VerifiedReceipts, VerifyError};
 use tilbury_types::{FinalityProof, Height, Proof};
+use tokio::time::Instant;
 
 use super::QueryClient;
 use crate::error::Failure;
@@ -104,9 +105,16 @@ impl QueryClient {
             for index in (0..gateway_count).map(|offset| (first_index + offset) % gateway_count) {
                 self.select_gateway(index);
                 let gateway = self.selector.start_attempt().await;
+                let start_time = Instant::now();
                 let result = self.fetch_page(&gateway, stream, from_sequence, to_sequence).await;
                 match self.finish_attempt(&mut attempts, &gateway, result).await? {
-                    Some(Answer::Page(page)) if !page.is_empty() => return Ok(ReceiptsResult::Page(page)),
+                    Some(Answer::Page(page)) if !page.is_empty() => {
+                        // Otherwise short pages that each take almost a timeout could hold the caller for hours.
+                        if start_time.elapsed() > self.config.response_timeout / 4 {
+                            self.select_gateway(self.get_pool().find_available_index(index + 1).unwrap_or(index));
+                        }
+                        return Ok(ReceiptsResult::Page(page));
+                    }
                     Some(Answer::Page(_)) => _ = claims.insert(index, None),
                     Some(Answer::Pruned { first_sequence }) => _ = claims.insert(index, Some(first_sequence)),
                     None => {}

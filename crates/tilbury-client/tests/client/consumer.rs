@@ -1,3 +1,8 @@
+mod forks;
+mod links;
+mod restores;
+mod webhook;
+
 use std::path::Path;
 
 use tilbury_client::rusqlite::{self, Connection};

@@ -50,6 +50,22 @@ fn mistyped_lost_copied_or_restored_database_pays_nothing_until_it_is_told_where
 }
 
 #[test]
+fn restored_directory_pays_nothing_again_and_lists_what_it_skips() {
+    let (sender, file_names) = (create_used_bridge(), ["partner.db", "partner.db.position"]);
+    sender.workspace.run_command(&sender.format_consumer("bridge --state partner.db --until-sequence 1"));
+    let backups = file_names.map(|name| sender.workspace.read_file(name));
+    sender.run_transfer("--to TO --amount 6 --partner-address A");
+    sender.workspace.run_command(&sender.format_consumer("bridge --state partner.db --until-sequence 2"));
+    file_names.iter().zip(backups).for_each(|(name, bytes)| sender.workspace.write_file(name, bytes));
+    assert_bridge_is_refused(&sender, "--state partner.db", "pass --first-sequence 3");
+    sender
+        .workspace
+        .run_command(&sender.format_consumer("bridge --state partner.db --first-sequence 3 --until-current"));
+    let lines = sender.workspace.run_command("payments --genesis genesis.json --state partner.db");
+    assert_eq!(lines[0], json!({ "event": "skipped", "first_sequence": 2, "last_sequence": 2 }));
+}
+
+#[test]
 fn first_sequence_beyond_the_lane_or_against_the_database_is_an_error() {
     let sender = create_used_bridge();
     assert_bridge_is_refused(&sender, "--state new.db --lane 1 --first-sequence 100", "the lane has 0 payments");

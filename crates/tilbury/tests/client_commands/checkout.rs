@@ -140,3 +140,43 @@ fn invoice_of_a_terminal_without_gateways_is_unknown_and_expires_only_by_a_proof
     let _terminal = sender.workspace.spawn_command(&command.replace(&gateway_url, &proxy.url), "terminal.out");
     assert_eq!(wait_for_exit_code(&sender, "--reference A"), Some(4));
 }
+
+#[test]
+fn payment_is_not_accepted_right_after_its_refund() {
+    let (sender, _terminal) = start_till();
+    run_invoice(&sender, "--reference A --amount 5 --asset USD");
+    let id = sender.run_transfer("--to TO --amount 5 --reference mistyped")["id"].take();
+    list_payments(&sender, 1, &[]);
+    sender.run_transfer(&format!(
+        "--key recipient.key --to {} --amount 5 --refund {}",
+        sender.address,
+        id.as_str().unwrap()
+    ));
+    let error = sender.workspace.run_failing_command(&format!("{INVOICE} --reference A --accept 1"));
+    assert!(error.contains("refunded"), "{error}");
+}
+
+#[test]
+fn invoice_in_a_locked_database_is_unknown_and_times_out() {
+    let (sender, terminal) = start_till();
+    run_invoice(&sender, "--reference A --amount 5 --asset USD");
+    drop(terminal);
+    let database = tilbury_client::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
+    database.execute_batch("BEGIN EXCLUSIVE").unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(wait_for_exit_code(&sender, "--reference A --timeout-s 1"), Some(5)));
+        assert_eq!(run_invoice(&sender, "--reference A --status")["status"], "unknown");
+    });
+}
+
+#[test]
+fn local_time_needs_a_time_zone_that_can_be_loaded() {
+    let workspace = crate::workspace::Workspace::create();
+    for (time, is_refused) in [("2027-01-31", true), ("2027-01-31T00:00Z", false), ("2027-01-31T00:00[+09:00]", false)]
+    {
+        let output =
+            workspace.build_command(&format!("{PAYMENTS} --prune-before {time}")).env("TZ", "Asia/Tokio").output();
+        let error = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert_eq!(error.contains("cannot load the time zone of TZ=Asia/Tokio"), is_refused, "{time}: {error}");
+    }
+}

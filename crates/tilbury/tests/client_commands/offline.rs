@@ -54,6 +54,9 @@ fn expired_terminal_is_refused_until_the_operator_signs_a_checkpoint() {
         workspace.run_failing_command("light import-checkpoint --state till.db other.checkpoint"),
         "cannot import other.checkpoint: checkpoint file is not signed by the client's operator_key"
     );
+    std::fs::copy(workspace.get_path("till.db"), workspace.get_path("copy.db")).unwrap();
+    let other = derive_account_key(1).get_address();
+    workspace.run_command(&format!("light import-checkpoint --state copy.db --operator {other} other.checkpoint"));
     let state = workspace.run_command("light import-checkpoint --state till.db operator.checkpoint").remove(0);
     assert_eq!((&state["condition"], &state["finalized_height"]), (&json!("usable"), &json!(1)));
 

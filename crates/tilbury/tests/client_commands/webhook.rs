@@ -2,7 +2,7 @@
 
 use crate::cluster::Cluster;
 use crate::webhook_receiver::{WEBHOOK_SECRET, WebhookReceiver};
-use crate::workspace::wait_until;
+use crate::workspace::{Process, wait_until};
 
 #[test]
 fn failing_receiver_acts_on_each_payment_once_and_in_order_across_a_crash() {
@@ -31,4 +31,39 @@ fn failing_receiver_acts_on_each_payment_once_and_in_order_across_a_crash() {
 
     workspace.run_command(&format!("{bridge} --until-current"));
     assert_eq!(receiver.read_state().0, request_count);
+}
+
+#[test]
+fn webhook_sends_a_new_asset_in_its_own_unit_despite_a_hangup_and_a_closed_standard_error() {
+    let (cluster, receiver) = (Cluster::start(100_000), WebhookReceiver::start());
+    let (workspace, chain, address) = (&cluster.workspace, cluster.format_chain_arguments(), cluster.get_address(2));
+    workspace.run_command(&format!("governance {chain} --export-assets old.assets"));
+    workspace.write_file("secret", WEBHOOK_SECRET);
+    let mut command = workspace.build_command(&format!(
+        "terminal {chain} --state till.db --address {address} --assets old.assets --webhook {} --webhook-secret secret",
+        receiver.url
+    ));
+    command.env("XDG_STATE_HOME", workspace.get_path("till-state")).stderr(std::io::pipe().unwrap().1);
+    let mut terminal =
+        Process(command.stdout(std::fs::File::create(workspace.get_path("till.out")).unwrap()).spawn().unwrap());
+    wait_until("the terminal has subscribed", || !workspace.read_output("till.out").is_empty());
+    assert!(
+        std::process::Command::new("sh")
+            .args(["-c", &format!("kill -HUP {}", terminal.0.id())])
+            .status()
+            .unwrap()
+            .success()
+    );
+
+    let asset =
+        format!("--code EUR --decimals 2 --fee 0.01 --account-price 0 --issuer {}", cluster.generate_key("issuer.key"));
+    workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
+    workspace.run_command(&format!("issuer mint {chain} --key issuer.key --asset EUR --amount 20"));
+    workspace.run_command(&format!("transfer {chain} --key issuer.key --asset EUR --to {address} --amount 12.50"));
+    wait_until("the payment is delivered", || {
+        assert_eq!(terminal.poll_success(), None);
+        !receiver.read_state().1.is_empty()
+    });
+    let payment = receiver.read_state().1.remove(0);
+    assert_eq!([&payment["amount"], &payment["asset"]], ["12.50", "EUR"]);
 }

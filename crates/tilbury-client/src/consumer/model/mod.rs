@@ -4,6 +4,7 @@
 //! `CONSUMER_SEED_COUNT` selects another number of seeds.
 
 mod chain;
+mod clocks;
 mod operator;
 mod process;
 mod till;

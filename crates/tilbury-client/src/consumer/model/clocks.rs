@@ -1,0 +1,103 @@
+//! Single scenarios in which a process cannot trust its first audits or its clock.
+
+use std::time::Duration;
+
+use tilbury_types::{Amount, AssetId, Reference, Transfer};
+
+use super::chain::{Chain, LANE};
+use super::process::Process;
+use crate::clock::SIMULATED_TIMES_MS;
+use crate::{Checkout, Invoice, InvoiceError, PaymentRecord, StorageError, generate_reference};
+
+fn set_clock(chain: &Chain, offset_ms: i64) {
+    SIMULATED_TIMES_MS.set(Some((chain.get_time_ms().saturating_add_signed(offset_ms), chain.get_time_ms())));
+}
+
+fn append_payment(chain: &mut Chain) {
+    let (recipient, asset, amount) = (chain.address, AssetId(0), Amount(1));
+    chain.append_payment(Transfer { recipient, lane: LANE, asset, amount, reference: Reference::None });
+}
+
+fn deliver_first_payment(process: &mut Process, chain: &Chain) -> Result<Vec<PaymentRecord>, StorageError> {
+    let kind = process.verify_message(chain.prove_payment(1).unwrap()).unwrap();
+    process.commit_event(kind)
+}
+
+fn create_invoice() -> Invoice {
+    Invoice { reference: generate_reference(), asset: AssetId(0), amount: Amount(1) }
+}
+
+/// Starts a new till whose audits advance, and are five minutes old by its clock. Returns it with the expiry of a new
+/// invoice whose validity is zero.
+fn start_with_old_audits(chain: &mut Chain, path: &std::path::Path) -> (Process, u64) {
+    set_clock(chain, 300_000);
+    let mut process = Process::start(chain, path, None).unwrap();
+    for _ in 0..2 {
+        chain.advance_time(6);
+        set_clock(chain, 300_000);
+        let kind = process.verify_message(chain.prove_account(chain.get_finalized_height())).unwrap();
+        process.commit_event(kind).unwrap();
+    }
+    let request = Checkout::open(path).unwrap().open_invoice(&create_invoice(), Some(Duration::ZERO)).unwrap();
+    (process, request.expiry_ms.unwrap())
+}
+
+#[test]
+fn new_till_whose_clock_is_ahead_takes_its_first_payment() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let (mut process, expiry_ms) = start_with_old_audits(&mut chain, &directory.path().join("till.db"));
+    assert!(expiry_ms.abs_diff(chain.get_time_ms()) < 2000);
+    append_payment(&mut chain);
+    assert_eq!(deliver_first_payment(&mut process, &chain).unwrap().len(), 1);
+}
+
+/// The till has the same inputs as in the test above.
+#[test]
+#[should_panic(expected = "known issue: gateways that all lag shorten invoices")]
+fn known_issue_gateways_that_all_lag_from_the_start_shorten_no_invoice() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let (_, expiry_ms) = start_with_old_audits(&mut chain, &directory.path().join("till.db"));
+    assert!(expiry_ms >= crate::get_unix_time_ms(), "known issue: gateways that all lag shorten invoices");
+}
+
+/// Returns whether a database that is created in a stall, with a clock that is 50 s behind, processes the payment before
+/// that stall if it connects after `delay_ms`.
+fn is_old_payment_processed(delay_ms: u64) -> bool {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    append_payment(&mut chain);
+    set_clock(&chain, -50_000);
+    let mut process = Process::start(&chain, &directory.path().join("till.db"), None).unwrap();
+    SIMULATED_TIMES_MS.set(Some((chain.get_time_ms() - 50_000 + delay_ms, chain.get_time_ms() + delay_ms)));
+    deliver_first_payment(&mut process, &chain).is_ok()
+}
+
+#[test]
+fn new_database_with_a_slow_clock_takes_no_payment_from_before_a_stall() {
+    assert_eq!([5000, 70_000].map(is_old_payment_processed), [false; 2]);
+}
+
+/// With a right clock, these would be the inputs of a payment that was made just now.
+#[test]
+#[should_panic(expected = "known issue: a clock that is behind by the length of a stall repeats a payment")]
+fn known_issue_clock_error_that_equals_a_stall_repeats_no_payment() {
+    assert!(
+        !is_old_payment_processed(52_000),
+        "known issue: a clock that is behind by the length of a stall repeats a payment"
+    );
+}
+
+#[test]
+fn payment_is_not_accepted_without_a_current_audit() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let (path, invoice) = (directory.path().join("till.db"), create_invoice());
+    append_payment(&mut chain);
+    set_clock(&chain, 0);
+    deliver_first_payment(&mut Process::start(&chain, &path, Some(1)).unwrap(), &chain).unwrap();
+    set_clock(&chain, 20_000);
+    let checkout = Checkout::open(&path).unwrap();
+    checkout.open_invoice(&invoice, None).unwrap();
+    assert!(matches!(
+        checkout.accept_payments(&invoice.reference, &[1]),
+        Err(StorageError::Invoice(InvoiceError::NoCurrentAudit(1)))
+    ));
+}

@@ -1,0 +1,69 @@
+//! Forks of different lengths, and what a frozen database refuses.
+
+use tilbury_client::{
+    Bridge, Checkout, ClientError, InvoiceError, QueryClient, QueryConfig, StorageError, Terminal, open_state_store,
+    read_light_client,
+};
+
+use super::{build_invoice, build_payout, open_consumer, process_until_audit};
+use crate::limit_time;
+use crate::mock_chain::{MockChain, build_transfer};
+use crate::mock_gateway::{Fault, MockGateway, create_pool};
+
+#[tokio::test]
+async fn cross_check_freezes_on_a_shorter_fork_in_the_same_or_an_earlier_term() {
+    for lead_block_count in [6, 50] {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
+        chain.execute_transfers([build_payout(1, b"A")]);
+        chain.append_blocks(lead_block_count);
+        fork.execute_transfers([build_payout(1000, b"B")]);
+        let gateways = [&chain, &fork].map(|chain| MockGateway::start(chain, Fault::None));
+        let mut bridge = open_consumer(&path, &chain, create_pool(&gateways), Bridge);
+        limit_time(async { while bridge.process_event().await.is_ok() {} }).await;
+        assert_eq!(read_light_client(&path).unwrap().get_conflict().unwrap().to_evidence().len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn gateway_that_is_only_behind_freezes_nothing() {
+    let chain = MockChain::new();
+    let earlier_chain = chain.create_fork();
+    chain.append_blocks(8);
+    let gateways = [&chain, &earlier_chain].map(|chain| MockGateway::start(chain, Fault::None));
+    let config = QueryConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() };
+    let mut client = QueryClient::new(create_pool(&gateways), chain.create_client(), config);
+    client.catch_up().await.unwrap();
+    assert_eq!(client.cross_check_gateways().await.unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn frozen_till_opens_and_settles_no_invoice() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (fork, path) = (chain.create_fork(), directory.path().join("till.db"));
+    chain.execute_transfers([build_transfer(5, "mistyped")]);
+    fork.append_blocks(3);
+    let [gateway, fork_gateway] = [&chain, &fork].map(|chain| MockGateway::start(chain, Fault::None));
+    process_until_audit(&mut open_consumer(&path, &chain, create_pool([&gateway]), Terminal::default())).await.unwrap();
+    let (checkout, invoice) = (Checkout::open(&path).unwrap(), build_invoice("A", 5));
+    checkout.open_invoice(&invoice, None).unwrap();
+    let client =
+        QueryClient::with_store(create_pool([&fork_gateway]), open_state_store(&path).unwrap(), Default::default());
+    assert!(matches!(client.unwrap().cross_check_gateways().await, Err(ClientError::Unusable(_))));
+    assert!(matches!(
+        checkout.accept_payments(&invoice.reference, &[1]),
+        Err(StorageError::Invoice(InvoiceError::Frozen))
+    ));
+    assert!(matches!(
+        checkout.open_invoice(&build_invoice("B", 5), None),
+        Err(StorageError::Invoice(InvoiceError::Frozen))
+    ));
+
+    fork.append_blocks(2);
+    let config = QueryConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() };
+    let mut operator = QueryClient::new(create_pool([&fork_gateway]), fork.create_client(), config);
+    operator.catch_up().await.unwrap();
+    open_state_store(&path).unwrap().save_light_client(operator.get_light_client()).unwrap();
+    let result = checkout.accept_payments(&invoice.reference, &[1]);
+    assert!(matches!(result, Err(StorageError::Invoice(InvoiceError::UnknownAcceptance(1)))), "{result:?}");
+}

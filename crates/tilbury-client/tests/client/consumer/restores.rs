@@ -1,0 +1,172 @@
+//! Where a consumer starts and ends, with copied databases and with those of earlier releases.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tilbury_client::rusqlite::Connection;
+use tilbury_client::{
+    Bridge, Checkout, ClientError, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceStatus, PaymentFilter,
+    PaymentHandler, PositionError, QueryClient, QueryConfig, StorageError, SubscriptionConfig, Terminal,
+    open_state_store, prune_payment_records, read_light_client, read_payment_records,
+};
+use tilbury_types::{Address, Amount, Lane};
+
+use super::{build_invoice, build_payout, build_setup, list_outcomes, open_consumer, process_until_audit};
+use crate::mock_chain::{MockChain, build_transfer};
+use crate::mock_gateway::{Fault, MockGateway, create_pool};
+use crate::{TEST_TIMEOUT, limit_time};
+
+/// Runs the consumer of `database` until it is current, and returns the payments that it has processed.
+async fn run_consumer<H: PaymentHandler>(
+    database: ConsumerDatabase,
+    chain: &MockChain,
+    handler: H,
+) -> Result<Vec<u64>, ClientError> {
+    let (gateway, config) = (
+        MockGateway::start(chain, Fault::None),
+        SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() },
+    );
+    let records = process_until_audit(&mut Consumer::new(database, handler, create_pool([&gateway]), config)?).await?;
+    Ok(records.iter().map(|record| record.payment.sequence).collect())
+}
+
+fn open_database<H: PaymentHandler>(
+    path: &Path,
+    chain: &MockChain,
+    first_sequence: Option<u64>,
+) -> Result<ConsumerDatabase, StorageError> {
+    ConsumerDatabase::open_or_create::<H>(path, &ConsumerSetup { first_sequence, ..build_setup(chain) })
+}
+
+fn copy_fixture(name: &str, directory: &Path) -> PathBuf {
+    let path = directory.join(Path::new(name).file_name().unwrap());
+    fs::copy(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name), &path).unwrap();
+    path
+}
+
+#[tokio::test]
+async fn format_1_continues_in_its_own_file_and_not_in_a_copy() {
+    for is_original in [true, false] {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let path = copy_fixture("terminal-v1.db", directory.path());
+        chain.execute_transfers(["A", "B", "C"].map(|reference| build_transfer(1, reference)));
+        let (gateway, config) = (
+            MockGateway::start(&chain, Fault::None),
+            QueryConfig { max_staleness: TEST_TIMEOUT, ..Default::default() },
+        );
+        let mut client = QueryClient::new(create_pool([&gateway]), chain.create_client(), config);
+        client.catch_up().await.unwrap();
+        let stored_client = if is_original { client.get_light_client().clone() } else { chain.create_client() };
+        Connection::open(&path)
+            .unwrap()
+            .execute("UPDATE consumer SET light_client = ?", [stored_client.to_bytes()])
+            .unwrap();
+        // As `light import-checkpoint` does for an old backup.
+        open_state_store(&path).unwrap().save_light_client(client.get_light_client()).unwrap();
+        match run_consumer(open_database::<Terminal>(&path, &chain, None).unwrap(), &chain, Terminal::default()).await {
+            Ok(sequences) if is_original => assert_eq!(sequences, [3]),
+            Err(ClientError::Storage(StorageError::Position(PositionError::Unconfirmed { .. }))) if !is_original => {}
+            result => panic!("{result:?} with is_original = {is_original}"),
+        }
+    }
+}
+
+/// Version 0.2.0 wrote `terminal-v2`: it released A and delivered it to its webhook, then parked a payment and released B.
+/// Never regenerate it.
+#[test]
+fn format_2_keeps_its_records_its_marker_and_its_webhook_position() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, ..] =
+        ["", ".position", ".webhook"].map(|it| copy_fixture(&format!("terminal-v2/till.db{it}"), directory.path()));
+    let address =
+        Connection::open(&path).unwrap().query_row("SELECT address FROM consumer", [], |row| row.get(0).map(Address));
+    let setup = ConsumerSetup {
+        light_client: read_light_client(&path).unwrap(),
+        address: address.unwrap(),
+        lane: Lane(0),
+        first_sequence: None,
+    };
+    drop(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap());
+    let records = read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap();
+    assert_eq!(list_outcomes(&records), [(1, "fulfilled"), (2, "unknown_invoice"), (3, "fulfilled")]);
+    assert_eq!(prune_payment_records::<Terminal>(&path, 1 << 60).unwrap(), 1);
+
+    fs::remove_file(&path).unwrap();
+    copy_fixture("terminal-v2/till.db.position", directory.path());
+    let error = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).err().unwrap();
+    assert!(
+        matches!(error, StorageError::Position(PositionError::Outdated { processed_next_sequence: 4, .. })),
+        "{error}"
+    );
+}
+
+#[test]
+fn reading_changes_no_file_of_an_earlier_release() {
+    for name in ["terminal-v1.db", "terminal-v2/till.db"] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = copy_fixture(name, directory.path());
+        let bytes = fs::read(&path).unwrap();
+        PaymentFilter { first_sequence: 1, period_ms: Some(1 << 60..u64::MAX) }
+            .compute_totals::<Terminal>(&path)
+            .unwrap();
+        let state = Checkout::open(&path).unwrap().read_invoice(&build_invoice("A", 0).reference).unwrap();
+        assert_eq!(state.status, InvoiceStatus::Paid { sequence: 1 });
+        open_state_store(&path).unwrap().load_light_client().unwrap();
+        assert!(fs::read(&path).unwrap() == bytes, "{name} has changed");
+    }
+}
+
+#[tokio::test]
+async fn bridge_refuses_balances_that_lack_a_payout() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("partner.db");
+    chain.execute_transfers([build_payout(5, b"A")]);
+    run_consumer(open_database::<Bridge>(&path, &chain, Some(1)).unwrap(), &chain, Bridge).await.unwrap();
+    Connection::open(&path).unwrap().execute("DELETE FROM partner_balances", []).unwrap();
+    assert!(matches!(open_database::<Bridge>(&path, &chain, None), Err(StorageError::Corrupt(_))));
+}
+
+#[tokio::test]
+async fn last_sequence_ends_a_commit_within_a_block() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("partner.db"));
+    chain.execute_transfers([1, 2, 4].map(|amount| build_payout(amount, b"A")));
+    let mut bridge = open_consumer(&path, &chain, create_pool([&gateway]), Bridge);
+    bridge.set_last_sequence(2).unwrap();
+    while bridge.get_subscription().get_next_sequence() <= 3 {
+        limit_time(bridge.process_event()).await.unwrap();
+    }
+    drop(bridge);
+    assert_eq!(Bridge::read_balances(&path).unwrap()[0].amount, Amount(3));
+    assert_eq!(run_consumer(open_database::<Bridge>(&path, &chain, None).unwrap(), &chain, Bridge).await.unwrap(), [3]);
+}
+
+#[tokio::test]
+async fn invoice_that_precedes_the_proof_of_a_first_sequence_expires() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (path, invoice) = (directory.path().join("till.db"), build_invoice("A", 1));
+    chain.execute_transfers([build_transfer(1, "earlier")]);
+    crate::wait_until(|| tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
+    let (database, checkout) =
+        (open_database::<Terminal>(&path, &chain, Some(2)).unwrap(), Checkout::open(&path).unwrap());
+    let expiry_ms = checkout.open_invoice(&invoice, Some(Duration::ZERO)).unwrap().expiry_ms.unwrap();
+    crate::wait_until(|| tilbury_client::get_unix_time_ms() > expiry_ms).await;
+    chain.append_blocks(3);
+    assert_eq!(run_consumer(database, &chain, Terminal::default()).await.unwrap(), [0; 0]);
+    assert_eq!(checkout.read_invoice(&invoice.reference).unwrap().status, InvoiceStatus::Expired);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a rollback of the whole disk repeats payouts")]
+async fn known_issue_rollback_of_the_whole_disk_pays_nothing_again() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("partner.db");
+    drop(open_database::<Bridge>(&path, &chain, Some(1)).unwrap());
+    let snapshot = [path.clone(), path.with_added_extension("position")].map(|path| (fs::read(&path).unwrap(), path));
+    chain.execute_transfers([build_payout(5, b"A")]);
+    run_consumer(open_database::<Bridge>(&path, &chain, None).unwrap(), &chain, Bridge).await.unwrap();
+    snapshot.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    let result = async { run_consumer(open_database::<Bridge>(&path, &chain, None)?, &chain, Bridge).await }.await;
+    assert!(result.unwrap_or_default().is_empty(), "known issue: a rollback of the whole disk repeats payouts");
+}
