@@ -18,9 +18,10 @@ pub fn add_to_checksum(database: &Connection, value: u64) -> rusqlite::Result<()
     database.prepare_cached(update)?.execute([value % CHECKSUM_MODULUS, CHECKSUM_MODULUS]).map(drop)
 }
 
-/// Returns the value that is stored for intact tables. It counts each payment's record, which ties them to the lane.
-pub(super) fn compute_checksum<H: PaymentHandler>(database: &Connection) -> rusqlite::Result<Option<u64>> {
-    let record_count: u64 = database.query_row("SELECT count(*) FROM payments", [], |row| row.get(0))?;
+/// Returns the value that is stored for intact tables. It counts each record and acceptance, which ties them to the lane.
+fn compute_checksum<H: PaymentHandler>(database: &Connection) -> rusqlite::Result<Option<u64>> {
+    let record_count: u64 =
+        database.query_row("SELECT count(*) + count(accepted_reference) FROM payments", [], |row| row.get(0))?;
     Ok(H::compute_checksum(database)?.map(|sum| sum.wrapping_add(record_count) % CHECKSUM_MODULUS))
 }
 

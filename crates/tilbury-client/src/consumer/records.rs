@@ -3,21 +3,24 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use rusqlite::{Connection, Params, Row, params};
 use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, ShortBytes, TransactionId, decode};
 
-use super::effects::compute_checksum;
 use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
 use super::ranges;
 use super::schema::{open_shared_database, read_listed_since_ms, read_version};
 use super::{add_to_checksum, commit_shared_write};
 use crate::StorageError;
 use crate::database::read_amount;
+use crate::storage::try_lock_file;
 use crate::webhook::WebhookPosition;
 
-/// Number of records that one statement reads, so that it holds the database's lock briefly.
+/// Number of records that one statement reads or deletes, so that it holds the database's lock briefly.
 const PAGE_LENGTH: u32 = 10_000;
+/// Time between two deletions. It exceeds the interval at which a waiting consumer tries to lock the database.
+const PRUNING_PAUSE: Duration = Duration::from_millis(120);
 
 /// The sum of some payments in one asset.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -170,27 +173,48 @@ impl PaymentFilter {
 /// Returns [`StorageError`] if `path` is not a writable database of `H`.
 pub fn prune_payment_records<H: PaymentHandler>(path: &Path, before_ms: u64) -> Result<usize, StorageError> {
     let database = open_shared_database::<H>(path)?;
-    let pruned_count = commit_shared_write(&database, path, |transaction| {
-        let end_sequence = WebhookPosition::locate(transaction, path)?.read_sequence(transaction)?;
-        let previous_checksum = compute_checksum::<H>(transaction)?.unwrap_or(0);
-        // A record without a time precedes `listed_since_ms`.
-        let delete = "DELETE FROM payments WHERE coalesce(timestamp_ms, (SELECT listed_since_ms - 1 FROM consumer)) < ?1 \
-                      AND (parked_reason IS NULL OR refund_id IS NOT NULL OR accepted_reference IS NOT NULL) \
-                      AND (?2 IS NULL OR sequence < ?2) RETURNING sequence, timestamp_ms";
-        let mut statement = transaction.prepare(delete)?;
-        let rows = statement.query_map((before_ms, end_sequence), |row| row.try_into())?;
-        let mut rows: Vec<(u64, Option<u64>)> = rows.collect::<Result<_, _>>()?;
-        rows.sort_unstable();
-        for run in rows.chunk_by(|earlier, later| earlier.0 + 1 == later.0) {
-            ranges::insert_pruned(transaction, &(run[0].0..=run[run.len() - 1].0))?;
+    let (mut next_sequence, mut pruned_count) = (Some(0), 0);
+    while let Some(first_sequence) = next_sequence {
+        let end_sequence = first_sequence + u64::from(PAGE_LENGTH);
+        let row_count = commit_shared_write(&database, path, |transaction| {
+            let undelivered_sequence = WebhookPosition::locate(transaction, path)?.read_sequence(transaction)?;
+            prune_page(
+                transaction,
+                first_sequence..end_sequence.min(undelivered_sequence.unwrap_or(u64::MAX)),
+                before_ms,
+            )
+        })?;
+        pruned_count += row_count;
+        let query = "SELECT min(sequence) FROM payments WHERE sequence >= ?";
+        next_sequence = database.query_row(query, [end_sequence], |row| row.get(0))?;
+        if row_count > 0 && next_sequence.is_some() {
+            std::thread::sleep(PRUNING_PAUSE);
         }
-        add_to_checksum(transaction, compute_checksum::<H>(transaction)?.unwrap_or(0).wrapping_sub(previous_checksum))?;
-        let listed_since_ms = rows.iter().filter_map(|row| row.1).max().map_or(0, |time_ms| time_ms + 1);
-        transaction.execute("UPDATE consumer SET listed_since_ms = max(listed_since_ms, ?)", [listed_since_ms])?;
-        Ok(rows.len())
-    })?;
-    if pruned_count > 0 {
+    }
+    // Rewriting the file would block a running consumer for its whole duration. That consumer reuses the free pages.
+    if pruned_count > 0
+        && let Ok(_lock) = try_lock_file(path)
+    {
         database.execute_batch("VACUUM")?;
     }
     Ok(pruned_count)
+}
+
+/// Deletes the resolved records among `sequences` whose blocks precede `before_ms`, and returns their number.
+fn prune_page(database: &Connection, sequences: Range<u64>, before_ms: u64) -> Result<usize, StorageError> {
+    // A record without a time precedes `listed_since_ms`.
+    let delete = "DELETE FROM payments WHERE coalesce(timestamp_ms, (SELECT listed_since_ms - 1 FROM consumer)) < ? \
+                  AND (parked_reason IS NULL OR refund_id IS NOT NULL OR accepted_reference IS NOT NULL) \
+                  AND sequence >= ? AND sequence < ? RETURNING sequence, timestamp_ms, accepted_reference IS NOT NULL";
+    let mut statement = database.prepare(delete)?;
+    let rows = statement.query_map([before_ms, sequences.start, sequences.end], |row| row.try_into())?;
+    let mut rows: Vec<(u64, Option<u64>, bool)> = rows.collect::<Result<_, _>>()?;
+    rows.sort_unstable();
+    for run in rows.chunk_by(|earlier, later| earlier.0 + 1 == later.0) {
+        ranges::insert_pruned(database, &(run[0].0..=run[run.len() - 1].0))?;
+    }
+    add_to_checksum(database, rows.iter().map(|row| 1 + u64::from(row.2)).sum::<u64>().wrapping_neg())?;
+    let listed_since_ms = rows.iter().filter_map(|row| row.1).max().map_or(0, |time_ms| time_ms + 1);
+    database.execute("UPDATE consumer SET listed_since_ms = max(listed_since_ms, ?)", [listed_since_ms])?;
+    Ok(rows.len())
 }

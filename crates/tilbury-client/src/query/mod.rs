@@ -27,6 +27,8 @@ use crate::{ClientError, Gateway, GatewayError, GatewayPool, StateStore, get_uni
 
 /// Time between requests for a block that is about to become final.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Number of catch-ups for one proof. The set can change again between a catch-up and the next request.
+const MAX_CATCH_UP_COUNT: usize = 8;
 /// Number of attempts per gateway that a slow link can add to a call. Each shortens the pages and extends the timeout.
 const MAX_SLOW_ATTEMPT_COUNT: usize = 4;
 
@@ -281,14 +283,25 @@ impl QueryClient {
 
     async fn verify_response(&mut self, gateway: &Gateway, path: &str) -> Result<(Verified, Proof), Failure> {
         let response_timeout = self.get_response_timeout();
-        let mut proof = limit_response_time(response_timeout, gateway.fetch_binary(path)).await?;
-        let mut result = self.light_client.verify_proof(&proof, get_unix_time_ms());
-        if result.as_ref().is_err_and(|error| error.get_recovery() == Recovery::CatchUp) {
-            self.apply_pages(gateway).await?;
-            proof = limit_response_time(response_timeout, gateway.fetch_binary(path)).await?;
-            result = self.light_client.verify_proof(&proof, get_unix_time_ms());
+        let mut catch_up_count = 0;
+        loop {
+            let proof = limit_response_time(response_timeout, gateway.fetch_binary(path)).await?;
+            match self.light_client.verify_proof(&proof, get_unix_time_ms()) {
+                Err(error) if error.get_recovery() == Recovery::CatchUp && catch_up_count < MAX_CATCH_UP_COUNT => {
+                    self.catch_up_for_proof(gateway, &mut catch_up_count).await?;
+                }
+                result => return Ok((result?, proof)),
+            }
         }
-        Ok((result?, proof))
+    }
+
+    /// Catches up, and raises `catch_up_count`. A catch-up that yields no set is the last.
+    async fn catch_up_for_proof(&mut self, gateway: &Gateway, catch_up_count: &mut usize) -> Result<(), Failure> {
+        let known_term = self.light_client.get_known_term();
+        self.apply_pages(gateway).await?;
+        *catch_up_count =
+            if self.light_client.get_known_term() > known_term { *catch_up_count + 1 } else { MAX_CATCH_UP_COUNT };
+        Ok(())
     }
 
     /// Applies pages until one has a head. Each other page raises the known term, which the local clock bounds. A gateway

@@ -7,7 +7,7 @@ use tilbury_light::{Recovery, VerifiedReceipts, VerifyError};
 use tilbury_types::{FinalityProof, Height, Proof};
 use tokio::time::Instant;
 
-use super::QueryClient;
+use super::{MAX_CATCH_UP_COUNT, QueryClient};
 use crate::error::Failure;
 use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms, limit_response_time};
 
@@ -160,7 +160,7 @@ impl QueryClient {
         from_sequence: u64,
         to_sequence: Option<u64>,
     ) -> Result<Answer, Failure> {
-        let (timeout, mut has_caught_up) = (self.get_response_timeout(), false);
+        let (timeout, mut catch_up_count) = (self.get_response_timeout(), 0);
         loop {
             let anchor_height = self.light_client.get_finalized_height();
             let page =
@@ -176,9 +176,8 @@ impl QueryClient {
                 };
             let verify_proof = |proof| self.light_client.verify_payment(proof, get_unix_time_ms());
             match page.proofs.iter().map(verify_proof).collect::<Result<Vec<_>, VerifyError>>() {
-                Err(error) if error.get_recovery() == Recovery::CatchUp && !has_caught_up => {
-                    self.apply_pages(gateway).await?;
-                    has_caught_up = true;
+                Err(error) if error.get_recovery() == Recovery::CatchUp && catch_up_count < MAX_CATCH_UP_COUNT => {
+                    self.catch_up_for_proof(gateway, &mut catch_up_count).await?;
                 }
                 result => {
                     let page = result?;

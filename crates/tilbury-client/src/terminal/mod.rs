@@ -80,9 +80,7 @@ impl PaymentHandler for Terminal {
     }
 
     fn compute_checksum(database: &Connection) -> rusqlite::Result<Option<u64>> {
-        let query = "SELECT (SELECT count(*) FROM invoices WHERE status != 'open') \
-                     + (SELECT count(accepted_reference) FROM payments)";
-        database.query_row(query, [], |row| row.get(0))
+        database.query_row("SELECT count(*) FROM invoices WHERE status != 'open'", [], |row| row.get(0))
     }
 
     fn read_demand(&self, database: &Connection) -> rusqlite::Result<Demand> {

@@ -2,13 +2,14 @@
 
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tilbury_api::FinalityMode;
 use tilbury_client::{
-    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, PaymentHandler, StateStore, SubscriptionConfig,
-    read_light_client,
+    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, PaymentHandler, QueryClient, QueryConfig, StateStore,
+    SubscriptionConfig, read_light_client,
 };
 use tilbury_light::{LightClient, Settings, VerifiedAccount};
 use tilbury_types::{Address, AssetId, Genesis, Lane};
@@ -72,12 +73,35 @@ pub(super) struct ConsumerArguments {
 }
 
 impl ConsumerArguments {
+    fn create_initial_client(&self, genesis: &Genesis) -> anyhow::Result<LightClient> {
+        let pinned_key = read_light_client(&self.state).ok().and_then(|client| client.get_settings().operator_key);
+        let operator_key = pinned_key.or(self.operator).or(Some(genesis.authority));
+        Ok(LightClient::from_genesis(genesis)?.with_settings(Settings { operator_key, ..Settings::default() }))
+    }
+
+    /// Adds the assets that a gateway proves to `assets`. A consumer also starts without a gateway, so a failure is a warning.
+    pub(super) fn refresh_assets(
+        &self,
+        genesis: &Genesis,
+        assets: &mut AssetList,
+        output: Output,
+    ) -> anyhow::Result<()> {
+        let stored_client =
+            read_light_client(&self.state).ok().filter(|it| *it.get_chain_id() == genesis.compute_chain_id());
+        let light_client = stored_client.map_or_else(|| self.create_initial_client(genesis), Ok)?;
+        let config = QueryConfig { retry_timeout: Duration::ZERO, ..QueryConfig::default() };
+        let mut client = QueryClient::new(self.gateways.create_pool()?, light_client, config);
+        match create_runtime()?.block_on(client.fetch_asset_definition(AssetId(0))) {
+            Ok(governance) => assets.update_records(&governance.get_state().assets, output),
+            Err(error) => output.print_warning(format_args!("cannot verify the list of assets: {error}")),
+        }
+        Ok(())
+    }
+
     /// Opens or creates the database of the application `H`.
     pub(super) fn open_database<H: PaymentHandler>(&self, genesis: &Genesis) -> anyhow::Result<ConsumerDatabase> {
-        let read_pinned_key = || read_light_client(&self.state).ok()?.get_settings().operator_key;
-        let operator_key = read_pinned_key().or(self.operator).or(Some(genesis.authority));
-        let light_client =
-            LightClient::from_genesis(genesis)?.with_settings(Settings { operator_key, ..Settings::default() });
+        let light_client = self.create_initial_client(genesis)?;
+        let operator_key = light_client.get_settings().operator_key;
         let Self { address, lane, first_sequence, .. } = *self;
         let setup = ConsumerSetup { light_client, address, lane, first_sequence };
         let marker_directory = find_state_directory();

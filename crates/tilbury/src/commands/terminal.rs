@@ -31,7 +31,11 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { consumer, invoices, columns, accept_any_invoice } = arguments;
-    let (genesis, assets) = consumer.genesis.read_chain()?;
+    let (genesis, mut assets) = consumer.genesis.read_chain()?;
+    if invoices.is_some() {
+        // A title that names an unknown asset would leave the prices in the default one.
+        consumer.refresh_assets(&genesis, &mut assets, output)?;
+    }
     let invoices = invoices.map(|path| read_invoices(&path, &assets, &consumer, &columns)).transpose()?;
     let database = consumer.open_database::<Terminal>(&genesis)?;
     if let Some(invoices) = invoices {

@@ -66,4 +66,9 @@ fn webhook_sends_a_new_asset_in_its_own_unit_despite_a_hangup_and_a_closed_stand
     });
     let payment = receiver.read_state().1.remove(0);
     assert_eq!([&payment["amount"], &payment["asset"]], ["12.50", "EUR"]);
+
+    workspace.write_file("invoices.csv", format!("recipient,amount,asset,reference\n{address},5,EUR,A\n"));
+    let terminal =
+        format!("terminal {chain} --state new.db --address {address} --assets old.assets --first-sequence 2");
+    workspace.run_command(&format!("{terminal} --invoices invoices.csv --until-current"));
 }

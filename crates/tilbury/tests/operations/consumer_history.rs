@@ -58,17 +58,10 @@ fn format_publication(network: &Network, BlockId { height, hash }: BlockId) -> S
     format!("light create-checkpoint --key authority.key {chain} --height {height} --hash {hash} --publish")
 }
 
-/// Publishes a checkpoint of the latest block, runs `commands`, and returns their output. On a slow machine the short
-/// trusting period can end meanwhile, so it repeats all of that until the last command succeeds.
+/// Publishes a checkpoint of the latest block, runs `commands`, and returns their output.
 fn run_after_checkpoint(network: &Network, commands: &[&str]) -> Vec<Value> {
-    let workspace = network.workspace;
-    workspace.write_file("commands.out", "");
-    wait_until(&format!("{commands:?} succeed"), || {
-        let publication = format_publication(network, network.gateway.wait_for_blocks(1).finalized);
-        let run_command = |command| workspace.spawn_command(command, "commands.out").0.wait().unwrap().success();
-        [publication.as_str()].iter().chain(commands).copied().map(run_command).collect::<Vec<_>>().ends_with(&[true])
-    });
-    workspace.read_output("commands.out")
+    network.workspace.run_command(&format_publication(network, network.gateway.wait_for_blocks(1).finalized));
+    commands.iter().flat_map(|command| network.workspace.run_command(command)).collect()
 }
 
 #[test]
@@ -81,7 +74,7 @@ fn old_and_new_terminals_work_after_a_halt_that_outlasts_the_trusting_period() {
     let transfer = format!("transfer {chain} --key payer.key --to {} --asset USD --amount 1 --batch", network.merchant);
     let old_terminal = format_terminal(&network, "--state old.db --until-current");
     let import = format!("light import-checkpoint --gateway {url} --state");
-    run_after_checkpoint(&network, &[&format!("{import} old.db"), &old_terminal]);
+    run_after_checkpoint(&network, &[&old_terminal]);
     run_after_checkpoint(&network, &[&format!("{transfer} first")]);
     network.validators.iter_mut().for_each(Node::kill_process);
     let expiry_ms = get_unix_time_ms() + TRUSTING_PERIOD_MS + 1000;
@@ -96,8 +89,7 @@ fn old_and_new_terminals_work_after_a_halt_that_outlasts_the_trusting_period() {
     let lines = run_after_checkpoint(&network, &[&format!("{import} old.db"), &old_terminal]);
     assert_eq!(list_released_sequences(&lines), [1]);
     run_after_checkpoint(&network, &[&format!("{transfer} second")]);
-    // The import fails until a first run has created the database, so that run starts by itself.
     let new_terminal = format_terminal(&network, "--state new.db --first-sequence 2 --until-sequence 2");
-    let lines = run_after_checkpoint(&network, &[&format!("{import} new.db"), &new_terminal]);
+    let lines = run_after_checkpoint(&network, &[&new_terminal]);
     assert_eq!(list_released_sequences(&lines), [2]);
 }

@@ -30,6 +30,10 @@ impl PaymentHandler for FallibleTerminal {
         if self.is_failing.get() { Err(rusqlite::Error::InvalidQuery) } else { Ok(outcome) }
     }
 
+    fn read_demand(&self, database: &Connection) -> rusqlite::Result<crate::Demand> {
+        Terminal::default().read_demand(database)
+    }
+
     fn handle_audit(&self, database: &Connection, completeness: Completeness) -> rusqlite::Result<()> {
         Terminal::default().handle_audit(database, completeness)
     }

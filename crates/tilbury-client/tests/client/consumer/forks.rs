@@ -21,7 +21,11 @@ async fn cross_check_freezes_on_a_shorter_fork_in_the_same_or_an_earlier_term() 
         let gateways = [&chain, &fork].map(|chain| MockGateway::start(chain, Fault::None));
         let mut bridge = open_consumer(&path, &chain, create_pool(&gateways), Bridge);
         limit_time(async { while bridge.process_event().await.is_ok() {} }).await;
-        assert_eq!(read_light_client(&path).unwrap().get_conflict().unwrap().to_evidence().len(), 1);
+        let conflict = read_light_client(&path).unwrap().get_conflict().unwrap().clone();
+        assert_eq!(
+            [conflict.trusted, conflict.conflicting].map(|it| it.header.height),
+            [fork.lock().get_finalized_height(); 2]
+        );
     }
 }
 

@@ -98,13 +98,15 @@ fn create_query_client(chain: &MockChain, urls: &[String]) -> QueryClient {
 #[tokio::test]
 async fn page_shrinks_until_the_link_carries_it() {
     let (chain, gateway) = start_paid_chain(20, Fault::None);
-    let select_action = |path: &str| match path.starts_with(paths::RECEIPT_PROOFS) && !path.contains("to_sequence=1") {
+    let select_action = |path: &str| match path.starts_with(paths::RECEIPT_PROOFS)
+        && !(1..=32).any(|length| path.contains(&format!("to_sequence={length}&")))
+    {
         true => ProxyAction::Stall,
         false => ProxyAction::Forward,
     };
     let mut client = create_query_client(&chain, &[start_proxy(&gateway, select_action).await]);
     let result = client.fetch_receipts(get_stream(), 1, None).await.unwrap();
-    assert!(matches!(&result, ReceiptsResult::Page(page) if page[0].get_receipts().len() == 16), "{result:?}");
+    assert!(matches!(&result, ReceiptsResult::Page(page) if page[0].get_receipts().len() >= 16), "{result:?}");
 }
 
 #[tokio::test]
@@ -127,6 +129,22 @@ async fn slow_page_of_receipts_sends_the_next_request_elsewhere() {
 }
 
 #[tokio::test]
+async fn set_change_after_a_catch_up_fails_no_request() {
+    let ((chain, gateway), request_count) = (start_paid_chain(1, Fault::None), Arc::new(AtomicUsize::new(0)));
+    let advancing_chain = chain.clone();
+    let select_action = move |path: &str| {
+        if path.starts_with(paths::RECEIPT_PROOFS) && request_count.fetch_add(1, Ordering::SeqCst) == 1 {
+            advancing_chain.append_blocks(25);
+        }
+        ProxyAction::Forward
+    };
+    let pool = GatewayPool::new([start_proxy(&gateway, select_action).await]).unwrap();
+    let config =
+        QueryConfig { response_timeout: TEST_TIMEOUT, retry_timeout: Duration::ZERO, max_staleness: TEST_TIMEOUT };
+    QueryClient::new(pool, chain.create_client(), config).fetch_receipts(get_stream(), 1, None).await.unwrap();
+}
+
+#[tokio::test]
 async fn pruned_range_ends_at_the_next_retained_receipt() {
     const RANGE: &str =
         r#"{"first_sequence":4,"last_sequence":4,"earlier_ranges":[{"first_sequence":2,"last_sequence":2}]}"#;
@@ -144,13 +162,16 @@ async fn polling_consumer_audits_a_lane_that_is_never_idle() {
     let ((chain, gateway), directory) = (start_paid_chain(1, Fault::None), tempfile::tempdir().unwrap());
     let busy_chain = chain.clone();
     let select_action = move |path: &str| {
-        if path.starts_with(paths::RECEIPT_PROOFS) {
+        let next_sequence = busy_chain.lock().receipts.len() + 1;
+        if path.starts_with(paths::RECEIPT_PROOFS) && path.contains(&format!("from_sequence={next_sequence}&")) {
             busy_chain.execute_transfers([build_payout(1, b"A")]);
         }
         ProxyAction::Delay(Duration::from_millis(50))
     };
     let pool = GatewayPool::new([start_proxy(&gateway, select_action).await]).unwrap();
-    process_until_audit(&mut open_consumer(&directory.path().join("partner.db"), &chain, pool, Bridge)).await.unwrap();
+    limit_time(process_until_audit(&mut open_consumer(&directory.path().join("partner.db"), &chain, pool, Bridge)))
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

@@ -128,6 +128,22 @@ async fn bridge_refuses_balances_that_lack_a_payout() {
 }
 
 #[tokio::test]
+async fn pruning_rewrites_the_file_only_of_a_stopped_consumer() {
+    for is_running in [true, false] {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let path = directory.path().join("partner.db");
+        chain.execute_transfers((1..100).map(|amount| build_payout(amount, b"A")));
+        run_consumer(open_database::<Bridge>(&path, &chain, Some(1)).unwrap(), &chain, Bridge).await.unwrap();
+        let size = path.metadata().unwrap().len();
+        let database = is_running.then(|| open_database::<Bridge>(&path, &chain, None).unwrap());
+        assert_eq!(prune_payment_records::<Bridge>(&path, 1 << 60).unwrap(), 99);
+        assert_eq!(path.metadata().unwrap().len() == size, is_running);
+        drop(database);
+        open_database::<Bridge>(&path, &chain, None).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn last_sequence_ends_a_commit_within_a_block() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("partner.db"));
