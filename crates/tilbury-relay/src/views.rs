@@ -86,9 +86,9 @@ impl Source {
         gateway: &Arc<Gateway>,
         blocks: &KnownBlocks,
     ) -> Result<Option<Fork>, RelayError> {
-        let head_id = self.head.get_proven_header().compute_id();
+        let (head_id, planner) = (self.head.get_proven_header().compute_id(), Planner { state, gateway });
         let compare_block = async |(id, claim): (&BlockId, &Option<Claim>)| {
-            let proof = match self.prove_block(&Planner { state, gateway }, id.height).await {
+            let proof = match limit_request(async { Ok(self.prove_block(&planner, id.height).await) }).await? {
                 // A gateway that lacks the block shows no fork.
                 Err(RelayError::Gateway(GatewayError::Refused(error))) if error.code == ErrorCode::Pruned => {
                     return Ok(None);
