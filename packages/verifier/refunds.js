@@ -13,6 +13,9 @@ import { subtractRange } from "./search.js";
  *   Refunds whose payment can be in a gap.
  */
 
+/** Returns the fields of a state whose search starts at the first outgoing receipt. */
+export const createRefundState = () => ({ nextOutgoingSequence: 1, unexaminedRanges: [], unmatchedRefunds: [] });
+
 /**
  * Returns an unexamined range that can include a refund of `payment`.
  * @param {State} state

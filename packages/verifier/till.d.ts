@@ -27,6 +27,8 @@ export interface Payment {
   parkedReason: string | null;
   /** The invoice for which it was accepted. */
   acceptedFor?: string;
+  /** It was parked when the client froze, so it cannot be accepted. Refund it if the chain that continued has it. */
+  precedesFreeze?: true;
   /** Its proven refund. */
   refund?: { id: string; amount: string };
 }

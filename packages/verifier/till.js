@@ -2,7 +2,7 @@
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
 import { ChainClock } from "./clock.js";
 import { VerifierError } from "./index.js";
-import { countOutgoingReceipts, examinePage, findUnexaminedRange, matchRefunds } from "./refunds.js";
+import { countOutgoingReceipts, createRefundState, examinePage, findUnexaminedRange, matchRefunds } from "./refunds.js";
 import { ReceiptSearch, isGatewayError, sleep, subtractRange, tryGateways } from "./search.js";
 import { watchPayments } from "./watch.js";
 
@@ -34,10 +34,10 @@ export class Till {
     this.#assets = JSON.parse(genesis).assets;
     const identity = `${client.getStatus().chain_id}/${this.#lane.address}/${lane}`;
     const position = { fromSequence: 1, gaps: [] };
-    this.#state = state ?? { identity, position, invoices: [], payments: [], nextOutgoingSequence: 1, listedSinceMs: 0 };
+    this.#state = state ?? { identity, position, invoices: [], payments: [], listedSinceMs: 0, ...createRefundState() };
     if (this.#state.identity !== identity) throw new RangeError(`state is of ${state.identity}, expected ${identity}`);
     // A state without these ranges has passed over receipts that it could not examine, so its search starts again.
-    if (!this.#state.unexaminedRanges) this.#state = { ...this.#state, nextOutgoingSequence: 1, unexaminedRanges: [], unmatchedRefunds: [] };
+    if (!this.#state.unexaminedRanges) this.#state = { ...this.#state, ...createRefundState() };
   }
 
   /** Applies `change` to a copy of the state, which takes effect once it is saved. Changes run one at a time. */
@@ -45,6 +45,7 @@ export class Till {
     const result = this.#lastChange.then(async () => {
       const state = structuredClone(this.#state);
       const value = change(state);
+      if (this.#client.getStatus().is_frozen) recordFreeze(state);
       await this.#saveState(state, this.#client.getState());
       this.#state = state;
       return value;
@@ -269,10 +270,17 @@ function selectPayments(state, reference, sequences) {
   const payments = state.payments.filter((it) => isSelected(it) && isUnresolved(it) && it.asset === invoice.asset);
   const unusable = sequences.find((sequence) => !payments.some((payment) => payment.sequence === sequence));
   if (unusable !== undefined) throw new InvoiceError(`payment ${unusable} is not parked in ${invoice.asset}, or is resolved`);
+  if (payments.some((it) => it.precedesFreeze)) throw new InvoiceError("a payment was parked before a freeze, and can be of an abandoned fork");
   if (payments.reduce((sum, { amount }) => sum + toBaseUnits(amount), 0n) < toBaseUnits(invoice.amount)) {
     throw new InvoiceError(`the parked payments are below the price of ${invoice.amount}`);
   }
   return payments;
+}
+
+/** The chain that continues after a freeze can lack the parked payments, and have other outgoing receipts. */
+function recordFreeze(state) {
+  for (const payment of state.payments.filter(isUnresolved)) payment.precedesFreeze = true;
+  Object.assign(state, createRefundState());
 }
 
 /** Converts the records that an earlier version stored in base units, under the index of an asset that it did not know. */

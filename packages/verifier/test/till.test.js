@@ -165,11 +165,22 @@ test("a refund applies to a payment that later fills a gap, and an older missing
   assert.equal((await acceptPayment(3)).status, "paid");
 });
 
-test("a frozen till opens and accepts nothing", async (context) => {
-  const { lane, till, acceptPayment } = await parkOverpayment(context, [{}]);
+test("a frozen till opens nothing, and never accepts the payments that it has parked", async (context) => {
+  const { lane, till, acceptPayment, advanceTime } = await parkOverpayment(context, [{}]);
   lane.isFrozen = true;
   await assert.rejects(acceptPayment(2), /frozen/);
   await assert.rejects(till.openInvoice({ asset: "USD", amount: "1" }), /frozen/);
+  await advanceTime(6_000);
+  lane.isFrozen = false;
+  await assert.rejects(acceptPayment(2), /abandoned fork/);
+});
+
+test("known_issue_gateways_that_all_lag_from_the_start_shorten_invoices", async (context) => {
+  const { lane, startTill, advanceTime } = createLane(context);
+  const till = startTill([{ lagMs: 30_000 }]);
+  await advanceTime(10_000);
+  const lifetimeS = await measureLifetime(till, lane);
+  assert.throws(() => assert.equal(lifetimeS, 60), assert.AssertionError);
 });
 
 test("an unresolved parked payment stays listed after later ones are pruned", async (context) => {
