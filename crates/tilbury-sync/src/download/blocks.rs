@@ -85,6 +85,11 @@ impl BlockDownload {
         self.has_headers
     }
 
+    /// Returns whether the peers have probably pruned a block since they sent its header.
+    pub(super) fn is_pruning_likely(&self, session: &Session) -> bool {
+        matches!(self.step, Step::Bodies { .. }) && !session.is_importing && session.requests.has_widely_refused_query()
+    }
+
     pub(super) fn advance(&mut self, session: &mut Session, target_height: Height) -> Option<Ending> {
         if !session.is_importing {
             self.importing = None;

@@ -104,9 +104,9 @@ impl Run {
                     {
                         Some(Stage::Survey(Survey::start(session, &self.claimants)))
                     }
-                    None => return false,
+                    None if self.plans.is_some() || !download.is_pruning_likely(session) => return false,
                     // The peers have pruned the blocks meanwhile, so another sync would look for them in vain.
-                    Some(Ending::Interrupted) if self.plans.is_none() => {
+                    None | Some(Ending::Interrupted) if self.plans.is_none() => {
                         Some(Stage::Survey(Survey::start(session, &self.claimants)))
                     }
                     Some(Ending::Abandoned | Ending::Interrupted) if session.finalized.height == self.start_height => {
@@ -115,7 +115,7 @@ impl Run {
                             Some(_) => self.start_next_plan(session),
                         }
                     }
-                    Some(_) => None,
+                    _ => None,
                 },
                 Stage::Backfill(download, retention) => match download.get_ending() {
                     None => return false,

@@ -9,12 +9,12 @@ use super::ancestry::{Ancestry, AncestryCheck};
 use super::bodies::Bodies;
 use super::offer_check::OfferCheck;
 use super::session::{Ending, Event, Session};
-use super::survey::get_min_snapshot_height;
+use super::survey::{find_plan, get_min_snapshot_height};
 use super::transfer::{Source, Transfer};
 use crate::interface::Import;
 use crate::jobs::{Write, Written};
 use crate::query::{Query, Response};
-use crate::requests::Target;
+use crate::requests::{SILENCE_TIMEOUT_US, Target};
 
 /// The first chunks of a snapshot. Only their sender may continue them, because the last ones are not verified yet.
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +49,8 @@ pub(super) struct SnapshotDownload {
     source: Source,
     /// The finalized height at the start.
     start_height: Height,
+    /// When to ask the other peers for their inventories, unless the check of the offer makes progress before.
+    next_survey_us: u64,
     step: Step,
 }
 
@@ -58,7 +60,7 @@ impl SnapshotDownload {
         session.change_stage(peers);
         session.is_history_complete = false;
         session.requests.add_query(Query::Offer(source.1), Target::Peer(source.0));
-        Self { source, start_height: session.finalized.height, step: Step::Offer }
+        Self { source, start_height: session.finalized.height, next_survey_us: 0, step: Step::Offer }
     }
 
     pub(super) fn get_peer(&self) -> NetworkKey {
@@ -66,6 +68,9 @@ impl SnapshotDownload {
     }
 
     pub(super) fn handle_event(&mut self, session: &mut Session, event: Event) {
+        if matches!(&event, Event::Response(query, ..) if !matches!(query, Query::Inventory)) {
+            self.next_survey_us = session.time.monotonic_us + SILENCE_TIMEOUT_US;
+        }
         self.step = match (std::mem::replace(&mut self.step, Step::Offer), event) {
             (_, Event::Written(Written::InvalidSnapshot(error))) => {
                 session.requests.fail_peer(self.source.0, &error);
@@ -84,8 +89,17 @@ impl SnapshotDownload {
                 Step::Import
             }
             (step @ (Step::Load(..) | Step::Import | Step::Ended(_)), _) => step,
+            // Only its sender can answer the queries about a false offer, and it may do so as slowly as it likes.
+            (Step::Check(..), Event::Response(_, peer, Response::Inventory(inventory)))
+                if inventory.finalized_height < self.source.1
+                    && let Some(plan) = find_plan(session, peer, &inventory) =>
+            {
+                Step::Ended(Ending::Overtaken(plan))
+            }
+            (step @ Step::Check(..), Event::Response(Query::Inventory, ..) | Event::Loss(Target::Peer(_))) => step,
             (Step::Check(offer, mut check), event) => match check.handle_event(session, event) {
                 Some(Ending::Complete) => {
+                    session.requests.cancel_direct_queries();
                     let bodies =
                         Bodies::start(&mut session.requests, vec![offer.proof.get_proven_header().clone()], true);
                     Step::Block(offer, bodies)
@@ -129,6 +143,16 @@ impl SnapshotDownload {
             Step::Import => return (!session.is_importing).then_some(Ending::Complete),
             Step::Ended(ending) => return Some(*ending),
             _ if self.source.1 < get_min_snapshot_height(session) => return Some(Ending::Complete),
+            Step::Check(..) => {
+                if session.wait_until(self.next_survey_us) {
+                    session.requests.cancel_direct_queries();
+                    for peer in session.connected_peers.iter().filter(|peer| **peer != self.source.0) {
+                        session.requests.add_query(Query::Inventory, Target::Peer(*peer));
+                    }
+                    self.next_survey_us = session.time.monotonic_us + SILENCE_TIMEOUT_US;
+                    session.wait_until(self.next_survey_us);
+                }
+            }
             Step::Chunks(offer, block, transfer) => match transfer.advance(session)? {
                 Ending::Complete if session.finalized.height > self.start_height => {
                     let (finalized, offered) = (session.finalized.compute_id(), block.block.header.compute_id());

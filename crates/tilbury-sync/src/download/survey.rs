@@ -144,7 +144,12 @@ impl Survey {
     }
 }
 
-pub(super) fn describe_needs(session: &Session) -> Needs {
+/// Returns the best way to catch up with `peer`.
+pub(super) fn find_plan(session: &Session, peer: NetworkKey, inventory: &Inventory) -> Option<Plan> {
+    rank_plans(&describe_needs(session), &[(peer, inventory.clone())]).pop()
+}
+
+fn describe_needs(session: &Session) -> Needs {
     let config = &session.config;
     let ledger_height = session.min_snapshot_height.is_none().then_some(session.finalized.height);
     let keeps_blocks = config.is_archive && session.finalized.height > Height(0);

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use tilbury_storage::SNAPSHOT_CHUNK_SIZE;
 use tilbury_types::{Height, NetworkKey};
 
-use super::plan::{Plan, rank_plans};
+use super::plan::Plan;
 use super::session::{Ending, Event, Session};
-use super::survey::describe_needs;
+use super::survey::find_plan;
 use crate::jobs::{Write, Written};
 use crate::protocol::{FRAGMENT_SIZE, MAX_OPEN_REQUEST_COUNT};
 use crate::query::{Query, Response};
@@ -100,9 +100,10 @@ impl Transfer {
                 }
             }
             (Event::Loss(Target::PeerWithRetries(_)), _) => return Some(Ending::Abandoned),
+            // Any snapshot shows the speed of a peer whose plan consists of blocks.
             (Event::Response(_, peer, Response::Inventory(inventory)), _)
-                if let Some(plan) = rank_plans(&describe_needs(session), &[(peer, inventory.clone())]).pop()
-                    && let Some(height) = plan.snapshot_height =>
+                if let Some(plan) = find_plan(session, peer, &inventory)
+                    && let Some(height) = plan.snapshot_height.or(inventory.snapshot_heights.first().copied()) =>
             {
                 session.requests.add_query(Query::Offer(height), Target::Peer(peer));
                 self.probe = Probe::Offer(plan);
@@ -150,8 +151,9 @@ impl Transfer {
 
     fn start_due_probe(&mut self, session: &mut Session) {
         let Probe::Waiting { since_us, start_us } = self.probe else { return };
-        let is_candidate = |peer: &&NetworkKey| **peer != self.source.0 && !session.requests.has_failed(peer);
-        let candidates = Vec::from_iter(session.connected_peers.iter().filter(is_candidate).copied());
+        let is_candidate = |peer: &&NetworkKey| **peer != self.source.0 && !session.requests.is_excluded(peer);
+        let mut candidates = Vec::from_iter(session.connected_peers.iter().filter(is_candidate).copied());
+        candidates.sort_by_key(|peer| session.requests.has_failed(peer));
         let due_us = start_us.min(self.get_silence_start_us().max(since_us + HEDGE_DELAY_US));
         if candidates.is_empty() {
             self.schedule_probe(session.time.monotonic_us);

@@ -138,6 +138,22 @@ impl Requests {
         self.iterate_sources().any(|(_, record)| record.lacked_us.is_some())
     }
 
+    /// Returns whether as many sources as share the queries have lacked the data of one query.
+    pub(crate) fn has_widely_refused_query(&self) -> bool {
+        self.queries.values().any(|open| open.refusal_count >= MAX_ACTIVE_SOURCE_COUNT)
+    }
+
+    /// Cancels the queries for [`Target::Peer`].
+    pub(crate) fn cancel_direct_queries(&mut self) {
+        self.queries.retain(|_, open| !matches!(open.target, Target::Peer(_)));
+        self.losses.retain(|target| !matches!(target, Target::Peer(_)));
+    }
+
+    /// Returns whether `peer` has failed by anything but its silence.
+    pub(crate) fn is_excluded(&self, peer: &NetworkKey) -> bool {
+        self.has_failed(peer) && !self.get_record(peer).is_late
+    }
+
     pub(crate) fn add_query(&mut self, query: Query, target: Target) {
         self.last_id += 1;
         self.queries.insert(self.last_id, OpenQuery { query, target, is_answered: false, refusal_count: 0 });

@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::rc::Rc;
 
 use tilbury_light::LightClient;
-use tilbury_sync::{Request, SnapshotOffer, SyncInput, SyncStore};
+use tilbury_sync::{Inventory, Request, SnapshotOffer, SyncInput, SyncStore};
 use tilbury_types::fixtures::derive_vote_key;
 use tilbury_types::{BlsSignature, Height, Term, decode, encode};
 
@@ -191,4 +191,31 @@ fn peer_that_answers_only_loss_probes_times_out() {
     cluster.peers[0].tamper = Box::new(|request, _| *request == Request::Inventory);
     assert_eq!(cluster.run_sync(), [0]);
     assert!(cluster.get_elapsed_ms() < 4500, "{} ms", cluster.get_elapsed_ms());
+}
+
+#[test]
+fn false_offer_with_trickling_handoffs_is_overtaken_by_a_peer_that_connects_later() {
+    let (node, chain) = build_chains(&[30]);
+    let false_height = Height(1_000_000);
+    let mut proof = chain.store.read_proof(Height(30)).unwrap().unwrap();
+    proof.header.height = false_height;
+    let mut cluster = Cluster::new(&node, &[&chain, &chain]);
+    cluster.peers[0].bytes_per_second = 22_000;
+    cluster.peers[0].tamper = Box::new(move |request, response| {
+        let (first_height, finalized_height, snapshot_heights) = (false_height, false_height, vec![false_height]);
+        *response = match request {
+            Request::Inventory => Some(encode(&Inventory { first_height, finalized_height, snapshot_heights })),
+            Request::Offer { .. } => Some(encode(&SnapshotOffer { proof: proof.clone(), size: 1 })),
+            Request::Handoffs { .. } => Some(vec![0; 9 << 20]),
+            _ => None,
+        };
+        true
+    });
+    cluster.push_input(SyncInput::PeerDisconnected(get_key(1)));
+    cluster.push_input(SyncInput::Start { peers: vec![get_key(0)], target_height: false_height });
+    cluster.run_for(12_000);
+    assert!(cluster.peers[0].requests.iter().any(|request| matches!(request, Request::Handoffs { .. })));
+    cluster.push_input(SyncInput::PeerConnected(get_key(1)));
+    cluster.run_for(6000);
+    assert_eq!(cluster.node.get_tip(), chain.get_tip());
 }
