@@ -27,9 +27,9 @@ def set_lag(editor: HistoryEditor, start_s: float, lag: int, **flags: bool) -> N
 
 @pytest.mark.parametrize(
     ("start_s", "lag", "expected"),
-    [(14, 3, set()), (14, 4, {Rule.LAG}), (11.2, 4, set()), (12.1, 4, {Rule.LAG})],
+    [(14, 3, set()), (14, 4, {Rule.LAG}), (11.2, 4, {Rule.LAG}), (12.1, 4, {Rule.LAG})],
 )
-def test_lag_bound_applies_from_3_s_after_reconnection(
+def test_lag_bound_applies_also_just_after_a_reconnection(
     editor: HistoryEditor, start_s: float, lag: int, expected: set[Rule]
 ) -> None:
     set_lag(editor, start_s, lag)

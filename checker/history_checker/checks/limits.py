@@ -47,7 +47,7 @@ class LimitMonitor:
         self.max_lag = self.max_stall_us = self.bound_duration_us = 0
 
     def is_bound(self, node: Node, time_us: int) -> bool:
-        """Return whether the lag limit applies to `node` just before `time_us`."""
+        """Return whether `node` has been caught up, with a quorum, for `GRACE_US` at `time_us`."""
         periods = self._periods[node.name]
         since_us = periods.caught_up_us
         return since_us is not None and max(since_us, periods.quorum_us) + GRACE_US < time_us
@@ -99,7 +99,7 @@ class LimitMonitor:
         self._vote_delay_ends_us[self._vote_delay_ms] = end_us
         bound_nodes = [node for node in self._nodes if self.is_bound(node, end_us)]
         self.bound_duration_us += end_us - start_us if bound_nodes else 0
-        for node in bound_nodes:
+        for node in self._nodes:
             lag = node.head_height - node.finalized_height
             self.max_lag = max(self.max_lag, lag)
             if lag > MAX_LAG:

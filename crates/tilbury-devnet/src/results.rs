@@ -240,7 +240,7 @@ pub(crate) struct NodeSummary {
     pub(crate) statuses: Vec<StatusRecord>,
     pub(crate) finalized: Vec<FinalizedRecord>,
     pub(crate) built: Vec<(u64, BlockId)>,
-    pub(crate) committed: Vec<(u64, Height)>,
+    pub(crate) committed: Vec<(u64, BlockId)>,
     pub(crate) execution_time: DurationHistogram,
     pub(crate) signed_count: u64,
     pub(crate) violations: Violations,

@@ -4,7 +4,7 @@ use tilbury_types::ChainParameters;
 
 /// The highest distance from a node's finalized block to its head.
 pub const MAX_LAG: u64 = 3;
-/// Time from a reconnection until the lag is bounded.
+/// Time from a reconnection within which the finalized height must rise.
 pub const GRACE_US: u64 = 3_000_000;
 /// The longest wait of a starting validator.
 pub const STARTUP_WAIT_US: u64 = 3_000_000;

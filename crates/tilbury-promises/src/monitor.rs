@@ -68,11 +68,11 @@ pub struct Violation {
 pub struct Verdict {
     /// By node index and rule.
     pub violations: BTreeMap<(usize, Rule), Violation>,
-    /// The highest lag to which the limit applied.
+    /// The highest lag of any node.
     pub max_lag: u64,
     /// The longest stall to which the limit applied.
     pub max_stall_us: u64,
-    /// The time for which the lag limit applied, summed over the nodes.
+    /// The time for which a node had been caught up and had a quorum for [`GRACE_US`], summed over the nodes.
     pub checked_us: u64,
     /// The periods in which no side had a quorum.
     pub quorum_losses: Vec<Range<u64>>,
@@ -132,6 +132,11 @@ impl Monitor {
     /// Returns the result up to the last update.
     pub fn get_verdict(&self) -> &Verdict {
         &self.verdict
+    }
+
+    /// Removes the violations from the verdict, and returns them.
+    pub fn take_violations(&mut self) -> BTreeMap<(usize, Rule), Violation> {
+        std::mem::take(&mut self.verdict.violations)
     }
 
     /// Checks the previous states up to `time_us`, which must not decrease, and then replaces them with `states`.
@@ -210,13 +215,12 @@ impl Monitor {
                 let value = period.end.saturating_sub(start_us);
                 self.check_value(index, Rule::CatchUp, Violation { start_us, value, limit: CATCH_UP_TIMEOUT_US });
             }
-            let lag_start_us =
-                node.caught_up_since_us.map(|it| period.start.max(it.max(node.quorum_since_us) + GRACE_US));
-            if let Some(start_us) = lag_start_us.filter(|start_us| *start_us < period.end) {
-                let value = node.state.head_height.0.saturating_sub(node.state.finalized_height.0);
-                self.verdict.checked_us += period.end - start_us;
-                self.verdict.max_lag = self.verdict.max_lag.max(value);
-                self.check_value(index, Rule::Lag, Violation { start_us, value, limit: MAX_LAG });
+            let value = node.state.head_height.0.saturating_sub(node.state.finalized_height.0);
+            self.verdict.max_lag = self.verdict.max_lag.max(value);
+            self.check_value(index, Rule::Lag, Violation { start_us: period.start, value, limit: MAX_LAG });
+            if let Some(since_us) = node.caught_up_since_us {
+                let start_us = period.start.max(since_us.max(node.quorum_since_us) + GRACE_US);
+                self.verdict.checked_us += period.end.saturating_sub(start_us);
             }
             let Some(bound_since_us) = node.timed_since_us.map(|it| it.max(node.quorum_since_us)) else { continue };
             let stall_us = period.end.saturating_sub(bound_since_us.max(node.last_rise_us));

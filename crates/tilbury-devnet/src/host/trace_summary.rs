@@ -61,7 +61,7 @@ pub(super) fn summarize_trace(name: ProcessName, records: Vec<TraceRecord>) -> N
             }
             TraceEvent::Built { block } => summary.built.push((time_us, block)),
             TraceEvent::Executed { duration_us, .. } => summary.execution_time.record_interval(0, duration_us),
-            TraceEvent::Committed { block } => summary.committed.push((time_us, block.height)),
+            TraceEvent::Committed { block } => summary.committed.push((time_us, block)),
             TraceEvent::Finalized { block, slot, has_parent_attestation, .. } => {
                 summary.finalized.push(FinalizedRecord { time_us, block, slot, has_parent_attestation });
             }

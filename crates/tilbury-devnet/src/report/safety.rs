@@ -15,7 +15,13 @@ pub(super) fn check_safety(measurements: &Measurements) -> Violations {
     let mut stored_height = Height(0);
     for (&name, summary) in &measurements.nodes {
         let started_blocks = summary.starts.iter().map(|start| start.finalized);
+        let committed_blocks = summary.committed.iter().map(|(_, block)| *block);
+        // A commit certificate reaches clients before the next block finalizes its block.
+        let last_start_us = summary.starts.last().map_or(0, |start| start.time_us);
+        let last_commit = summary.committed.last().filter(|(time_us, _)| *time_us > last_start_us);
+        stored_height = stored_height.max(last_commit.map_or(Height(0), |(_, block)| block.height));
         started_blocks
+            .chain(committed_blocks)
             .chain(summary.finalized.iter().map(|it| it.block))
             .for_each(|it| deliveries.record_block(name, it));
         stored_height = stored_height.max(check_node_heights(name, summary, measurements, &mut violations));
@@ -110,6 +116,17 @@ mod tests {
         assert_eq!(list_safety_violations(&measurements), [Promise::P2]);
         measurements.deliveries.blocks = [(Height(5), Hash([1; 32]))].into();
         assert_eq!(list_safety_violations(&measurements), [Promise::P1; 4]);
+    }
+
+    #[test]
+    fn committed_block_is_final_and_its_hash_is_compared() {
+        for (hash_byte, expected) in [(0, vec![]), (1, vec![Promise::P1])] {
+            let mut measurements = build_run();
+            measurements.deliveries.record_block("a terminal", build_block(40, 0));
+            let summary = measurements.nodes.get_mut(&ProcessName::Validator(0)).unwrap();
+            summary.committed.push((40 * SECOND_US, build_block(40, hash_byte)));
+            assert_eq!(list_safety_violations(&measurements), expected);
+        }
     }
 
     #[test]

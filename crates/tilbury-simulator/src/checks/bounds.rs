@@ -32,15 +32,15 @@ fn find_required_limit_us(scenario: &Scenario, set: &IndexedSet, disturbing: Val
         set.iterate_seats(disturbing).all(|seat| get_distance(seat.0.into()) < NEIGHBOUR_COUNT)
     };
     match set.iterate_seats(disturbing).count() {
-        _ if !is_reference || scenario.timing.vote_delay_ms > 0 => None,
-        0 => Some(compute_stall_limit_us(&scenario.parameters, 0)),
+        _ if !is_reference => None,
+        0 => Some(compute_stall_limit_us(&scenario.parameters, 1000 * scenario.timing.vote_delay_ms)),
         _ => (0..REFERENCE_SEAT_COUNT).any(is_within_neighbours).then_some(NEIGHBOUR_STALL_LIMIT_US),
     }
 }
 
 /// Returns the longest time without a new final block, while the validators that are `up` hold a quorum.
 ///
-/// `disturbing` are the validators that have been audible and not up, which includes the Byzantine ones.
+/// `disturbing` are the validators that have been audible while they were Byzantine or had a gray failure.
 pub(super) fn compute_stall_bound_ms(
     scenario: &Scenario,
     chain: &FinalChain,

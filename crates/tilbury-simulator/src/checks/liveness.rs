@@ -3,9 +3,13 @@
 //! A node is *up* while it is honest, running, unaffected by any fault, caught up and not fenced. The condition of P4
 //! holds while the validators that are up hold a quorum, of both sets at a handoff. Then the finalized height of every
 //! node that is up must rise within the bound of [`compute_stall_bound_ms`].
+//!
+//! The [`Monitor`] that judges real processes applies the same bound to each node that says that it is caught up, and to
+//! the time for which it trails another.
 
 use tilbury_consensus::SigningStatus;
 use tilbury_consensus::Status;
+use tilbury_promises::{Condition, Members, Monitor, NodeState, Rule};
 use tilbury_types::{Height, Term};
 
 use super::bounds::{MAX_LAG, STARTUP_TIMEOUT_MS, compute_stall_bound_ms};
@@ -40,8 +44,9 @@ struct NodeRecord {
     up_since_ms: Option<u64>,
     /// When its finalized height last rose.
     progress_ms: u64,
-    /// The last time at which the node was audible and not up.
+    /// The last time at which the node was audible, and Byzantine or affected by a fault.
     disturbance_ms: u64,
+    monitored_state: NodeState,
 }
 
 /// Returns the longest delay that a fault of `kind` adds to the operation that is in progress when the fault ends.
@@ -57,6 +62,9 @@ fn get_blocking_delay_ms(kind: FaultKind) -> u64 {
 pub(crate) struct Liveness<'a> {
     scenario: &'a Scenario,
     nodes: Vec<NodeRecord>,
+    monitor: Monitor,
+    /// The sets that the monitor knows, by term.
+    sets: Vec<Members>,
     /// The last time at which the condition of P4 did not hold.
     outage_ms: u64,
     /// The last time at which a fault was in progress, and the final height at that time.
@@ -73,6 +81,8 @@ impl<'a> Liveness<'a> {
         Self {
             scenario,
             nodes: vec![NodeRecord::default(); node_count],
+            monitor: Monitor::new(scenario.parameters, node_count, 1000 * GENESIS_TIME_MS),
+            sets: Vec::new(),
             outage_ms: GENESIS_TIME_MS,
             last_fault: (GENESIS_TIME_MS, Height(0)),
             last_scheduled_fault_ms: 0,
@@ -124,6 +134,7 @@ impl<'a> Liveness<'a> {
             self.checked_ms += elapsed_ms * u64::from(self.scenario.checks_liveness_bounds);
             self.check_progress(cluster, chain)?;
         }
+        self.check_monitor(now_ms, chain, is_in_transition)?;
         if !are_faults_settled {
             self.last_scheduled_fault_ms = now_ms;
         }
@@ -160,18 +171,22 @@ impl<'a> Liveness<'a> {
         if std::mem::replace(&mut record.process, id) != id || status.is_none() {
             (record.connected_since_ms, record.up_since_ms) = (None, None);
         }
+        record.monitored_state = NodeState::default();
         if let Some(status) = status {
             // A node that was cut off says that it is caught up until it hears its peers. During an upgrade, Byzantine
             // keys can prove a height that is any distance above that of every honest node.
             let missing_count = chain.get_tip().height.0 - status.finalized.height.0;
-            let is_up = status.is_caught_up
-                && (missing_count <= MAX_LAG || !status.is_lag_rule_active)
-                && matches!(status.signing, SigningStatus::Active | SigningStatus::NoVoteKey);
+            let claims_up =
+                status.is_caught_up && matches!(status.signing, SigningStatus::Active | SigningStatus::NoVoteKey);
+            let is_up = claims_up && (missing_count <= MAX_LAG || !status.is_lag_rule_active);
             if record.connected_since_ms.is_none() {
                 record.catch_up_ms = missing_count * self.scenario.timing.execution_ms.end();
                 record.connected_since_ms = Some(now_ms);
             }
             record.up_since_ms = record.up_since_ms.or(is_up.then_some(now_ms));
+            let condition = if claims_up || record.up_since_ms.is_some() { Condition::Up } else { Condition::Syncing };
+            record.monitored_state =
+                NodeState { condition, finalized_height: status.finalized.height, ..NodeState::default() };
         }
         let is_silencing = |kind| {
             use FaultKind::{BufferedPartition, Partition, Pause};
@@ -180,7 +195,7 @@ impl<'a> Liveness<'a> {
         let is_signing = process.is_some_and(|process| {
             process.status.signing == SigningStatus::Active || !faulty.is_honest(machine.validator)
         });
-        if record.up_since_ms.is_none() && is_signing && !faults.iterate_kinds(node).any(is_silencing) {
+        if status.is_none() && is_signing && !faults.iterate_kinds(node).any(is_silencing) {
             record.disturbance_ms = now_ms;
         }
     }
@@ -205,19 +220,47 @@ impl<'a> Liveness<'a> {
         }
         let stall_ms = cluster.get_now_ms() - start_ms;
         self.max_stall_ms = self.max_stall_ms.max(stall_ms);
-        let disturbing = self.select_validators(|record| record.disturbance_ms >= start_ms);
         // No bound is shorter than a slot, so most checks need not compute one.
         if stall_ms <= self.scenario.parameters.slot_duration_ms {
             return Ok(());
         }
-        let up = self.select_validators(|record| record.up_since_ms.is_some_and(|since_ms| since_ms <= start_ms));
-        let bound_ms = compute_stall_bound_ms(self.scenario, chain, up, disturbing);
+        let bound_ms = self.compute_bound_ms(chain, start_ms);
         match cluster.find_process(node) {
             Some(process) if stall_ms > bound_ms && self.scenario.checks_liveness_bounds => {
                 Err(Violation::FinalityStalled { node, finalized_height: process.status.finalized.height, bound_ms })
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns the bound of a stall that began at `start_ms`.
+    fn compute_bound_ms(&self, chain: &FinalChain, start_ms: u64) -> u64 {
+        let disturbing = self.select_validators(|record| record.disturbance_ms >= start_ms);
+        let up = self.select_validators(|record| record.up_since_ms.is_some_and(|since_ms| since_ms <= start_ms));
+        compute_stall_bound_ms(self.scenario, chain, up, disturbing)
+    }
+
+    fn check_monitor(&mut self, now_ms: u64, chain: &FinalChain, is_in_transition: bool) -> CheckResult {
+        let elected_term = self.scenario.parameters.get_elected_term(chain.get_tip().height);
+        for set in (self.sets.len() as u64..=elected_term.0).map(|term| chain.get_set(Term(term))) {
+            let stakes = set.set.get_seats().iter().map(|seat| seat.stake);
+            self.sets.push(set.validators.iter().copied().zip(stakes).collect());
+        }
+        let get_state =
+            |record: &NodeRecord| if is_in_transition { NodeState::default() } else { record.monitored_state };
+        let states: Vec<_> = self.nodes.iter().map(get_state).collect();
+        self.monitor.update_states(1000 * now_ms, &states, &self.sets, 1000 * self.scenario.timing.vote_delay_ms);
+        for ((node, rule), violation) in self.monitor.take_violations() {
+            let (finalized_height, bound_ms) =
+                (states[node].finalized_height, self.compute_bound_ms(chain, violation.start_us / 1000));
+            if violation.value > 1000 * bound_ms && self.scenario.checks_liveness_bounds {
+                return Err(match rule {
+                    Rule::Trailing => Violation::Trailing { node, finalized_height, bound_ms },
+                    _ => Violation::FinalityStalled { node, finalized_height, bound_ms },
+                });
+            }
+        }
+        Ok(())
     }
 
     fn check_startup(&self, now_ms: u64, chain: &FinalChain) -> CheckResult {

@@ -112,6 +112,16 @@ pub enum Violation {
         /// The longest stall that the scenario allows.
         bound_ms: u64,
     },
+    /// P4: a node did not finalize a block within the scenario's bound after another node had.
+    #[error("P4: n{node}, at height {finalized_height}, has trailed another node for more than {bound_ms} ms")]
+    Trailing {
+        /// The node.
+        node: usize,
+        /// Its finalized height.
+        finalized_height: Height,
+        /// The longest time that the scenario allows.
+        bound_ms: u64,
+    },
     /// A node that is connected to a quorum did not catch up and become active.
     #[error("n{0} is connected to a quorum and has not become active")]
     StartupStalled(usize),

@@ -57,6 +57,13 @@ impl ActiveFaults {
         self.iterate_kinds(node).map(|kind| if let FaultKind::SlowCpu(factor) = kind { factor } else { 1 }).product()
     }
 
+    /// Returns the time that faults add to the execution of a block on `node`.
+    pub(crate) fn get_execution_delay_us(&self, node: usize) -> u64 {
+        self.iterate_kinds(node)
+            .map(|kind| if let FaultKind::DelayExecution(delay_ms) = kind { 1000 * delay_ms } else { 0 })
+            .sum()
+    }
+
     /// Returns the delay that faults add to everything that `node` sends.
     pub(crate) fn get_message_delay_us(&self, node: usize) -> u64 {
         self.iterate_kinds(node)

@@ -60,7 +60,7 @@ impl Workers {
             Job::Ledger(job) => {
                 let duration_us = cpu_factor * self.draw_ledger_us(&job, environment);
                 self.ledger_idle_us = self.ledger_idle_us.max(start_us) + duration_us;
-                if cpu_factor > 1 {
+                if cpu_factor > 1 || environment.faults.get_execution_delay_us(self.id.node) > 0 {
                     self.slowed_until_us = self.ledger_idle_us;
                 }
                 let result = self.run_ledger_job(job, environment);
@@ -100,8 +100,9 @@ impl Workers {
 
     fn draw_ledger_us(&self, job: &LedgerJob, environment: &mut Environment<'_>) -> u64 {
         let transaction_us = environment.scenario.timing.transaction_execution_us;
+        let delay_us = environment.faults.get_execution_delay_us(self.id.node);
         let mut draw_block_us =
-            |batches| environment.draw_execution_us() + transaction_us * count_transactions(batches);
+            |batches| delay_us + environment.draw_execution_us() + transaction_us * count_transactions(batches);
         match job {
             LedgerJob::Execute(hash, ..) if self.ledger.get_executed_block(hash).is_some() => INPUT_US,
             LedgerJob::Execute(_, _, batches) | LedgerJob::Build(_, batches, _) => draw_block_us(batches),

@@ -82,7 +82,7 @@ pub(super) const CONDITIONS: &[NamedScenario] = &[
     NamedScenario::new("overload", |scenario| {
         set_usual_load(scenario);
         scenario.set_rate(1875);
-        scenario.timing.transaction_execution_us = 50;
+        (scenario.timing.execution_ms, scenario.timing.transaction_execution_us) = (10..=30, 50);
         scenario.clients.burst = Some(Burst { start_ms: 6000, duration_ms: 30_000, factor: 8 });
     }),
 ];

@@ -67,6 +67,8 @@ pub enum FaultKind {
     LimitDownload(u64),
     /// Makes all computation take this many times as long.
     SlowCpu(u64),
+    /// Adds this many milliseconds to the execution of each block.
+    DelayExecution(u64),
     /// Suspends the processes.
     Pause,
     /// Offsets the slot clocks by this many milliseconds. The clocks step at the start and at the end.

@@ -1,9 +1,12 @@
 //! Scenarios with 45 seats, 15 standby validators and 5 gateways on the reference network.
 
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use tilbury_types::{ChainParameters, Height, Term};
 
 use super::conditions::CONDITIONS;
-use super::{Direction, DiskDamage, Fault, FaultKind, Scenario, Strategy, Timing, Trigger};
+use super::{Direction, DiskDamage, Fault, FaultKind, Scenario, Strategy, Trigger};
+use crate::Random;
 
 const SEAT_COUNT: usize = 45;
 const MAX_FAULTY_COUNT: usize = 14;
@@ -51,6 +54,7 @@ const CONSENSUS_SCENARIOS: &[NamedScenario] = &[
     NamedScenario::new("splitting-neighbours", |scenario| {
         corrupt_neighbours(scenario, MAX_FAULTY_COUNT, Strategy::SplitVotes)
     }),
+    NamedScenario::new("outages", add_outages),
     NamedScenario::new("partition-at-handoff", |scenario| {
         let trigger = Trigger::Proposal(scenario.parameters.get_root_height(Term(1)));
         let nodes = scenario.list_nodes().into_iter().step_by(2).collect();
@@ -90,13 +94,28 @@ impl NamedScenario {
         let mut scenario = Scenario {
             parameters: ChainParameters { epoch_length: 45, switch_delay: 5, ..base.parameters },
             gateway_count: 5,
-            timing: Timing { execution_ms: 10..=30, ..base.timing },
             submission_interval_us: 100_000,
             certificate_sample_interval: 16,
             ..base
         };
         (self.configure_scenario)(&mut scenario);
         scenario
+    }
+}
+
+/// Adds three random crashes, pauses or partitions, and a vote delay. The first stall limit of P4 applies to them.
+fn add_outages(scenario: &mut Scenario) {
+    let random = &mut Random::seed_from_u64(!scenario.seed);
+    (scenario.parameters.epoch_length, scenario.handoff_count) = (17, 1);
+    scenario.timing.vote_delay_ms = 200 * (scenario.seed % 3);
+    for _ in 0..3 {
+        let mut nodes = scenario.list_nodes();
+        nodes.shuffle(random);
+        nodes.truncate(random.random_range(1..=nodes.len() / 2));
+        let kind = [POWER_LOSS, FaultKind::Pause, FaultKind::Partition(Direction::Both)][random.random_range(0..3)];
+        let trigger = Trigger::Proposal(Height(random.random_range(2..=24)));
+        let (delay_ms, duration_ms) = (random.random_range(0..750), Some(random.random_range(500..6000)));
+        scenario.faults.push(Fault { trigger, delay_ms, duration_ms, nodes, kind });
     }
 }
 

@@ -1,6 +1,7 @@
 //! Runs of the simulator that every build must pass.
 
 mod byzantine;
+mod catch_up;
 mod data_path;
 mod failure_cases;
 mod named_scenarios;
@@ -12,7 +13,9 @@ mod seeds;
 mod split_votes;
 mod tail_latency;
 
-use tilbury_simulator::{Fault, FaultKind, NamedScenario, Report, Scenario, Trigger, run_scenario, run_seeds};
+use tilbury_simulator::{
+    EventLog, Fault, FaultKind, NamedScenario, Report, Scenario, Trigger, run_scenario, run_seeds,
+};
 use tilbury_types::Height;
 
 const SEAT_COUNT: usize = 7;
@@ -64,6 +67,19 @@ fn build_height_trigger(height: u64) -> Trigger {
 #[track_caller]
 fn run_passing_scenario(scenario: &Scenario) -> Report {
     run_scenario(scenario, None).unwrap_or_else(|failure| panic!("{failure}"))
+}
+
+/// Runs `scenario`, and returns its events, each with its time in seconds.
+#[track_caller]
+fn record_events(scenario: &Scenario) -> Vec<(f64, String)> {
+    let mut events = Vec::new();
+    let parse_event = |line: &str| {
+        let (time_s, text) = line.trim_start().split_once(' ')?;
+        Some((time_s.parse().ok()?, text.to_owned()))
+    };
+    let log = EventLog { traced_node: None, write_line: &mut |line| events.extend(parse_event(line)) };
+    run_scenario(scenario, Some(log)).unwrap_or_else(|failure| panic!("{failure}"));
+    events
 }
 
 fn build_fault(trigger: Trigger, duration_ms: u64, nodes: impl IntoIterator<Item = usize>, kind: FaultKind) -> Fault {

@@ -1,11 +1,11 @@
 //! Outages of the whole network at each step of a handoff, and overload. Every run also checks P1 to P4.
 
 use tilbury_simulator::Direction::Both;
-use tilbury_simulator::FaultKind::{Crash, DelayFsync, DelayMessages, Partition};
+use tilbury_simulator::FaultKind::{Crash, DelayExecution, DelayFsync, DelayMessages, Partition};
 use tilbury_simulator::{DiskDamage, Fault, Report, Scenario, Trigger};
 use tilbury_types::{Stake, Term};
 
-use crate::{build_fault, build_height_trigger, run_passing_scenario, run_variants};
+use crate::{build_fault, build_height_trigger, record_events, run_passing_scenario, run_variants};
 
 /// Returns the trigger `block_count` blocks below the first root.
 fn build_root_trigger(scenario: &Scenario, block_count: u64) -> Trigger {
@@ -72,6 +72,40 @@ fn resumes_after_45_s_of_slow_disks_or_links_on_every_node() {
         scenario.faults = overloads[scenario.seed as usize].iter().map(build_overload).collect();
         scenario.handoff_count = 5;
     });
+}
+
+/// The time of an execution, of an fsync and of a message.
+const OVERLOADS_MS: [[u64; 3]; 5] = [[2000, 3, 40], [5, 2000, 40], [5, 3, 1000], [1200, 1200, 1200], [1500, 500, 2500]];
+
+/// Overloads every node for 45 s from height 5. Returns the finalized height then, 8 slots later, and 28 slots later.
+fn run_overload([execution_ms, fsync_ms, delay_ms]: [u64; 3]) -> [u64; 3] {
+    let mut scenario = crate::build_variant(0, |scenario| scenario.handoff_count = 8);
+    (scenario.timing.round_trips_ms, scenario.timing.execution_ms) = (vec![vec![80]], 5..=5);
+    let kinds = [DelayExecution(execution_ms - 5), DelayFsync(fsync_ms - 3), DelayMessages(delay_ms - 40)];
+    scenario.faults =
+        kinds.map(|kind| build_fault(build_height_trigger(5), 45_000, scenario.list_nodes(), kind)).into();
+    let events = record_events(&scenario);
+    let end_s = events.iter().find(|(_, text)| text.contains(" ends on ")).unwrap().0;
+    [0.0, 8.0, 28.0].map(|slot_count| {
+        let earlier_events = events.iter().rev().skip_while(|(time_s, _)| *time_s > end_s + 0.75 * slot_count);
+        let mut blocks = earlier_events.filter_map(|(_, text)| text.strip_prefix("n0 finalizes "));
+        blocks.next().unwrap().split(':').next().unwrap().parse().unwrap()
+    })
+}
+
+#[test]
+fn overload_leaves_no_lasting_effect() {
+    for overload_ms in OVERLOADS_MS {
+        let heights = run_overload(overload_ms);
+        assert!(heights[2] >= heights[1] + 20, "{overload_ms:?}: heights {heights:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing becomes final")]
+fn known_issue_overload_stops_finality() {
+    let heights = OVERLOADS_MS.map(|overload_ms| run_overload(overload_ms)[0]);
+    assert!(heights.iter().all(|height| *height > 5), "known issue: nothing becomes final: heights {heights:?}");
 }
 
 #[test]

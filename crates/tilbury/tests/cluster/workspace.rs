@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::process::{Command, Output};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -14,21 +14,21 @@ pub(crate) const SMALL_CLUSTER: &str =
     "--validators 4 --standby 1 --gateways 2 --accounts 1000 --slot-ms 250 --epoch-length 24 --switch-delay 4";
 const SMALL_WORKLOAD: &str = "--terminals 20 --rate 50 --seed 1";
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
-/// Below this number of cores, the tests run one at a time, so that no cluster misses slots because of another.
-const MIN_PARALLEL_CORE_COUNT: usize = 8;
+/// Number of cores for each concurrent test, so that no cluster misses slots because of another.
+const CORES_PER_CLUSTER: usize = 4;
 
-static CLUSTER_LOCK: Mutex<()> = Mutex::new(());
+static CLUSTER_COUNT: Mutex<usize> = Mutex::new(0);
+static CLUSTER_END: Condvar = Condvar::new();
 
 pub(crate) struct Workspace {
     directory: TempDir,
-    _lock: Option<MutexGuard<'static, ()>>,
 }
 
 impl Workspace {
     pub(crate) fn create() -> Self {
-        let is_exclusive = std::thread::available_parallelism().unwrap().get() < MIN_PARALLEL_CORE_COUNT;
-        let _lock = is_exclusive.then(|| CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner));
-        Self { directory: TempDir::new().unwrap(), _lock }
+        let max_count = (std::thread::available_parallelism().unwrap().get() / CORES_PER_CLUSTER).max(1);
+        *CLUSTER_END.wait_while(CLUSTER_COUNT.lock().unwrap(), |count| *count >= max_count).unwrap() += 1;
+        Self { directory: TempDir::new().unwrap() }
     }
 
     pub(crate) fn get_path(&self) -> &Path {
@@ -95,6 +95,8 @@ impl Drop for Workspace {
     /// Ends what a failed test left running.
     fn drop(&mut self) {
         self.visit_processes(|process| _ = process.kill_with(Signal::Kill));
+        *CLUSTER_COUNT.lock().unwrap() -= 1;
+        CLUSTER_END.notify_one();
     }
 }
 
