@@ -143,15 +143,13 @@ impl SnapshotDownload {
             Step::Import => return (!session.is_importing).then_some(Ending::Complete),
             Step::Ended(ending) => return Some(*ending),
             _ if self.source.1 < get_min_snapshot_height(session) => return Some(Ending::Complete),
-            Step::Check(..) => {
-                if session.wait_until(self.next_survey_us) {
-                    session.requests.cancel_direct_queries();
-                    for peer in session.connected_peers.iter().filter(|peer| **peer != self.source.0) {
-                        session.requests.add_query(Query::Inventory, Target::Peer(*peer));
-                    }
-                    self.next_survey_us = session.time.monotonic_us + SILENCE_TIMEOUT_US;
-                    session.wait_until(self.next_survey_us);
+            Step::Check(..) if session.wait_until(self.next_survey_us) => {
+                session.requests.cancel_direct_queries();
+                for peer in session.connected_peers.iter().filter(|peer| **peer != self.source.0) {
+                    session.requests.add_query(Query::Inventory, Target::Peer(*peer));
                 }
+                self.next_survey_us = session.time.monotonic_us + SILENCE_TIMEOUT_US;
+                session.wait_until(self.next_survey_us);
             }
             Step::Chunks(offer, block, transfer) => match transfer.advance(session)? {
                 Ending::Complete if session.finalized.height > self.start_height => {
