@@ -11,4 +11,7 @@ the next has at most twice as many rows as executed, so a slow link no longer st
 
 **Cost.** Signing pauses while a chunk settles.
 
+**What the fix broke at first.** Chunks leave rows without attempts, on which two comparisons relied. A file that stopped after one
+row looked like a single payment, so its copy was paid. And each chunk had its own round, so a row that failed early looked like an edit.
+
 **Test.** `file_is_paid_by_a_signer_that_needs_many_validity_periods`.

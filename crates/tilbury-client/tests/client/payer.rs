@@ -218,3 +218,27 @@ async fn batch_belongs_to_one_run_and_the_journal_to_one_sender() {
     let journal = Journal::open(&sender.directory.path().join("journal"), &chain_id, &get_address(1));
     assert!(matches!(journal, Err(StorageError::Mismatch { name: "sender", .. })));
 }
+
+#[tokio::test]
+async fn audit_of_a_stale_block_proves_that_a_transfer_never_executed() {
+    let chain = MockChain::new();
+    chain.append_blocks(2);
+    let gateway = MockGateway::start(&chain, Fault::DiscardedTransactions);
+    let sender = Sender { gateway, chain, directory: tempfile::tempdir().unwrap() };
+    let mut config = PayerConfig { validity: Duration::from_secs(2), ..Default::default() };
+    (config.query.max_staleness, config.subscription.max_staleness) = (crate::TEST_TIMEOUT, Duration::ZERO);
+    let (mut payer, batch_name, rows) =
+        (sender.open_payer(create_pool([&sender.gateway]), config), get_default_batch(), build_rows(&[1]));
+    let append_late_blocks = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            sender.chain.append_blocks(1);
+        }
+    };
+    tokio::select! {
+        results = limit_time(payer.pay_rows(&batch_name, &rows, drop)) => {
+            assert_eq!(list_statuses(&results.unwrap()), [("never_executed", false)]);
+        }
+        () = append_late_blocks => {}
+    }
+}

@@ -12,6 +12,8 @@ pub(crate) enum ProxyFault {
     LostSubmissions,
     /// Passes submissions on, and no subscription or request for one receipt.
     LostReceipts,
+    /// Passes no request for the governance proof on.
+    LostGovernance,
     /// Removes the `Upgrade` header.
     DroppedUpgrade,
     /// Routes the first four connections that submit to a gateway without peers, as a load balancer can.
@@ -94,6 +96,7 @@ impl Shared {
                 ProxyFault::LostReceipts if is_subscription || bytes.starts_with(b"GET /v1/proofs/payment") => {
                     return Ok(());
                 }
+                ProxyFault::LostGovernance if bytes.starts_with(b"GET /v1/proofs/governance") => return Ok(()),
                 ProxyFault::DroppedUpgrade if is_subscription => {
                     let offset = bytes.windows(9).position(|window| window.eq_ignore_ascii_case(b"\nupgrade:"));
                     bytes[offset.unwrap() + 1] = b'x';

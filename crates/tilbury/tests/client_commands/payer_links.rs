@@ -50,3 +50,15 @@ fn commands_use_the_second_gateway_when_the_first_hangs() {
     let status = sender.workspace.run_command(&format!("staking status --gateway {urls}")).remove(0);
     assert_eq!(status["seats"].as_array().unwrap().len(), 4);
 }
+
+#[test]
+fn gateway_that_withholds_the_assets_and_fees_gets_no_payment_and_no_statement() {
+    let sender = Sender::create();
+    let proxy = sender.start_proxy(ProxyFault::LostGovernance);
+    let statement =
+        format!("statement --genesis genesis.json --gateway {} {} --output out.csv", proxy.url, sender.address);
+    for command in [sender.format_transfer_through(&proxy.url, ONE_PAYMENT), statement] {
+        let error = sender.workspace.run_failing_command(&command);
+        assert!(error.contains("every gateway failed"), "{error}");
+    }
+}

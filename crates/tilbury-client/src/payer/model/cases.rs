@@ -155,6 +155,18 @@ fn deposits_of_one_amount_are_not_retries_of_each_other() {
 }
 
 #[test]
+fn slow_link_does_not_grow_the_journal_quadratically() {
+    let mut operator = Operator::new(0);
+    let actions: Vec<_> = (0..100).flat_map(|_| build_payroll("salary", u64::from)).collect();
+    let faults = Faults { send_limit: Some(10), ..Faults::default() };
+    assert_eq!(
+        operator.run_payer(&BatchName::Derived("payroll.csv".into()), &actions, faults),
+        Ok(Some(vec![true; 400]))
+    );
+    assert!(operator.ledger.reports.signing_months.len() <= 3 * actions.len());
+}
+
+#[test]
 #[should_panic(expected = "known issue: a batch without a receipt or journal repeats its retry")]
 fn known_issue_batch_without_a_receipt_or_journal_repeats_its_retry() {
     let (mut operator, actions) = (Operator::new(0), build_payroll("salary", u64::from));

@@ -128,6 +128,8 @@ pub(super) struct Faults {
     pub(super) call_limit: Option<usize>,
     /// The number of updates after which a settlement times out.
     pub(super) update_limit: Option<usize>,
+    /// The number of transactions that the link carries within their validity.
+    pub(super) send_limit: Option<usize>,
     pub(super) loss_probability: f64,
     /// The highest number of blocks for which a gateway holds a transaction back.
     pub(super) max_delay_block_count: u64,
@@ -227,7 +229,7 @@ impl Chain for Connection<'_, '_> {
 
     fn start_settlement(&mut self, first_sequence: u64, transactions: Vec<(TransactionId, Transaction)>) {
         self.next_sequence = first_sequence;
-        for (_, transaction) in transactions {
+        for (_, transaction) in transactions.into_iter().take(self.faults.send_limit.unwrap_or(usize::MAX)) {
             let (is_alive, ledger) = (self.count_call().is_ok(), &mut *self.ledger);
             if is_alive && !ledger.random.random_bool(self.faults.loss_probability) {
                 let delay_block_count = ledger.random.random_range(0..=self.faults.max_delay_block_count);

@@ -72,6 +72,7 @@ impl Operator {
             loss_probability: *[0.0, 0.0, 0.4, 1.0].choose(random).unwrap(),
             max_delay_block_count: *[0, 0, 5, 14].choose(random).unwrap(),
             clock_lag_ms: 0,
+            send_limit: None,
             is_output_lost: random.random_bool(0.15),
             is_withholding: random.random_bool(0.1),
             lag_block_count: *[0, 0, 2, MAX_LAG_BLOCK_COUNT].choose(random).unwrap(),
