@@ -50,7 +50,7 @@ impl ChainClock {
         Self { parameters, initial_offset_ms, lower_bound: None, confirmed_time: None, old_audit: None }
     }
 
-    fn compute_lower_bound_ms(&self) -> u64 {
+    pub(super) fn compute_lower_bound_ms(&self) -> u64 {
         self.lower_bound.map_or(0, |sample| {
             let age_ms = sample.get_age_ms();
             sample.time_ms + age_ms - age_ms / DRIFT_DIVISOR

@@ -36,9 +36,10 @@ pub(crate) use schema::{
     open_any_database, open_shared_database, read_lane_id, read_light_client, read_stored_client, read_version,
 };
 pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges};
-use search::{Finding, search_receipts};
+use search::{Finding, search_receipts, wait_for_later_block};
 pub(crate) use shared_writer::{ConsumerState, commit_shared_write};
 use tilbury_api::ReceiptStream;
+use tilbury_light::VerifiedHeader;
 use tokio::time::{Instant, sleep_until};
 
 use crate::gateway::GatewayPool;
@@ -61,6 +62,8 @@ pub struct Consumer<H> {
     stream: ReceiptStream,
     gap_search: Option<BoxFuture<'static, Finding>>,
     refund_search: Option<BoxFuture<'static, Finding>>,
+    /// Yields the subscription's latest event, which is not committed yet, once a later block has dated it.
+    delayed_event: Option<BoxFuture<'static, Result<(Event, VerifiedHeader), ClientError>>>,
     /// An error that followed the payments of the last returned event.
     deferred_error: Option<ClientError>,
     is_always_expecting: bool,
@@ -88,6 +91,7 @@ impl<H: PaymentHandler> Consumer<H> {
             recorder,
             subscription,
             stream,
+            delayed_event: None,
             gap_search: None,
             refund_search: None,
             deferred_error,
@@ -144,6 +148,7 @@ impl<H: PaymentHandler> Consumer<H> {
             return Err(error);
         }
         loop {
+            let is_delaying = self.delayed_event.is_some();
             tokio::select! {
                 biased;
                 () = sleep_until(self.next_demand_time) => self.update_demand()?,
@@ -155,7 +160,19 @@ impl<H: PaymentHandler> Consumer<H> {
                     self.refund_search = None;
                     return self.commit_finding(finding);
                 }
-                result = self.subscription.receive_event() => return self.commit_group(result),
+                Some(result) = OptionFuture::from(self.delayed_event.as_mut()) => {
+                    self.delayed_event = None;
+                    let (event, block) = result?;
+                    self.recorder.record_later_block(&block);
+                    return self.commit_group(Ok(event));
+                }
+                result = self.subscription.receive_event(), if !is_delaying => match result {
+                    Ok(event) if self.recorder.needs_later_block(&event.kind)? => {
+                        let later_block = wait_for_later_block(self.subscription.create_query_client());
+                        self.delayed_event = Some(later_block.map(|block| Ok((event, block?))).boxed());
+                    }
+                    result => return self.commit_group(result),
+                },
             }
         }
     }

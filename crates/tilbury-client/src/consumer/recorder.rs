@@ -5,7 +5,7 @@
 //! payment again.
 
 use rusqlite::params;
-use tilbury_light::{LightClient, VerifiedAccount, VerifiedReceipts};
+use tilbury_light::{LightClient, VerifiedAccount, VerifiedHeader, VerifiedReceipts};
 use tilbury_types::{Height, Receipt, encode};
 
 use super::audit_record::AuditRecord;
@@ -17,7 +17,6 @@ use super::refunds;
 use super::schema::check_role;
 use crate::clock::get_monotonic_time_ms;
 use crate::database::begin_write;
-use crate::gateway::{DEFAULT_MAX_STALENESS, check_age};
 use crate::guard::Guard;
 use crate::storage::StateStore;
 use crate::subscription::{Event, EventKind};
@@ -37,26 +36,13 @@ struct Start {
 
 impl Start {
     /// Returns the Unix time of the start. A device can boot with a clock that is years behind and set it later, so this
-    /// counts back from now, when the clock has accepted the finalized header of `light_client`.
-    fn estimate_time_ms(&self, light_client: &LightClient) -> u64 {
+    /// counts back from now, by the local clock or by the final blocks that `clock` has seen.
+    fn estimate_time_ms(&self, clock: &ChainClock) -> u64 {
         if !Guard::ChainTime.is_enabled() {
             return self.unix_time_ms;
         }
-        let (local_time_ms, block_time_ms) = (get_unix_time_ms(), light_client.get_finalized().get_timestamp_ms());
-        // A block is final after its child's slot has begun.
-        let chain_time_ms = block_time_ms + light_client.get_parameters().slot_duration_ms;
-        local_time_ms.max(chain_time_ms).saturating_sub(get_monotonic_time_ms() - self.monotonic_time_ms)
-    }
-
-    /// As [`Self::estimate_time_ms`], but not too early: in a stall, a clock that is behind would count back from a block
-    /// that is older than the start.
-    fn estimate_latest_time_ms(&self, light_client: &LightClient) -> u64 {
-        let block_time_ms = light_client.get_finalized().get_timestamp_ms();
-        let (local_time_ms, parameters) = (get_unix_time_ms(), light_client.get_parameters());
-        let is_current = local_time_ms + MIN_CLOCK_OFFSET_MS >= block_time_ms
-            && check_age(parameters, local_time_ms.saturating_sub(block_time_ms), DEFAULT_MAX_STALENESS).is_ok();
-        let time_ms = self.estimate_time_ms(light_client);
-        if is_current || !Guard::ChainTime.is_enabled() { time_ms } else { time_ms.max(block_time_ms) }
+        let time_ms = get_unix_time_ms().max(clock.compute_lower_bound_ms());
+        time_ms.saturating_sub(get_monotonic_time_ms() - self.monotonic_time_ms)
     }
 }
 
@@ -153,6 +139,20 @@ impl<H: PaymentHandler> Recorder<H> {
         Ok(gaps.into_iter().filter(|gap| *gap.start() > sequence).collect())
     }
 
+    /// Returns whether the event `kind` must wait for [`Self::record_later_block`]. That is a payment that only the local
+    /// clock dates after this database: in a stall, no block shows that the clock is behind.
+    pub(super) fn needs_later_block(&self, kind: &EventKind) -> Result<bool, StorageError> {
+        let (Some(start), EventKind::Receipts(verified)) = (self.unproven_start, kind) else { return Ok(false) };
+        Ok(self.database.pending_skip.is_none()
+            && self.database.read_origin()? == Origin::Unconfirmed { creation_time_ms: None }
+            && verified.get_block().get_timestamp_ms() > start.estimate_time_ms(&self.clock))
+    }
+
+    /// Records a block that became final after this process had started.
+    pub(super) fn record_later_block(&mut self, block: &VerifiedHeader) {
+        self.clock.record_final_block(block);
+    }
+
     /// Stores the `events` of the subscription, and its state after them, in one transaction.
     pub(super) fn commit_events(
         &mut self,
@@ -170,8 +170,7 @@ impl<H: PaymentHandler> Recorder<H> {
             let audit = event.kind.get_audit();
             let is_current = audit.is_some_and(|account| self.clock.record_audit(account.get_block(), is_old));
             if let Some(start) = unproven_start
-                && (self.check_start(start, light_client, &event.kind)?
-                    || (is_old && is_current && self.is_unused(start)?))
+                && (self.check_start(start, &event.kind)? || (is_old && is_current && self.is_unused(start)?))
             {
                 unproven_start = None;
                 self.database.pending_skip.as_ref().map_or(Ok(()), |range| self.database.skip_to(range))?;
@@ -222,12 +221,11 @@ impl<H: PaymentHandler> Recorder<H> {
     }
 
     /// Returns whether the event `kind` proves that `start` is right, and fails if it shows that it may be wrong.
-    fn check_start(&self, start: Start, light_client: &LightClient, kind: &EventKind) -> Result<bool, StorageError> {
-        let (start_time_ms, latest_time_ms) =
-            (start.estimate_time_ms(light_client), start.estimate_latest_time_ms(light_client));
+    fn check_start(&self, start: Start, kind: &EventKind) -> Result<bool, StorageError> {
+        let start_time_ms = start.estimate_time_ms(&self.clock);
         // A block after this time is later than every payment that a predecessor of this database has processed.
         let since_ms = match self.database.read_origin()? {
-            Origin::Unconfirmed { creation_time_ms } => Some(creation_time_ms.unwrap_or(latest_time_ms)),
+            Origin::Unconfirmed { creation_time_ms } => Some(creation_time_ms.unwrap_or(start_time_ms)),
             Origin::Confirmed => None,
         };
         let since_ms = since_ms.filter(|_| self.database.pending_skip.is_none() && Guard::OldPayment.is_enabled());
@@ -245,7 +243,7 @@ impl<H: PaymentHandler> Recorder<H> {
                 Err(PositionError::Unconfirmed { next_sequence: start.next_sequence }.into())
             }
             EventKind::Audited(account) => {
-                self.database.record_creation_time(latest_time_ms)?;
+                self.database.record_creation_time(start_time_ms)?;
                 Ok(self.check_counter(start, start_time_ms, account)? && is_new(account.get_block().get_timestamp_ms()))
             }
             EventKind::Stalled(_, Some(account)) => {

@@ -60,30 +60,22 @@ fn known_issue_gateways_that_all_lag_from_the_start_shorten_no_invoice() {
     assert!(expiry_ms >= crate::get_unix_time_ms(), "known issue: gateways that all lag shorten invoices");
 }
 
-/// Returns whether a database that is created in a stall, with a clock that is 50 s behind, processes the payment before
-/// that stall if it connects after `delay_ms`.
-fn is_old_payment_processed(delay_ms: u64) -> bool {
-    let (mut chain, directory) = (Chain::new(), super::create_directory());
-    append_payment(&mut chain);
-    set_clock(&chain, -50_000);
-    let mut process = Process::start(&chain, &directory.path().join("till.db"), None).unwrap();
-    SIMULATED_TIMES_MS.set(Some((chain.get_time_ms() - 50_000 + delay_ms, chain.get_time_ms() + delay_ms)));
-    deliver_first_payment(&mut process, &chain).is_ok()
-}
-
 #[test]
-fn new_database_with_a_slow_clock_takes_no_payment_from_before_a_stall() {
-    assert_eq!([5000, 70_000].map(is_old_payment_processed), [false; 2]);
-}
-
-/// With a right clock, these would be the inputs of a payment that was made just now.
-#[test]
-#[should_panic(expected = "known issue: a clock that is behind by the length of a stall repeats a payment")]
-fn known_issue_clock_error_that_equals_a_stall_repeats_no_payment() {
-    assert!(
-        !is_old_payment_processed(52_000),
-        "known issue: a clock that is behind by the length of a stall repeats a payment"
-    );
+fn block_after_a_stall_dates_the_start_of_a_database_whose_clock_is_behind() {
+    for delay_ms in [5000, 52_000, 70_000] {
+        let (mut chain, directory) = (Chain::new(), super::create_directory());
+        append_payment(&mut chain);
+        set_clock(&chain, -50_000);
+        let mut process = Process::start(&chain, &directory.path().join("till.db"), None).unwrap();
+        SIMULATED_TIMES_MS.set(Some((chain.get_time_ms() - 50_000 + delay_ms, chain.get_time_ms() + delay_ms)));
+        let kind = process.verify_message(chain.prove_payment(1).unwrap()).unwrap();
+        assert!(process.recorder.needs_later_block(&kind).unwrap());
+        chain.advance_time(100);
+        set_clock(&chain, -50_000);
+        let audit = process.verify_message(chain.prove_account(chain.get_finalized_height())).unwrap();
+        process.recorder.record_later_block(audit.get_audit().unwrap().get_block());
+        assert!(matches!(process.commit_event(kind), Err(StorageError::Position(_))));
+    }
 }
 
 #[test]

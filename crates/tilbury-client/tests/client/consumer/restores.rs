@@ -144,6 +144,20 @@ async fn pruning_rewrites_the_file_only_of_a_stopped_consumer() {
 }
 
 #[tokio::test]
+async fn payment_before_the_first_audit_of_a_new_database_waits_for_later_blocks() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("partner.db"));
+    let database = open_database::<Bridge>(&path, &chain, None).unwrap();
+    let mut bridge = Consumer::new(database, Bridge, create_pool([&gateway]), SubscriptionConfig::default()).unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    chain.execute_transfers([build_payout(1, b"A")]);
+    let mut wait_for_payout = std::pin::pin!(async { while bridge.process_event().await.unwrap().1.is_empty() {} });
+    assert!(tokio::time::timeout(Duration::from_secs(2), &mut wait_for_payout).await.is_err());
+    chain.append_blocks(4);
+    limit_time(wait_for_payout).await;
+}
+
+#[tokio::test]
 async fn last_sequence_ends_a_commit_within_a_block() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("partner.db"));
