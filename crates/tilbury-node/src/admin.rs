@@ -22,14 +22,12 @@ const METRICS_UPKEEP_INTERVAL: Duration = Duration::from_secs(10);
 
 type NodeState = State<NodeHandle>;
 
+pub(crate) async fn bind_listener(address: SocketAddr) -> Result<TcpListener, NodeError> {
+    TcpListener::bind(address).await.map_err(|error| NodeError::Listen { address, reason: error.to_string() })
+}
+
 /// Serves the API of `node`. `faults` is present only on a test network.
-pub(crate) async fn start_admin_server(
-    node: &NodeHandle,
-    address: SocketAddr,
-    faults: Option<InjectedFaults>,
-) -> Result<(), NodeError> {
-    let listener =
-        TcpListener::bind(address).await.map_err(|error| NodeError::Listen { address, reason: error.to_string() })?;
+pub(crate) fn start_admin_server(node: &NodeHandle, listener: TcpListener, faults: Option<InjectedFaults>) {
     let mut router = Router::new()
         .route(STATUS_PATH, get(get_status))
         .route(STAKING_PATH, get(get_staking))
@@ -50,7 +48,6 @@ pub(crate) async fn start_admin_server(
             telemetry::RECORDER.run_upkeep();
         }
     });
-    Ok(())
 }
 
 async fn get_status(State(node): NodeState) -> Json<NodeStatus> {

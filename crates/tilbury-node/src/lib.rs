@@ -29,6 +29,7 @@ mod export;
 mod faults;
 mod handle;
 mod key_check;
+mod loading_server;
 mod metric_descriptions;
 mod peers;
 mod prefault;

@@ -167,10 +167,21 @@ fn migrate_state(config: &NodeConfig, bytes: &[u8], max_height: Height) -> Resul
     }
 }
 
-/// Locks and reads the signer file. The state is `None` if the file is missing or corrupt.
+pub(crate) fn lock_signer(config: &NodeConfig) -> Result<SignerFile, NodeError> {
+    Ok(SignerFile::open(&get_signer_path(config), read_identity(config)?)?)
+}
+
+/// Locks and reads the signer file.
 pub(crate) fn open_signer(config: &NodeConfig) -> Result<(SignerFile, Option<SignerState>), NodeError> {
+    load_signer(config, lock_signer(config)?)
+}
+
+/// Reads `file`, and converts one of an earlier release. The state is `None` if the file is missing or corrupt.
+pub(crate) fn load_signer(
+    config: &NodeConfig,
+    mut file: SignerFile,
+) -> Result<(SignerFile, Option<SignerState>), NodeError> {
     let (path, parameters) = (get_signer_path(config), read_genesis_file(&config.genesis_file)?.parameters);
-    let mut file = SignerFile::open(&path, read_identity(config)?)?;
     let state = match file.load(&|bytes| migrate_state(config, bytes, get_max_height(&parameters)))? {
         SignerContent::Valid(bytes) => decode(&bytes).map_err(|error| error.to_string()),
         SignerContent::Corrupt(reason) => Err(reason),

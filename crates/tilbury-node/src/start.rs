@@ -6,7 +6,7 @@ use tilbury_consensus::{Consensus, RecoveryRequest, RestoredState, SignerState};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, Role};
 use tilbury_storage::{RecoveredLog, SignerFile};
 use tilbury_sync::{ChainSync, SyncConfig};
-use tilbury_types::BlsSecretKey;
+use tilbury_types::{BlsSecretKey, Header};
 use tokio::sync::mpsc;
 
 use crate::driver::{Driver, Inbox, Outbox, Publisher, ReplicaClock};
@@ -62,8 +62,15 @@ pub(crate) async fn start_with_recovery(
         (false, true) => Role::Gateway,
         (false, false) => Role::Follower,
     };
-    // A signer file that refuses the upgrade must leave the other files as the previous release wrote them.
-    let signer = vote_key.as_ref().map(|_| signer::open_signer(&config)).transpose()?;
+    let signer_file = vote_key.as_ref().map(|_| signer::lock_signer(&config)).transpose()?;
+    LazyLock::force(&telemetry::RECORDER);
+    let (supervisor, faults) = (Supervisor::new(), InjectedFaults::default());
+    let stop_guard = supervisor.stop_token.clone().drop_guard();
+    let (network, inbound) = start_transport(&supervisor, &config.network, chain_id, &network_key, vote_key.as_ref())?;
+    let admin_listener = admin::bind_listener(config.admin.listen_address).await?;
+
+    // An unusable port, or a signer file that refuses the upgrade, must leave the files as the previous release wrote them.
+    let signer = signer_file.map(|file| signer::load_signer(&config, file)).transpose()?;
     let signer_locked_at_us = crate::clock::get_monotonic_us();
     let (mut writer, recovered) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
     if config.storage.archive {
@@ -72,10 +79,6 @@ pub(crate) async fn start_with_recovery(
     let (events, replay_window_ms) = gateway.map(|role| (role.events, role.receipt_retention_ms)).unzip();
     let sync_config = build_sync_config(&config, &genesis, &writer.stores, replay_window_ms.unwrap_or(0))?;
     let trace = TraceFile::open(testing.trace_file.as_deref())?;
-    LazyLock::force(&telemetry::RECORDER);
-
-    let (supervisor, faults) = (Supervisor::new(), InjectedFaults::default());
-    let (network, inbound) = start_transport(&supervisor, &config.network, chain_id, &network_key, vote_key.as_ref())?;
     faults.set_conditions(&network, testing.conditions);
     network.set_known_peers(genesis.validators.iter().map(|entry| entry.registration.endpoint.clone()).collect());
     let finalized =
@@ -91,8 +94,7 @@ pub(crate) async fn start_with_recovery(
     let events = EventSender { events, stop_token: supervisor.stop_token.clone() };
     let stores = writer.stores.clone();
     let node = NodeHandle { supervisor, view, stores, network, submitter, driver_thread: Arc::default() };
-    admin::start_admin_server(&node, config.admin.listen_address, config.testing.is_some().then(|| faults.clone()))
-        .await?;
+    admin::start_admin_server(&node, admin_listener, config.testing.is_some().then(|| faults.clone()));
 
     let (signer_file, signer_state) = signer.unzip();
     let launcher = Launcher {
@@ -101,6 +103,7 @@ pub(crate) async fn start_with_recovery(
         role,
         writer,
         recovered,
+        finalized,
         vote_key,
         retired_vote_keys,
         signer_locked_at_us,
@@ -115,6 +118,7 @@ pub(crate) async fn start_with_recovery(
         faults,
     };
     *node.driver_thread.lock() = Some(node.supervisor.spawn_thread("driver", || launcher.run_driver())?);
+    stop_guard.disarm();
     Ok(node)
 }
 
@@ -125,6 +129,7 @@ struct Launcher {
     role: Role,
     writer: ChainWriter,
     recovered: RecoveredLog,
+    finalized: Header,
     vote_key: Option<BlsSecretKey>,
     retired_vote_keys: Vec<BlsSecretKey>,
     signer_locked_at_us: u64,
@@ -156,11 +161,15 @@ impl Launcher {
         let sync_runner = SyncRunner::new(genesis.clone(), &self.writer, node.supervisor.runtime.clone());
         let mut restorer = Restorer { node: &node, writer: &mut self.writer, events: &self.events };
         let needs_genesis = may_replay_from_genesis(&self.sync_config, self.config.storage.snapshot_interval_blocks);
-        let base = match restorer.load_base_state(self.config.allocations_file.as_deref().filter(|_| needs_genesis))? {
+        let allocations_file = self.config.allocations_file.as_deref().filter(|_| needs_genesis);
+        let server =
+            LoadingServer { node: &node, config: self.sync_config, runner: &sync_runner, finalized: &self.finalized };
+        let base = match server.serve_during(&mut self.inbound.sync, || restorer.load_base_state(allocations_file))? {
             Some(base) => base,
             None => restorer.download_base_state(self.sync_config, &sync_runner, &mut self.inbound.sync)?,
         };
-        let RestoredLedger { ledger, snapshot_height } = restorer.replay_blocks(base)?;
+        let RestoredLedger { ledger, snapshot_height } =
+            server.serve_during(&mut self.inbound.sync, || restorer.replay_blocks(base))?;
         let state = ledger.get_finalized_state();
         let (header, proof) = (state.get_header(), node.stores.read_exact_proof(state.get_header().height)?);
 
@@ -176,7 +185,10 @@ impl Launcher {
 
         let mut clock = ReplicaClock::new(self.faults.clone());
         let time = clock.read_time();
-        let read_signer_directory = |_| UnfinalizedChain::read_signer_directory(&self.config, node.get_chain_id());
+        let read_signer_directory = |_| {
+            UnfinalizedChain::remove_obsolete_import(&self.config, node.get_chain_id(), header.height)?;
+            UnfinalizedChain::read_signer_directory(&self.config, node.get_chain_id())
+        };
         let (chain, signer_record) = self.signer_file.as_ref().map(read_signer_directory).transpose()?.unzip();
         let mut chain = chain.unwrap_or_default();
         chain.add_log(self.recovered)?;

@@ -44,9 +44,7 @@ impl UnfinalizedChain {
         chain_id: ChainId,
     ) -> Result<(Self, SignerRecord), NodeError> {
         let (writer, record) = SignerRecord::open(&get_signer_directory(config), chain_id)?;
-        let path = get_import_path(config);
-        let imported = read_atomic_file(&path, IMPORT_FORMAT)?.map(|bytes| Self::decode(&chain_id, &bytes));
-        let mut chain = imported.transpose().map_err(|error| NodeError::from_file(&path, error))?.unwrap_or_default();
+        let mut chain = Self::read_import(config, chain_id)?.unwrap_or_default();
         chain.record.add_quorums(decode_records(&record)?.quorums);
         Ok((chain, writer))
     }
@@ -55,6 +53,27 @@ impl UnfinalizedChain {
     pub(crate) fn write_import(mut self, config: &NodeConfig, chain_id: ChainId) -> Result<(), NodeError> {
         self.add_chain(Self::read_signer_directory(config, chain_id)?.0);
         Ok(write_atomic_file(&get_import_path(config), IMPORT_FORMAT, &self.encode(&chain_id))?)
+    }
+
+    /// Removes the imports once all of their blocks are below `finalized_height`.
+    pub(crate) fn remove_obsolete_import(
+        config: &NodeConfig,
+        chain_id: ChainId,
+        finalized_height: Height,
+    ) -> Result<(), NodeError> {
+        let Some(Self { record, blocks }) = Self::read_import(config, chain_id)? else { return Ok(()) };
+        let named_heights = record.quorums.iter().map(|quorum| quorum.claim.get_block().height);
+        if named_heights.chain(blocks.iter().map(|it| it.block.header.height)).all(|height| height < finalized_height) {
+            let path = get_import_path(config);
+            std::fs::remove_file(&path).map_err(|error| NodeError::from_file(&path, error))?;
+        }
+        Ok(())
+    }
+
+    fn read_import(config: &NodeConfig, chain_id: ChainId) -> Result<Option<Self>, NodeError> {
+        let path = get_import_path(config);
+        let imported = read_atomic_file(&path, IMPORT_FORMAT)?.map(|bytes| Self::decode(&chain_id, &bytes));
+        imported.transpose().map_err(|error| NodeError::from_file(&path, error))
     }
 
     fn add_chain(&mut self, other: Self) {

@@ -94,7 +94,9 @@ pub(crate) fn start_transport(
         seeds: section.seeds.clone(),
     });
     let (network, receivers) = result.map_err(|error| match error {
-        StartError::Listen { cause, .. } => NodeError::Listen { address, reason: cause.to_string() },
+        StartError::Listen { cause, .. } => {
+            NodeError::Listen { address, reason: format!("{cause}; peers need TCP and UDP") }
+        }
         other => NodeError::Listen { address, reason: other.to_string() },
     })?;
     started_network.get_or_init(|| network.clone());

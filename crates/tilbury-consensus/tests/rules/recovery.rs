@@ -140,3 +140,16 @@ fn restored_certificate_stays_stored_while_its_block_is_missing() {
     node.decide_block(&chain[1]);
     assert!(node.disk.state.quorums.contains(&chain[2].to_certificate(2)));
 }
+
+/// To the recovered node, a statement that no peer shows is the same as none, and without one it must sign.
+#[test]
+#[should_panic(expected = "known issue: a recovered key can conflict with a statement that no peer has shown")]
+fn known_issue_recovered_key_conflicts_with_a_hidden_statement() {
+    let (mut node, chain) = (start_recovery(false), build_chain(1));
+    let hidden_statement = Statement::Commit(chain[1].build_rival().to_commit());
+    node.wait_until(END_MS);
+    node.decide_block(&chain[1]);
+    let mut signatures = node.iterate_broadcasts().filter_map(|(_, message)| message.get_own_signature());
+    let has_conflict = signatures.any(|signed| signed.statement.conflicts_in_version_2(&hidden_statement));
+    assert!(!has_conflict, "known issue: a recovered key can conflict with a statement that no peer has shown");
+}

@@ -157,7 +157,9 @@ impl Disk {
     pub(super) fn apply_damage(&mut self, genesis: &Arc<Genesis>, damage: DiskDamage, random: &mut Random) {
         let backups = self.backups.as_deref().unwrap_or_default();
         let (files, (data, signer)) = match damage {
-            DiskDamage::Wipe(files) => (files, (DataDirectory::new(genesis), SignerDirectory::default())),
+            DiskDamage::Wipe(files) | DiskDamage::UnboundedWipe(files) => {
+                (files, (DataDirectory::new(genesis), SignerDirectory::default()))
+            }
             DiskDamage::Rollback(files) if !backups.is_empty() => {
                 let first_index = if random.random() { backups.len().saturating_sub(10) } else { 0 };
                 (files, backups[random.random_range(first_index..backups.len())].clone())

@@ -120,6 +120,8 @@ pub enum DiskDamage {
     None,
     /// The files are lost. Skipped if faulty stake would exceed a third.
     Wipe(DamagedFiles),
+    /// The files are lost, whatever the stake. The scenario must leave every final block on some other disk.
+    UnboundedWipe(DamagedFiles),
     /// The files return to an earlier state. Skipped if faulty stake would reach a third.
     Rollback(DamagedFiles),
 }

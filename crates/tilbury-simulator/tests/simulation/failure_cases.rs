@@ -135,3 +135,11 @@ fn clocks_that_are_briefly_4_hours_ahead_have_no_lasting_effect() {
     });
     assert_eq!((report.block_count, report.yield_count), (report.slot_count, 0), "{report}");
 }
+
+/// Version 1 watermarks forbid every vote until the chain has passed their targets.
+#[test]
+#[should_panic(expected = "known issue: the finality lag exceeds 3 during the upgrade from version 1")]
+fn known_issue_lag_exceeds_three_blocks_during_the_upgrade() {
+    let report = run_variants(8, |scenario| scenario.version_1_slot_count = Some(4 * scenario.seed));
+    assert!(report.max_upgrade_lag <= 3, "known issue: the finality lag exceeds 3 during the upgrade from version 1");
+}

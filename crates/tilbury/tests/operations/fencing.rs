@@ -195,3 +195,17 @@ fn exports_of_formats_1_and_2_are_imported() {
     std::fs::remove_file(node.get_path(SIGNER_FILE)).unwrap();
     assert_eq!(node.run_command("signer import --input old.json"), state);
 }
+
+#[test]
+fn start_that_fails_on_its_udp_port_does_not_convert_the_signer_file() {
+    let workspace = Workspace::create();
+    let network = Network::assemble_traced(&workspace, "", "");
+    let node = &network.validators[0];
+    let (path, state) = (node.get_path(SIGNER_FILE), encode(&(None::<u8>, Slot(0), None::<u8>)));
+    write_atomic_file(&path, FileFormat { magic: *b"TLBYSIGN", version: 1 }, &state).unwrap();
+    let content = std::fs::read(&path).unwrap();
+    let _socket = std::net::UdpSocket::bind(node.get_peer_address()).unwrap();
+    let error = node.run_failing_command("node");
+    assert_eq!(std::fs::read(&path).unwrap(), content);
+    assert!(error.starts_with("cannot listen on") && error.contains("UDP"), "{error}");
+}

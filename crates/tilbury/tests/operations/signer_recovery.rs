@@ -107,3 +107,23 @@ fn export_includes_the_last_block_whose_commit_certificate_the_gateway_has_serve
     assert_eq!(result["block"]["hash"], committed.hash.to_string());
     assert!(network.gateway.run_command(command)["block"]["height"].as_u64() >= Some(committed.height.0));
 }
+
+#[test]
+fn node_that_is_loading_its_ledger_supplies_its_blocks_and_prevents_a_recovery() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "");
+    network.assemble_genesis();
+    network.start_nodes();
+    let (validator, gateway) = (&mut network.validators[0], &mut network.gateway);
+    let finalized = gateway.wait_for_blocks(4).finalized;
+    gateway.stop_process();
+    validator.wipe_disk();
+    // Nothing writes to the pipe, so the load never ends.
+    assert!(std::process::Command::new("mkfifo").arg(gateway.get_path("pipe")).status().unwrap().success());
+    gateway.set_config("allocations_file = 'pipe'");
+    [&mut *gateway, &mut *validator].into_iter().for_each(Node::start_process);
+    validator.wait_for_status("has the gateway's blocks", |status| status.finalized >= finalized);
+    validator.stop_process();
+    let error = validator.run_failing_command("signer recover --connection-time-s 0");
+    assert!(error.contains(&format!("nodes [{}] have not answered", gateway.show_key("network.key"))), "{error}");
+}
