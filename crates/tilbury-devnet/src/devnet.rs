@@ -194,10 +194,7 @@ impl Devnet {
         for node in
             self.cluster.list_nodes().into_iter().filter(|node| !self.cluster.get_handle(node.name).is_running())
         {
-            confirm_block(
-                &NodeConfig::read_file(&self.cluster.get_process_directory(node.name).join("config.toml"))?,
-                None,
-            )?;
+            confirm_block(&NodeConfig::read_file(&self.cluster.get_config_file(node.name))?, None)?;
         }
         Ok(())
     }

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use crate::driver::{Driver, Inbox, Outbox, Publisher, ReplicaClock};
 use crate::events::EventSender;
 use crate::faults::InjectedFaults;
+use crate::loading_server::LoadingServer;
 use crate::restore::{RestoredLedger, Restorer, may_replay_from_genesis};
 use crate::state_record::UnfinalizedChain;
 use crate::submission::{ClientRequest, Submitter};

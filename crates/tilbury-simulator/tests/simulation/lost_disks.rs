@@ -1,8 +1,8 @@
 //! A quorum loses its disks at once. Every run checks that no block conflicts with one that any node has held.
 
 use tilbury_simulator::DiskDamage::UnboundedWipe;
-use tilbury_simulator::FaultKind::{Crash, DropMessages};
-use tilbury_simulator::{DamagedFiles, Direction, DiskDamage, Fault, MessageKind, Scenario};
+use tilbury_simulator::FaultKind::Crash;
+use tilbury_simulator::{DamagedFiles, DiskDamage, Fault, Scenario};
 
 use crate::{SEAT_COUNT, build_fault, build_height_trigger, run_variants};
 

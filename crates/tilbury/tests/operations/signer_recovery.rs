@@ -3,8 +3,8 @@
 use tilbury_node::{ChainWriter, TraceEvent, read_genesis_file};
 use tilbury_types::BlockId;
 
-use crate::network::Network;
-use crate::node::Node;
+use crate::network::{EPOCH_LENGTH, Network};
+use crate::node::{Node, send_request};
 use crate::workspace::{Workspace, wait_until};
 
 #[test]
@@ -126,4 +126,33 @@ fn node_that_is_loading_its_ledger_supplies_its_blocks_and_prevents_a_recovery()
     validator.stop_process();
     let error = validator.run_failing_command("signer recover --connection-time-s 0");
     assert!(error.contains(&format!("nodes [{}] have not answered", gateway.show_key("network.key"))), "{error}");
+}
+
+#[test]
+fn recovery_of_a_validator_that_is_a_gateway_stores_its_receipts() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "storage.snapshot_interval_blocks = 4");
+    network.validators[0].wipe_disk();
+    let id = network.pay_merchant("7")["id"].as_str().unwrap().to_owned();
+    network.gateway.wait_for_blocks(2 * EPOCH_LENGTH);
+    let node = &mut network.validators[0];
+    let url = node.get_gateway_url();
+    node.set_config(&format!("gateway.listen_address = '{}'", url.trim_start_matches("http://")));
+    node.run_command("signer recover");
+    node.start_process();
+    node.wait_for_blocks(2);
+    assert_eq!(send_request(&format!("{url}/v1/proofs/payment/{id}"), None).unwrap().0, 200);
+}
+
+#[test]
+fn runbook_keeps_the_steps_that_later_procedures_depend_on() {
+    let sections: Vec<_> = include_str!("../../../../docs/runbook.md").split("\n## ").collect();
+    for (title, step) in [
+        ("Move a machine", "`retired-vote-keys/`"),
+        ("Lost disk", "`retired-vote-keys/`"),
+        ("Frozen bridge", "except `signer/`"),
+        ("Jailed validator", "has no `seat`"),
+    ] {
+        assert!(sections.iter().any(|section| section.starts_with(title) && section.contains(step)), "{title}: {step}");
+    }
 }

@@ -1,0 +1,14 @@
+# A gateway's finalized height fell after a kill
+
+**Found by** three model testers.
+
+**How it showed.** With a slow fsync, `/v1/status` showed height 8 before SIGKILL and 2 after it.
+
+**Cause.** To save an fsync of latency, a gateway published a final block before its own log held it.
+
+**Fix.** Every node archives and publishes after the log's fsync. The simulator checks that for gateways again, and for commit
+certificates.
+
+**Cost.** COSTLATENCY
+
+**Test.** `gateway_publishes_nothing_before_the_log_is_synced`, and `ReportedBeforeSync` in every simulator run.

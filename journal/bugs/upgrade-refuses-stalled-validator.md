@@ -1,0 +1,17 @@
+# The upgrade refused a validator that had stopped in a long stall
+
+**Found by** the project's own records.
+
+**How it showed.** It exited with "run the previous release until finality resumes", which is impossible once the others have
+upgraded. The lag also exceeds 3 during the upgrade.
+
+**Cause.** Its version 1 watermark forbids every vote of its term, and the check did not consider that the term may be over. The
+lag follows from the same watermarks.
+
+**Fix.** The signer file is accepted if the trusted block shows that the watermark's term has ended. The watermark stays, so no
+fence is needed. The lag is open: voting below the version 1 targets could conflict with earlier votes.
+
+**Cost.** The operator must name a block.
+
+**Test.** `version_1_state_of_a_long_stall_is_upgraded_once_its_term_has_ended` and
+`known_issue_lag_exceeds_three_blocks_during_the_upgrade`.
