@@ -9,6 +9,6 @@
 **Fix.** Every node archives and publishes after the log's fsync. The simulator checks that for gateways again, and for commit
 certificates.
 
-**Cost.** COSTLATENCY
+**Cost.** Each payment waits for one more fsync, on its gateway.
 
 **Test.** `gateway_publishes_nothing_before_the_log_is_synced`, and `ReportedBeforeSync` in every simulator run.

@@ -257,6 +257,7 @@ impl Signer {
             let mut state = self.get_state();
             state.recover(&Recovery { round, finalized_height, transition_votes });
             (self.rule, self.pending_nonce) = (SignerRule::new(state), None);
+            self.restored_rounds[1] = Some(round);
         }
     }
 
