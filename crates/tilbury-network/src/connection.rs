@@ -3,11 +3,11 @@
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::BufMut;
+use parking_lot::Mutex;
 use tilbury_types::{decode, encode};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -16,11 +16,8 @@ use crate::error::ConnectionError;
 use crate::frame::{FRAME_HEADER_SIZE, Frame, FrameKind, Route};
 use crate::session::Session;
 use crate::shared::{ENDPOINT_EXCHANGE_INTERVAL, Shared};
+use crate::shared_stream::SharedStream;
 use crate::tls::Stream;
-use crate::token_bucket::TokenBucket;
-
-/// A peer may send this much time's worth of its frame rate at once.
-const BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// Starts transferring frames on `streams`, which are in the order of [`Route::ALL`].
 pub(crate) fn start_session(shared: &Arc<Shared>, session: &Arc<Session>, streams: Vec<Stream>) {
@@ -31,7 +28,9 @@ pub(crate) fn start_session(shared: &Arc<Shared>, session: &Arc<Session>, stream
 
 /// Transfers frames until the connection fails, which closes `session`, or `session` is closed.
 async fn run_connection(shared: Arc<Shared>, session: Arc<Session>, route: Route, stream: Stream) {
-    let (input, output) = tokio::io::split(stream);
+    let input = SharedStream(Arc::new(Mutex::new(stream)));
+    let output = input.clone();
+    *session.streams[route as usize].lock() = Arc::downgrade(&input.0);
     // Each direction has its own task, so that a frame polls neither the other direction nor the cancellation.
     let mut tasks = JoinSet::new();
     let (task_shared, task_session) = (shared.clone(), session.clone());
@@ -48,7 +47,7 @@ async fn write_frames(
     shared: &Shared,
     session: &Session,
     route: Route,
-    mut output: WriteHalf<Stream>,
+    mut output: SharedStream,
 ) -> Result<Infallible, ConnectionError> {
     let counters = &shared.counters.traffic[route as usize];
     let mut frames = Vec::new();
@@ -73,7 +72,7 @@ async fn write_frames(
     }
 }
 
-async fn write_slices(output: &mut WriteHalf<Stream>, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+async fn write_slices(output: &mut SharedStream, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
     while !slices.is_empty() {
         match output.write_vectored(slices).await? {
             0 => return Err(io::ErrorKind::WriteZero.into()),
@@ -87,11 +86,9 @@ async fn read_frames(
     shared: &Shared,
     session: &Session,
     route: Route,
-    mut input: ReadHalf<Stream>,
+    mut input: SharedStream,
 ) -> Result<Infallible, ConnectionError> {
     let counters = &shared.counters.traffic[route as usize];
-    let frame_interval = Duration::from_secs(1) / route.get_limits().frames_per_second;
-    let mut frame_bucket = TokenBucket::default();
     let mut next_exchange_time = Instant::now();
     loop {
         let frame = read_frame(shared, session, route, &mut input).await?;
@@ -123,9 +120,9 @@ async fn read_frames(
                 shared.address_book.lock().learn_endpoints(decode(&frame.payload)?, now);
             }
         }
-        let backlog = frame_bucket.consume(now, frame_interval);
-        if backlog > BURST_DURATION {
-            session.pause_reading(route, sleep(backlog - BURST_DURATION)).await;
+        let delay = session.charge_frame(route, now);
+        if !delay.is_zero() {
+            session.pause_reading(route, sleep(delay)).await;
         }
     }
 }
@@ -134,7 +131,7 @@ async fn read_frame(
     shared: &Shared,
     session: &Session,
     route: Route,
-    input: &mut ReadHalf<Stream>,
+    input: &mut SharedStream,
 ) -> Result<Frame, ConnectionError> {
     let mut header = [0; FRAME_HEADER_SIZE];
     input.read_exact(&mut header).await?;

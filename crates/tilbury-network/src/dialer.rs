@@ -24,6 +24,8 @@ use crate::socket::{create_socket, has_spare_descriptors};
 
 /// The kernel repeats a SYN only after a second, so a new socket is tried at this interval.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(250);
+/// Maximum number of a name's addresses with which one dial tries a handshake.
+const MAX_HANDSHAKE_COUNT: usize = 8;
 
 /// Dials `endpoint` once, and schedules the next dial.
 pub(crate) async fn run_dial(shared: Arc<Shared>, endpoint: Endpoint) {
@@ -52,16 +54,16 @@ pub(crate) async fn run_dial(shared: Arc<Shared>, endpoint: Endpoint) {
     }
 }
 
-async fn open_connection(address: SocketAddr) -> io::Result<TcpStream> {
+async fn open_connection(address: SocketAddr) -> io::Result<(SocketAddr, TcpStream)> {
     let socket = create_socket(address)?;
     if !has_spare_descriptors(&socket) {
         return Err(io::ErrorKind::QuotaExceeded.into());
     }
-    socket.connect(address).await
+    Ok((address, socket.connect(address).await?))
 }
 
 /// Connects to one of `addresses`, trying them in turn until all have refused.
-async fn connect_socket(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+async fn connect_socket(addresses: &[SocketAddr]) -> io::Result<(SocketAddr, TcpStream)> {
     // The first attempt has no shorter timeout than the dial, so that any round trip within that can succeed.
     let attempt_timeouts = iter::once(HANDSHAKE_TIMEOUT).chain(iter::repeat(2 * CONNECT_INTERVAL));
     let start_attempt = |(duration, address)| timeout(duration, open_connection(address));
@@ -108,12 +110,43 @@ impl Drop for OfferGuard<'_> {
     }
 }
 
+/// Opens the connections of a session, all to the same one of `addresses`, which it removes.
+async fn connect_sockets(addresses: &mut Vec<SocketAddr>) -> io::Result<Vec<TcpStream>> {
+    let sockets = try_join_all(Route::ALL.map(|_| connect_socket(addresses))).await?;
+    let address = sockets[0].0;
+    addresses.retain(|other| *other != address);
+    let reconnect_socket = async |(socket_address, socket): (SocketAddr, TcpStream)| {
+        Ok(if socket_address == address { socket } else { connect_socket(&[address]).await?.1 })
+    };
+    try_join_all(sockets.into_iter().map(reconnect_socket)).await
+}
+
+/// Tries the addresses of `endpoint` until one is that peer. If none is, it returns the first error.
 async fn dial_session(shared: &Arc<Shared>, endpoint: &Endpoint) -> Result<(), ConnectionError> {
     let resolution = shared.address_book.lock().get_resolution(endpoint);
-    let addresses =
+    let mut addresses =
         resolution.resolve_address(&endpoint.address, shared.lookup).await.map_err(ConnectionError::Unresolved)?;
-    let sockets = timeout(HANDSHAKE_TIMEOUT, try_join_all(Route::ALL.map(|_| connect_socket(&addresses)))).await??;
-    timeout(HANDSHAKE_TIMEOUT, offer_session(shared, endpoint.network_key, sockets)).await?
+    let mut errors = Vec::new();
+    loop {
+        let address_count = addresses.len();
+        match dial_address(shared, endpoint.network_key, &mut addresses).await {
+            Err(error) if !error.is_from_expected_peer() => errors.push(error),
+            result => return result,
+        }
+        if addresses.is_empty() || addresses.len() == address_count || errors.len() == MAX_HANDSHAKE_COUNT {
+            return Err(errors.swap_remove(0));
+        }
+    }
+}
+
+/// Offers a session at the first of `addresses` that accepts a connection, and removes that address.
+async fn dial_address(
+    shared: &Arc<Shared>,
+    peer: NetworkKey,
+    addresses: &mut Vec<SocketAddr>,
+) -> Result<(), ConnectionError> {
+    let sockets = timeout(HANDSHAKE_TIMEOUT, connect_sockets(addresses)).await??;
+    timeout(HANDSHAKE_TIMEOUT, offer_session(shared, peer, sockets)).await?
 }
 
 async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, sockets: Vec<TcpStream>) -> Result<(), ConnectionError> {
@@ -143,7 +176,8 @@ async fn offer_session(shared: &Arc<Shared>, peer: NetworkKey, sockets: Vec<TcpS
     let stream = &mut streams[Route::Consensus as usize];
     let introduction = read_value::<Reply>(stream).await??.verify(&peer, stream)?;
     let path = derive_path(stream, &shared.local_key, &peer)?;
-    let parameters = SessionParameters { id: session_id, peer, introduction, path };
+    let is_replacement = guard.replaced_session_id.is_some();
+    let parameters = SessionParameters { id: session_id, peer, introduction, path, is_replacement };
     start_session(shared, &shared.admit_session(parameters, Role::Dialer)?, streams);
     Ok(())
 }

@@ -69,6 +69,11 @@ pub(crate) enum ConnectionError {
 }
 
 impl ConnectionError {
+    /// Returns whether the dialed key has answered on this chain, so that no other address needs to be tried.
+    pub(crate) fn is_from_expected_peer(&self) -> bool {
+        matches!(self, Self::Refused(refusal) if !matches!(refusal, Refusal::ChainMismatch { .. }))
+    }
+
     /// Returns whether the cause is a configuration that an operator must correct.
     pub(crate) fn is_misconfiguration(&self) -> bool {
         matches!(

@@ -26,6 +26,7 @@ mod ping;
 mod send_queue;
 mod session;
 mod shared;
+mod shared_stream;
 pub mod socket;
 mod tls;
 mod token_bucket;

@@ -159,7 +159,8 @@ async fn reply_to_offer(shared: Arc<Shared>, peer: NetworkKey, offer: Offer, mut
     let admission = if offer.chain_id == shared.chain_id {
         let role = Role::Listener { replaced_session_id: offer.replaced_session_id };
         let path = derive_path(stream, &shared.local_key, &peer)?;
-        shared.admit_session(SessionParameters { id: offer.session_id, peer, introduction, path }, role)
+        let is_replacement = offer.replaced_session_id.is_some();
+        shared.admit_session(SessionParameters { id: offer.session_id, peer, introduction, path, is_replacement }, role)
     } else {
         Err(Refusal::ChainMismatch { dialer: offer.chain_id, listener: shared.chain_id })
     };

@@ -51,8 +51,8 @@ fn detect_blocked_udp(shared: &Shared, now: Instant) {
         tracing::warn!(
             blocked_count,
             peer_count = sessions.len(),
-            "no UDP datagram reaches most peers, so this node uses TCP and packet loss delays its messages: unless \
-             its link is saturated, allow UDP to and from network.listen_address"
+            "UDP datagrams do not reach most peers, so this node uses TCP and packet loss delays its messages: unless \
+             its link is saturated, allow UDP payloads of up to 1232 bytes to and from network.listen_address"
         );
     }
 }

@@ -103,6 +103,7 @@ impl Network {
             process_key: config.process_key,
             lookup,
             tls: Tls::new(&config.secret_key)?,
+            udp_socket: Arc::new(udp_socket),
             peers: Default::default(),
             address_book: Default::default(),
             faults: Arc::default(),
@@ -124,9 +125,8 @@ impl Network {
             _shutdown_guard: shutdown_guard,
         };
         network.set_known_peers(Vec::new());
-        let udp_socket = Arc::new(udp_socket);
-        shared.spawn_task(run_sender(shared.clone(), udp_socket.clone()));
-        shared.spawn_task(run_receiver(shared.clone(), udp_socket));
+        shared.spawn_task(run_sender(shared.clone()));
+        shared.spawn_task(run_receiver(shared.clone()));
         shared.spawn_task(run_listener(shared.clone(), listener));
         shared.spawn_task(run_maintenance(shared.clone()));
         Ok((network, Receivers { events, bulk, sync }))
@@ -245,6 +245,9 @@ impl Network {
     }
 }
 
+#[cfg(all(test, target_os = "linux"))]
+mod socket_fault_tests;
+
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
@@ -254,7 +257,7 @@ mod tests {
     use crate::Event;
     use crate::limits::HANDSHAKE_TIMEOUT;
 
-    fn build_config(index: usize, seeds: Vec<Endpoint>) -> NetworkConfig {
+    pub(super) fn build_config(index: usize, seeds: Vec<Endpoint>) -> NetworkConfig {
         NetworkConfig {
             listen_address: ([127, 0, 0, 1], 0).into(),
             advertised_address: None,

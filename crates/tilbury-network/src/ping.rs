@@ -8,6 +8,10 @@ use tokio::time::Instant;
 use crate::limits::COALESCING_INTERVAL;
 
 const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// The ID of a ping that only tests an idle connection. Its pong is no sample.
+const IDLE_PING_ID: u32 = 0;
+/// Time without a frame in one direction after which the consensus connection is pinged.
+pub(crate) const IDLE_PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Number of samples from which the round trip is estimated.
 const SAMPLE_COUNT: usize = 6;
 
@@ -21,6 +25,7 @@ struct Sample {
 pub(crate) struct PingState {
     id: u32,
     send_time: Option<Instant>,
+    idle_ping_time: Option<Instant>,
     /// The latest first.
     samples: VecDeque<Sample>,
 }
@@ -31,6 +36,15 @@ impl PingState {
         self.send_time.is_none_or(|time| now - time >= PING_INTERVAL).then(|| {
             (self.id, self.send_time) = (self.id.wrapping_add(1), Some(now));
             self.id
+        })
+    }
+
+    /// Returns the ID of a ping if one is due because a direction has had no frame for `idle_time`.
+    pub(crate) fn start_idle_ping(&mut self, idle_time: Duration, now: Instant) -> Option<u32> {
+        let idle_time = self.idle_ping_time.map_or(idle_time, |time| idle_time.min(now - time));
+        (idle_time >= IDLE_PING_INTERVAL).then(|| {
+            self.idle_ping_time = Some(now);
+            IDLE_PING_ID
         })
     }
 

@@ -1,28 +1,40 @@
 //! The state of a session with one peer, and the choice between datagrams and TCP for each message.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tilbury_types::{NetworkKey, Priority};
+use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::conditions::FaultInjector;
-use crate::datagram::path::{Path, REPEAT_DELAY};
+use crate::datagram::path::{Path, REPEAT_DELAY, SEND_BURST};
 use crate::datagram::shards::{Layout, MessageHeader, Shard};
 use crate::frame::{Frame, FrameKind, Route};
 use crate::handshake::Introduction;
-use crate::limits::{CONSENSUS_LIMITS, MAX_ADDRESS_LENGTH, MAX_VERSION_LENGTH, REDIAL_SILENCE};
+use crate::limits::{BULK_LIMITS, CONSENSUS_LIMITS, MAX_ADDRESS_LENGTH, MAX_VERSION_LENGTH, REDIAL_SILENCE};
 use crate::message::ReceiveBudget;
 use crate::metrics::Counters;
-use crate::ping::PingState;
+use crate::ping::{IDLE_PING_INTERVAL, PingState};
 use crate::send_queue::{Schedule, SendQueue};
+use crate::socket::is_unacknowledged;
+use crate::tls::Stream;
+use crate::token_bucket::TokenBucket;
 use crate::{DatagramState, PeerState};
 
 /// Time without a confirmed datagram after which UDP counts as blocked. A silent peer's session ends earlier.
 const BLOCKED_UDP_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time by which a pong or a heartbeat may be overdue before its connection counts as stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Age below which a replacement session does not count as stalled. A cause that outlasts a replacement is in the path,
+/// and TCP needs some seconds to adapt to it.
+const MIN_REPLACEMENT_AGE: Duration = Duration::from_secs(10);
+/// A peer may send this much time's worth of its frame rate at once.
+const BURST_DURATION: Duration = Duration::from_secs(1);
 
 /// A message for any number of sessions.
 pub(crate) struct PreparedMessage {
@@ -33,6 +45,15 @@ pub(crate) struct PreparedMessage {
     pub(crate) schedule: Schedule,
 }
 
+/// The frame that replaces the datagrams of a message if the UDP socket does not accept them.
+#[derive(Debug)]
+pub(crate) struct TcpFallback {
+    route: Route,
+    frame: Frame,
+    schedule: Schedule,
+    is_used: AtomicBool,
+}
+
 /// Shards for one peer. Without any, it is a heartbeat.
 #[derive(Debug)]
 pub(crate) struct Transmission {
@@ -40,6 +61,29 @@ pub(crate) struct Transmission {
     pub(crate) shards: Vec<Shard>,
     pub(crate) release_time: Instant,
     pub(crate) is_low_priority: bool,
+    /// Whether it is the first transmission of its message, which starts with the data shards.
+    is_first: bool,
+    fallback: Option<Arc<TcpFallback>>,
+}
+
+impl Transmission {
+    /// Returns whether its message has been queued on a connection instead.
+    pub(crate) fn is_replaced(&self) -> bool {
+        self.fallback.as_ref().is_some_and(|fallback| fallback.is_used.load(Ordering::Relaxed))
+    }
+
+    /// Queues its message on a connection, unless its first `sent_count` shards or an earlier transmission hold it.
+    pub(crate) fn fall_back_to_tcp(&self, sent_count: usize) {
+        if let Some(TcpFallback { route, frame, schedule, is_used }) = self.fallback.as_deref()
+            && self.is_first
+            && sent_count < Layout::new(frame.payload.len()).data_count
+        {
+            is_used.store(true, Ordering::Relaxed);
+            // The injected delays have passed.
+            let schedule = Schedule { extra_delay: Duration::ZERO, ..*schedule };
+            self.session.send_queues[*route as usize].push_frame(frame.clone(), schedule, Duration::ZERO);
+        }
+    }
 }
 
 /// What a completed handshake has established.
@@ -48,6 +92,8 @@ pub(crate) struct SessionParameters {
     pub(crate) peer: NetworkKey,
     pub(crate) introduction: Introduction,
     pub(crate) path: Path,
+    /// Whether the dialer still had a session with the listener.
+    pub(crate) is_replacement: bool,
 }
 
 #[derive(Debug)]
@@ -57,15 +103,19 @@ pub(crate) struct Session {
     pub(crate) process_key: NetworkKey,
     pub(crate) advertised_address: Option<String>,
     pub(crate) send_queues: [SendQueue; Route::COUNT],
+    pub(crate) streams: [Mutex<Weak<Mutex<Stream>>>; Route::COUNT],
     pub(crate) budget: Arc<ReceiveBudget>,
     pub(crate) path: Mutex<Path>,
     pub(crate) ping: Mutex<PingState>,
     pub(crate) closed: CancellationToken,
     version: String,
     start_time: Instant,
-    /// When each connection last received bytes, or `None` while this node itself has paused reading. Datagrams count
-    /// for the consensus connection.
+    is_replacement: bool,
+    /// When each connection last received bytes, or `None` while this node itself has paused reading.
     receive_times: [Mutex<Option<Instant>>; Route::COUNT],
+    datagram_receive_time: Mutex<Option<Instant>>,
+    /// The frames that each route has received, and its messages that arrived as datagrams.
+    frame_buckets: [Mutex<TokenBucket>; Route::COUNT],
     /// When a datagram without extra delay was last queued.
     datagram_time: Mutex<Option<Instant>>,
     faults: Arc<FaultInjector>,
@@ -73,7 +123,7 @@ pub(crate) struct Session {
 
 impl Session {
     pub(crate) fn new(
-        SessionParameters { id, peer, introduction, path }: SessionParameters,
+        SessionParameters { id, peer, introduction, path, is_replacement }: SessionParameters,
         budget: Arc<ReceiveBudget>,
         closed: CancellationToken,
         faults: Arc<FaultInjector>,
@@ -89,13 +139,17 @@ impl Session {
             process_key: introduction.process_key,
             advertised_address: introduction.advertised_address.filter(|text| text.len() <= MAX_ADDRESS_LENGTH),
             send_queues: Route::ALL.map(create_queue),
+            streams: Default::default(),
             budget,
             path: Mutex::new(path),
             ping: Mutex::default(),
             closed,
             version: introduction.version.chars().filter(char::is_ascii_graphic).take(MAX_VERSION_LENGTH).collect(),
             start_time,
+            is_replacement,
             receive_times: Route::ALL.map(|_| Mutex::new(Some(start_time))),
+            datagram_receive_time: Mutex::new(None),
+            frame_buckets: Default::default(),
             datagram_time: Mutex::new(None),
             faults,
         }
@@ -122,11 +176,14 @@ impl Session {
             let message = MessageHeader { route, id: plan.message_id, size: payload.len() as u16 };
             let to_shard = |index: usize| Shard { message, index: index as u8, content: contents[index].clone() };
             let transmissions = plan.transmissions.into_iter().map(|indices| indices.map(to_shard).collect());
-            self.schedule_datagrams(transmissions, schedule, now, output);
-            if !plan.has_tcp_copy {
-                return;
+            if route == Route::Consensus {
+                (frame.kind, frame.id) = (FrameKind::Duplicate, plan.message_id);
             }
-            (frame.kind, frame.id) = (FrameKind::Duplicate, plan.message_id);
+            if !plan.has_tcp_copy {
+                let fallback = Arc::new(TcpFallback { route, frame, schedule, is_used: false.into() });
+                return self.schedule_datagrams(transmissions, schedule, Some(fallback), now, output);
+            }
+            self.schedule_datagrams(transmissions, schedule, None, now, output);
         }
         self.send_queues[route as usize].push_frame(frame, schedule, link_delay);
     }
@@ -135,6 +192,7 @@ impl Session {
         self: &Arc<Self>,
         transmissions: impl IntoIterator<Item = Vec<Shard>>,
         Schedule { is_low_priority, extra_delay, .. }: Schedule,
+        fallback: Option<Arc<TcpFallback>>,
         now: Instant,
         output: &mut Vec<Transmission>,
     ) {
@@ -147,6 +205,8 @@ impl Session {
             shards,
             release_time: first_release_time + index * REPEAT_DELAY,
             is_low_priority,
+            is_first: index == 0,
+            fallback: fallback.clone(),
         }));
     }
 
@@ -154,6 +214,22 @@ impl Session {
         if let Some(time) = self.receive_times[route as usize].lock().as_mut() {
             *time = Instant::now();
         }
+    }
+
+    pub(crate) fn record_datagram_receipt(&self, now: Instant) {
+        *self.datagram_receive_time.lock() = Some(now);
+    }
+
+    /// Counts one frame of `route`, and returns the time until that route is within its frame rate again.
+    pub(crate) fn charge_frame(&self, route: Route, now: Instant) -> Duration {
+        let cost = Duration::from_secs(1) / route.get_limits().frames_per_second;
+        self.frame_buckets[route as usize].lock().consume(now, cost).saturating_sub(BURST_DURATION)
+    }
+
+    /// Returns whether the frame rate of `route` admits a datagram. Unlike a frame it cannot wait, so one burst of
+    /// datagrams may exceed the rate, and then delays the following frames.
+    pub(crate) fn is_within_frame_rate(&self, route: Route, now: Instant) -> bool {
+        self.frame_buckets[route as usize].lock().get_backlog(now) <= BURST_DURATION + SEND_BURST
     }
 
     /// Awaits `future` without counting the time as the peer's silence on `route`.
@@ -168,19 +244,55 @@ impl Session {
         self.receive_times[route as usize].lock().map_or(Duration::ZERO, |time| now - time)
     }
 
-    /// Returns whether the peer was heard recently enough that the session needs no replacement.
+    /// Returns the time since the peer was heard on the consensus connection or by a datagram.
+    fn get_peer_silence(&self, now: Instant) -> Duration {
+        let datagram_time = self.datagram_receive_time.lock().unwrap_or(self.start_time);
+        self.get_silence(Route::Consensus, now).min(now - datagram_time)
+    }
+
+    /// Returns whether the peer's process was heard recently. That proves nothing about a single connection.
     pub(crate) fn is_responsive(&self) -> bool {
         // The listener hears nothing for the first round trip, however long that is.
-        let awaits_first_frame = *self.receive_times[Route::Consensus as usize].lock() == Some(self.start_time);
-        awaits_first_frame || self.get_silence(Route::Consensus, Instant::now()) < REDIAL_SILENCE
+        let awaits_first_frame = *self.receive_times[Route::Consensus as usize].lock() == Some(self.start_time)
+            && self.datagram_receive_time.lock().is_none();
+        awaits_first_frame || self.get_peer_silence(Instant::now()) < REDIAL_SILENCE
+    }
+
+    /// Returns the result of `inspect` for the socket of `route`, if that is open.
+    pub(crate) fn inspect_socket<T>(&self, route: Route, inspect: impl FnOnce(&TcpStream) -> T) -> Option<T> {
+        let stream = self.streams[route as usize].lock().upgrade()?;
+        Some(inspect(stream.lock().get_ref().0.get_ref()))
+    }
+
+    /// Returns whether a connection delivers nothing, as when a firewall has lost its state.
+    pub(crate) fn has_stalled_connection(&self) -> bool {
+        let now = Instant::now();
+        let is_stalled = |route: Route| {
+            self.get_silence(route, now) > route.get_limits().heartbeat_interval.max(IDLE_PING_INTERVAL) + STALL_TIMEOUT
+                || self.inspect_socket(route, is_unacknowledged) == Some(true)
+        };
+        (!self.is_replacement || now - self.start_time >= MIN_REPLACEMENT_AGE) && Route::ALL.into_iter().any(is_stalled)
     }
 
     pub(crate) fn has_timed_out(&self, now: Instant) -> bool {
-        Route::ALL.into_iter().any(|route| self.get_silence(route, now) > route.get_limits().silence_timeout)
+        self.get_peer_silence(now) > CONSENSUS_LIMITS.silence_timeout
+            || Route::ALL.into_iter().any(|route| self.get_silence(route, now) > BULK_LIMITS.silence_timeout)
     }
 
     pub(crate) fn is_udp_blocked(&self, now: Instant) -> bool {
-        now - self.path.lock().monitor.get_confirmation_time().unwrap_or(self.start_time) > BLOCKED_UDP_TIMEOUT
+        let path = self.path.lock();
+        path.get_state(now) == DatagramState::SizeLimited
+            || now - path.monitor.get_confirmation_time().unwrap_or(self.start_time) > BLOCKED_UDP_TIMEOUT
+    }
+
+    fn get_idle_time(&self, route: Route, now: Instant) -> Duration {
+        now - self.send_queues[route as usize].get_last_push_time()
+    }
+
+    pub(crate) fn send_heartbeat_if_idle(&self, route: Route, now: Instant) {
+        if self.get_idle_time(route, now) >= route.get_limits().heartbeat_interval {
+            self.send_frame(route, Frame::new_empty(FrameKind::Heartbeat, 0));
+        }
     }
 
     /// Sends a ping if one is due, and a heartbeat on each idle connection. Appends heartbeat datagrams to `output`.
@@ -189,14 +301,18 @@ impl Session {
             self.send_frame(Route::Consensus, Frame::new_empty(FrameKind::Ping, id));
         }
         if self.datagram_time.lock().is_none_or(|time| now - time >= CONSENSUS_LIMITS.heartbeat_interval) {
-            self.schedule_datagrams([Vec::new(), Vec::new()], Schedule::default(), now, output);
+            self.schedule_datagrams([Vec::new(), Vec::new()], Schedule::default(), None, now, output);
         }
-        let uses_datagrams =
-            matches!(self.path.lock().monitor.get_state(now), DatagramState::Clean | DatagramState::Lossy);
+        if let Some(shards) = self.path.lock().start_size_probe(now) {
+            self.schedule_datagrams([shards], Schedule::default(), None, now, output);
+        }
+        let uses_datagrams = self.path.lock().get_state(now).is_usable();
         for route in Route::ALL.into_iter().filter(|route| *route != Route::Consensus || !uses_datagrams) {
-            if now - self.send_queues[route as usize].get_last_push_time() >= route.get_limits().heartbeat_interval {
-                self.send_frame(route, Frame::new_empty(FrameKind::Heartbeat, 0));
-            }
+            self.send_heartbeat_if_idle(route, now);
+        }
+        let idle_time = self.get_idle_time(Route::Consensus, now).max(self.get_silence(Route::Consensus, now));
+        if let Some(id) = self.ping.lock().start_idle_ping(idle_time, now) {
+            self.send_frame(Route::Consensus, Frame::new_empty(FrameKind::Ping, id));
         }
     }
 
@@ -207,7 +323,7 @@ impl Session {
             version: self.version.clone(),
             round_trip: ping.estimate_round_trip(),
             clock_offset_ms: ping.estimate_clock_offset_ms(),
-            datagram_state: self.path.lock().monitor.get_state(Instant::now()),
+            datagram_state: self.path.lock().get_state(Instant::now()),
         }
     }
 }

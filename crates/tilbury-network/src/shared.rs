@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tilbury_types::{ChainId, Ed25519SecretKey, Endpoint, NetworkKey, encode};
+use tokio::net::UdpSocket;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio_util::sync::CancellationToken;
 
@@ -45,7 +46,7 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub(crate) fn has_responsive_session(&self, peer: &NetworkKey) -> bool {
-        self.sessions.get(peer).is_some_and(|session| session.is_responsive())
+        self.sessions.get(peer).is_some_and(|session| session.is_responsive() && !session.has_stalled_connection())
     }
 
     fn get_or_create_budget(&mut self, peer: NetworkKey) -> Result<Arc<ReceiveBudget>, Refusal> {
@@ -85,6 +86,7 @@ pub(crate) struct Shared {
     pub(crate) process_key: Ed25519SecretKey,
     pub(crate) lookup: Lookup,
     pub(crate) tls: Tls,
+    pub(crate) udp_socket: Arc<UdpSocket>,
     pub(crate) peers: RwLock<Peers>,
     pub(crate) address_book: Mutex<AddressBook>,
     pub(crate) faults: Arc<FaultInjector>,

@@ -54,6 +54,25 @@ pub fn lower_retransmission_timeout(socket: &impl AsFd) {
     }
 }
 
+/// Returns whether `socket` has had two consecutive retransmission or probe timeouts, and no acknowledgement for
+/// [`crate::limits::REDIAL_SILENCE`].
+///
+/// Those timeouts scale with the round trip. The peer's kernel acknowledges even if its process is paused, is short of
+/// CPU time or does not read. `TCP_USER_TIMEOUT` would also close a connection whose receive window is full.
+#[cfg(target_os = "linux")]
+pub(crate) fn is_unacknowledged(socket: &impl AsFd) -> bool {
+    nix::sys::socket::getsockopt(socket, options::ConnectionInfo).is_ok_and(|info| {
+        info.retransmission_count.max(info.probe_count) >= 2
+            && info.acknowledgement_age_ms > info.sent_data_age_ms
+            && u128::from(info.acknowledgement_age_ms) >= crate::limits::REDIAL_SILENCE.as_millis()
+    })
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn is_unacknowledged(_socket: &impl AsFd) -> bool {
+    false
+}
+
 #[cfg(target_os = "linux")]
 mod options {
     use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
@@ -62,6 +81,26 @@ mod options {
     const TCP_RTO_MIN_US: libc::c_int = 45;
 
     sockopt_impl!(MinRetransmissionTimeout, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, libc::c_int);
+
+    /// The first 60 bytes of `struct tcp_info`, whose full size depends on the kernel's version.
+    #[derive(Clone, Copy, Debug)]
+    #[repr(C)]
+    #[allow(unreachable_pub, reason = "sockopt_impl declares a public type with this value type")]
+    pub struct TcpInfo {
+        _states: [u8; 2],
+        /// `tcpi_retransmits`
+        pub(super) retransmission_count: u8,
+        /// `tcpi_probes`
+        pub(super) probe_count: u8,
+        _counters: [u32; 10],
+        /// `tcpi_last_data_sent`
+        pub(super) sent_data_age_ms: u32,
+        _other_ages_ms: [u32; 2],
+        /// `tcpi_last_ack_recv`
+        pub(super) acknowledgement_age_ms: u32,
+    }
+
+    sockopt_impl!(ConnectionInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, TcpInfo);
 }
 
 /// Returns whether the new `socket` leaves [`RESERVED_DESCRIPTOR_COUNT`] descriptors, or half of the limit if that is

@@ -8,3 +8,4 @@ pub(crate) mod cipher;
 pub(crate) mod monitor;
 pub(crate) mod path;
 pub(crate) mod shards;
+mod size_probe;

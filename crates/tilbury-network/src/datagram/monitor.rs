@@ -27,6 +27,15 @@ pub enum DatagramState {
     Congested,
     /// The peer has not confirmed any for a second, as when UDP is blocked, so messages use TCP.
     Unconfirmed,
+    /// Small ones arrive and those of the maximum size do not, as with a low MTU, so messages use TCP.
+    SizeLimited,
+}
+
+impl DatagramState {
+    /// Returns whether messages may travel as datagrams alone.
+    pub(crate) fn is_usable(self) -> bool {
+        matches!(self, Self::Clean | Self::Lossy)
+    }
 }
 
 /// What the sender of a packet has received.
@@ -71,6 +80,10 @@ impl PathMonitor {
 
     pub(crate) fn get_confirmation_time(&self) -> Option<Instant> {
         self.confirmation_time
+    }
+
+    pub(crate) fn get_loss_time(&self) -> Option<Instant> {
+        self.loss_time
     }
 
     pub(crate) fn get_state(&self, now: Instant) -> DatagramState {

@@ -11,11 +11,12 @@ use tokio::time::Instant;
 use super::cipher::{CIPHER_OVERHEAD, Cipher, ReplayWindow, Secret};
 use super::monitor::{DatagramState, PathMonitor, Report};
 use super::shards::{Layout, MAX_SHARD_SIZE, Reassembler, SHARD_OVERHEAD, Shard};
+use super::size_probe::SizeProber;
 use crate::frame::Route;
 use crate::limits::{CONSENSUS_LIMITS, DATAGRAM_BYTES_PER_SECOND};
 use crate::token_bucket::{TokenBucket, compute_transfer_time};
 
-/// Maximum size of a UDP payload. It fits IPv6's minimum MTU of 1,280 bytes, so no path fragments it.
+/// Maximum size of a UDP payload. It fits IPv6's minimum MTU of 1,280 bytes. An IPv4 path may have less.
 pub(crate) const MAX_PACKET_SIZE: usize = 1232;
 /// Bytes of a packet that remain for shards, after the report and their count.
 pub(crate) const MAX_CONTENT_SIZE: usize = MAX_PACKET_SIZE - CIPHER_OVERHEAD - size_of::<Report>() - 4;
@@ -24,7 +25,7 @@ const _: () = assert!(MAX_SHARD_SIZE + SHARD_OVERHEAD == MAX_CONTENT_SIZE);
 /// Time between the transmissions of an urgent message, so that a short burst of loss takes only one.
 pub(crate) const REPEAT_DELAY: Duration = Duration::from_millis(10);
 /// This much time's worth of [`DATAGRAM_BYTES_PER_SECOND`] may be sent at once. Gossip may use half of it.
-const SEND_BURST: Duration = Duration::from_millis(250);
+pub(crate) const SEND_BURST: Duration = Duration::from_millis(250);
 /// The same for the receiver, which may read late.
 const RECEIVE_BURST: Duration = Duration::from_secs(1);
 
@@ -49,6 +50,7 @@ pub(crate) struct Path {
     last_message_id: u32,
     send_bucket: TokenBucket,
     pub(crate) monitor: PathMonitor,
+    size_prober: SizeProber,
     receive_cipher: Cipher,
     replay_window: ReplayWindow,
     accepted_count: u64,
@@ -79,6 +81,7 @@ impl Path {
             last_message_id: 0,
             send_bucket: TokenBucket::default(),
             monitor: PathMonitor::default(),
+            size_prober: SizeProber::default(),
             receive_cipher: Cipher::new(receive_secret),
             replay_window: ReplayWindow::default(),
             accepted_count: 0,
@@ -92,11 +95,21 @@ impl Path {
         self.receive_cipher.path_id
     }
 
+    pub(crate) fn get_state(&self, now: Instant) -> DatagramState {
+        if self.size_prober.is_size_limited() { DatagramState::SizeLimited } else { self.monitor.get_state(now) }
+    }
+
+    /// Returns the shards of a size probe, if one is due and small packets arrive.
+    pub(crate) fn start_size_probe(&mut self, now: Instant) -> Option<Vec<Shard>> {
+        let loss_time = self.monitor.get_loss_time();
+        self.monitor.get_state(now).is_usable().then(|| self.size_prober.start_probe(loss_time, now))?
+    }
+
     /// Returns how a message travels as datagrams, or `None` if it must use TCP.
     pub(crate) fn plan_message(&mut self, priority: Priority, layout: Layout, now: Instant) -> Option<Plan> {
         let shard_count = layout.data_count + layout.group_count;
         let (data, parity) = (0..layout.data_count, layout.data_count..shard_count);
-        let (transmissions, has_tcp_copy) = match (priority, self.monitor.get_state(now)) {
+        let (transmissions, has_tcp_copy) = match (priority, self.get_state(now)) {
             (Priority::Consensus | Priority::Fetch, DatagramState::Clean) => (vec![data, parity], false),
             (Priority::Consensus | Priority::Fetch, DatagramState::Lossy) => (vec![data.clone(), parity, data], false),
             (Priority::Gossip, DatagramState::Clean) => (vec![data], false),
@@ -119,7 +132,14 @@ impl Path {
         let (address, highest_number) = ((self.peer_ip, self.peer_port?).into(), self.replay_window.highest_number);
         let report = Report { highest_number, lost_count: highest_number.saturating_sub(self.accepted_count) };
         self.last_packet_number += 1;
-        Some((self.send_cipher.seal_packet(self.last_packet_number, &encode(&(report, shards))), address))
+        let has_spare_size = shards.iter().map(Shard::get_size).sum::<usize>() + SHARD_OVERHEAD <= MAX_CONTENT_SIZE;
+        let content = match has_spare_size.then(|| self.size_prober.take_answer()).flatten() {
+            Some(answer) => encode(&(report, [shards, &[answer]].concat())),
+            None => encode(&(report, shards)),
+        };
+        let packet = self.send_cipher.seal_packet(self.last_packet_number, &content);
+        self.size_prober.record_sent_packet(shards, packet.len());
+        Some((packet, address))
     }
 
     /// Returns the messages that `packet` completes, or `None` unless it is authentic and new.
@@ -142,6 +162,11 @@ impl Path {
             self.peer_port = Some(source_port);
         }
         self.monitor.record_report(report, now);
+        let was_size_limited = self.size_prober.is_size_limited();
+        shards.retain(|shard| !self.size_prober.consume_shard(shard));
+        if self.size_prober.is_size_limited() && !was_size_limited {
+            tracing::info!(address = %self.peer_ip, "datagrams of {MAX_PACKET_SIZE} bytes do not reach a peer: using TCP");
+        }
         let shard_count = shards.len();
         shards.retain(|shard| {
             has_capacity(shard.message.route)
@@ -188,6 +213,21 @@ mod tests {
         assert_eq!(listener.open_packet(&mut packet.clone(), 9001, now, |_| true).unwrap().len(), 1);
         assert_eq!(listener.open_packet(&mut packet.clone(), 9002, now, |_| true), None);
         assert_eq!(listener.seal_packet(&[]).unwrap().1, SocketAddr::new(ADDRESS.ip(), 9001));
+    }
+
+    #[test]
+    fn peer_that_ignores_size_probes_receives_no_message_and_keeps_its_datagrams() {
+        let mut now = Instant::now();
+        let (mut sender, mut receiver) = connect_paths(now);
+        for _ in 0..10 {
+            now += Duration::from_secs(5);
+            transfer_packet(&mut sender, &mut receiver, &[], now);
+            transfer_packet(&mut receiver, &mut sender, &[], now);
+            let shards = sender.start_size_probe(now).unwrap();
+            assert_eq!(shards[0].get_size(), MAX_CONTENT_SIZE);
+            assert!(shards.into_iter().all(|shard| receiver.reassembler.insert_shard(shard).is_none()));
+            assert_eq!(sender.get_state(now), DatagramState::Clean);
+        }
     }
 
     #[test]

@@ -36,6 +36,13 @@ pub(crate) struct Shard {
     pub(crate) content: Bytes,
 }
 
+impl Shard {
+    /// Returns the size of its encoding.
+    pub(crate) fn get_size(&self) -> usize {
+        self.content.len() + SHARD_OVERHEAD
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Layout {
     pub(crate) data_count: usize,

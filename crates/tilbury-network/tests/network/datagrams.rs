@@ -6,7 +6,7 @@ pub(crate) async fn wait_for_state(node: &Node, expected: DatagramState) {
     wait_until(|| node.network.list_peer_states().iter().any(|state| state.datagram_state == expected)).await;
 }
 
-fn set_loss(node: &Node, datagram_loss_percent: u32) {
+pub(crate) fn set_loss(node: &Node, datagram_loss_percent: u32) {
     node.network.set_link_conditions(LinkConditions { datagram_loss_percent, ..Default::default() });
 }
 

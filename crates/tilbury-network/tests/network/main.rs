@@ -253,17 +253,31 @@ async fn keeps_session_while_application_holds_all_permits() {
     }
 }
 
-#[tokio::test]
-async fn limits_frame_rate() {
-    let (first, mut second) = start_pair().await;
+/// Sends a burst and a further second's worth of messages. The last is due after 999.5 ms, and load can only delay it.
+async fn check_frame_rate(first: Node, mut second: Node) {
     let (start_time, message_count) = (Instant::now(), 2 * CONSENSUS_LIMITS.frames_per_second);
     (0..message_count).for_each(|index| first.broadcast_message(Priority::Consensus, index.to_string().into()));
     let mut payloads = BTreeSet::new();
     while payloads.len() < message_count as usize {
         payloads.insert(second.receive_consensus().await);
     }
-    // A burst of datagrams can overtake a quarter of a second's frames.
-    assert!(start_time.elapsed() >= Duration::from_millis(740));
+    assert!(start_time.elapsed() >= Duration::from_millis(990), "got {:?}", start_time.elapsed());
+}
+
+#[tokio::test]
+async fn limits_frame_rate() {
+    let first = Node::start(build_config(0, &[]));
+    datagrams::set_loss(&first, 100);
+    let mut second = Node::start(build_config(1, &[&first]));
+    second.expect_connected(first.key).await;
+    check_frame_rate(first, second).await;
+}
+
+#[tokio::test]
+async fn datagrams_and_frames_share_one_rate_limit() {
+    let (first, second) = start_pair().await;
+    datagrams::wait_for_state(&first, DatagramState::Clean).await;
+    check_frame_rate(first, second).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,151 @@
+//! Faults of one transport or packet size. Socket filters drop the packets in the kernel, as a firewall does.
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use nix::libc::{BPF_JGT, BPF_JMP, BPF_LD, BPF_LEN, BPF_RET};
+use socket2::{SockFilter, SockRef};
+use tilbury_types::fixtures::derive_network_key;
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::time::{sleep, timeout};
+
+use super::tests::build_config;
+use super::*;
+use crate::{DatagramState, Event};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+async fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "condition is false after {TIMEOUT:?}");
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
+fn build_dialer_config(address: impl ToString) -> NetworkConfig {
+    let network_key = derive_network_key(0).get_network_key();
+    build_config(1, vec![Endpoint { network_key, address: address.to_string() }])
+}
+
+fn has_state(network: &Network, expected: &[DatagramState]) -> bool {
+    network.list_peer_states().iter().any(|state| expected.contains(&state.datagram_state))
+}
+
+/// Returns a listener and its dialer, once both use datagrams.
+async fn start_pair() -> [(Network, Receivers); 2] {
+    let listener = Network::start(build_config(0, Vec::new())).unwrap();
+    let dialer = Network::start(build_dialer_config(listener.0.listen_address)).unwrap();
+    wait_until(|| [&listener.0, &dialer.0].iter().all(|it| has_state(it, &[DatagramState::Clean]))).await;
+    [listener, dialer]
+}
+
+fn send_message(network: &Network, priority: Priority, size: usize) {
+    let message = Outbound { to: network.get_peers(), priority, expiry_us: u64::MAX, payload: vec![0; size].into() };
+    network.send_messages(0, [(message, Duration::ZERO)]);
+}
+
+async fn receive_bulk(receivers: &mut Receivers) -> Bytes {
+    timeout(TIMEOUT, receivers.bulk.recv()).await.unwrap().unwrap().payload
+}
+
+/// Makes `socket` drop each inbound packet above `max_size` bytes, its transport header included.
+fn drop_packets_above(socket: SockRef<'_>, max_size: u32) {
+    let program = [(BPF_LD | BPF_LEN, 0, 0), (BPF_JMP | BPF_JGT, 1, max_size), (BPF_RET, 0, u32::MAX), (BPF_RET, 0, 0)];
+    socket.attach_filter(&program.map(|(code, jump, operand)| SockFilter::new(code as u16, jump, 0, operand))).unwrap();
+}
+
+#[tokio::test]
+async fn replaces_a_session_whose_connection_drops_packets() {
+    for (priority, route) in [Priority::Consensus, Priority::Gossip, Priority::Sync].map(|it| (it, Route::from(it))) {
+        let [(receiver, mut receivers), (sender, _receivers)] = start_pair().await;
+        let session = receiver.shared.list_sessions().remove(0);
+        session.inspect_socket(route, |socket| drop_packets_above(socket.into(), 0)).unwrap();
+        send_message(&sender, priority, 2 * MAX_DATAGRAM_MESSAGE_SIZE);
+        // No silence timeout runs on `route`, so only the missing acknowledgements can end the session.
+        let replacement = wait_until(|| [&sender, &receiver].iter().all(|it| it.get_metrics().session_count > 1));
+        sender.shared.list_sessions()[0].pause_reading(route, session.pause_reading(route, replacement)).await;
+        send_message(&sender, Priority::Gossip, 2 * MAX_DATAGRAM_MESSAGE_SIZE);
+        assert_eq!(receive_bulk(&mut receivers).await.len(), 2 * MAX_DATAGRAM_MESSAGE_SIZE);
+    }
+}
+
+/// Forwards TCP and UDP to `target`. Once `stall` is cancelled, the existing connections forward nothing.
+async fn run_proxy((listener, socket): (TcpListener, UdpSocket), target: SocketAddr, stall: CancellationToken) {
+    let (mut buffer, mut dialer_address) = ([0; 2048], target);
+    loop {
+        tokio::select! {
+            Ok((mut inbound, _)) = listener.accept() => {
+                let stall = if stall.is_cancelled() { CancellationToken::new() } else { stall.clone() };
+                tokio::spawn(async move {
+                    let mut outbound = TcpStream::connect(target).await.unwrap();
+                    stall.run_until_cancelled(tokio::io::copy_bidirectional(&mut inbound, &mut outbound)).await;
+                    std::future::pending::<()>().await;
+                });
+            }
+            Ok((size, source)) = socket.recv_from(&mut buffer) => {
+                dialer_address = if source == target { dialer_address } else { source };
+                socket.send_to(&buffer[..size], if source == target { dialer_address } else { target }).await.unwrap();
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn replaces_a_session_whose_pings_are_acknowledged_and_not_answered() {
+    let (listener, _receivers) = Network::start(build_config(0, Vec::new())).unwrap();
+    let (sockets, stall) = (bind_sockets(([127, 0, 0, 1], 0).into()).unwrap(), CancellationToken::new());
+    let (dialer, _receivers) = Network::start(build_dialer_config(sockets.0.local_addr().unwrap())).unwrap();
+    tokio::spawn(run_proxy(sockets, listener.listen_address, stall.clone()));
+    wait_until(|| [&listener, &dialer].iter().all(|it| has_state(it, &[DatagramState::Clean]))).await;
+    for session in [&listener, &dialer].iter().flat_map(|it| it.shared.list_sessions()) {
+        // A pause that never ends disables the silence timeouts of the other connections.
+        for route in [Route::Bulk, Route::Sync] {
+            session.pause_reading(route, std::future::pending::<()>()).now_or_never();
+        }
+    }
+    stall.cancel();
+    wait_until(|| dialer.get_metrics().session_count > 1).await;
+}
+
+#[tokio::test]
+async fn uses_tcp_while_a_path_drops_large_datagrams() {
+    let [(receiver, mut receivers), (sender, _receivers)] = start_pair().await;
+    // The session's first probe succeeds, so that only a lost message can start the next one.
+    wait_until(|| receiver.get_metrics().datagrams.received_byte_count > 2000).await;
+    drop_packets_above((&*receiver.shared.udp_socket).into(), 1000);
+    send_message(&sender, Priority::Gossip, 1100);
+    wait_until(|| sender.get_metrics().is_udp_blocked).await;
+    for priority in [Priority::Gossip, Priority::Fetch] {
+        send_message(&sender, priority, 1101);
+        assert_eq!(receive_bulk(&mut receivers).await.len(), 1101);
+    }
+    assert!(!receiver.get_metrics().is_udp_blocked);
+
+    SockRef::from(&*receiver.shared.udp_socket).detach_filter().unwrap();
+    wait_until(|| has_state(&sender, &[DatagramState::Clean, DatagramState::Lossy])).await;
+}
+
+#[tokio::test]
+async fn sends_by_tcp_what_the_udp_socket_does_not_accept() {
+    let [(_receiver, mut receivers), (sender, _receivers)] = start_pair().await;
+    while receivers.events.try_recv().is_ok() {}
+    // Loopback never fills a send buffer. Linux reports ENOTCONN here, and still fails each later send.
+    let _ = SockRef::from(&*sender.shared.udp_socket).shutdown(std::net::Shutdown::Write);
+    for priority in [Priority::Consensus, Priority::Gossip, Priority::Fetch] {
+        send_message(&sender, priority, 3000);
+    }
+    assert_eq!([receive_bulk(&mut receivers).await.len(), receive_bulk(&mut receivers).await.len()], [3000; 2]);
+    let event = timeout(TIMEOUT, receivers.events.recv()).await;
+    assert!(matches!(event, Ok(Some(Event::Message(_)))), "{event:?}");
+}
+
+#[tokio::test]
+async fn connects_although_the_first_addresses_of_a_name_are_other_services() {
+    let [seed, other_node] = [0, 2].map(|index| Network::start(build_config(index, Vec::new())).unwrap());
+    let silent_service = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = [other_node.0.listen_address, silent_service.local_addr().unwrap(), seed.0.listen_address];
+    let config = build_dialer_config(addresses.map(|address| address.to_string()).join(","));
+    let split_name: Lookup = |name| async move { Ok(name.split(',').map(|it| it.parse().unwrap()).collect()) }.boxed();
+    let (dialer, _receivers) = Network::start_with_lookup(config, split_name).unwrap();
+    wait_until(|| dialer.get_peers() == [seed.0.shared.local_key]).await;
+}
