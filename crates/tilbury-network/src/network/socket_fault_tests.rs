@@ -113,8 +113,14 @@ async fn uses_tcp_while_a_path_drops_large_datagrams() {
     // The session's first probe succeeds, so that only a lost message can start the next one.
     wait_until(|| receiver.get_metrics().datagrams.received_byte_count > 2000).await;
     drop_packets_above((&*receiver.shared.udp_socket).into(), 1000);
-    send_message(&sender, Priority::Gossip, 1100);
-    wait_until(|| sender.get_metrics().is_udp_blocked).await;
+    let proposals = async {
+        loop {
+            send_message(&sender, Priority::Consensus, 1100);
+            sleep(Duration::from_secs(3)).await;
+        }
+    };
+    tokio::select! { () = wait_until(|| has_state(&sender, &[DatagramState::SizeLimited])) => {}, () = proposals => {} }
+    assert!(sender.get_metrics().is_udp_blocked);
     for priority in [Priority::Gossip, Priority::Fetch] {
         send_message(&sender, priority, 1101);
         assert_eq!(receive_bulk(&mut receivers).await.len(), 1101);
