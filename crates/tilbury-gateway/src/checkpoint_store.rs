@@ -93,16 +93,31 @@ impl CheckpointStore {
         file.ok_or_else(|| Failure::new(ErrorCode::NotFound, format!("{operator} has published no checkpoint here")))
     }
 
-    /// Stores the encoded file `bytes` durably, unless `operator` has published a newer one. It blocks.
-    pub(crate) fn publish_file(&self, node: &dyn ChainNode, operator: &Address, bytes: &[u8]) -> Result<()> {
+    /// Returns the encoded file `bytes` if `operator` may publish, and has signed it.
+    pub(crate) fn verify_upload(
+        &self,
+        node: &dyn ChainNode,
+        operator: &Address,
+        bytes: &[u8],
+    ) -> Result<CheckpointFile> {
         self.check_operator(node, operator)?;
-        let file = self.verify_file(operator, bytes)?;
+        self.verify_file(operator, bytes)
+    }
+
+    /// Stores the verified `file` durably, unless `operator` has published a newer one that `node` does not know to be
+    /// from another fork. It blocks.
+    pub(crate) fn publish_file(&self, node: &dyn ChainNode, operator: &Address, file: CheckpointFile) -> Result<()> {
         let directory_lock = self.directory_lock.lock();
         if directory_lock.is_none() {
             return Err(Failure::new(ErrorCode::Internal, "the gateway is shutting down"));
         }
-        if self.files.read().get(operator).is_none_or(|stored| file.get_header().height > stored.get_header().height) {
-            write_atomic_file(&self.get_path(operator), FORMAT, bytes)?;
+        let stored = self.files.read().get(operator).map(|stored| stored.get_header().clone());
+        let is_replaced = match stored.filter(|stored| stored.height >= file.get_header().height) {
+            Some(stored) => node.get_stores().history.read_header(stored.height)?.is_some_and(|own| own != stored),
+            None => true,
+        };
+        if is_replaced {
+            write_atomic_file(&self.get_path(operator), FORMAT, &file.to_bytes())?;
             self.files.write().insert(*operator, file);
         }
         Ok(())

@@ -48,6 +48,9 @@ pub(super) async fn publish_checkpoint(
     body: BufferedBody,
 ) -> Result<()> {
     let (checkpoints, node) = (state.checkpoints.clone(), state.prover.node.clone());
-    let publish_file = move || checkpoints.publish_file(&*node, &operator, body.get_bytes());
+    let file = checkpoints.verify_upload(&*node, &operator, body.get_bytes())?;
+    // The write can wait behind exports, and must not hold the memory of submissions meanwhile.
+    drop(body);
+    let publish_file = move || checkpoints.publish_file(&*node, &operator, file);
     state.limits.background_jobs.run_read(publish_file).await
 }

@@ -57,3 +57,18 @@ async fn hand_over_of_the_authority_passes_the_right_to_publish() {
     assert_eq!(send_request(chain.build_binary_post(&old_path, old_file)).await.unwrap_err().code, ErrorCode::NotFound);
     assert_eq!(chain.get_error_code(&old_path).await, ErrorCode::NotFound);
 }
+
+#[tokio::test]
+async fn lower_checkpoint_replaces_one_of_another_fork() {
+    let config = GatewayConfig { checkpoint_operators: vec![get_address(2)], ..GatewayConfig::default() };
+    let (mut chain, mut fork) = (ScriptedChain::start_with(config), ScriptedChain::start());
+    fork.produce_blocks(2, 1).await;
+    chain.produce_blocks(1, 0).await;
+    let files = [&fork, &chain].map(|chain| sign_checkpoint(chain, 2));
+    chain.produce_blocks(1, 0).await;
+    for file in &files {
+        assert_eq!(publish_checkpoint(&chain, 2, file).await, Ok(()));
+    }
+    let path = paths::fill_path(paths::CHECKPOINT, get_address(2));
+    assert_eq!(send_request(chain.build_get(&path)).await.unwrap(), files[1]);
+}
