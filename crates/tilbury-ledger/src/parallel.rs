@@ -38,3 +38,22 @@ pub(crate) fn map_tasks<T: Send, U: Send>(
 pub(crate) fn warm_cache(loads: impl Iterator<Item = u64>) {
     std::hint::black_box(loads.fold(0, u64::wrapping_add));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_job_keeps_the_order_of_its_tasks() {
+        assert_eq!(map_tasks(0..4, MIN_PARALLEL_WORK_COUNT, |task| 2 * task), [0, 2, 4, 6]);
+    }
+
+    #[test]
+    fn large_job_runs_in_a_process_that_cannot_start_threads() {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        // No thread can get a stack of this size.
+        command.env("RUST_MIN_STACK", (1u64 << 60).to_string());
+        let output = command.args(["--test-threads=1", "large_job_keeps_the_order"]).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    }
+}
