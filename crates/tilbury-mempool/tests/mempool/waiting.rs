@@ -107,7 +107,7 @@ fn batch_that_a_final_block_skipped_is_proposed_again_once_it_is_funded() {
 fn shared_account_is_limited_by_its_signatures_and_excludes_no_other_sender() {
     let (mut node, key_indices) = (Node::start_gateway(), Vec::from_iter(1..=10));
     set_signers(&mut node, &key_indices);
-    let flood = build_entries(1, 0..400).into_iter().map(|it| sign_jointly(&key_indices, it.to_transaction().body));
+    let flood = build_entries(1, 0..500).into_iter().map(|it| sign_jointly(&key_indices, it.to_transaction().body));
     let accepted_count = node.submit_entries(&Vec::from_iter(flood)).iter().flatten().count();
     assert!((BLOCK_LIMIT / 10..=2 * BLOCK_LIMIT / 10).contains(&accepted_count), "{accepted_count}");
     assert!(node.submit_entries(&build_entries(2, 0..1))[0].is_ok());
