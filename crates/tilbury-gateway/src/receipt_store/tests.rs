@@ -14,6 +14,7 @@ use tilbury_types::{
 use super::memory_run::MAX_MEMORY_BLOCK_COUNT;
 use super::run_builder::MERGE_RUN_COUNT;
 use super::*;
+use crate::receipt_archive::ReceiptArchive;
 
 const ARCHIVE: ReceiptRetention =
     ReceiptRetention { max_age_ms: None, max_total_size: None, segment_size: 1 << 16, max_run_size: u64::MAX };
@@ -379,4 +380,18 @@ fn index_rebuild_stops_at_a_corrupt_receipt_until_its_segment_is_deleted() {
         let is_found = reader.prove_receipt(&history.get_block(Height(height)).receipts[0].id).unwrap().is_some();
         assert_eq!(is_found, ranges.iter().any(|(first, last)| (first..=last).contains(&&height)), "{ranges:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the search of a long stream is a sample")]
+fn known_issue_stream_range_lists_a_short_range_of_a_long_stream() {
+    let (_directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [1]);
+    let (recent, imported) = Default::default();
+    let mut reader = ReceiptArchive { recent, executed: store.get_source().clone(), imported }.create_reader(Height(2));
+    let gaps = [HeightRange { first_height: Height(2), last_height: Height(2) }];
+    let mut count_ranges =
+        |counter| reader.find_stream_range(&LANE_STREAM, counter, &gaps).unwrap().earlier_ranges.len();
+    assert_eq!(count_ranges(131_071), 1);
+    assert_eq!(count_ranges(1 << 60), 1, "known issue: the search of a long stream is a sample");
 }

@@ -1,0 +1,19 @@
+# An issuer could take a balance as a fee
+
+**Found by:** a model tester of the ledger.
+
+**How it showed:** The issuer raised the fee just before a signed transfer of 1.00 USD, and lowered it after. The transfer paid
+the whole balance.
+
+**Cause:** An online transaction has no maximum fee, and `SetFees` applied from the next transaction.
+
+**Fix:** Protocol version 3 publishes a rise at once and charges it 600 s after the latest `SetFees` of the asset. 300 s would
+cover the longest validity, but not the age of the state that the signer has read. The exact minimum over a window would let free
+actions grow the state, so each asset has one cap, whose time restarts. The caps are outside `GovernanceState`, which deployed
+clients decode. They enter the hash and the snapshot only while there are any, which leaves the released vectors valid.
+
+**Cost:** An existing chain must schedule the version. A client that does not read the published fee is still exposed after the
+delay.
+
+**Test:** `fee_rise_is_charged_600_seconds_after_the_latest_change_and_a_cut_at_once`, `chain-version-3.json` in the history
+checker, and `chain_of_version_2_switches_to_version_3_under_load`.
