@@ -1,6 +1,6 @@
 //! The file that carries a batch from the machine that builds it, through offline signers, to the one that submits it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tilbury_types::{
@@ -166,13 +166,16 @@ impl TransactionFile {
     /// Adds the signatures of `key`, which `sign_message` makes.
     ///
     /// # Errors
-    /// Returns the first error of `sign_message`.
+    /// Returns the first error of `sign_message`, or fails if a row has the most signatures that an account can need.
     pub fn sign_rows(
         &mut self,
         key: Address,
         sign_message: impl Fn(&[u8]) -> Result<Ed25519Signature, SignError>,
     ) -> Result<(), SignError> {
         for row in self.rows.iter_mut().filter(|row| !row.is_sent) {
+            if row.signatures.len() >= MAX_SIGNER_COUNT && !row.signatures.contains_key(&key) {
+                return Err(format!("the file has {MAX_SIGNER_COUNT} signers, which is the maximum").into());
+            }
             row.signatures.insert(key, sign_message(&row.body.compute_id(&self.chain_id).to_message())?);
         }
         Ok(())
@@ -181,7 +184,8 @@ impl TransactionFile {
     /// Adds the signatures of `other`, a copy of this file.
     ///
     /// # Errors
-    /// Returns [`TransactionFileError::DifferentTransactions`] if it is no copy.
+    /// Returns [`TransactionFileError::DifferentTransactions`] if it is no copy, and
+    /// [`TransactionFileError::InvalidRow`] if a row would have more signatures than an account can have signers.
     pub fn merge_signatures(&mut self, other: Self) -> Result<(), TransactionFileError> {
         if !self
             .rows
@@ -190,6 +194,15 @@ impl TransactionFile {
             .eq(other.rows.iter().map(|row| (&row.body, row.is_sent)))
         {
             return Err(TransactionFileError::DifferentTransactions);
+        }
+        let is_overfull = |(row, other): &(&FileRow, &FileRow)| {
+            row.signatures.keys().chain(other.signatures.keys()).collect::<BTreeSet<_>>().len() > MAX_SIGNER_COUNT
+        };
+        if let Some((row, _)) = self.rows.iter().zip(&other.rows).find(is_overfull) {
+            return Err(TransactionFileError::InvalidRow(
+                row.line_number,
+                TransactionError::InvalidKeyList("signatures"),
+            ));
         }
         self.rows.iter_mut().zip(other.rows).for_each(|(row, other)| row.signatures.extend(other.signatures));
         Ok(())

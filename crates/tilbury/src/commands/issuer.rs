@@ -151,6 +151,8 @@ fn take_deposit(
     DepositArguments { to, lane, reference, amount: arguments }: DepositArguments,
     output: Output,
 ) -> anyhow::Result<()> {
+    // A script's unset variable would make every later deposit look like a rerun of the first.
+    ensure!(!reference.as_slice().trim_ascii().is_empty(), "--reference is empty, and must identify the deposit");
     let mut sender = arguments.issuer.sender.load_sender(output)?;
     let (asset, amount) = sender.parse_input(|_, assets| arguments.parse_price(assets))?;
     let [mint_name, transfer_name] = BatchName::from_deposit(reference.as_slice());

@@ -162,7 +162,7 @@ pub(super) fn fetch_validators(gateways: &GatewayArguments) -> anyhow::Result<Va
 
 /// Refuses to unbond `stake` if that leaves `owner` with a stake that cannot hold a seat. Unbonding all of it is how a
 /// candidate leaves.
-fn check_remaining_stake(
+pub(super) fn check_remaining_stake(
     gateways: &GatewayArguments,
     genesis: &Genesis,
     owner: &Address,

@@ -9,7 +9,7 @@ use serde_json::json;
 use tilbury_api::{describe_action, describe_amount};
 use tilbury_client::payer::{FileRow, Payer, PayerConfig, Signer, TransactionFile, format_results};
 use tilbury_client::payment_file::PaymentRow;
-use tilbury_types::{Action, Address, Amount, AssetId, Genesis};
+use tilbury_types::{Action, Address, Amount, AssetId, Genesis, StakingAction};
 
 use super::account_key::AccountKey;
 use super::assets::AssetList;
@@ -18,6 +18,7 @@ use super::governance::Demand;
 use super::output_file::{check_output_path, write_output_file};
 use super::payer_arguments::{PayerArguments, PayerSetup, print_progress};
 use super::sender_arguments::report_actions;
+use super::staking::check_remaining_stake;
 use super::transfer::report_file;
 use crate::output::Output;
 
@@ -78,6 +79,9 @@ enum Command {
     Submit {
         /// The transaction file. The fates of several payments are written beside it, with the extension .results.csv.
         file: PathBuf,
+        /// Confirm an unbonding that leaves a stake below the chain's minimum_stake, so that the candidate loses its seat.
+        #[arg(long)]
+        allow_below_minimum: bool,
         #[command(flatten)]
         payer: PayerArguments,
     },
@@ -143,15 +147,23 @@ impl FileArguments {
     }
 }
 
-fn submit_file(path: &Path, payer: &PayerArguments, output: Output) -> anyhow::Result<()> {
+fn submit_file(path: &Path, payer: &PayerArguments, allows_low_stake: bool, output: Output) -> anyhow::Result<()> {
     let (genesis, mut assets) = payer.chain.genesis.read_chain()?;
     let (mut file, results_path) = (read_file(path, &genesis)?, path.with_extension("results.csv"));
     check_output_path("the results file", &results_path, &[("--journal", payer.journal.as_deref())])?;
-    // The signers can have changed since the file was submitted, also through the file itself.
-    let (signers, refusal) = match payer.select_signers(&genesis, file.account, &file.list_signers()) {
-        Ok(signers) => (signers, None),
-        Err(error) => (Vec::new(), Some(format!("{error:#}"))),
+    // The signers and the stake can have changed since the file was built, also through the file itself.
+    let check_stake = |row: &FileRow| match row.body.action {
+        Action::Staking(StakingAction::Unbond(stake)) if !allows_low_stake => {
+            check_remaining_stake(&payer.chain.gateways, &genesis, &file.account, stake)
+        }
+        _ => Ok(()),
     };
+    let result = file.iterate_unsent_rows().try_for_each(check_stake);
+    let (signers, refusal) =
+        match result.and_then(|()| payer.select_signers(&genesis, file.account, &file.list_signers())) {
+            Ok(signers) => (signers, None),
+            Err(error) => (Vec::new(), Some(format!("{error:#}"))),
+        };
     file.retain_signers(&signers);
     payer.chain.fetch_governance(&genesis, &mut assets, Demand::Required, output)?;
     if let Some(row) =
@@ -201,6 +213,6 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
                     .with_context(|| format!("cannot add {}", path.display()))
             })
         }),
-        Command::Submit { file, payer } => submit_file(&file, &payer, output),
+        Command::Submit { file, allow_below_minimum, payer } => submit_file(&file, &payer, allow_below_minimum, output),
     }
 }

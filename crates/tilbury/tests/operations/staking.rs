@@ -49,9 +49,16 @@ fn unbonding_below_the_minimum_stake_needs_a_confirmation() {
     let owner = &network.validators[0];
     let error = workspace.run_failing_command(&network.format_staking_command(owner, "unbond --amount 100.01"));
     assert!(error.starts_with("the remaining stake of 899.99 TIL would be below minimum_stake 900.00"), "{error}");
+    let (chain, account) = (network.format_chain_arguments(), owner.show_key("owner.key"));
+    workspace.run_command(&format!("staking unbond {chain} --account {account} --amount 50 --unsigned unbond.json"));
+    let key_path = owner.get_path("owner.key");
+    workspace.run_command(&format!("transaction sign unbond.json --genesis genesis.json --key {}", key_path.display()));
     for _ in 0..2 {
         network.run_staking_command(owner, "unbond --amount 100 --batch once");
+        wait_until("the stake is reduced", || network.fetch_candidate(owner)["bonded_stake"] == "900.00");
     }
+    let error = workspace.run_failing_command(&format!("transaction submit unbond.json {chain}"));
+    assert!(error.starts_with("the remaining stake of 850.00 TIL"), "{error}");
     network.run_staking_command(owner, "unbond --amount 0.01 --allow-below-minimum");
     wait_until("the stake is reduced", || network.fetch_candidate(owner)["bonded_stake"] == "899.99");
 }

@@ -44,6 +44,7 @@ fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
 
     let options = format!("{chain} --key issuer.key --asset GOLD");
     let deposit = format!("issuer deposit {options} --amount 500 --to {holder} --reference W1");
+    assert!(workspace.run_failing_command(&deposit.replace(" W1", "=")).starts_with("--reference is empty"));
     workspace.run_command(&format!("issuer freeze {options} --holder {holder}"));
     assert!(workspace.run_failing_command(&deposit).starts_with("the deposit is minted but not paid"));
     workspace.run_command(&format!("issuer unfreeze {options} --holder {holder}"));

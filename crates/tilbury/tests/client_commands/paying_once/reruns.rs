@@ -96,3 +96,25 @@ fn known_issue_paid_row_that_is_edited_and_renamed_is_paid_again() {
     sender.workspace.build_command(&command).output().unwrap();
     assert_eq!(sender.fetch_balance(), "100.00", "known issue: a renamed batch with edited amounts is paid again");
 }
+
+#[test]
+fn eleventh_signer_leaves_the_file_readable() {
+    let sender = Sender::create();
+    let (workspace, payment) = (&sender.workspace, format!("--asset USD --to {} --amount 1", sender.recipient));
+    workspace.run_command(&format!(
+        "transfer {} --account {} {payment} --unsigned out.json",
+        format_chain(&sender),
+        sender.address
+    ));
+    sender.copy_file("out.json", "copy.json");
+    let format_command = |arguments: &str| format!("transaction {arguments} --genesis genesis.json");
+    for index in 0..10 {
+        workspace.run_command(&format!("key generate --kind account --output {index}.key"));
+        workspace.run_command(&format_command(&format!("sign out.json --key {index}.key")));
+    }
+    workspace.run_command(&format_command("sign copy.json --key payer.key"));
+    for arguments in ["sign out.json --key payer.key", "combine out.json copy.json"] {
+        workspace.run_failing_command(&format_command(arguments));
+        workspace.run_command(&format_command("inspect out.json"));
+    }
+}
