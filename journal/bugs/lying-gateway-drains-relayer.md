@@ -22,3 +22,5 @@ finalized header.
 first version verified every proof of a step with the client as it was at the step's start. After a wait for a hung gateway,
 a proof can have a newer set, so with short terms no step would have succeeded. That was found by reading, and
 `evm_relayer_pays_although_a_term_ends_while_it_waits_for_a_slow_gateway` covers it.
+The second version relayed a set whenever a gateway withheld a handoff. While a payment waited for the rate limit, that cost one
+transaction per term. The payment's own term now bounds the sets.

@@ -123,15 +123,18 @@ impl Relayer {
         let payment = source.client.clone().verify_payment(&payment, get_unix_time_ms());
         let payment_height = payment.map_err(GatewayError::InvalidProof)?.get_block().get_height();
         let (mut anchor, known_term) = (fetch_recent_proof(planner, source).await?, planner.state.get_known_term());
-        let is_signer_held = anchor.get_signer_term(&planner.state.parameters) <= known_term;
-        if !is_signer_held {
-            // A gateway that lacks the handoff can still have a checkpoint.
-            let Ok(handoff) = planner.fetch_handoff(known_term).await else { return self.relay_set(planner).await };
-            anchor = handoff.finality;
+        let parameters = &planner.state.parameters;
+        if anchor.get_signer_term(parameters) > known_term {
+            anchor = match planner.fetch_handoff(known_term).await {
+                Ok(handoff) if handoff.finality.get_proven_header().height >= payment_height => handoff.finality,
+                // An older payment needs no further set, so a gateway cannot charge for one in each term that it waits.
+                _ if parameters.get_term(payment_height) >= known_term => return self.relay_set(planner).await,
+                result => return result.and(Err(RelayError::UnexpectedAnswer("handoff after the payment"))),
+            };
         }
         let anchor_height = anchor.get_proven_header().height;
         if payment_height > anchor_height {
-            return if is_signer_held { Ok(None) } else { self.relay_set(planner).await };
+            return Ok(None);
         }
         let payments = planner.fetch_payments(batch_size, anchor_height).await?;
         planner.add_late_signers(&mut anchor).await;

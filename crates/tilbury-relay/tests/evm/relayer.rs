@@ -260,6 +260,21 @@ async fn evm_relayer_refreshes_the_contract_once_although_payments_fail() {
     assert_eq!(run_steps(&mut relayer, 4).await, ["refresh"]);
 }
 
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_gateway_that_withholds_handoffs_causes_one_set_change_for_a_waiting_payment() {
+    let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    append_payment(&mut lane, 1);
+    let mut kinds = Vec::new();
+    for height in [32, 56, 80] {
+        lane.chain.extend_to(Height(height));
+        let lane = lane.clone();
+        gateways[0].set_handler(move |url| lane.answer_request(url).filter(|_| !url.path().contains("handoff")));
+        kinds.extend(run_steps(&mut relayer, 1).await);
+    }
+    assert_eq!(kinds, ["set_change"]);
+}
+
 /// The steps of "Move a lane to a new contract" in docs/evm-bridge.md.
 #[tokio::test]
 #[ignore = "needs anvil"]
