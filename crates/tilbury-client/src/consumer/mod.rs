@@ -45,7 +45,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::gateway::GatewayPool;
 use crate::storage::StateStore;
 use crate::subscription::{Event, EventKind, Subscription, SubscriptionConfig};
-use crate::{ClientError, QueryClient, StorageError};
+use crate::{ClientError, PositionError, QueryClient, StorageError};
 
 /// Maximum number of events in one commit. An event has at most 64 payments.
 const MAX_GROUP_EVENT_COUNT: usize = 64;
@@ -150,30 +150,32 @@ impl<H: PaymentHandler> Consumer<H> {
         loop {
             let is_delaying = self.delayed_event.is_some();
             tokio::select! {
-                biased;
-                () = sleep_until(self.next_demand_time) => self.update_demand()?,
-                Some(finding) = OptionFuture::from(self.gap_search.as_mut()) => {
-                    self.gap_search = None;
-                    return self.commit_finding(finding);
-                }
-                Some(finding) = OptionFuture::from(self.refund_search.as_mut()) => {
-                    self.refund_search = None;
-                    return self.commit_finding(finding);
-                }
-                Some(result) = OptionFuture::from(self.delayed_event.as_mut()) => {
-                    self.delayed_event = None;
-                    let (event, block) = result?;
-                    self.recorder.record_later_block(&block);
-                    return self.commit_group(Ok(event));
-                }
-                result = self.subscription.receive_event(), if !is_delaying => match result {
-                    Ok(event) if self.recorder.needs_later_block(&event.kind)? => {
-                        let later_block = wait_for_later_block(self.subscription.create_query_client());
-                        self.delayed_event = Some(later_block.map(|block| Ok((event, block?))).boxed());
-                    }
-                    result => return self.commit_group(result),
-                },
-            }
+                            biased;
+                            () = sleep_until(self.next_demand_time) => self.update_demand()?,
+                            Some(finding) = OptionFuture::from(self.gap_search.as_mut()) => {
+                                self.gap_search = None;
+                                return self.commit_finding(finding);
+                            }
+                            Some(finding) = OptionFuture::from(self.refund_search.as_mut()) => {
+                                self.refund_search = None;
+                                return self.commit_finding(finding);
+                            }
+                            Some(result) = OptionFuture::from(self.delayed_event.as_mut()) => {
+                                self.delayed_event = None;
+                                let (event, block) = result?;
+                                self.recorder.record_later_block(&block);
+                                return self.commit_group(Ok(event));
+                            }
+                            result = self.subscription.receive_event(), if !is_delaying => match result {
+                                Ok(event) if self.recorder.needs_later_block(&event.kind)? => {
+                                    let later_block = wait_for_later_block(self.subscription.create_query_client());
+                                    let next_sequence = ranges::read_next_sequence(&self.recorder.database.connection).map_err(StorageError::from)?;
+            let error = StorageError::from(PositionError::Unconfirmed { next_sequence });
+            self.delayed_event = Some(later_block.map(|block| Ok((event, block?.ok_or(error)?))).boxed());
+                                }
+                                result => return self.commit_group(result),
+                            },
+                        }
         }
     }
 

@@ -7,11 +7,13 @@ use tilbury_light::{VerifiedHeader, VerifiedReceipts};
 
 use super::ranges::Range;
 use crate::ClientError;
-use crate::gateway::create_backoff;
+use crate::gateway::{check_age, create_backoff};
 use crate::query::{QueryClient, ReceiptsResult};
 
 /// Maximum number of blocks that exist, and are not final, when a stall begins.
 const MAX_UNFINALIZED_COUNT: u64 = 3;
+/// Time beyond the normal finality lag for which a consumer waits for a later block.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The result of a search, and the client that verified it.
 pub(super) struct Finding {
@@ -47,16 +49,23 @@ pub(super) async fn search_receipts(mut client: QueryClient, stream: ReceiptStre
     Finding { client, stream, last_sequence, page }
 }
 
-/// Returns a final block that was proposed after the finalized block of `client` had become final.
-pub(super) async fn wait_for_later_block(mut client: QueryClient) -> Result<VerifiedHeader, ClientError> {
+/// Returns a final block that was proposed after the finalized block of `client` had become final, or `None` if the
+/// chain has stalled.
+pub(super) async fn wait_for_later_block(mut client: QueryClient) -> Result<Option<VerifiedHeader>, ClientError> {
+    let start_time = tokio::time::Instant::now();
     let last_height = client.get_light_client().get_finalized_height().0 + MAX_UNFINALIZED_COUNT;
     let mut delays = create_backoff(Duration::from_millis(200), Duration::from_secs(2));
     while client.get_light_client().get_finalized_height().0 <= last_height {
+        if check_age(client.get_light_client().get_parameters(), start_time.elapsed().as_millis() as u64, STALL_TIMEOUT)
+            .is_err()
+        {
+            return Ok(None);
+        }
         tokio::time::sleep(delays.next().unwrap_or_default()).await;
         match client.catch_up().await {
             Ok(()) | Err(ClientError::Unavailable(_)) => client.select_gateway(client.get_gateway_index() + 1),
             Err(error) => return Err(error),
         }
     }
-    Ok(client.get_light_client().get_finalized().clone())
+    Ok(Some(client.get_light_client().get_finalized().clone()))
 }
