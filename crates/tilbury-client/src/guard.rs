@@ -82,6 +82,8 @@ pub(crate) enum Guard {
     TimeLowerBound,
     /// The stored offset of the local clock follows its steps.
     ClockStep,
+    /// Pruning keeps the records that a webhook has yet to deliver.
+    UndeliveredRecord,
 }
 
 #[cfg(test)]

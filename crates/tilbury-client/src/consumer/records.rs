@@ -14,6 +14,7 @@ use super::schema::{open_shared_database, read_listed_since_ms, read_version};
 use super::{add_to_checksum, commit_shared_write};
 use crate::StorageError;
 use crate::database::read_amount;
+use crate::guard::Guard;
 use crate::storage::try_lock_file;
 use crate::webhook::WebhookPosition;
 
@@ -177,7 +178,9 @@ pub fn prune_payment_records<H: PaymentHandler>(path: &Path, before_ms: u64) -> 
     while let Some(first_sequence) = next_sequence {
         let end_sequence = first_sequence + u64::from(PAGE_LENGTH);
         let row_count = commit_shared_write(&database, path, |transaction| {
-            let undelivered_sequence = WebhookPosition::locate(transaction, path)?.read_sequence(transaction)?;
+            let undelivered_sequence = WebhookPosition::locate(transaction, path)?
+                .read_sequence(transaction)?
+                .filter(|_| Guard::UndeliveredRecord.is_enabled());
             prune_page(
                 transaction,
                 first_sequence..end_sequence.min(undelivered_sequence.unwrap_or(u64::MAX)),

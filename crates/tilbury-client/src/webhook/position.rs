@@ -47,7 +47,7 @@ impl WebhookPosition {
         Ok(Some(if is_own { sequence } else { 1 }))
     }
 
-    pub(super) fn write_sequence(&self, sequence: u64) -> Result<(), StorageError> {
+    pub(crate) fn write_sequence(&self, sequence: u64) -> Result<(), StorageError> {
         write_file_atomically(&self.path, format!("{sequence} {}\n", self.lane_name).as_bytes())
     }
 }

@@ -78,18 +78,27 @@ fn block_after_a_stall_dates_the_start_of_a_database_whose_clock_is_behind() {
     }
 }
 
-#[test]
-fn payment_is_not_accepted_without_a_current_audit() {
+/// Parks a payment, stops the terminal, refunds that payment, and accepts it `delay_ms` later.
+fn accept_refunded_payment(delay_ms: i64) -> Result<(), StorageError> {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (path, invoice) = (directory.path().join("till.db"), create_invoice());
     append_payment(&mut chain);
     set_clock(&chain, 0);
     deliver_first_payment(&mut Process::start(&chain, &path, Some(1)).unwrap(), &chain).unwrap();
-    set_clock(&chain, 20_000);
+    chain.append_refund(1);
+    set_clock(&chain, delay_ms);
     let checkout = Checkout::open(&path).unwrap();
     checkout.open_invoice(&invoice, None).unwrap();
-    assert!(matches!(
-        checkout.accept_payments(&invoice.reference, &[1]),
-        Err(StorageError::Invoice(InvoiceError::NoCurrentAudit(1)))
-    ));
+    checkout.accept_payments(&invoice.reference, &[1]).map(drop)
+}
+
+#[test]
+fn payment_is_not_accepted_without_a_current_audit() {
+    assert!(matches!(accept_refunded_payment(20_000), Err(StorageError::Invoice(InvoiceError::NoCurrentAudit(1)))));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a till that has just lost its proofs misses a refund")]
+fn known_issue_payment_is_not_accepted_within_seconds_of_the_last_proof() {
+    assert!(accept_refunded_payment(0).is_err(), "known issue: a till that has just lost its proofs misses a refund");
 }

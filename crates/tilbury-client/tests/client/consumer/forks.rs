@@ -71,3 +71,24 @@ async fn frozen_till_opens_and_settles_no_invoice() {
     let result = checkout.accept_payments(&invoice.reference, &[1]);
     assert!(matches!(result, Err(StorageError::Invoice(InvoiceError::UnknownAcceptance(1)))), "{result:?}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an expired client trusts a leaked operator key")]
+async fn known_issue_expired_client_refuses_a_false_checkpoint_of_a_leaked_key() {
+    let chain = MockChain::new();
+    let (mut client, false_chain) = (super::build_setup(&chain).light_client, chain.create_fork());
+    false_chain.execute_transfers([build_payout(1000, b"B")]);
+    let (gateway, config) = (
+        MockGateway::start(&false_chain, Fault::None),
+        QueryConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() },
+    );
+    let mut signer = QueryClient::new(create_pool([&gateway]), chain.create_client(), config);
+    signer.catch_up().await.unwrap();
+    let now_ms = client.get_expiry_ms() + 1;
+    let file =
+        signer.get_light_client().export_checkpoint(&tilbury_types::fixtures::derive_authority_key(), now_ms).unwrap();
+    assert!(
+        client.import_checkpoint(&file, now_ms).is_err(),
+        "known issue: an expired client trusts a leaked operator key"
+    );
+}

@@ -153,7 +153,7 @@ async fn payment_before_the_first_audit_of_a_new_database_waits_for_later_blocks
     chain.execute_transfers([build_payout(1, b"A")]);
     let mut wait_for_payout = std::pin::pin!(async { while bridge.process_event().await.unwrap().1.is_empty() {} });
     assert!(tokio::time::timeout(Duration::from_secs(2), &mut wait_for_payout).await.is_err());
-    chain.append_blocks(4);
+    let _chain = chain.start_blocks();
     limit_time(wait_for_payout).await;
 }
 

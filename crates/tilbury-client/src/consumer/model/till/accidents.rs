@@ -1,4 +1,4 @@
-//! The till's steps with refunds, lagging gateways, and copies of its database.
+//! The till's steps with refunds, a webhook, lagging gateways, and copies of its database.
 
 use std::fs;
 use std::path::Path;
@@ -7,6 +7,8 @@ use rand::RngExt;
 use tilbury_types::{Amount, AssetId};
 
 use super::{PRICE, Process, Sale, Till, Verdict, get_reference};
+use crate::consumer::open_any_database;
+use crate::webhook::WebhookPosition;
 use crate::{Checkout, Invoice, Outcome, PaymentRecord, PositionError, StorageError, Terminal, read_payment_records};
 
 const PAGE_SIZE: usize = 4096;
@@ -76,6 +78,22 @@ impl Till {
     pub(super) fn accept_for_new_sale(&mut self, checkout: &Checkout) -> Verdict {
         self.audit_next_block()?;
         self.select_recent_payment().map_or(Ok(()), |it| self.accept_audited_payment(checkout, it).map(drop))
+    }
+
+    /// Advances a webhook by at most `max_count` payments, and checks that each processed one still has its record.
+    pub(super) fn deliver_records(&self, max_count: u64) -> Verdict {
+        let database = open_any_database(&self.path).unwrap();
+        let position = WebhookPosition::locate(&database, &self.path).unwrap();
+        let (mut sequence, records) =
+            (position.read_sequence(&database).unwrap().unwrap_or(1), read_records(&self.path));
+        let end_sequence = sequence + max_count;
+        while sequence < end_sequence && self.reports.contains_key(&sequence) {
+            if records.iter().all(|record| record.payment.sequence != sequence) {
+                return Err(format!("payment {sequence} was pruned before its delivery"));
+            }
+            sequence += 1;
+        }
+        position.write_sequence(sequence).map_err(|error| error.to_string())
     }
 
     /// A gateway replays the chain 30 s late, or stays at one block as in a stall, and the cashier opens a sale.

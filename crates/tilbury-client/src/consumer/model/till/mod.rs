@@ -69,9 +69,10 @@ impl Till {
         self.process = Some(Process::start(&self.chain, &self.path, Some(1)).unwrap());
         let checkout = Checkout::open(&self.path).unwrap();
         self.open_sale(&checkout)?;
+        self.deliver_records(0)?;
         for _ in 0..STEP_COUNT {
             let sale_index = self.sales.len().saturating_sub(self.random.random_range(1..4));
-            match self.random.random_range(0..133) {
+            match self.random.random_range(0..139) {
                 0..12 => self.open_sale(&checkout)?,
                 12..30 => self.pay_sale(sale_index),
                 30..48 => self.chain.advance_time(self.random.random_range(0..20)),
@@ -89,6 +90,7 @@ impl Till {
                 124..127 => self.follow_lagging_gateway(&checkout)?,
                 127..130 => self.restore_database(&checkout)?,
                 130..133 => self.copy_within_commit()?,
+                133..139 => self.deliver_records(4)?,
                 _ => self.clock_offset_ms = [0, -50_000, 5_000, 3_600_000][self.random.random_range(0..4)],
             }
             self.update_clock();
@@ -100,6 +102,7 @@ impl Till {
         (0..self.payments.len()).try_for_each(|_| self.fill_gap())?;
         self.follow_gateway()?;
         self.check_refunds()?;
+        self.deliver_records(self.chain.get_payment_count())?;
         for index in 0..self.sales.len() {
             self.check_status(&checkout, index)?;
             if self.sales[index].expiry_ms.is_some() && self.sales[index].outcome.is_none() {
@@ -330,6 +333,7 @@ fn disabling_any_guard_causes_a_violation() {
         UnexaminedRefund,
         TimeLowerBound,
         ClockStep,
+        UndeliveredRecord,
     ];
     assert_guards_are_needed(&guards, super::DEFAULT_SEED_COUNT, find_violation);
 }
