@@ -6,7 +6,7 @@
 
 **Cause:** The WebSocket library holds those bytes, outside the pools.
 
-**Fix:** The connection counts the bytes since the last complete message as an evictable entry. The same load now costs 321 MB.
+**Fix:** The connection counts its largest message, complete or not, as an evictable entry. The same load now costs 321 MB.
 
 **Cost:** An evicted stream is reset without a close frame.
 
@@ -14,3 +14,4 @@
 
 **Wrong guesses:** With a closing handshake, evicted streams kept their buffers for another second, and the memory still rose by
 803 MB.
+The first fix also released the entry at the end of a message, but the library keeps its buffer: 1,000 idle streams held 1,407 MB.

@@ -1,6 +1,7 @@
-//! A client's connection, whose incomplete WebSocket message counts against a [`BufferPool`].
+//! A client's connection, whose WebSocket read buffer counts against a [`BufferPool`].
 //!
-//! The WebSocket library owns that message's bytes, so an eviction fails the next read, which ends the connection.
+//! The WebSocket library owns that buffer, which keeps the size of the largest message. So an eviction fails the next
+//! read, which ends the connection.
 
 use std::io;
 use std::pin::{Pin, pin};
@@ -17,6 +18,8 @@ pub(crate) struct ReadMeter {
     pool: Arc<BufferPool>,
     /// Size of the read buffer that the connection has anyway.
     free_size: usize,
+    /// Size by which it has grown.
+    excess_size: usize,
     /// Number of bytes that were read since the last complete message.
     read_size: usize,
     buffer: Option<EvictableBuffer>,
@@ -24,20 +27,24 @@ pub(crate) struct ReadMeter {
 
 impl ReadMeter {
     pub(crate) fn new(pool: Arc<BufferPool>, free_size: usize) -> Self {
-        Self { pool, free_size, read_size: 0, buffer: None }
+        Self { pool, free_size, excess_size: 0, read_size: 0, buffer: None }
     }
 
     fn count_bytes(&mut self, size: usize) -> Result<()> {
+        // The start of a message makes this the newest entry, so idle connections are evicted first.
+        let buffer = self.buffer.take().filter(|_| self.read_size > 0);
+        let counted_size = if buffer.is_some() { self.excess_size } else { 0 };
         self.read_size += size;
-        if self.read_size > self.free_size {
-            let buffer = self.buffer.take().map_or_else(|| self.pool.insert_buffer(Vec::new()), Ok)?;
-            self.buffer.insert(buffer).count_external_bytes(size)?;
+        self.excess_size = self.excess_size.max(self.read_size.saturating_sub(self.free_size));
+        if self.excess_size > 0 {
+            let buffer = buffer.map_or_else(|| self.pool.insert_buffer(Vec::new()), Ok)?;
+            self.buffer.insert(buffer).count_external_bytes(self.excess_size - counted_size)?;
         }
         Ok(())
     }
 
     pub(crate) fn end_message(&mut self) {
-        (self.read_size, self.buffer) = (0, None);
+        self.read_size = 0;
     }
 }
 

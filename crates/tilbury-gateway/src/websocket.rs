@@ -108,8 +108,8 @@ impl Socket {
         Self { stream, write_buffers }
     }
 
-    /// Counts what an incomplete message has beyond `free_size` bytes against `pool`.
-    pub(crate) fn count_incomplete_messages(&mut self, pool: Arc<BufferPool>, free_size: usize) {
+    /// Counts what the read buffer has beyond `free_size` bytes against `pool`.
+    pub(crate) fn count_read_buffer(&mut self, pool: Arc<BufferPool>, free_size: usize) {
         self.stream.get_mut().meter = Some(Box::new(ReadMeter::new(pool, free_size)));
     }
 

@@ -129,7 +129,7 @@ pub(super) async fn open_submission_stream(
     let reports_delay = request.uri().path_and_query().is_some_and(|it| *it == paths::SUBMISSION_STREAM_WITH_DELAY);
     let limits = ReadLimits { buffer_size: READ_BUFFER_SIZE, max_message_size: MAX_SUBMIT_MESSAGE_SIZE };
     Ok(upgrade_connection(request, limits, state.limits.write_buffers.clone(), async move |mut socket| {
-        socket.count_incomplete_messages(state.limits.request_buffers.clone(), READ_BUFFER_SIZE);
+        socket.count_read_buffer(state.limits.request_buffers.clone(), READ_BUFFER_SIZE);
         let Err(closure) = serve_submission_stream(&state, &connection, reports_delay, &mut socket).await;
         socket.close_connection(closure).await;
         drop(permit);

@@ -14,7 +14,7 @@ use tokio_tungstenite::tungstenite::protocol::frame::Frame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 
 use crate::scripted_chain::{ScriptedChain, TIMEOUT, get_address, get_lane_stream, send_request};
-use crate::subscriber::{Subscriber, open_socket};
+use crate::subscriber::{Subscriber, open_socket, receive_bytes};
 
 /// The limit of `docs/gateway.md` on request bodies, and on block contents.
 const MAX_BUFFERED_SIZE: usize = 256 << 20;
@@ -134,14 +134,26 @@ async fn leaked_idle_connections_exclude_no_client_and_end_no_subscription() {
 
 #[tokio::test]
 async fn incomplete_stream_messages_count_against_the_limit() {
+    assert_one_stream_is_evicted(false).await;
+}
+
+#[tokio::test]
+async fn read_buffers_of_idle_streams_count_against_the_limit() {
+    assert_one_stream_is_evicted(true).await;
+}
+
+async fn assert_one_stream_is_evicted(is_message_complete: bool) {
     let max_buffered_bytes = NonZeroUsize::new(1_500_000).unwrap();
     let chain = ScriptedChain::start_with(GatewayConfig { max_buffered_bytes, ..GatewayConfig::default() });
     let mut sockets = Vec::new();
-    for _ in 0..2 {
+    for _ in 0..4 {
         let mut socket = open_socket(&chain, paths::SUBMISSION_STREAM).await.unwrap();
-        let fragment = Frame::message(vec![0; 1_000_000], OpCode::Data(Data::Binary), false);
+        let fragment = Frame::message(vec![0; 500_000], OpCode::Data(Data::Binary), is_message_complete);
         // The write can fail if the gateway evicts this message.
         let _ = socket.send(Message::Frame(fragment)).await;
+        if is_message_complete {
+            receive_bytes(&mut socket).await;
+        }
         sockets.push(socket);
     }
     let closure = select_all(sockets.iter_mut().map(StreamExt::next));
