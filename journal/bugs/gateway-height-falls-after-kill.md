@@ -10,5 +10,7 @@
 certificates.
 
 **Cost.** Each payment waits for one more fsync, on its gateway.
+In the simulator's `clean` scenario the median rises from 1,442 to 1,446 ms, and the p99 from 1,878 to 1,881 ms (one seed).
+A gateway with a slow disk now delays its own proofs.
 
 **Test.** `gateway_publishes_nothing_before_the_log_is_synced`, and `ReportedBeforeSync` in every simulator run.

@@ -37,19 +37,28 @@ pub fn export_state(config: &NodeConfig, height: Option<Height>) -> Result<Expor
     };
     read_block(last_height)?;
     let is_usable = |height: &Height| (*retained_range.start()..=last_height).contains(height);
-    let snapshot_height = snapshots.list_heights()?.into_iter().filter(is_usable).max();
-    let snapshot = snapshot_height.map(|height| snapshots.open_reader(height)).transpose()?.flatten();
-    let (mut ledger, first_height) = match (snapshot_height.zip(snapshot), &config.allocations_file) {
-        (Some((height, reader)), _) => {
-            let loaded = Ledger::from_snapshot(&genesis, reader, &read_block(height)?.block.header);
-            (loaded.map_err(|error| NodeError::from_file(directory, error))?, height)
-        }
+    let load_snapshot = |height: Height| -> Result<Ledger, NodeError> {
+        let to_error = |reason: String| NodeError::from_file(&snapshots.get_path(height), reason);
+        let reader = snapshots.open_reader(height)?.ok_or_else(|| to_error("the file is missing".into()))?;
+        Ledger::from_snapshot(&genesis, reader, &read_block(height)?.block.header)
+            .map_err(|error| to_error(error.to_string()))
+    };
+    let mut snapshot_error = None;
+    let snapshot =
+        snapshots.list_heights()?.into_iter().rev().filter(is_usable).find_map(|height| {
+            Some((load_snapshot(height).map_err(|error| snapshot_error = Some(error)).ok()?, height))
+        });
+    let allocations_file =
+        config.allocations_file.as_ref().filter(|_| snapshot_error.is_none() || *retained_range.start() == Height(1));
+    let (mut ledger, first_height) = match (snapshot, allocations_file) {
+        (Some(snapshot), _) => snapshot,
         (None, Some(path)) => {
             let file = File::open(path).map_err(|error| NodeError::from_file(path, error))?;
             (Ledger::from_genesis_file(&genesis, file).map_err(|error| NodeError::from_file(path, error))?, Height(1))
         }
         (None, None) => {
-            return Err(NodeError::from_file(directory, format!("no snapshot is at or below block {last_height}")));
+            let reason = format!("no snapshot is at or below block {last_height}");
+            return Err(snapshot_error.unwrap_or_else(|| NodeError::from_file(directory, reason)));
         }
     };
     for height in (first_height.0..=last_height.0).map(Height) {

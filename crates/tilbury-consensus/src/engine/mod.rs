@@ -11,7 +11,7 @@ use tilbury_types::{BlockId, BlsPublicKey, ChainId, FinalizedTip, NetworkKey, Se
 
 use self::recovery::RunningRecovery;
 use crate::blocks::{BlockTree, Entry, ExecutionTimer, Fetches};
-use crate::interface::{Config, Effect, Input, RestoredState};
+use crate::interface::{Config, Effect, Input, PersistId, RestoredState};
 use crate::migration::BaseRound;
 use crate::peers::{Peers, Retransmitter, StatusSchedule, SyncTracker};
 use crate::quorum::Progress;
@@ -159,12 +159,20 @@ impl Consensus {
             Input::BlockInvalid(hash) => self.tree.reject_block(&hash),
             Input::BlockBuilt(block) => self.receive_built_block(*block),
             Input::BuildFailed(slot) => tracing::warn!(%slot, "the driver built no block for this node's turn"),
-            Input::Persisted(id) => self.writer.record_completion(id),
+            Input::Persisted(id) => self.complete_write(id),
             Input::Synced(tip) => self.apply_sync(&tip),
             Input::SyncEvidence(evidence) => self.sync.record_evidence(self.time.monotonic_us, evidence),
             Input::SyncFinished { failed_peers } => self.sync.finish_sync(&failed_peers),
         }
         true
+    }
+
+    fn complete_write(&mut self, id: PersistId) {
+        let (round, previous_round) = (Some(self.rounds.get_id()), self.writer.get_stored_round());
+        self.writer.record_completion(id);
+        if previous_round != round && self.writer.get_stored_round() == round {
+            self.rounds.restart_if_late(self.time.monotonic_us, &self.timeouts);
+        }
     }
 
     fn apply_sync(&mut self, tip: &FinalizedTip) {

@@ -157,6 +157,15 @@ impl Rounds {
         self.current.started_at_us = self.find_start_us(time, tree).filter(|start_us| *start_us <= time.monotonic_us);
     }
 
+    /// Restarts the timers if the round's watermark has reached the disk only after the first rank's time. No proposal
+    /// could leave before, so on slow disks every seat would otherwise ack its own, and no round would decide.
+    pub(crate) fn restart_if_late(&mut self, now_us: u64, timeouts: &Timeouts) {
+        let is_late = self.current.started_at_us.is_some_and(|start_us| now_us > start_us + timeouts.rank_us);
+        if is_late && self.current.acks.is_empty() {
+            self.current.started_at_us = Some(now_us);
+        }
+    }
+
     /// Returns the time at which the round has started or will start, unless its parent is below the finalized block.
     pub(super) fn find_start_us(&self, time: Time, tree: &BlockTree) -> Option<u64> {
         let find_slot_start_us =

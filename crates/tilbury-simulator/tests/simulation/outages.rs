@@ -102,10 +102,9 @@ fn overload_leaves_no_lasting_effect() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing becomes final")]
-fn known_issue_overload_stops_finality() {
+fn overload_only_slows_finality() {
     let heights = OVERLOADS_MS.map(|overload_ms| run_overload(overload_ms)[0]);
-    assert!(heights.iter().all(|height| *height > 5), "known issue: nothing becomes final: heights {heights:?}");
+    assert!(heights.iter().all(|height| *height > 5), "nothing becomes final: heights {heights:?}");
 }
 
 #[test]

@@ -109,6 +109,19 @@ fn export_includes_the_last_block_whose_commit_certificate_the_gateway_has_serve
 }
 
 #[test]
+fn export_passes_over_a_damaged_snapshot() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "storage.snapshot_interval_blocks = 4");
+    let node = &mut network.gateway;
+    wait_until("the node has two snapshots", || node.find_log_entries("wrote a snapshot").len() >= 2);
+    node.stop_process();
+    node.remove_config_key("allocations_file");
+    let expected = node.run_command("genesis export --output state.bin");
+    std::fs::write(node.list_data_files("snapshots", "snapshot").pop().unwrap(), b"damaged").unwrap();
+    assert_eq!(node.run_command("genesis export --output state.bin"), expected);
+}
+
+#[test]
 fn node_that_is_loading_its_ledger_supplies_its_blocks_and_prevents_a_recovery() {
     let workspace = Workspace::create();
     let mut network = Network::prepare_ceremony(&workspace, 1, "");
@@ -150,6 +163,7 @@ fn runbook_keeps_the_steps_that_later_procedures_depend_on() {
     for (title, step) in [
         ("Move a machine", "`retired-vote-keys/`"),
         ("Lost disk", "`retired-vote-keys/`"),
+        ("Lost disk", "`network.seeds`"),
         ("Frozen bridge", "except `signer/`"),
         ("Jailed validator", "has no `seat`"),
     ] {
