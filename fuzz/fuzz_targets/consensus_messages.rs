@@ -118,6 +118,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             proposal.content.block = block.header.compute_id();
         }
         if delay_ms > 0 {
+            // Without timers the delay would be a pause of the process, after which a node is not caught up.
+            for time_ms in (now_ms..now_ms + u64::from(delay_ms)).step_by(2500).skip(1) {
+                submit_input(consensus, time_ms, Input::Timer);
+            }
             now_ms += u64::from(delay_ms);
             submit_statuses(consensus, now_ms);
         }

@@ -17,3 +17,5 @@ still apply for a while.
 
 **Wrong guesses and rejected options.** Filling the window with the first sample would keep a clock that starts ahead wrong for 60
 s.
+The first fix bounded only forward steps. A model tester then stalled the chain for 46 s with two backward steps of 33 s, so the
+same rule applies backward after the first minute (`ignores_repeated_backward_steps_and_applies_a_lasting_one`).

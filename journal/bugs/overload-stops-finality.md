@@ -8,12 +8,12 @@
 every rank was due, so each seat acked its own proposal and then an earlier one, and could not lock. The timeouts double only
 after 16 rounds, which took longer than the fault.
 
-**Fix.** The timers restart when the watermark reaches the disk, if that is more than `T` after the start and the node has acked
-nothing.
+**Fix.** The timers restart when the watermark reaches the disk, if that is more than `T` after the start and the node has not timed out.
 
 **Cost.** None within the timing assumption.
 
 **Test.** `overload_only_slows_finality`.
 
-**Wrong guesses and rejected options.** A restart also after an ack delayed the repetition of a timeout ack by 16 `T`, which a
+**Wrong guesses and rejected options.** A restart also after the timeout delayed the repetition of a timeout ack by 16 `T`, which a
 scripted test caught.
+A restart only before the first ack left the stall as it was.

@@ -1,7 +1,7 @@
 //! The slot clock: the monotonic clock plus the median of its recent offsets from the wall clock.
 //!
-//! The clock moves above its first offset only once 61 consecutive samples are that high. So a forward step of less than
-//! 60 s never has an effect, and a lasting correction applies after at most 60 s.
+//! The clock follows a step only once 61 consecutive samples show it, so a step of less than 60 s has no effect. In the
+//! first minute the median alone moves it backward, because the clock may have been ahead at the start.
 
 use std::collections::VecDeque;
 
@@ -9,8 +9,8 @@ use tilbury_types::Time;
 
 const SAMPLE_INTERVAL_US: u64 = 1_000_000;
 const MAX_SAMPLE_COUNT: usize = 121;
-/// Number of consecutive samples that must show a forward step.
-const FORWARD_SAMPLE_COUNT: usize = 61;
+/// Number of consecutive samples that must show a step.
+const STEP_SAMPLE_COUNT: usize = 61;
 
 /// Derives [`Time`] from the two clocks of the operating system.
 #[derive(Clone, Debug, Default)]
@@ -40,14 +40,16 @@ impl SlotClock {
             self.offsets_us.pop_front();
         }
         self.offsets_us.push_back(sample_us);
-        let latest_samples_us = self.offsets_us.iter().rev().take(FORWARD_SAMPLE_COUNT).copied();
+        let latest_samples_us = self.offsets_us.iter().rev().take(STEP_SAMPLE_COUNT).copied();
         let lowest_us = latest_samples_us.clone().fold(sample_us, i64::min);
         let highest_us = latest_samples_us.fold(sample_us, i64::max);
         let max_offset_us = self.max_offset_us.unwrap_or(sample_us).clamp(lowest_us, highest_us);
         let mut offsets_us = Vec::from(self.offsets_us.clone());
         // Of two middle samples the lower one counts, because a clock that is ahead can certify a future slot.
         let median_index = (offsets_us.len() - 1) / 2;
-        self.offset_us = max_offset_us.min(*offsets_us.select_nth_unstable(median_index).1);
+        let median_us = *offsets_us.select_nth_unstable(median_index).1;
+        let min_offset_us = if self.offsets_us.len() > STEP_SAMPLE_COUNT { self.offset_us } else { i64::MIN };
+        self.offset_us = median_us.max(min_offset_us).min(max_offset_us);
         self.max_offset_us = Some(max_offset_us);
     }
 }
@@ -88,6 +90,17 @@ mod tests {
             let unix_time_s = START_TIME_S + second + if second % 32 == 0 { 0 } else { STEP_S };
             let time = clock.read_time(second * 1_000_000, unix_time_s * 1_000_000);
             assert_eq!(time.slot_clock_ms / 1000, START_TIME_S + second);
+        }
+    }
+
+    #[test]
+    fn ignores_repeated_backward_steps_and_applies_a_lasting_one() {
+        let mut clock = SlotClock::default();
+        for second in 0..600 {
+            let is_behind = second > 62 && (second % 62 < 55 || second >= 372);
+            let unix_time_s = START_TIME_S + second - if is_behind { STEP_S } else { 0 };
+            let time = clock.read_time(second * 1_000_000, unix_time_s * 1_000_000);
+            assert_eq!(time.slot_clock_ms / 1000, START_TIME_S + second - if second >= 432 { STEP_S } else { 0 });
         }
     }
 

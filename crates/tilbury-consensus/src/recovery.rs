@@ -43,6 +43,9 @@ pub enum RecoveryObstacle {
         "block {0} is proven final or decided, and no connected node has supplied it; start the nodes that hold it"
     )]
     MissingBlock(Height),
+    /// The node has no ledger. Only a driver reports this.
+    #[error("no connected node has supplied a snapshot; start the nodes that have one, or set allocations_file")]
+    MissingSnapshot,
     /// The wait at start has not ended.
     #[error(
         "no quorum of term {term} has answered, with {peer_count} nodes connected; start more nodes, and stop every \

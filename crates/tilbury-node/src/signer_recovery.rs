@@ -48,7 +48,7 @@ pub async fn recover_signer(
     let node = start::start_with_recovery(config.clone(), gateway, Some(request)).await?;
     let result = tokio::select! {
         error = node.wait_for_failure() => Err(error),
-        result = wait_for_recovery(&node, connection_time) => result.map_err(NodeError::SignerRecovery),
+        result = wait_for_recovery(&node, connection_time) => result.map_err(|it| NodeError::SignerRecovery(it.to_string())),
     };
     node.shut_down().await;
     let recovery = result?;
@@ -60,29 +60,34 @@ pub async fn recover_signer(
 }
 
 /// The timeout restarts while the node loads its ledger or catches up.
-async fn wait_for_recovery(node: &NodeHandle, connection_time: Duration) -> Result<CompletedRecovery, String> {
+async fn wait_for_recovery(
+    node: &NodeHandle,
+    connection_time: Duration,
+) -> Result<CompletedRecovery, RecoveryObstacle> {
+    use RecoveryObstacle::{MissingBlock, MissingSnapshot, NotFenced, UntrustedState};
     let staleness_us = Timeouts::new(&node.get_genesis().parameters).get_staleness_us();
     let timeout = connection_time + Duration::from_micros(PROGRESS_TIMEOUT_FACTOR * staleness_us);
     let (mut progress_time, mut finalized, mut byte_count) = (Instant::now(), node.get_status().finalized, 0);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let (status, outcome) = (node.get_status(), node.view.recovery_outcome.lock().clone());
-        let (is_catching_up, cause) = match &outcome {
-            Some(Ok(recovery)) => return Ok(recovery.clone()),
-            Some(Err(obstacle @ RecoveryObstacle::NotFenced)) => return Err(obstacle.to_string()),
-            _ if status.needs_trusted_block => return Err(RecoveryObstacle::UntrustedState.to_string()),
-            Some(Err(obstacle)) => (!status.is_caught_up, obstacle.to_string()),
-            None => (true, "the node has no ledger, and no peer to load one from".to_string()),
-        };
         let received_count = node.network.get_metrics().sync.received_byte_count;
-        let is_loading = outcome.is_none() && status.peer_count > 0;
-        let is_downloading =
-            matches!(outcome, Some(Err(RecoveryObstacle::MissingBlock(_) | RecoveryObstacle::UntrustedState)))
-                && received_count >= byte_count + PROGRESS_BYTE_COUNT;
-        if is_loading || is_downloading || (is_catching_up && status.finalized != finalized) {
-            (progress_time, finalized, byte_count) = (Instant::now(), status.finalized, received_count);
-        } else if progress_time.elapsed() > timeout {
-            return Err(cause);
+        let has_synced = !status.is_caught_up && status.finalized != finalized;
+        let obstacle = match outcome {
+            Some(Ok(recovery)) => return Ok(recovery),
+            Some(Err(NotFenced)) => return Err(NotFenced),
+            _ if status.needs_trusted_block => return Err(UntrustedState),
+            Some(Err(MissingBlock(_) | MissingSnapshot | UntrustedState))
+                if received_count >= byte_count + PROGRESS_BYTE_COUNT =>
+            {
+                None
+            }
+            outcome => outcome.and_then(Result::err).filter(|_| !has_synced),
+        };
+        match obstacle {
+            Some(obstacle) if progress_time.elapsed() > timeout => return Err(obstacle),
+            Some(_) => {}
+            None => (progress_time, finalized, byte_count) = (Instant::now(), status.finalized, received_count),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use tilbury_consensus::{Consensus, RecoveryRequest, RestoredState, SignerState};
+use tilbury_consensus::{Consensus, RecoveryObstacle, RecoveryRequest, RestoredState, SignerState};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, Role};
 use tilbury_storage::{RecoveredLog, SignerFile};
 use tilbury_sync::{ChainSync, SyncConfig};
@@ -167,7 +167,12 @@ impl Launcher {
             LoadingServer { node: &node, config: self.sync_config, runner: &sync_runner, finalized: &self.finalized };
         let base = match server.serve_during(&mut self.inbound.sync, || restorer.load_base_state(allocations_file))? {
             Some(base) => base,
-            None => restorer.download_base_state(self.sync_config, &sync_runner, &mut self.inbound.sync)?,
+            None => {
+                *node.view.recovery_outcome.lock() = self.recovery.map(|_| Err(RecoveryObstacle::MissingSnapshot));
+                let base = restorer.download_base_state(self.sync_config, &sync_runner, &mut self.inbound.sync)?;
+                *node.view.recovery_outcome.lock() = None;
+                base
+            }
         };
         let RestoredLedger { ledger, snapshot_height } =
             server.serve_during(&mut self.inbound.sync, || restorer.replay_blocks(base))?;

@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tilbury_consensus::StateRecord;
-use tilbury_storage::{FileFormat, RecoveredLog, SignerRecord, StoredBlock, read_atomic_file, write_atomic_file};
+use tilbury_storage::{
+    FileFormat, RecoveredLog, SignerRecord, StorageError, StoredBlock, read_atomic_file, write_atomic_file,
+};
 use tilbury_types::{Batch, Block, ChainId, Height, decode, encode};
 
 use crate::signer::get_signer_directory;
@@ -72,7 +74,14 @@ impl UnfinalizedChain {
 
     fn read_import(config: &NodeConfig, chain_id: ChainId) -> Result<Option<Self>, NodeError> {
         let path = get_import_path(config);
-        let imported = read_atomic_file(&path, IMPORT_FORMAT)?.map(|bytes| Self::decode(&chain_id, &bytes));
+        let content = match read_atomic_file(&path, IMPORT_FORMAT) {
+            Err(error @ StorageError::Corrupt { .. }) => {
+                tracing::warn!(%error, "ignoring the imported state record, so another node must hold its certificates");
+                None
+            }
+            result => result?,
+        };
+        let imported = content.map(|bytes| Self::decode(&chain_id, &bytes));
         imported.transpose().map_err(|error| NodeError::from_file(&path, error))
     }
 

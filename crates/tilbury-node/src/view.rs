@@ -44,7 +44,7 @@ pub(crate) struct NodeView {
     pub(crate) sample: Mutex<Option<ReplicaSample>>,
     /// The seats of the open term, at most a second old.
     pub(crate) seats: Mutex<Vec<SeatStatus>>,
-    /// `None` unless the replica runs for `signer recover`.
+    /// `None` while the ledger loads from disk, and unless the node runs for `signer recover`.
     pub(crate) recovery_outcome: Mutex<Option<RecoveryOutcome>>,
     pub(crate) chain_monitor: Mutex<ChainMonitor>,
 }

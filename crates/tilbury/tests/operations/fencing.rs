@@ -106,6 +106,7 @@ fn moved_validator_is_not_fenced_and_import_never_lowers_a_watermark() {
     node.stop_process();
     node.set_config("vote_key_file = '../validator-0/vote.key'\nnetwork_key_file = '../validator-0/network.key'");
     assert_eq!(node.run_command("signer import --input first.json"), first_state);
+    std::fs::write(node.get_path("data/signer/record-import"), b"damaged").unwrap();
     node.start_process();
     node.wait_for_vote();
     node.wait_for_vote();

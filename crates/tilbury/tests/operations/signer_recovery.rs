@@ -170,3 +170,14 @@ fn runbook_keeps_the_steps_that_later_procedures_depend_on() {
         assert!(sections.iter().any(|section| section.starts_with(title) && section.contains(step)), "{title}: {step}");
     }
 }
+
+#[test]
+fn recovery_fails_if_no_peer_has_a_snapshot() {
+    let workspace = Workspace::create();
+    let mut network = Network::start_traced(&workspace, "", "storage.snapshot_interval_blocks = 1000000000");
+    let node = &mut network.validators[0];
+    node.wipe_disk();
+    node.remove_config_key("allocations_file");
+    let error = node.run_failing_command("signer recover --connection-time-s 0");
+    assert!(error.starts_with("no connected node has supplied a snapshot"), "{error}");
+}

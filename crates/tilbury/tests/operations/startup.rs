@@ -73,7 +73,7 @@ fn candidate_that_names_the_network_key_of_a_gateway_does_not_stop_it() {
 #[test]
 fn loading_node_discards_consensus_messages() {
     let workspace = Workspace::create();
-    let mut network = Network::start_traced(&workspace, "", "");
+    let mut network = Network::start_traced(&workspace, "", "storage.snapshot_interval_blocks = 1000000000");
     let node = &mut network.spare;
     node.remove_config_key("allocations_file");
     node.start_process();
