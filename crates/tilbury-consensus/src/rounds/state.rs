@@ -160,8 +160,7 @@ impl Rounds {
     /// Restarts the timers if the round's watermark has reached the disk only after the first rank's time. No proposal
     /// could leave before, so on slow disks every seat would otherwise ack its own, and no round would decide.
     pub(crate) fn restart_if_late(&mut self, now_us: u64, timeouts: &Timeouts) {
-        let is_late = self.current.started_at_us.is_some_and(|start_us| now_us > start_us + timeouts.rank_us);
-        if is_late && self.current.acks.iter().all(|ack| ack.rank.is_some()) {
+        if self.current.started_at_us.is_some_and(|start_us| now_us > start_us + timeouts.rank_us) {
             self.current.started_at_us = Some(now_us);
         }
     }

@@ -35,7 +35,7 @@ pub struct Signer {
     authorized_statements: BTreeSet<Statement>,
     /// The node's round. The watermark follows it, except during the wait.
     round: Option<RoundWatermark>,
-    /// The round watermark and the round that the process loaded.
+    /// The round watermark at the latest start of the wait, and the round that the process loaded or recovered.
     restored_rounds: [Option<RoundWatermark>; 2],
     wait: Option<StartupWait>,
     processes: Processes,
@@ -354,6 +354,7 @@ impl Signer {
     fn start_wait(&mut self) {
         self.wait = Some(StartupWait::new(self.timeouts, self.generate_random_hash(), self.now_us));
         self.rule = SignerRule::new(self.get_state());
+        self.restored_rounds[0] = self.get_state().round_watermark;
         self.authorized_statements.clear();
         self.processes.forget_answers(Answer::Confirmed);
     }
