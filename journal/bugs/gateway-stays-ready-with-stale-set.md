@@ -15,3 +15,5 @@ that cannot catch up still learns that it is behind.
 **Test.** `proof_from_the_sync_ends_the_caught_up_state` and `archive_that_cannot_catch_up_verifies_that_it_is_behind`.
 
 **Wrong guesses and rejected options.** Acting on the claims alone would have let any peer make a gateway unready in a stall.
+The new request was the first with a single handoff, and `check_handoffs` then subtracted below zero and panicked: a real handoff
+proves an election, where the test chain's proves a root. `recovery_fails_if_no_peer_has_a_snapshot` found that on real processes.

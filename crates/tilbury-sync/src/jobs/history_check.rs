@@ -104,11 +104,10 @@ pub(super) fn check_handoffs(
     let Some(proof) = &query.last_proof else {
         let sets = checker.verifier.verify_proofs(&first, &handoffs, None)?;
         let header = handoffs.last().expect("a query without a proof has handoffs").finality.get_proven_header();
-        let set_index = checker.parameters.get_open_term(header.height).0 - query.first_term.0 - 1;
-        return Ok(Response::TrustedTerm(Box::new(TrustedTerm {
-            header: header.clone(),
-            set: sets[set_index as usize].clone(),
-        })));
+        // A handoff can prove any block from the election on, so the open term after one handoff can be the first.
+        let set_index = (checker.parameters.get_open_term(header.height).0 - query.first_term.0).checked_sub(1);
+        let set = set_index.map_or(first.set, |index| sets[index as usize].clone());
+        return Ok(Response::TrustedTerm(Box::new(TrustedTerm { header: header.clone(), set })));
     };
     if checker.verifier.verify_proofs(&first, &handoffs, Some(proof)).is_err() {
         checker.verifier.verify_proofs(&first, &handoffs, None)?;
