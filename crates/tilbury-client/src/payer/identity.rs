@@ -16,7 +16,7 @@ use tilbury_types::{
 };
 
 use super::error::PayError;
-use super::row::get_refunded_id;
+use super::row::{get_redeemed_id, get_refunded_id};
 use super::signer::Signer;
 use super::transaction_file::FileRow;
 use crate::guard::Guard;
@@ -73,10 +73,30 @@ impl<'a> BatchSigner<'a> {
     }
 
     /// Returns the salt of the row with `action` that has `occurrence` equal rows before it.
-    /// `prefix` is the sender's address.
-    fn derive_salt(&self, prefix: [u8; 32], action: &Action, occurrence: usize) -> u64 {
-        let input = match get_refunded_id(action) {
-            // All refunds of one payment share a salt, so the chain stops the second of two simultaneous ones.
+    ///
+    /// All refunds and the redemption of one payment share a salt, so the chain stops the second of two simultaneous ones.
+    fn derive_salt(&self, action: &Action, occurrence: usize) -> u64 {
+        let original_id = get_refunded_id(action).or_else(|| get_redeemed_id(&self.batch_name, action));
+        self.hash_salt(self.sender.0, original_id, action, occurrence)
+    }
+
+    /// Returns the salt of the same row in version 0.2.0. With `uses_secret`, it is that of a key file, if this is one.
+    fn derive_former_salt(&self, action: &Action, occurrence: usize, uses_secret: bool) -> u64 {
+        let prefix = match self.signer {
+            Signer::Key(key) if uses_secret && Guard::SecretSalt.is_enabled() => key.to_seed(),
+            _ => self.sender.0,
+        };
+        self.hash_salt(prefix, get_refunded_id(action), action, occurrence)
+    }
+
+    fn hash_salt(
+        &self,
+        prefix: [u8; 32],
+        original_id: Option<TransactionId>,
+        action: &Action,
+        occurrence: usize,
+    ) -> u64 {
+        let input = match original_id {
             Some(id) => encode(&("refund", id)),
             None => encode(&("row", &self.batch_name, action, occurrence as u64)),
         };
@@ -92,7 +112,7 @@ impl<'a> BatchSigner<'a> {
         valid_until_ms: u64,
         offline_max_fee: Option<Amount>,
     ) -> TransactionBody {
-        let salt = self.derive_salt(self.sender.0, action, occurrence);
+        let salt = self.derive_salt(action, occurrence);
         TransactionBody {
             offline_max_fee,
             ..TransactionBody::new(self.chain_id, self.sender, salt, valid_until_ms, action.clone())
@@ -101,7 +121,8 @@ impl<'a> BatchSigner<'a> {
 
     /// Returns the signed row of [`Signer::Offline`] that has `action` and `occurrence`.
     pub(super) fn find_signed_row(&self, action: &Action, occurrence: usize) -> Option<&FileRow> {
-        let row = self.signed_rows.get(&self.derive_salt(self.sender.0, action, occurrence));
+        let row = self.signed_rows.get(&self.derive_salt(action, occurrence));
+        let row = row.or_else(|| self.signed_rows.get(&self.derive_former_salt(action, occurrence, false)));
         row.copied().filter(|row| row.body.action == *action)
     }
 
@@ -146,17 +167,15 @@ impl<'a> BatchSigner<'a> {
         let online_expiries_ms = list_expiries(&timestamps_ms, EXPIRY_STEP_MS, MAX_VALIDITY_MS);
         let offline_expiries_ms = list_expiries(&timestamps_ms, OFFLINE_EXPIRY_STEP_MS, MAX_OFFLINE_VALIDITY_MS);
         let (mut recognitions, mut occurrence, mut known_count) = (Vec::new(), 0, row_count);
-        let seed = match self.signer {
-            Signer::Key(key) if Guard::SecretSalt.is_enabled() => Some(key.to_seed()),
-            _ => None,
-        };
         while !receipts.is_empty() && occurrence < known_count + OCCURRENCE_LOOKAHEAD {
             let max_fees = std::iter::once(None).chain(iterate_max_fees().map(Some));
-            let secret_body = seed.map(|seed| TransactionBody {
-                salt: self.derive_salt(seed, action, occurrence),
-                ..self.build_body(action, occurrence, 0, None)
+            let bodies = max_fees.flat_map(|max_fee| {
+                let body = self.build_body(action, occurrence, 0, max_fee);
+                let former_salts = [false, max_fee.is_none()].map(|it| self.derive_former_salt(action, occurrence, it));
+                let salts: BTreeSet<_> = former_salts.into_iter().chain([body.salt]).collect();
+                salts.into_iter().map(move |salt| TransactionBody { salt, ..body.clone() })
             });
-            for mut body in max_fees.map(|max_fee| self.build_body(action, occurrence, 0, max_fee)).chain(secret_body) {
+            for mut body in bodies {
                 let expiries_ms =
                     if body.offline_max_fee.is_some() { &offline_expiries_ms } else { &online_expiries_ms };
                 for expiry_ms in if receipts.is_empty() { &[][..] } else { expiries_ms } {

@@ -1,11 +1,37 @@
 //! The codes and symbols by which a sheet shows a currency.
 
+use std::collections::HashSet;
+use std::sync::LazyLock;
+
 use tilbury_types::AssetRecord;
 
 /// Each ISO 4217 code with a symbol that spreadsheets display for it. Of two symbols, the longer comes first.
 const CURRENCY_SYMBOLS: &str = "AUD A$ AUD $ BDT ৳ BRL R$ CAD CA$ CAD $ CNY CN¥ CNY ¥ COP $ EGP E£ EUR € GBP £ GHS GH₵ \
     GHS ₵ IDR Rp ILS ₪ INR ₹ JPY ¥ JPY ￥ KES KSh KES Ksh KRW ₩ MXN MX$ MXN $ NGN ₦ PHP ₱ PKR Rs PLN zł THB ฿ TRY ₺ \
     TZS TSh UAH ₴ UGX USh USD US$ USD $ VND ₫ XAF FCFA XOF CFA ZAR R";
+
+/// Other ISO 4217 codes, without those that are also words or names, such as ALL and BOB.
+const OTHER_CODES: &str = "AED AFN AOA ARS AZN BGN BHD BIF BWP BYN CDF CHF CLP CRC CZK DKK DOP DZD ETB GMD GNF GTQ HKD \
+    HNL HTG HUF IQD IRR ISK JMD JOD KGS KHR KWD KZT LBP LKR LYD MDL MGA MMK MUR MWK MYR MZN NOK NPR NZD OMR PYG QAR RSD \
+    RUB RWF SAR SDG SEK SGD TND TWD UYU UZS VES ZMW";
+/// Each English name of a currency, with the codes that it can mean.
+const CURRENCY_NAMES: [(&str, &str); 12] = [
+    ("dollar", "AUD CAD HKD JMD NZD SGD TWD USD"),
+    ("euro", "EUR"),
+    ("franc", "BIF CDF CHF GNF RWF XAF XOF"),
+    ("naira", "NGN"),
+    ("peso", "ARS CLP COP DOP MXN PHP UYU"),
+    ("pound", "EGP GBP LBP SDG"),
+    ("rand", "ZAR"),
+    ("rupee", "INR LKR MUR NPR PKR"),
+    ("shilling", "KES TZS UGX"),
+    ("sterling", "GBP"),
+    ("yen", "JPY"),
+    ("yuan", "CNY"),
+];
+/// The codes above, and the symbols that are longer than one letter.
+static KNOWN_MARKERS: LazyLock<HashSet<&str>> =
+    LazyLock::new(|| CURRENCY_SYMBOLS.split(' ').chain(OTHER_CODES.split(' ')).filter(|it| it.len() > 1).collect());
 
 /// Iterates over the pairs of [`CURRENCY_SYMBOLS`].
 fn iterate_currencies() -> impl Iterator<Item = (&'static str, &'static str)> {
@@ -24,7 +50,7 @@ pub(super) fn is_currency_sign(character: char) -> bool {
 
 /// Returns whether `marker` is the code or a symbol of `asset`.
 pub(super) fn is_marker_of(asset: &AssetRecord, marker: &str) -> bool {
-    marker == asset.code || iterate_symbols(asset).any(|symbol| symbol == marker)
+    marker.eq_ignore_ascii_case(&asset.code) || iterate_symbols(asset).any(|symbol| symbol == marker)
 }
 
 /// Removes the code or symbol of `asset` from either end of `text`.
@@ -36,13 +62,31 @@ pub(super) fn strip_currency<'a>(text: &'a str, asset: &AssetRecord) -> &'a str 
     markers.find_map(|marker| text.strip_prefix(marker).or(text.strip_suffix(marker))).unwrap_or(text).trim()
 }
 
-/// Iterates over the words of `text` that name a currency: the code of one of `assets` or of a common currency, or a
-/// word with a currency sign.
+/// Iterates over the words of `text` that name a currency: the code of one of `assets` in upper or lower case, a known
+/// code or symbol, or a word with a currency sign.
 pub(super) fn iterate_markers<'a>(text: &'a str, assets: &'a [AssetRecord]) -> impl Iterator<Item = &'a str> {
     let words = text.split(|character: char| !character.is_alphanumeric() && !is_currency_sign(character));
     words.filter_map(move |word| {
-        let is_code = assets.iter().any(|asset| asset.code == word)
-            || (word.len() == 3 && iterate_currencies().any(|(code, _)| code == word));
+        let has_one_case = || !(word.contains(char::is_uppercase) && word.contains(char::is_lowercase));
+        let is_code = KNOWN_MARKERS.contains(word)
+            || assets.iter().any(|asset| asset.code.eq_ignore_ascii_case(word) && has_one_case());
         if is_code { Some(word) } else { word.contains(is_currency_sign).then(|| word.trim_matches(char::is_numeric)) }
     })
+}
+
+/// Returns a word of the title `text` that names another currency than `asset`, which is one of `assets`. A name, which a
+/// company can have too, counts after "in" or an opening parenthesis.
+pub(super) fn find_other_currency<'a>(
+    text: &'a str,
+    assets: &'a [AssetRecord],
+    asset: &AssetRecord,
+) -> Option<&'a str> {
+    let is_other_name = |word: &&str| {
+        let entry =
+            CURRENCY_NAMES.iter().find(|(name, _)| word.trim_end_matches(['s', 'S']).eq_ignore_ascii_case(name));
+        entry.is_some_and(|(_, codes)| !codes.split(' ').any(|code| code == asset.code))
+    };
+    let words = text.split_whitespace().skip_while(|word| !word.eq_ignore_ascii_case("in") && !word.starts_with('('));
+    let name = words.map(|word| word.trim_matches(|character: char| !character.is_alphabetic())).find(is_other_name);
+    iterate_markers(text, assets).find(|marker| !is_marker_of(asset, marker)).or(name)
 }

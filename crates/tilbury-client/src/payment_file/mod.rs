@@ -17,7 +17,7 @@ use std::io::Read;
 
 pub use amount::{AmountCellError, DecimalSeparator, parse_typed_amount};
 use column::{Column, is_descriptive_name, is_ignored_name, strip_column_name};
-use currency::{is_marker_of, iterate_markers};
+use currency::{find_other_currency, is_marker_of, iterate_markers};
 use error::quote_cell;
 pub use error::{MAX_FILE_SIZE, MAX_ROW_COUNT, PaymentFileError, RowProblem, RowProblems};
 use table::{AmountSplit, Row, RowKind, Table, contains_address};
@@ -28,8 +28,6 @@ use totals::Totals;
 use workbook::CellType;
 
 use crate::{find_asset, parse_reference_text};
-
-const FORMULA_ERRORS: [&str; 7] = ["#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!"];
 
 /// How to read the cells that a file leaves open.
 #[derive(Clone, Copy, Debug, Default)]
@@ -213,8 +211,7 @@ impl<'a> RowParser<'a> {
             return Err(RowProblem::UncalculatedCell("the title"));
         }
         let default_record = &self.assets[usize::from(default_asset.0)];
-        let codes: Vec<_> = row.iterate_cells().flat_map(|cell| iterate_markers(cell, self.assets)).collect();
-        match codes.first().filter(|_| !codes.iter().any(|code| is_marker_of(default_record, code))) {
+        match row.iterate_cells().find_map(|cell| find_other_currency(cell, self.assets, default_record)) {
             Some(code) => {
                 Err(RowProblem::TitleAsset { title_code: quote_cell(code), default_code: default_record.code.clone() })
             }
@@ -294,6 +291,16 @@ impl<'a> RowParser<'a> {
     }
 }
 
+/// Returns whether `cell` has the form of a spreadsheet's error value in any language, such as `#REF!` or `Err:502`.
+fn is_formula_error(cell: &str) -> bool {
+    let is_error_name = |name: &str| {
+        ["N/A", "NV", "N/D", "N/B"].contains(&name)
+            || (name.ends_with(['!', '?']) && !name.contains(char::is_lowercase))
+    };
+    cell.strip_prefix('#').is_some_and(is_error_name)
+        || cell.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok())
+}
+
 /// Refuses the cell of `row` in `column` if its text is not what the sheet shows.
 fn check_cell_type(row: &Row, column: Column, column_name: &'static str) -> Result<(), RowProblem> {
     let cell = row.get_cell(column).unwrap_or_default();
@@ -302,13 +309,13 @@ fn check_cell_type(row: &Row, column: Column, column_name: &'static str) -> Resu
         Some(CellType::Merged) => return Err(RowProblem::MergedCell(column_name)),
         Some(CellType::Error) => "is the error of a formula",
         // A spreadsheet saves these as text in a CSV file.
-        None if FORMULA_ERRORS.contains(&cell) => "is the error of a formula",
+        None if is_formula_error(cell) => "is the error of a formula",
         Some(CellType::Number(format))
-            if matches!(column, Column::Invoice | Column::PartnerAddress)
-                && (!format.labels.is_empty() || format.padded_digit_count > cell.find('.').unwrap_or(cell.len())) =>
+            if matches!(column, Column::Invoice | Column::PartnerAddress) && !format.displays_exactly(cell) =>
         {
-            "is a number whose format shows leading zeros or text; enter it as text"
+            "is a number whose format shows other digits or text; enter it as text"
         }
+        Some(CellType::Number(format)) if format.is_scaled => "is a number whose format shows it at another scale",
         _ => return Ok(()),
     };
     Err(RowProblem::from_invalid_cell(column_name, cell, cause))

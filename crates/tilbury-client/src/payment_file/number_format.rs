@@ -5,20 +5,52 @@
 pub(super) struct NumberFormat {
     /// The words and symbols that it displays, such as a currency.
     pub(super) labels: Vec<String>,
-    /// The number of digits to which it pads the integer part with zeros.
-    pub(super) padded_digit_count: usize,
+    /// Whether it divides the number by 1,000, or puts text among its digits that is no thousands separator.
+    pub(super) is_scaled: bool,
+    /// Its digit placeholders, separators and literal text, in order.
+    pattern: String,
+}
+
+/// Stands for a literal character that would have a meaning in a pattern.
+const LITERAL_MARK: char = '·';
+
+fn is_placeholder(character: char) -> bool {
+    matches!(character, '0' | '#' | '?')
+}
+
+/// Implements [`NumberFormat::is_scaled`] for one `section` of a pattern.
+fn is_scaled_section(section: &str) -> bool {
+    let is_divided =
+        section.rsplit_once(is_placeholder).is_some_and(|(_, rest)| rest.starts_with(',')) || section.contains(",.");
+    let integer = section.split(['.', '^']).next().unwrap_or_default().trim_matches(|it| !is_placeholder(it));
+    let last_group = integer.rsplit_once(|character| !is_placeholder(character) && character != ',');
+    is_divided || last_group.is_some_and(|(rest, group)| group.len() != 3 || rest.ends_with('0'))
 }
 
 impl NumberFormat {
+    /// Returns whether the format displays `number`, which is a cell's text, as exactly that text.
+    pub(super) fn displays_exactly(&self, number: &str) -> bool {
+        let [(integer, fraction), (integer_pattern, fraction_pattern)] =
+            [number, self.pattern.trim()].map(|text| text.split_once('.').unwrap_or((text, "")));
+        let count_zeros = |pattern: &str| pattern.matches('0').count();
+        self.pattern.trim().is_empty()
+            || (integer_pattern
+                .chars()
+                .all(|it| is_placeholder(it) || (it == ',' && integer.len() <= 3 && !self.is_scaled))
+                && fraction_pattern.chars().all(is_placeholder)
+                && count_zeros(integer_pattern) <= integer.len()
+                && (count_zeros(fraction_pattern)..=fraction_pattern.len()).contains(&fraction.len()))
+    }
+
     /// Parses the sections of `format_code` that can apply to a positive number.
     pub(super) fn from_code(format_code: &str) -> Self {
-        let (mut characters, mut text) = (format_code.chars(), String::new());
-        let (mut padded_digit_count, mut is_integer_part, mut has_condition) = (0, true, false);
+        let (mut characters, mut text, mut has_condition) = (format_code.chars(), String::new(), false);
+        let to_literal = |it| if is_placeholder(it) || ".,;^".contains(it) { LITERAL_MARK } else { it };
         while let Some(character) = characters.next() {
             match character {
                 ';' if !has_condition => break,
-                '"' => text.extend(characters.by_ref().take_while(|character| *character != '"')),
-                '\\' => text.extend(characters.next()),
+                '"' => text.extend(characters.by_ref().take_while(|character| *character != '"').map(to_literal)),
+                '\\' => text.extend(characters.next().map(to_literal)),
                 // These display the width of the next character, or fill the cell with it.
                 '_' | '*' => _ = characters.next(),
                 '[' => {
@@ -27,21 +59,22 @@ impl NumberFormat {
                     // A currency is written as `[$SYMBOL-LOCALE]`.
                     text.extend(content.strip_prefix('$').and_then(|currency| currency.split('-').next()));
                 }
-                'E' | 'e' if characters.as_str().starts_with(['+', '-']) => is_integer_part = false,
+                'E' | 'e' if characters.as_str().starts_with(['+', '-']) => text.push('^'),
+                '@' => {}
                 'G' | 'g' if characters.as_str().get(..6).is_some_and(|rest| rest.eq_ignore_ascii_case("eneral")) => {
                     characters.nth(5);
-                }
-                '0' | '#' | '?' | '.' | ';' => {
-                    is_integer_part &= !matches!(character, '.' | ';');
-                    padded_digit_count += usize::from(character == '0' && is_integer_part);
-                    text.push(' ');
                 }
                 _ => text.push(character),
             }
         }
-        let is_visible = |it: char| it.is_alphanumeric() || it == '%' || super::currency::is_currency_sign(it);
+        let is_visible =
+            |it: char| (it.is_alphanumeric() && it != '0') || it == '%' || super::currency::is_currency_sign(it);
         let labels = text.split(|character| !is_visible(character)).filter(|label| !label.is_empty());
-        Self { labels: labels.map(String::from).collect(), padded_digit_count }
+        Self {
+            labels: labels.map(String::from).collect(),
+            is_scaled: text.split(';').any(is_scaled_section),
+            pattern: text,
+        }
     }
 }
 
@@ -51,20 +84,22 @@ mod tests {
 
     #[test]
     fn finds_only_the_displayed_labels() {
-        for (format_code, expected_labels, expected_count) in [
-            ("General", "", 0),
-            ("@", "", 0),
-            ("0.00E+00", "", 1),
-            (r"#,##0.00\ [$€-407];[Red]\-#,##0.00\ [$€-407]", "€", 1),
-            (r#"_-* #,##0.00\ _€_-;\-* #,##0.00\ _€_-;_-* "-"??\ _€_-;_-@_-"#, "", 1),
-            (r#"_("$"* #,##0.00_);_("$"* \(#,##0.00\)"#, "$", 1),
-            (r#"[$-409]0.00;0.00" CR""#, "", 1),
-            (r#"[>=100]0.00;0.00" CHF""#, "CHF", 1),
-            (r#""INV-"00000"#, "INV", 5),
-            ("0%", "%", 1),
+        for (format_code, expected_labels) in [
+            ("General", ""),
+            ("@", ""),
+            ("0.00E+00", ""),
+            (r"#,##0.00\ [$€-407];[Red]\-#,##0.00\ [$€-407]", "€"),
+            (r#"_-* #,##0.00\ _€_-;\-* #,##0.00\ _€_-;_-* "-"??\ _€_-;_-@_-"#, ""),
+            (r#"_("$"* #,##0.00_);_("$"* \(#,##0.00\)"#, "$"),
+            (r#"[$-409]0.00;0.00" CR""#, ""),
+            (r#"[>=100]0.00;0.00" CHF""#, "CHF"),
+            (r#""INV-"00000"#, "INV"),
+            (r"[>=100000]##\,##\,##0.00;##,##0.00", ""),
+            (r"#\ ##0.00", ""),
+            ("0%", "%"),
         ] {
-            let NumberFormat { labels, padded_digit_count } = NumberFormat::from_code(format_code);
-            assert_eq!((&*labels.join(" "), padded_digit_count), (expected_labels, expected_count), "{format_code}");
+            let NumberFormat { labels, is_scaled, .. } = NumberFormat::from_code(format_code);
+            assert_eq!((&*labels.join(" "), is_scaled), (expected_labels, false), "{format_code}");
         }
     }
 }

@@ -221,3 +221,24 @@ fn refuses_a_small_order_recipient() {
         &format!("line 2: recipient \"{address}\" is a small-order key"),
     );
 }
+
+#[test]
+fn title_may_name_only_the_default_currency() {
+    for title in ["(MXN $)", "in NGN (1 = $0.01)", "NGN at the USD rate", "(KSh)", "(CHF)", "(ngn)", "in euros"] {
+        assert_refused(&format!("Payroll {title}\nto,amount\nADDRESS,1\n"), "line 1: the title names");
+    }
+    for title in ["Payroll (USD $)", "Payroll in US dollars", "Sterling & Yen Ltd"] {
+        assert_eq!(read_amounts(&format!("{title}\nto,amount\nADDRESS,1\n")), Ok(vec![100]), "{title}");
+    }
+}
+
+#[test]
+fn error_of_any_spreadsheet_is_no_reference() {
+    for cell in ["#ERROR!", "#SPILL!", "#NV", "#¿NOMBRE?", "Err:502"] {
+        assert_refused(
+            &format!("to,amount,ref\nADDRESS,1,{cell}\n"),
+            &format!("line 2: reference {cell:?} is the error"),
+        );
+    }
+    assert_eq!(read_amounts("to,amount,ref\nADDRESS,1,#A1042\n"), Ok(vec![100]));
+}

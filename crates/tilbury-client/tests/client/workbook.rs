@@ -93,7 +93,13 @@ fn number_format_must_not_change_the_meaning_of_a_cell() {
         (2, "0.00 \"CHF\"", Some("with \"CHF\"")),
         (2, "0%", Some("with \"%\"")),
         (3, "000", None),
-        (3, "00000", Some("shows leading zeros or text")),
+        (3, "#,##0", None),
+        (3, "00000", Some("shows other digits or text")),
+        (3, "0.00", Some("shows other digits or text")),
+        (3, r"0\-00", Some("shows other digits or text")),
+        (3, r"\+0", Some("shows other digits or text")),
+        (2, r"0\.00", Some("at another scale")),
+        (2, "#,##0.00,", Some("at another scale")),
     ] {
         let result = read_workbook(2, |sheet, _| {
             let format = Format::new().set_num_format(format_code);

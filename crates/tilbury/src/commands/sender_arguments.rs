@@ -277,7 +277,9 @@ fn print_action_result(result: RowResult, output: Output) -> anyhow::Result<()> 
             format_args!("Final at height {height}: {id}{origin}"),
         ),
         Some(Fate::Executed { code: ResultCode::SALT_USED, .. }) => {
-            bail!("transaction {id} failed with salt_used, so another transaction has probably executed the action")
+            bail!(
+                "transaction {id} failed with salt_used, so another transaction has executed the action or excludes it"
+            )
         }
         Some(Fate::Executed { height, code }) => {
             bail!(ProvenFailure(format!("transaction {id} failed at height {height}: {code}")))

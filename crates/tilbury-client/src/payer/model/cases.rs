@@ -143,6 +143,18 @@ fn payment_is_either_refunded_or_redeemed_with_any_journal() {
 }
 
 #[test]
+fn chain_stops_a_redemption_while_the_refund_of_another_machine_is_in_flight() {
+    let mut operator = Operator::new(0);
+    operator.ledger.is_version_2 = true;
+    let (refund, empty_journal) = (operator.receive_payment(), operator.senders[0].journal.create_copy());
+    operator.run_payer(&BatchName::Unnamed, &[refund], Faults { update_limit: Some(0), ..Faults::default() }).unwrap();
+    operator.senders[0].journal = empty_journal;
+    let (name, burn) =
+        (BatchName::from_redemption(TransactionId([0; 32])), GovernanceAction::Burn(AssetId(0), Amount(50)));
+    assert_eq!(operator.run_payer(&name, &build_request(burn), Faults::default()), Ok(Some(vec![false])));
+}
+
+#[test]
 fn deposits_of_one_amount_are_not_retries_of_each_other() {
     let (mut operator, mint) = (Operator::new(0), build_request(GovernanceAction::Mint(AssetId(0), Amount(100))));
     let [[first_name, _], [second_name, _]] = [b"W1", b"W2"].map(|reference| BatchName::from_deposit(reference));

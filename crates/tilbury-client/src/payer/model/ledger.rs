@@ -94,7 +94,8 @@ impl Ledger {
         }
         let uses_salt = |(entry, salt): &(FinalReceipt, u64)| {
             *salt == body.salt
-                && entry.receipt.get_payment().is_some()
+                && entry.receipt.code == ResultCode::SUCCESS
+                && entry.receipt.detail != ReceiptDetail::Staking
                 && entry.timestamp_ms + SINGLE_USE_SALT_LIFETIME_MS >= timestamp_ms
         };
         let code = if self.is_version_2 && is_single_use_salt(body.salt) && self.receipts.iter().any(uses_salt) {

@@ -36,7 +36,7 @@ pub(super) fn check_result(result: RowResult) -> anyhow::Result<()> {
     match result.fate {
         Some(fate) if fate.is_paid() => Ok(()),
         Some(Fate::Executed { code: ResultCode::SALT_USED, .. }) => {
-            bail!("transfer {id} failed with salt_used, so another transfer has probably made the payment")
+            bail!("transfer {id} failed with salt_used, so another transaction has made the payment or excludes it")
         }
         Some(Fate::Executed { code, .. }) => bail!("transfer {id} failed with {code}, and is not paid"),
         Some(Fate::NeverExecuted { .. }) => bail!("transfer {id} expired without executing, and is not paid"),
