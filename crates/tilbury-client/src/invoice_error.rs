@@ -52,7 +52,7 @@ pub enum InvoiceError {
         last_sequence: u64,
     },
     /// The terminal has not audited the account lately.
-    #[error("payment #{0} may have been refunded: the terminal is stopped, or has no current proof")]
+    #[error("payment #{0} may have been refunded: no current proof shows otherwise; run the terminal with a gateway")]
     NoCurrentAudit(u64),
     /// The payments do not cover the price.
     #[error("the parked payments amount to {parked_amount} base units, below the price of {amount}")]

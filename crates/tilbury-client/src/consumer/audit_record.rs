@@ -45,10 +45,6 @@ impl AuditRecord {
 
     /// Returns the chain's present time. It schedules work and sets expiries, and decides no outcome.
     pub(crate) fn estimate_chain_time_ms(self) -> u64 {
-        self.to_chain_time_ms(get_unix_time_ms())
-    }
-
-    pub(crate) fn to_chain_time_ms(self, local_time_ms: u64) -> u64 {
-        local_time_ms.saturating_sub_signed(self.clock_offset_ms).max(self.block_time_ms)
+        get_unix_time_ms().saturating_sub_signed(self.clock_offset_ms).max(self.block_time_ms)
     }
 }

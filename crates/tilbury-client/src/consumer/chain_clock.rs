@@ -71,7 +71,9 @@ impl ChainClock {
         let (time_ms, tolerance_ms) =
             (block.get_timestamp_ms(), MIN_CLOCK_OFFSET_MS.max(2 * self.parameters.slot_duration_ms));
         if !is_old {
-            (self.confirmed_time, self.old_audit) = (Some(Sample::new(get_unix_time_ms())), None);
+            // The audit cannot show a small step forward of the local clock.
+            let time_ms = get_unix_time_ms().min(self.confirmed_time.map_or(u64::MAX, |_| self.estimate_time_ms()));
+            (self.confirmed_time, self.old_audit) = (Some(Sample::new(time_ms)), None);
         } else if self.old_audit.is_none_or(|previous| previous.get_age_ms() >= 2 * tolerance_ms)
             && let Some(previous) = self.old_audit.replace(Sample::new(time_ms))
             && time_ms.abs_diff(previous.time_ms + previous.get_age_ms()) <= tolerance_ms

@@ -31,7 +31,7 @@ pub(crate) use ranges::{read_first_complete_sequence, read_first_unprocessed_seq
 use recorder::Recorder;
 pub(crate) use records::read_unrefunded_payments;
 pub use records::{AssetTotals, PaymentFilter, Total, prune_payment_records, read_payment_records};
-pub(crate) use refunds::read_refund_gaps;
+pub(crate) use refunds::{is_refund_of, read_next_outgoing_sequence, read_refund_gaps};
 pub(crate) use schema::{
     open_any_database, open_shared_database, read_lane_id, read_light_client, read_stored_client, read_version,
 };
@@ -83,6 +83,8 @@ impl<H: PaymentHandler> Consumer<H> {
     ) -> Result<Self, StorageError> {
         let stream = ReceiptStream::Incoming { address: database.address, lane: database.lane };
         let light_client = database.load_light_client()?;
+        let urls: Vec<_> = pool.get_gateways().iter().map(ToString::to_string).collect();
+        database.connection.execute("UPDATE consumer SET gateway_urls = ?", [urls.join("\n")])?;
         let (recorder, next_sequence) = Recorder::new(database, handler)?;
         let config = SubscriptionConfig { skips_gaps: true, ..config };
         let subscription = Subscription::new(pool, light_client, stream, next_sequence, config);

@@ -12,8 +12,8 @@ use tilbury_types::{Height, Receipt, Reference, decode, encode};
 
 use super::ranges::{self, MISSING, Range};
 use super::records::read_unrefunded_payments;
-use crate::StorageError;
 use crate::guard::Guard;
+use crate::{Payment, StorageError};
 
 /// Returns the refund gaps that can have receipts from `height` on, in ascending order.
 pub(crate) fn read_refund_gaps(database: &Connection, height: Height) -> rusqlite::Result<Vec<Range>> {
@@ -31,8 +31,7 @@ fn insert_refund_gap(database: &Connection, range: &Range, last_height: u64) -> 
 /// Stores the outgoing receipts that `account` counts for the first time. Every payment before it is stored or in a gap.
 pub(super) fn record_outgoing_counter(database: &Connection, account: &VerifiedAccount) -> rusqlite::Result<()> {
     let last_sequence = account.get_record().map_or(0, |record| record.outgoing_sequence);
-    let query = "SELECT next_outgoing_sequence FROM consumer";
-    let next_sequence: u64 = database.prepare_cached(query)?.query_row([], |row| row.get(0))?;
+    let next_sequence = read_next_outgoing_sequence(database)?;
     if next_sequence <= last_sequence {
         let last_height = account.get_block().get_height().0.saturating_sub(1);
         insert_refund_gap(database, &(next_sequence..=last_sequence), last_height)?;
@@ -78,6 +77,18 @@ pub(super) fn record_outgoing_page(database: &Connection, page: &[VerifiedReceip
     match_refunds(database)
 }
 
+pub(crate) fn is_refund_of(receipt: &Receipt, payment: &Payment) -> bool {
+    receipt.get_payment().is_some_and(|(refund, _)| {
+        (&refund.reference, refund.recipient, refund.asset)
+            == (&Reference::Refund(payment.id), payment.sender, payment.transfer.asset)
+    })
+}
+
+/// Returns the first outgoing receipt that no audit has counted.
+pub(crate) fn read_next_outgoing_sequence(database: &Connection) -> rusqlite::Result<u64> {
+    database.prepare_cached("SELECT next_outgoing_sequence FROM consumer")?.query_row([], |row| row.get(0))
+}
+
 /// Moves each unmatched refund of a parked payment to that payment's record.
 pub(super) fn match_refunds(database: &Connection) -> Result<(), StorageError> {
     let records = read_unrefunded_payments(database)?.into_iter();
@@ -87,9 +98,7 @@ pub(super) fn match_refunds(database: &Connection) -> Result<(), StorageError> {
         let receipt: Receipt = decode(&bytes)?;
         if let Some((refund, _)) = receipt.get_payment()
             && let Reference::Refund(id) = refund.reference
-            && parked_payments
-                .get(&id)
-                .is_some_and(|it| (it.sender, it.transfer.asset) == (refund.recipient, refund.asset))
+            && parked_payments.get(&id).is_some_and(|payment| is_refund_of(&receipt, payment))
             && let Some(payment) = parked_payments.remove(&id)
         {
             let update = "UPDATE payments SET refund_id = ?, refund_amount = ? WHERE sequence = ?";

@@ -53,7 +53,7 @@ fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
             status TEXT NOT NULL CHECK (status IN ('missing', 'skipped', 'pruned'))
         ) STRICT;",
     )?;
-    if database.prepare("SELECT 1 FROM pragma_table_info('invoices') WHERE name = 'paid_by_sequence'")?.exists([])? {
+    if has_invoices(database)? {
         database.execute_batch(
             "ALTER TABLE invoices ADD COLUMN status TEXT NOT NULL DEFAULT 'paid';
             ALTER TABLE invoices ADD COLUMN expiry_ms INTEGER;
@@ -71,11 +71,13 @@ fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
     Ok(ranges::insert_range(database, &(1..=first_sequence.saturating_sub(1)), SKIPPED)?)
 }
 
-/// `pending_first_sequence` is the operator's first sequence number until a proof confirms it, and otherwise zero. The
+/// `pending_first_sequence` is the operator's first sequence number until a proof confirms it, and otherwise zero.
+/// `gateway_urls` has a line for each gateway of the latest start, without credentials. The
 /// modules `effects` and `refunds` describe the tables.
 fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
-    Ok(database.execute_batch(
+    database.execute_batch(
         "ALTER TABLE consumer ADD COLUMN marker_directory BLOB;
+        ALTER TABLE consumer ADD COLUMN gateway_urls TEXT NOT NULL DEFAULT '';
         ALTER TABLE consumer ADD COLUMN pending_first_sequence INTEGER NOT NULL DEFAULT 0;
         ALTER TABLE consumer ADD COLUMN requested_audit_time_ms INTEGER NOT NULL DEFAULT 0;
         CREATE TABLE consumer_effects (revision INTEGER NOT NULL, checksum INTEGER) STRICT;
@@ -85,7 +87,21 @@ fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
             first_sequence INTEGER PRIMARY KEY, last_sequence INTEGER NOT NULL, last_height INTEGER NOT NULL
         ) STRICT;
         CREATE TABLE unmatched_refunds (outgoing_sequence INTEGER PRIMARY KEY, receipt BLOB NOT NULL) STRICT;",
-    )?)
+    )?;
+    if has_invoices(database)? {
+        // An older backup has fewer ended invoices. Format 2 passed over the outgoing receipts that no gateway served.
+        database.execute_batch(
+            "UPDATE consumer_effects SET revision = (SELECT count(*) FROM invoices WHERE status != 'open');
+            UPDATE consumer SET next_outgoing_sequence = 1, audit_block_time_ms = 0, audit_local_time_ms = 0 WHERE EXISTS (
+                SELECT 1 FROM payments WHERE parked_reason IS NOT NULL AND refund_id IS NULL AND accepted_reference IS NULL
+            );",
+        )?;
+    }
+    Ok(())
+}
+
+fn has_invoices(database: &Connection) -> rusqlite::Result<bool> {
+    database.prepare("SELECT 1 FROM pragma_table_info('invoices') WHERE name = 'paid_by_sequence'")?.exists([])
 }
 
 /// Returns the block time from which every payment has a record with its time.

@@ -8,7 +8,7 @@ use tilbury_types::{Address, Lane, Reference, ShortBytes};
 use tokio::time::Instant;
 
 use super::Terminal;
-use super::acceptance::{MAX_AUDIT_AGE_MS, check_unrefunded, select_payments};
+use super::acceptance::{MAX_AUDIT_AGE_MS, check_unrefunded, create_refund_search, select_payments};
 use super::invoices::{
     Invoice, Phase, StoredInvoice, describe_reference, insert_invoice, read_invoice, read_unmigrated_invoice, set_phase,
 };
@@ -17,11 +17,12 @@ use crate::consumer::{
     read_first_complete_sequence, read_light_client, read_unrefunded_payments,
 };
 use crate::database::Database;
-use crate::{InvoiceError, PaymentRecord, PaymentRequest, StorageError, get_unix_time_ms};
+use crate::storage::try_lock_file;
+use crate::{InvoiceError, Payment, PaymentRecord, PaymentRequest, StorageError, get_unix_time_ms};
 
 /// Time in which a terminal that was idle notices a new invoice, connects and audits.
 const FIRST_AUDIT_TIMEOUT_MS: u64 = 3_000;
-/// Time in which a running terminal audits a block after the present one, and verifies the account's new receipts.
+/// Time beyond the finality lag in which a running terminal audits a new block, and verifies the account's receipts.
 const REFUND_AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -186,11 +187,11 @@ impl Checkout {
     /// Returns [`InvoiceError`] if the invoice is not open, or the payments are unusable, below its price or possibly
     /// refunded. It can miss a refund of the last 10 s; [`Self::audit_and_accept_payments`] looks for one first.
     pub fn accept_payments(&self, reference: &ShortBytes, sequences: &[u64]) -> Result<InvoiceState, StorageError> {
-        self.commit_acceptance(reference, sequences, get_unix_time_ms())
+        self.commit_acceptance(reference, sequences, check_unrefunded)
     }
 
-    /// As [`Self::accept_payments`], after the terminal has looked for refunds up to the time of this call. It waits for at
-    /// most 10 s for that.
+    /// As [`Self::accept_payments`], after a search for refunds up to the time of this call. A running terminal has about
+    /// 13 s for it. If it is stopped, this call asks its gateways.
     ///
     /// # Errors
     /// As [`Self::accept_payments`].
@@ -199,34 +200,43 @@ impl Checkout {
         reference: &ShortBytes,
         sequences: &[u64],
     ) -> Result<InvoiceState, StorageError> {
-        let (request_time_ms, deadline) = (get_unix_time_ms(), Instant::now() + REFUND_AUDIT_TIMEOUT);
-        let chain_time_ms = commit_shared_write(&self.database, &self.path, |transaction| {
-            select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
-            let time_ms = AuditRecord::read(transaction)?.to_chain_time_ms(request_time_ms) + 1;
-            Ok(AuditRecord::request_audit(transaction, time_ms).map(|()| time_ms)?)
+        let (payments, chain_time_ms) = commit_shared_write(&self.database, &self.path, |transaction| {
+            let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
+            let time_ms = AuditRecord::read(transaction)?.estimate_chain_time_ms() + 1;
+            AuditRecord::request_audit(transaction, time_ms)?;
+            Ok((payments, time_ms))
         })?;
-        loop {
-            let is_overdue = Instant::now() >= deadline;
-            if is_overdue || AuditRecord::read(&self.database)?.block_time_ms >= chain_time_ms {
-                match self.commit_acceptance(reference, sequences, request_time_ms) {
-                    Err(StorageError::Invoice(InvoiceError::RefundGap { .. })) if !is_overdue => {}
+        let sequences: Vec<_> = payments.iter().map(|payment| payment.sequence).collect();
+        if try_lock_file(&self.path).is_ok() {
+            let search = create_refund_search(&*self.database.unchecked_transaction()?, payments)?;
+            search.await?;
+            return self.commit_acceptance(reference, &sequences, |_, _| Ok(()));
+        }
+        let slot_duration = Duration::from_millis(read_light_client(&self.database)?.get_parameters().slot_duration_ms);
+        let deadline = Instant::now() + REFUND_AUDIT_TIMEOUT + 4 * slot_duration;
+        let mut error = InvoiceError::NoCurrentAudit(sequences[0]);
+        while Instant::now() < deadline {
+            if AuditRecord::read(&self.database)?.block_time_ms >= chain_time_ms {
+                match self.commit_acceptance(reference, &sequences, check_unrefunded) {
+                    Err(StorageError::Invoice(gap_error @ InvoiceError::RefundGap { .. })) => error = gap_error,
                     result => return result,
                 }
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+        Err(error.into())
     }
 
     fn commit_acceptance(
         &self,
         reference: &ShortBytes,
         sequences: &[u64],
-        request_time_ms: u64,
+        check_payment: fn(&Connection, &Payment) -> Result<(), StorageError>,
     ) -> Result<InvoiceState, StorageError> {
         commit_shared_write(&self.database, &self.path, |transaction| {
             let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
             for payment in &payments {
-                check_unrefunded(transaction, payment, request_time_ms)?;
+                check_payment(transaction, payment)?;
                 let update = "UPDATE payments SET accepted_reference = ? WHERE sequence = ?";
                 transaction.prepare_cached(update)?.execute(params![reference.as_slice(), payment.sequence])?;
             }

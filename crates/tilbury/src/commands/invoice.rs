@@ -64,7 +64,7 @@ pub(crate) struct Arguments {
     #[arg(long, conflicts_with = "wait")]
     cancel: bool,
     /// Settle the invoice with parked payments that cover its price: those with these sequence numbers, or else all with
-    /// its reference. The running terminal first checks that they have not been refunded.
+    /// its reference. A proof from the terminal's gateways must show that they have not been refunded.
     #[arg(long, value_name = "N", num_args = 0.., value_delimiter = ',', conflicts_with = "wait")]
     accept: Option<Vec<u64>>,
     /// Wait until the invoice is paid, cancelled or expired, and print each change of its status.

@@ -143,17 +143,28 @@ fn invoice_of_a_terminal_without_gateways_is_unknown_and_expires_only_by_a_proof
 
 #[test]
 fn payment_is_not_accepted_right_after_its_refund() {
-    let (sender, _terminal) = start_till();
+    let (sender, terminal) = start_till();
     run_invoice(&sender, "--reference A --amount 5 --asset USD");
-    let id = sender.run_transfer("--to TO --amount 5 --reference mistyped")["id"].take();
-    list_payments(&sender, 1, &[]);
-    sender.run_transfer(&format!(
-        "--key recipient.key --to {} --amount 5 --refund {}",
-        sender.address,
-        id.as_str().unwrap()
-    ));
-    let error = sender.workspace.run_failing_command(&format!("{INVOICE} --reference A --accept 1"));
-    assert!(error.contains("refunded"), "{error}");
+    let ids = [5, 6, 7].map(|amount| sender.run_transfer(&format!("--to TO --amount {amount}"))["id"].take());
+    list_payments(&sender, 3, &[]);
+    let refund_payment = |index: usize| {
+        let (payer, id) = (&sender.address, ids[index].as_str().unwrap());
+        sender.run_transfer(&format!("--key recipient.key --to {payer} --amount 5 --refund {id}"))
+    };
+    let assert_refused = |sequence: u64, expected_text: &str| {
+        let error = sender.workspace.run_failing_command(&format!("{INVOICE} --reference A --accept {sequence}"));
+        assert!(error.contains(expected_text), "{error}");
+    };
+    refund_payment(0);
+    assert_refused(1, "already accepted or refunded");
+    drop(terminal);
+    refund_payment(1);
+    assert_refused(2, "already accepted or refunded");
+    // With its lock held, the terminal counts as running, and answers no request for an audit.
+    let lock = tilbury_files::FileLock::acquire(&sender.workspace.get_path("till.db.lock")).unwrap();
+    assert_refused(3, "no current proof");
+    drop(lock);
+    assert_eq!(run_invoice(&sender, "--reference A --accept 3")["status"], "paid");
 }
 
 #[test]

@@ -23,6 +23,13 @@ fn deliver_first_payment(process: &mut Process, chain: &Chain) -> Result<Vec<Pay
     process.commit_event(kind)
 }
 
+fn audit_later_block(process: &mut Process, chain: &mut Chain, clock_offset_ms: i64) {
+    chain.advance_time(6);
+    set_clock(chain, clock_offset_ms);
+    let kind = process.verify_message(chain.prove_account(chain.get_finalized_height())).unwrap();
+    process.commit_event(kind).unwrap();
+}
+
 fn create_invoice() -> Invoice {
     Invoice { reference: generate_reference(), asset: AssetId(0), amount: Amount(1) }
 }
@@ -32,12 +39,7 @@ fn create_invoice() -> Invoice {
 fn start_with_old_audits(chain: &mut Chain, path: &std::path::Path) -> (Process, u64) {
     set_clock(chain, 300_000);
     let mut process = Process::start(chain, path, None).unwrap();
-    for _ in 0..2 {
-        chain.advance_time(6);
-        set_clock(chain, 300_000);
-        let kind = process.verify_message(chain.prove_account(chain.get_finalized_height())).unwrap();
-        process.commit_event(kind).unwrap();
-    }
+    (0..2).for_each(|_| audit_later_block(&mut process, chain, 300_000));
     let request = Checkout::open(path).unwrap().open_invoice(&create_invoice(), Some(Duration::ZERO)).unwrap();
     (process, request.expiry_ms.unwrap())
 }
@@ -98,7 +100,12 @@ fn payment_is_not_accepted_without_a_current_audit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a till that has just lost its proofs misses a refund")]
-fn known_issue_payment_is_not_accepted_within_seconds_of_the_last_proof() {
-    assert!(accept_refunded_payment(0).is_err(), "known issue: a till that has just lost its proofs misses a refund");
+fn small_step_of_the_clock_extends_no_invoice() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let path = directory.path().join("till.db");
+    set_clock(&chain, 0);
+    let mut process = Process::start(&chain, &path, Some(1)).unwrap();
+    [0, 4000].into_iter().for_each(|offset_ms| audit_later_block(&mut process, &mut chain, offset_ms));
+    let request = Checkout::open(&path).unwrap().open_invoice(&create_invoice(), Some(Duration::ZERO)).unwrap();
+    assert!(request.expiry_ms.unwrap().abs_diff(chain.get_time_ms()) < 2000);
 }

@@ -92,6 +92,16 @@ fn format_2_keeps_its_records_its_marker_and_its_webhook_position() {
     assert_eq!(list_outcomes(&records), [(1, "fulfilled"), (2, "unknown_invoice"), (3, "fulfilled")]);
     assert_eq!(prune_payment_records::<Terminal>(&path, 1 << 60).unwrap(), 1);
 
+    // A backup with the same payments, from before an invoice ended, and whose search for refunds skipped receipts.
+    copy_fixture("terminal-v2/till.db", directory.path());
+    let update =
+        "UPDATE invoices SET status = 'open', paid_by_sequence = NULL; UPDATE consumer SET next_outgoing_sequence = 9";
+    Connection::open(&path).unwrap().execute_batch(update).unwrap();
+    let error = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).err().unwrap();
+    assert!(matches!(error, StorageError::Position(PositionError::Outdated { .. })), "{error}");
+    let query = "SELECT next_outgoing_sequence FROM consumer";
+    assert_eq!(Connection::open(&path).unwrap().query_row(query, [], |row| row.get(0)), Ok(1));
+
     fs::remove_file(&path).unwrap();
     copy_fixture("terminal-v2/till.db.position", directory.path());
     let error = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).err().unwrap();
