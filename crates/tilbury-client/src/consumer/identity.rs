@@ -9,7 +9,6 @@ use rusqlite::Connection;
 
 use super::schema::{read_light_client, read_version};
 use crate::StorageError;
-use crate::gateway::check_age;
 use crate::guard::Guard;
 
 fn read_creation_time(path: &Path) -> io::Result<Option<Duration>> {
@@ -32,13 +31,10 @@ pub(super) fn is_copy(database: &Connection, path: &Path) -> Result<bool, Storag
     if let Some(file_id) = database.query_row(query, [], |row| row.get::<_, Option<String>>(0))? {
         return Ok(file_id != read_file_id(path).map_err(StorageError::from_io(path))?);
     }
-    // Format 1 stored no identity. The original file has stored a header that was current after its creation.
+    // Format 1 stored no identity. Only the original file can hold a header that is newer than itself.
     let (light_client, creation_time) =
         (read_light_client(database)?, read_creation_time(path).map_err(StorageError::from_io(path))?);
-    Ok(creation_time.is_none_or(|time| {
-        let age_ms = (time.as_millis() as u64).saturating_sub(light_client.get_finalized().get_timestamp_ms());
-        check_age(light_client.get_parameters(), age_ms, Duration::ZERO).is_err()
-    }))
+    Ok(creation_time.is_none_or(|time| time.as_millis() as u64 > light_client.get_finalized().get_timestamp_ms()))
 }
 
 /// Binds `database` to the file `path`. The original of a copy can have processed later payments, and accepted any of the

@@ -6,10 +6,10 @@
 //! lock guards them, because the consumer and [`crate::Checkout`] both write them.
 
 use std::cell::Cell;
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use rusqlite::Connection;
@@ -119,7 +119,11 @@ impl MarkerFile {
             Ok(file) if bytes.len() == stored_bytes.len() && bytes.len() <= SECTOR_SIZE => {
                 file.write_all_at(&bytes, 0).and_then(|()| file.sync_data())
             }
-            _ => tilbury_files::replace_file(&self.path, &bytes),
+            // Every user who writes the database reads its marker, which holds no secret.
+            _ => tilbury_files::replace_file(&self.path, &bytes).map(|()| {
+                // Some file systems have no permissions.
+                let _ = std::fs::set_permissions(&self.path, Permissions::from_mode(0o644));
+            }),
         }
     }
 }

@@ -177,7 +177,7 @@ pub fn prune_payment_records<H: PaymentHandler>(path: &Path, before_ms: u64) -> 
     let (mut next_sequence, mut pruned_count) = (Some(0), 0);
     while let Some(first_sequence) = next_sequence {
         let end_sequence = first_sequence + u64::from(PAGE_LENGTH);
-        let row_count = commit_shared_write(&database, path, |transaction| {
+        let row_count = commit_shared_write(&database, path, None, |transaction| {
             let undelivered_sequence = WebhookPosition::locate(transaction, path)?
                 .read_sequence(transaction)?
                 .filter(|_| Guard::UndeliveredRecord.is_enabled());

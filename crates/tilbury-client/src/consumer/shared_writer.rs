@@ -1,5 +1,6 @@
 //! Writes to a consumer's database by other programs than the consumer.
 
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use rusqlite::Connection;
@@ -19,6 +20,7 @@ use crate::storage::{StateStore, try_lock_file};
 pub(crate) fn commit_shared_write<T>(
     database: &Database,
     path: &Path,
+    default_marker_directory: Option<&Path>,
     write: impl FnOnce(&Connection) -> Result<T, StorageError>,
 ) -> Result<T, StorageError> {
     if read_version(database)? < FORMAT.migrations.len() {
@@ -26,6 +28,8 @@ pub(crate) fn commit_shared_write<T>(
         database.migrate_file(path, &FORMAT, |_| Ok(()))?;
     }
     let transaction = begin_write(database)?;
+    let update = "UPDATE consumer SET marker_directory = ? WHERE marker_directory IS NULL";
+    transaction.execute(update, [default_marker_directory.map(|directory| directory.as_os_str().as_bytes())])?;
     let markers = Markers::locate(&transaction, path)?;
     markers.check_database(&transaction)?;
     record_identity(&transaction, path)?;

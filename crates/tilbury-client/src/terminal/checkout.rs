@@ -86,6 +86,7 @@ pub fn generate_reference() -> ShortBytes {
 pub struct Checkout {
     database: Database,
     path: PathBuf,
+    marker_directory: Option<PathBuf>,
 }
 
 impl Checkout {
@@ -95,7 +96,18 @@ impl Checkout {
     /// Returns [`StorageError`] if `path` is not a writable database of a terminal.
     pub fn open(path: &Path) -> Result<Self, StorageError> {
         let path = path.canonicalize().map_err(StorageError::from_io(path))?;
-        Ok(Self { database: open_shared_database::<Terminal>(&path)?, path })
+        Ok(Self { database: open_shared_database::<Terminal>(&path)?, path, marker_directory: None })
+    }
+
+    /// Sets the absolute directory of [`crate::ConsumerDatabase::open_with_marker_directory`], for a database that does not
+    /// name one, such as a restored backup of an earlier release.
+    #[must_use]
+    pub fn with_marker_directory(self, marker_directory: Option<PathBuf>) -> Self {
+        Self { marker_directory, ..self }
+    }
+
+    fn commit_write<T>(&self, write: impl FnOnce(&Connection) -> Result<T, StorageError>) -> Result<T, StorageError> {
+        commit_shared_write(&self.database, &self.path, self.marker_directory.as_deref(), write)
     }
 
     /// Opens `invoice` for a new sale, and returns the request that pays it. With a `validity`, it expires that long
@@ -104,7 +116,7 @@ impl Checkout {
     /// # Errors
     /// Returns [`StorageError`] if the reference belongs to an invoice that has ended, or that has other terms.
     pub fn open_invoice(&self, invoice: &Invoice, validity: Option<Duration>) -> Result<PaymentRequest, StorageError> {
-        commit_shared_write(&self.database, &self.path, |transaction| {
+        self.commit_write(|transaction| {
             check_unfrozen(transaction)?;
             if let Some(stored) = read_invoice(transaction, &invoice.reference)? {
                 check_open(&stored)?;
@@ -168,7 +180,7 @@ impl Checkout {
     /// # Errors
     /// Returns [`InvoiceError::Paid`] if a payment came first.
     pub fn cancel_invoice(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
-        commit_shared_write(&self.database, &self.path, |transaction| {
+        self.commit_write(|transaction| {
             match check_open(&find_invoice(transaction, reference)?) {
                 Ok(()) => {
                     set_phase(transaction, reference, Phase::Cancelled).and_then(|()| raise_revision(transaction))?
@@ -200,7 +212,7 @@ impl Checkout {
         reference: &ShortBytes,
         sequences: &[u64],
     ) -> Result<InvoiceState, StorageError> {
-        let (payments, chain_time_ms) = commit_shared_write(&self.database, &self.path, |transaction| {
+        let (payments, chain_time_ms) = self.commit_write(|transaction| {
             let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
             let time_ms = AuditRecord::read(transaction)?.estimate_chain_time_ms() + 1;
             AuditRecord::request_audit(transaction, time_ms)?;
@@ -233,7 +245,7 @@ impl Checkout {
         sequences: &[u64],
         check_payment: fn(&Connection, &Payment) -> Result<(), StorageError>,
     ) -> Result<InvoiceState, StorageError> {
-        commit_shared_write(&self.database, &self.path, |transaction| {
+        self.commit_write(|transaction| {
             let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
             for payment in &payments {
                 check_payment(transaction, payment)?;

@@ -34,7 +34,7 @@ impl Terminal {
     /// # Errors
     /// Returns [`StorageError`], and stores nothing, if a reference is already stored with another price.
     pub fn add_invoices(path: &Path, invoices: &[Invoice]) -> Result<(), StorageError> {
-        commit_shared_write(&open_shared_database::<Self>(path)?, path, |transaction| {
+        commit_shared_write(&open_shared_database::<Self>(path)?, path, None, |transaction| {
             invoices.iter().try_for_each(|invoice| insert_invoice(transaction, invoice, None))
         })
     }

@@ -19,6 +19,7 @@ use tilbury_types::{AssetRecord, ChainId, ShortBytes};
 use super::client_arguments::{GenesisArguments, check_chain, create_runtime};
 use super::record_view::RecordView;
 use super::time_arguments::format_time;
+use super::trust_arguments::find_state_directory;
 use crate::output::{ExitError, Output};
 
 const MAX_VALIDITY_S: u64 = 10 * 366 * 24 * 60 * 60;
@@ -104,7 +105,7 @@ fn run_action(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let ((genesis, assets), state) = (arguments.genesis.read_chain()?, arguments.state.display());
     ensure!(arguments.state.exists(), "--state {state} does not exist; the first run of `terminal` creates it");
     check_chain(&arguments.state, &genesis)?;
-    let mut checkout = Checkout::open(&arguments.state)?;
+    let mut checkout = Checkout::open(&arguments.state)?.with_marker_directory(find_state_directory());
     let printer = Printer { chain_id: genesis.compute_chain_id(), assets: &assets.records, output };
     let reference = arguments.reference.unwrap_or_else(generate_reference);
     if let Some(amount) = &arguments.amount {

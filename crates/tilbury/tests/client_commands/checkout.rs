@@ -191,3 +191,18 @@ fn local_time_needs_a_time_zone_that_can_be_loaded() {
         assert_eq!(error.contains("cannot load the time zone of TZ=Asia/Tokio"), is_refused, "{time}: {error}");
     }
 }
+
+#[test]
+fn restored_directory_of_an_earlier_release_cancels_no_paid_invoice() {
+    let ((sender, terminal), file_names) = (start_till(), ["till.db", "till.db.position"]);
+    run_invoice(&sender, "--reference A --amount 5 --asset USD");
+    drop(terminal);
+    let database = tilbury_client::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
+    database.execute("UPDATE consumer SET marker_directory = NULL", []).unwrap();
+    let backups = file_names.map(|name| sender.workspace.read_file(name));
+    sender.run_transfer("--to TO --amount 5 --reference A");
+    sender.workspace.run_command(&sender.format_consumer("terminal --state till.db --until-sequence 1"));
+    file_names.iter().zip(backups).for_each(|(name, bytes)| sender.workspace.write_file(name, bytes));
+    let error = sender.workspace.run_failing_command(&format!("{INVOICE} --reference A --cancel"));
+    assert!(error.contains("restored from an older copy"), "{error}");
+}

@@ -1,6 +1,7 @@
 //! Where a consumer starts and ends, with copied databases and with those of earlier releases.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -57,11 +58,21 @@ async fn format_1_continues_in_its_own_file_and_not_in_a_copy() {
         );
         let mut client = QueryClient::new(create_pool([&gateway]), chain.create_client(), config);
         client.catch_up().await.unwrap();
-        let stored_client = if is_original { client.get_light_client().clone() } else { chain.create_client() };
+        let stored_client = client.get_light_client().clone();
         Connection::open(&path)
             .unwrap()
             .execute("UPDATE consumer SET light_client = ?", [stored_client.to_bytes()])
             .unwrap();
+        crate::wait_until(|| {
+            tilbury_client::get_unix_time_ms() > stored_client.get_finalized().get_timestamp_ms() + 25
+        })
+        .await;
+        let copy_path = directory.path().join("copy.db");
+        fs::copy(&path, &copy_path).unwrap();
+        let path = if is_original { path } else { copy_path };
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        chain.append_blocks(2);
+        client.catch_up().await.unwrap();
         // As `light import-checkpoint` does for an old backup.
         open_state_store(&path).unwrap().save_light_client(client.get_light_client()).unwrap();
         match run_consumer(open_database::<Terminal>(&path, &chain, None).unwrap(), &chain, Terminal::default()).await {
@@ -87,7 +98,11 @@ fn format_2_keeps_its_records_its_marker_and_its_webhook_position() {
         lane: Lane(0),
         first_sequence: None,
     };
+    let marker_path = path.with_added_extension("position");
+    fs::set_permissions(&marker_path, fs::Permissions::from_mode(0o600)).unwrap();
     drop(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap());
+    // The cashier can be another user.
+    assert_eq!(marker_path.metadata().unwrap().permissions().mode() & 0o777, 0o644);
     let records = read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap();
     assert_eq!(list_outcomes(&records), [(1, "fulfilled"), (2, "unknown_invoice"), (3, "fulfilled")]);
     assert_eq!(prune_payment_records::<Terminal>(&path, 1 << 60).unwrap(), 1);
