@@ -75,6 +75,7 @@ async fn check_health(State(node): NodeState) -> (StatusCode, String) {
 }
 
 async fn check_readiness(State(node): NodeState) -> (StatusCode, &'static str) {
+    let is_suspended = node.view.sample.lock().is_some_and(|sample| sample.consensus.is_suspended);
     match node.view.get_status() {
         NodeStatus { needs_trusted_block: true, .. } => {
             (StatusCode::SERVICE_UNAVAILABLE, "expired state; set sync.trusted_block or sync.checkpoint_file\n")
@@ -85,6 +86,7 @@ async fn check_readiness(State(node): NodeState) -> (StatusCode, &'static str) {
         NodeStatus { is_caught_up: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "not caught up\n"),
         NodeStatus { is_fenced: true, .. } => (StatusCode::SERVICE_UNAVAILABLE, "fenced\n"),
         NodeStatus { is_seat_reachable: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "no seat is reachable\n"),
+        _ if is_suspended => (StatusCode::SERVICE_UNAVAILABLE, "suspended; no quorum is connected\n"),
         _ => (StatusCode::OK, "ready\n"),
     }
 }

@@ -11,7 +11,7 @@ pub const STATUS_PATH: &str = "/status";
 pub const STAKING_PATH: &str = "/staking";
 /// `GET` returns 200 while the node is caught up and blocks become final, and 503 with the cause otherwise.
 pub const HEALTH_PATH: &str = "/health";
-/// `GET` returns 200 while the node is caught up, hears a seat and is not fenced, and 503 with the cause otherwise.
+/// `GET` returns 200 while the node is caught up, hears a seat and is neither fenced nor suspended, and 503 with the cause otherwise.
 pub const READINESS_PATH: &str = "/ready";
 /// `GET` returns Prometheus metrics.
 pub const METRICS_PATH: &str = "/metrics";

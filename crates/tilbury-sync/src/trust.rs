@@ -104,6 +104,20 @@ mod tests {
     }
 
     #[test]
+    fn trusted_block_binds_a_current_state_too() {
+        assert_eq!(assess_state(Some(10), TrustTimes::default(), 0), Trust::Anchored(build_id(10)));
+    }
+
+    #[test]
+    fn genesis_block_expires_also_as_the_trusted_block() {
+        let header = fixtures::build_genesis(PARAMETERS(), &[Stake(1)], 0).0.build_header();
+        for block in [None, Some(header.compute_id())] {
+            let assess_at = |now_ms| Trust::assess_state(&PARAMETERS(), &header, block, TrustTimes::default(), now_ms);
+            assert_eq!([PERIOD_MS, PERIOD_MS + 1].map(assess_at), [Trust::Current, Trust::Expired]);
+        }
+    }
+
+    #[test]
     fn confirmation_of_an_old_block_lasts_one_trusting_period() {
         let times = TrustTimes { block_time_ms: Some(0), confirmation_time_ms: Some(5 * PERIOD_MS) };
         let assess_at = |now_ms| [9, 10].map(|height| assess_state(Some(height), times, now_ms));

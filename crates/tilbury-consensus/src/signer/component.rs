@@ -35,6 +35,7 @@ pub struct Signer {
     authorized_statements: BTreeSet<Statement>,
     /// The node's round. The watermark follows it, except during the wait.
     round: Option<RoundWatermark>,
+    round_start_us: u64,
     /// The round watermark at the latest start of the wait, and the round that the process loaded or recovered.
     restored_rounds: [Option<RoundWatermark>; 2],
     wait: Option<StartupWait>,
@@ -65,6 +66,7 @@ impl Signer {
             rule: SignerRule::new(state),
             authorized_statements: BTreeSet::new(),
             round: None,
+            round_start_us: now_us,
             restored_rounds: [state.round_watermark, None],
             wait: None,
             processes: Processes::default(),
@@ -158,6 +160,9 @@ impl Signer {
     /// Records the node's round, starting with the one that it loaded. Authorize the previous round's lock first.
     pub fn enter_round(&mut self, term: Term, round: Round) {
         let round = RoundWatermark { term, round };
+        if self.round != Some(round) {
+            self.round_start_us = self.now_us;
+        }
         if self.round.replace(round).is_none() && self.restored_rounds[0].is_some() {
             self.restored_rounds[1] = Some(round);
         }
@@ -383,7 +388,7 @@ impl Signer {
         let set = view.validator_set;
         if view.is_trusted && set.is_quorum(self.processes.sum_stake(set, None, Some(own_key))) {
             self.connected_term = Some(self.open_term);
-        } else {
+        } else if !(view.is_trusted && self.is_quorum_relayed(view, own_key)) {
             tracing::warn!(
                 view.is_trusted,
                 "signing is suspended until a quorum is connected and the state is trusted"
@@ -391,6 +396,15 @@ impl Signer {
             self.wait = Some(StartupWait::new_resumption(self.timeouts, self.generate_random_hash(), self.now_us));
             self.processes.forget_answers(Answer::Confirmed);
         }
+    }
+
+    /// Returns whether a quorum is connected through other seats, which each new round proves. Two copies have disjoint
+    /// sessions, so at most one is connected to a majority of the other seats.
+    fn is_quorum_relayed(&self, view: &ChainView<'_>, own_key: &BlsPublicKey) -> bool {
+        let set = view.validator_set;
+        let other_stake = set.get_total_stake().0 - set.sum_stake(set.find_seat(own_key)).0;
+        let connected_stake = self.processes.sum_stake(set, None, None).0;
+        connected_stake > other_stake / 2 && self.now_us < self.round_start_us + self.timeouts.relayed_round_us
     }
 
     fn advance_wait(&mut self, view: &ChainView<'_>, own_key: &BlsPublicKey) {

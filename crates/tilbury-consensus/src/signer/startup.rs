@@ -20,13 +20,20 @@ pub(super) struct StartupTimeouts {
     response_us: u64,
     /// 200 ms between requests to a peer.
     retry_us: u64,
+    /// 12 s: a signer without sessions to a quorum is suspended once its round has lasted this long.
+    pub(super) relayed_round_us: u64,
 }
 
 impl StartupTimeouts {
     pub(super) fn new(slot_duration_ms: u64) -> Self {
         // The lower bound keeps short slots from turning scheduling jitter into a missed answer.
         let slot_us = slot_duration_ms.max(240) * 1000;
-        Self { final_block_us: 4 * slot_us, response_us: slot_us, retry_us: slot_us * 4 / 15 }
+        Self {
+            final_block_us: 4 * slot_us,
+            response_us: slot_us,
+            retry_us: slot_us * 4 / 15,
+            relayed_round_us: 16 * slot_us,
+        }
     }
 }
 

@@ -89,3 +89,21 @@ fn paused_node_needs_claims_that_were_not_queued_during_the_pause() {
     node.wait_until(4250);
     assert!(node.get_status().is_caught_up);
 }
+
+#[test]
+fn validator_with_a_majority_of_sessions_signs_only_while_certificates_arrive() {
+    // Seats 5 and 6 hold a third of the stake together, and less than half of the other seats' stake.
+    let mut seats = SET.get_seats().to_vec();
+    seats[6].stake = Stake(2);
+    let (mut disk, set) = (TestNode::build_disk(LagState::NEW_CHAIN), ValidatorSet::new(seats).unwrap());
+    disk.tip.child_validator_set = set.into();
+    let mut node = TestNode::start(Some(0), disk, 0);
+    [5, 6].into_iter().for_each(|seat| node.submit_input(Input::PeerDisconnected(get_peer(seat))));
+    for round in 1..4 {
+        node.send_quorum(TestBlock::from_genesis().to_certificate(round));
+        node.wait_until(round * 10_000);
+        assert!(!node.get_status().is_suspended, "round {round}");
+    }
+    node.wait_until(33_000);
+    assert!(node.get_status().is_suspended);
+}

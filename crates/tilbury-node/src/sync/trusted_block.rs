@@ -41,8 +41,15 @@ fn read_confirmation(config: &NodeConfig, genesis: &Genesis) -> Result<Option<Co
 pub fn confirm_block(config: &NodeConfig, block: Option<BlockId>) -> Result<(), NodeError> {
     let genesis = read_genesis_file(&config.genesis_file)?;
     let (writer, recovered) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
-    let block = block.or(recovered.finalized.map(|tip| tip.id)).unwrap_or_else(|| genesis.build_header().compute_id());
-    check_trusted_block(&genesis, &writer.stores, block)?;
+    let finalized = recovered.finalized.map_or_else(|| genesis.build_header().compute_id(), |tip| tip.id);
+    let block = block.unwrap_or(finalized);
+    if check_trusted_block(&genesis, &writer.stores, block)?.is_none() && block.height <= finalized.height {
+        let reason = format!(
+            "the header at height {} is pruned, so that block cannot be checked; confirm a later one",
+            block.height
+        );
+        return Err(NodeError::from_file(&config.data_directory, reason));
+    }
     let confirmation = Confirmation { chain_id: genesis.compute_chain_id(), block, time_ms: get_time_ms() };
     Ok(write_atomic_file(&get_confirmation_path(config), CONFIRMATION_FORMAT, &encode(&confirmation))?)
 }

@@ -97,8 +97,7 @@ fn node_of_a_halted_chain_resumes_only_after_its_operator_has_confirmed_a_block(
 
             config.trust_times.confirmation_time_ms = Some(chain.get_time_ms());
             let mut cluster = Cluster::with_sync(node, &[&peer], |time| ChainSync::new(config, node.get_tip(), time));
-            cluster.run_sync();
-            assert_eq!(cluster.sync.get_trust(), Trust::Current);
+            assert_eq!((cluster.run_sync(), cluster.sync.get_trust()), (vec![], Trust::Current));
             cluster.assert_equals_chain(&chain);
         }
     }

@@ -111,6 +111,11 @@ fn health_shows_a_stall_until_a_quorum_returns() {
             status_code == 503 && body.ends_with("ms old; no quorum is reachable\n")
         });
     }
+    wait_until("the validator reports its suspension, and the gateway is ready", || {
+        let [validator, gateway] =
+            [&network.validators[2], &network.gateway].map(|it| it.fetch_admin_page("/ready").unwrap().1);
+        validator.starts_with("suspended") && gateway == "ready\n"
+    });
     network.validators[0].start_process();
     network.validators[0].wait_for_vote();
     wait_until("the gateway is healthy", || {

@@ -290,6 +290,19 @@ fn signer_without_a_connected_quorum_signs_nothing_until_a_quorum_has_answered_a
     }
 }
 
+/// To this signer, the two seats that it cannot reach could be connected to a copy of it.
+#[test]
+#[should_panic(expected = "known issue: a signer with sessions to at most half of the other seats is suspended")]
+fn known_issue_signer_stops_although_one_peer_relays_the_quorum() {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.run_for(3200);
+    network.set_links(0, [2, 3], false);
+    network.signers[0].enter_round(Term(0), Round(11));
+    network.run_for(50);
+    let can_sign = network.signers[0].can_sign(Term(0));
+    assert!(can_sign, "known issue: a signer with sessions to at most half of the other seats is suspended");
+}
+
 #[test]
 fn peer_that_connects_after_the_wait_still_shows_an_old_signer_file() {
     let mut network = Network::new(Some(SignerState::default()));
