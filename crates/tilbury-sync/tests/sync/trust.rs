@@ -97,7 +97,10 @@ fn node_of_a_halted_chain_resumes_only_after_its_operator_has_confirmed_a_block(
 
             config.trust_times.confirmation_time_ms = Some(chain.get_time_ms());
             let mut cluster = Cluster::with_sync(node, &[&peer], |time| ChainSync::new(config, node.get_tip(), time));
-            assert_eq!((cluster.run_sync(), cluster.sync.get_trust()), (vec![], Trust::Current));
+            // Consensus asks for a sync only after the node has reached the trusted block, and only if it is behind.
+            cluster.run_until(|cluster| cluster.sync.is_consensus_allowed());
+            let failed_peers = if cluster.node.get_tip() == chain.get_tip() { vec![] } else { cluster.run_sync() };
+            assert_eq!((failed_peers, cluster.sync.get_trust()), (vec![], Trust::Current));
             cluster.assert_equals_chain(&chain);
         }
     }
