@@ -7,9 +7,13 @@
 
 **Cause:** The list had one limit for all senders.
 
-**Fix:** At the limit, the holding with the most entries loses its newest. 4,096 keys with one entry each still fill the list. A
-newcomer is then refused, which it can retry once it is funded; evicting an only entry would drop an accepted transfer silently.
+**Fix:** A holding gets half of the room that the others leave. A dozen keys can still fill the list, since keys are free. A
+newcomer is then refused, and can submit again once it is funded. A quarter of the list is kept for accepted transactions that lose
+their funds.
 
-**Cost:** None.
+**Cost:** An account whose funding is not final can have 1,536 transfers waiting, not 4,096.
 
-**Test:** `sender_with_the_most_waiting_transactions_makes_room_for_another`.
+**Test:** `keys_without_accounts_neither_exclude_nor_displace_a_waiting_sender`.
+
+**Wrong guesses:** The first fix evicted the newest entry of the largest holding. A second model tester then used 4,096 keys with one
+entry each to make a gateway forget accepted transfers just before their funds arrived. A refusal is better than that silent loss.

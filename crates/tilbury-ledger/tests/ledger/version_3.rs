@@ -100,3 +100,17 @@ fn salt_of_an_offline_transaction_outlasts_the_longest_validity() {
         assert_eq!(repeat_offline_transfer(&mut chain), [SUCCESS, SALT_USED, SUCCESS]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the salt of an ordinary transaction lasts 15 minutes")]
+fn known_issue_offline_transaction_cannot_repeat_an_ordinary_one() {
+    let mut chain = TestChain::with_version_3_genesis();
+    let offline =
+        TransactionBody { salt: to_single_use_salt(1), ..build_offline_body(&chain, 0, build_transfer(1, 0, 1), 500) };
+    let ordinary =
+        TransactionBody { offline_max_fee: None, valid_until_ms: chain.get_next_time_ms(), ..offline.clone() };
+    assert_eq!(chain.execute_transactions(&[chain.sign_jointly(&[0], &ordinary)]), [SUCCESS]);
+    chain.next_slot += DAY_S;
+    let codes = chain.execute_transactions(&[chain.sign_jointly(&[0], &offline)]);
+    assert_eq!(codes, [SALT_USED], "known issue: the salt of an ordinary transaction lasts 15 minutes");
+}

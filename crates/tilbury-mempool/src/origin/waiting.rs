@@ -1,9 +1,9 @@
 //! The accepted transactions that cannot enter a batch yet.
 //!
-//! They pay nothing while they wait, and each finalization checks all of them, so their number has a small limit. The
-//! holding with the most loses its newest one at that limit.
+//! They pay nothing while they wait, and each finalization checks all of them, so their number has a small limit. Keys
+//! are free, so no transaction displaces another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hashbrown::HashSet;
 use tilbury_types::{BatchEntry, TransactionId};
@@ -12,12 +12,12 @@ use super::accepted::hash_signers;
 use crate::fees::{Holding, get_fee_holding};
 
 const MAX_WAITING_COUNT: usize = 4096;
+/// The part that new submissions can fill. The rest is for accepted transactions that lose their funds.
+const MAX_ADMITTED_COUNT: usize = 3072;
 
 #[derive(Debug, Default)]
 pub(super) struct WaitingTransactions {
     queues: BTreeMap<Holding, Vec<BatchEntry>>,
-    /// The length of each queue.
-    lengths: BTreeSet<(usize, Holding)>,
     copy_keys: HashSet<(TransactionId, u64)>,
 }
 
@@ -31,33 +31,16 @@ impl WaitingTransactions {
         !self.copy_keys.is_empty() && self.copy_keys.contains(&compute_copy_key(entry))
     }
 
-    /// Returns whether there is room for `entry`, or a holding that would still have as many after an eviction.
+    /// Returns whether the newly submitted `entry` may wait. A holding gets half of the room that the others leave.
     pub(super) fn has_capacity(&self, entry: &BatchEntry) -> bool {
-        let count_siblings = || self.queues.get(&get_fee_holding(entry)).map_or(0, Vec::len);
-        self.copy_keys.len() < MAX_WAITING_COUNT
-            || self.lengths.last().is_some_and(|(max_length, _)| count_siblings() + 1 < *max_length)
+        self.copy_keys.len() + self.queues.get(&get_fee_holding(entry)).map_or(0, Vec::len) < MAX_ADMITTED_COUNT
     }
 
-    /// Adds `entry` if [`Self::has_capacity`] allows it.
+    /// Adds `entry` unless the list is full.
     pub(super) fn push_entry(&mut self, entry: BatchEntry) {
-        if !self.has_capacity(&entry) || !self.copy_keys.insert(compute_copy_key(&entry)) {
-            return;
+        if self.copy_keys.len() < MAX_WAITING_COUNT && self.copy_keys.insert(compute_copy_key(&entry)) {
+            self.queues.entry(get_fee_holding(&entry)).or_default().push(entry);
         }
-        self.update_queue(get_fee_holding(&entry), |queue| queue.push(entry));
-        if self.copy_keys.len() > MAX_WAITING_COUNT
-            && let Some(&(_, holding)) = self.lengths.last()
-            && let Some(evicted) = self.update_queue(holding, Vec::pop)
-        {
-            self.copy_keys.remove(&compute_copy_key(&evicted));
-        }
-    }
-
-    fn update_queue<T>(&mut self, holding: Holding, update: impl FnOnce(&mut Vec<BatchEntry>) -> T) -> T {
-        let queue = self.queues.entry(holding).or_default();
-        self.lengths.remove(&(queue.len(), holding));
-        let result = update(queue);
-        self.lengths.insert((queue.len(), holding));
-        result
     }
 
     /// Removes all transactions. Those of one holding are in the order of their arrival.

@@ -61,9 +61,9 @@ fn transaction_of_a_missing_account_enters_a_batch_only_once_its_funding_is_fina
 
 #[test]
 fn flood_from_missing_accounts_is_refused_before_verification_and_delays_no_funded_sender() {
-    let (mut node, unfunded) = (Node::start_gateway(), build_entries(FUNDED_COUNT, 0..4097));
-    unfunded[..4096].chunks(512).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
-    assert_eq!((node.submit_entries(&unfunded[4096..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 8));
+    let (mut node, unfunded) = (Node::start_gateway(), build_entries(FUNDED_COUNT, 0..1537));
+    unfunded[..1536].chunks(512).for_each(|chunk| assert!(node.submit_entries(chunk).iter().all(Result::is_ok)));
+    assert_eq!((node.submit_entries(&unfunded[1536..]), node.job_count), (vec![Err(SubmitError::Overloaded)], 3));
     let funded = build_entries(1, 0..1);
     node.submit_entries(&funded);
     node.import_block(&[]);

@@ -45,10 +45,12 @@ fn transactions_that_lose_their_funds_count_against_the_waiting_limit() {
 }
 
 #[test]
-fn sender_with_the_most_waiting_transactions_makes_room_for_another() {
-    let (mut node, entries) = (Node::start_gateway(), build_entries(FUNDED_COUNT + 1, 0..1));
+fn keys_without_accounts_neither_exclude_nor_displace_a_waiting_sender() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(FUNDED_COUNT + 1, 0..50));
     build_entries(FUNDED_COUNT, 0..4096).chunks(512).for_each(|chunk| _ = node.submit_entries(chunk));
-    assert_eq!(node.submit_entries(&entries), [Ok(*entries[0].get_id())]);
+    assert!(node.submit_entries(&entries).iter().all(Result::is_ok));
+    let flood = Vec::from_iter((100..4196).flat_map(|sender_index| build_entries(sender_index, 0..1)));
+    flood.chunks(512).for_each(|chunk| _ = node.submit_entries(chunk));
     node.import_block(&[to_batch(&[sign_transfer(1, 0, get_address(FUNDED_COUNT + 1), 100)])]);
     assert_eq!(node.take_sent_entries(), entries);
 }
