@@ -120,7 +120,7 @@ async fn uses_tcp_while_a_path_drops_large_datagrams() {
         }
     };
     tokio::select! { () = wait_until(|| has_state(&sender, &[DatagramState::SizeLimited])) => {}, () = proposals => {} }
-    assert!(sender.get_metrics().is_udp_blocked);
+    wait_until(|| sender.get_metrics().is_udp_blocked).await;
     for priority in [Priority::Gossip, Priority::Fetch] {
         send_message(&sender, priority, 1101);
         assert_eq!(receive_bulk(&mut receivers).await.len(), 1101);
