@@ -1,6 +1,6 @@
 //! The records of a segment, and the writer of the newest segment.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -141,12 +141,15 @@ impl ActiveSegment {
         if !batches.iter().map(|batch| batch.get_digest()).eq(block.body.batch_digests.iter().copied()) {
             return Err(StorageError::InvalidAppend(format!("batches do not match the body of block {}", id.height)));
         }
-        let get_stored_offset = |batch: &Batch| self.batches.get(&batch.get_digest()).map(|(_, offset)| *offset);
-        let new_batches = batches.iter().filter(|batch| get_stored_offset(batch).is_none());
-        let payloads: Vec<_> = new_batches.map(|batch| batch.as_bytes()).collect();
-        let mut new_offsets = self.file.append_all(BATCH_KIND, &payloads)?.into_iter();
-        let batch_offsets: Vec<_> =
-            batches.iter().filter_map(|batch| get_stored_offset(batch).or_else(|| new_offsets.next())).collect();
+        let mut new_digests = HashSet::new();
+        let is_new = |batch: &&Arc<Batch>| {
+            !self.batches.contains_key(&batch.get_digest()) && new_digests.insert(batch.get_digest())
+        };
+        let (digests, payloads): (Vec<_>, Vec<_>) =
+            batches.iter().filter(is_new).map(|batch| (batch.get_digest(), batch.as_bytes())).unzip();
+        let new_offsets = self.file.append_all(BATCH_KIND, &payloads)?;
+        self.batches.extend(digests.into_iter().zip(new_offsets).map(|(digest, offset)| (digest, (id.height, offset))));
+        let batch_offsets: Vec<_> = block.body.batch_digests.iter().map(|digest| self.batches[digest].1).collect();
         let offset = self.file.append(BLOCK_KIND, &encode(&(block, &batch_offsets)))?;
         self.apply_block(block, &batch_offsets, offset);
         Ok(())

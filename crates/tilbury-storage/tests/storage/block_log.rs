@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use tempfile::tempdir;
 use tilbury_storage::*;
-use tilbury_types::Height;
+use tilbury_types::{Hash, Height};
 
 use crate::fixtures::*;
 
@@ -221,6 +221,18 @@ fn age_of_a_segment_depends_on_its_blocks_and_not_on_the_wall_clock() {
     // The segment of block 10 has finalized block 8, which is 10 slots older than block 18.
     log.prune(RetentionPolicy { max_age_slots: Some(10), max_total_size: None }, Height(99)).unwrap();
     assert_retained(log.get_reader(), &chain[9..18]);
+}
+
+#[test]
+fn batch_that_one_block_repeats_is_stored_once() {
+    let (directory, batch) = (tempdir().unwrap(), build_batch(0, 1000));
+    let stored = build_child(&build_header(0, Hash::ZERO), vec![batch.clone(); 50]);
+    let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
+    append_block(&mut log, &stored);
+    finalize_blocks(&mut log, std::slice::from_ref(&stored)).unwrap();
+    log.sync().unwrap();
+    assert!(log.get_reader().get_total_size() < 2 * batch.as_bytes().len() as u64);
+    assert_retained(log.get_reader(), &[stored]);
 }
 
 #[test]

@@ -180,6 +180,6 @@ fn blocks_that_every_peer_prunes_during_their_download_cost_few_round_trips() {
     cluster.peers.iter_mut().for_each(|peer| peer.chain = pruned.clone());
     cluster.run_until(|cluster| cluster.peers[0].requests.contains(&Request::Inventory));
     // A round trip takes 60 ms. The headers and the survey take one each, and asking two peers at a time takes six.
-    assert!(cluster.get_elapsed_ms() < 7 * 60, "{} ms", cluster.get_elapsed_ms());
+    assert!(cluster.get_elapsed_ms() < 6 * 60, "{} ms", cluster.get_elapsed_ms());
     assert_eq!((cluster.wait_for_end(), &cluster.snapshot_heights), (vec![], &vec![30]));
 }
