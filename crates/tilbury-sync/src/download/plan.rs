@@ -20,6 +20,8 @@ pub(super) struct Needs {
     /// The heights of the snapshots that the node may load.
     pub(super) min_snapshot_height: Height,
     pub(super) max_snapshot_height: Height,
+    /// The height that the chain would have if it had filled every slot since the finalized block.
+    pub(super) max_chain_height: Height,
     /// Number of recent blocks that the node wants to execute.
     pub(super) replay_block_count: u64,
     /// The snapshot of which the node holds a part.
@@ -48,10 +50,11 @@ pub(super) struct Plan {
 pub(super) fn rank_plans(needs: &Needs, inventories: &[(NetworkKey, Inventory)]) -> Vec<Plan> {
     let ledger_height = needs.ledger_height.unwrap_or_default();
     let useful = || inventories.iter().filter(|(_, inventory)| inventory.finalized_height > ledger_height);
-    // The median keeps one false claim from distorting every cost.
+    // The median keeps one false claim from distorting every cost, and the clock limits what many can do.
     let mut claims: Vec<u64> = useful().map(|(_, inventory)| inventory.finalized_height.0).collect();
     claims.sort_unstable();
     let Some(&chain_height) = claims.get(claims.len().saturating_sub(1) / 2) else { return Vec::new() };
+    let chain_height = chain_height.min(needs.max_chain_height.0);
     let replay_height = chain_height.saturating_sub(needs.replay_block_count).max(ledger_height.0);
 
     let build_plan = |peer, snapshot_height: Option<Height>| {
@@ -89,6 +92,7 @@ mod tests {
             ledger_height: Some(Height(ledger_height)),
             min_snapshot_height: Height(ledger_height + 1),
             max_snapshot_height: Height(u64::MAX),
+            max_chain_height: Height(CHAIN_HEIGHT),
             replay_block_count,
             partial_source: None,
         };

@@ -41,9 +41,9 @@ pub(crate) struct Run {
 
 impl Run {
     pub(crate) fn start(session: &mut Session, claimants: Vec<NetworkKey>, target_height: Height) -> Self {
-        let (start_height, start_slot) = (session.finalized.height, session.finalized.slot);
+        let start_height = session.finalized.height;
         // The clock, unlike a peer's claim, cannot understate the distance.
-        let slot_count = session.config.parameters.get_slot(session.time.slot_clock_ms).0.saturating_sub(start_slot.0);
+        let slot_count = session.count_elapsed_slots();
         let stage = if claimants.is_empty() || slot_count > 2 * SNAPSHOT_COST {
             Stage::Survey(Survey::start(session, &claimants))
         } else {

@@ -99,6 +99,11 @@ impl Session {
         self.assess_trust().get_height_limit(&self.config.parameters, self.finalized.height)
     }
 
+    /// Returns the number of slots since the finalized block, which bounds the distance to the chain's tip.
+    pub(super) fn count_elapsed_slots(&self) -> u64 {
+        self.config.parameters.get_slot(self.time.slot_clock_ms).0.saturating_sub(self.finalized.slot.0)
+    }
+
     /// Returns whether `time_us` has come, and otherwise makes it a deadline.
     pub(crate) fn wait_until(&mut self, time_us: u64) -> bool {
         let is_due = time_us <= self.time.monotonic_us;

@@ -158,6 +158,7 @@ fn describe_needs(session: &Session) -> Needs {
         ledger_height,
         min_snapshot_height: get_min_snapshot_height(session),
         max_snapshot_height: if keeps_blocks { session.finalized.height } else { session.get_height_limit() },
+        max_chain_height: Height(session.finalized.height.0 + session.count_elapsed_slots().max(1)),
         replay_block_count: replay_window_ms / config.parameters.slot_duration_ms,
         partial_source: session.partial_snapshot.map(|partial| (partial.peer, partial.block.height)),
     }

@@ -1,7 +1,7 @@
 //! Catching up with honest peers.
 
-use tilbury_sync::{ChainSync, Request, SyncConfig, SyncStore};
-use tilbury_types::{Height, Term};
+use tilbury_sync::{ChainSync, Inventory, Request, SyncConfig, SyncInput, SyncStore};
+use tilbury_types::{Height, Term, encode};
 
 use crate::chain::{Chain, EPOCH_LENGTH, SLOT_MS};
 use crate::cluster::{Cluster, build_config};
@@ -182,4 +182,21 @@ fn blocks_that_every_peer_prunes_during_their_download_cost_few_round_trips() {
     // A round trip takes 60 ms. The headers and the survey take one each, and asking two peers at a time takes six.
     assert!(cluster.get_elapsed_ms() < 6 * 60, "{} ms", cluster.get_elapsed_ms());
     assert_eq!((cluster.wait_for_end(), &cluster.snapshot_heights), (vec![], &vec![30]));
+}
+
+#[test]
+fn majority_of_false_heights_does_not_make_a_gateway_skip_blocks() {
+    let (node, chain) = build_chains(&[400]);
+    let mut cluster = build_cluster(&node, &[&chain; 3], 1000, false);
+    for peer in &mut cluster.peers[1..] {
+        peer.tamper = Box::new(|request, response| {
+            let (first_height, finalized_height) = (Height(1_000_000), Height(1_000_000));
+            let inventory = Inventory { first_height, finalized_height, snapshot_heights: Vec::new() };
+            *response = (*request == Request::Inventory).then(|| encode(&inventory));
+            true
+        });
+    }
+    cluster.push_input(SyncInput::Start { peers: Vec::new(), target_height: Height(400) });
+    cluster.wait_for_end();
+    assert_eq!((&cluster.snapshot_heights, cluster.imported_block_count), (&vec![], 400));
 }
