@@ -173,6 +173,13 @@ impl<'a> Node<'a> {
         assert_eq!(self.wait_for_exit(), Some(0), "{} did not stop cleanly", self.name);
     }
 
+    /// Returns the highest resident memory of the process so far.
+    pub(crate) fn read_peak_memory_kib(&self) -> u64 {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", self.process.as_ref().unwrap().0.id())).unwrap();
+        status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap().parse().unwrap()
+    }
+
     pub(crate) fn kill_process(&mut self) {
         self.process.take().unwrap();
     }

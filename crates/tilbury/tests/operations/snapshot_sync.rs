@@ -1,5 +1,6 @@
 //! Pruning, and nodes that come back from beyond their peers' retention.
 
+mod memory;
 mod own_files;
 
 use std::path::Path;

@@ -1,0 +1,27 @@
+//! The memory of a node that loads a peer's snapshot.
+
+use tilbury_types::Address;
+
+use super::{assert_loads_peer_snapshot, wait_for_pruning};
+use crate::network::{Network, SHORT_RETENTION};
+use crate::workspace::Workspace;
+
+const ACCOUNT_COUNT: usize = 490_000;
+
+#[test]
+#[should_panic(expected = "known issue: the node held two ledgers")]
+fn known_issue_snapshot_of_a_peer_is_loaded_beside_the_ledger() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "");
+    let rows: String = (0..ACCOUNT_COUNT).map(|_| format!("{},USD,1\n", Address(rand::random()))).collect();
+    workspace.write_file("balances.csv", [workspace.read_file("balances.csv"), rows.into_bytes()].concat());
+    network.assemble_genesis();
+    network.validators[0].set_config(SHORT_RETENTION);
+    network.start_nodes();
+    let usual_kib = network.gateway.read_peak_memory_kib();
+    network.gateway.stop_process();
+    wait_for_pruning(&network.validators);
+    assert_loads_peer_snapshot(&mut network.gateway);
+    let peak_kib = network.gateway.read_peak_memory_kib();
+    assert!(peak_kib < usual_kib * 3 / 2, "known issue: the node held two ledgers: {peak_kib} KiB against {usual_kib}");
+}
