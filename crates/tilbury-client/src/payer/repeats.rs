@@ -10,18 +10,18 @@
 //! | equals it | the payment's run stopped without a result |
 //! | resembles it | it followed the row's first attempt, so the user has probably retried under another name |
 //! | equals it | it followed the batch's first attempt |
-//! | equals it | it is foreign, and the signer cannot test whether it belongs to the batch |
+//! | equals it, as version 0.2.0 read it | it is foreign, and the signer cannot test whether it belongs to the batch |
 //! | resembles it | it is on another chain, and the row's batch has its name or is named by a path |
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use tilbury_types::{Action, encode};
+use tilbury_types::{Action, Amount, Reference, ShortBytes, Transfer, encode};
 
 use super::error::PayError;
 use super::journal::BatchRecord;
 use super::other_payments::{OtherPayment, OtherPayments, encode_group_key};
 use super::plan::PayableRow;
-use super::row::{Row, get_payment_key, is_obligation_name};
+use super::row::{Row, get_payment_key, get_transfer, is_obligation_name};
 use crate::guard::Guard;
 
 /// What decides which payments stop a batch's rows.
@@ -134,7 +134,47 @@ impl Comparison<'_> {
                 return Err(report_copy(line_number, &payment));
             }
         }
-        retry_error.map_or(Ok(()), Err)
+        retry_error.map_or_else(|| self.check_former_readings(payable_rows), Err)
+    }
+
+    /// Refuses a row if a receipt that the signer cannot test is what version 0.2.0 can have read from the same cells. It
+    /// could be wrong by a factor of 1,000, append a zero to the reference, and take it from an ignored column.
+    fn check_former_readings(&self, payable_rows: &[PayableRow]) -> Result<(), PayError> {
+        let receipts = &self.others.foreign_receipts;
+        let receipts = &receipts[..receipts.partition_point(|it| it.summary.sequence < self.recognizable_sequence)];
+        if receipts.is_empty() {
+            return Ok(());
+        }
+        let line_numbers: HashMap<_, _> = payable_rows
+            .iter()
+            .rev()
+            .filter_map(|it| Some((encode(get_transfer(&it.row.action)?), it.row.line_number)))
+            .collect();
+        for (id, action) in receipts.iter().map(|receipt| (receipt.summary.id, receipt.to_action())) {
+            let Some(Action::Transfer(transfer)) = action else { continue };
+            let strip_zero = |bytes: &ShortBytes| {
+                ShortBytes::new(bytes.as_slice().strip_suffix(b"0").filter(|it| it.iter().rev().nth(3) == Some(&b'.'))?)
+                    .ok()
+            };
+            let unpadded_reference = match &transfer.reference {
+                Reference::Invoice(bytes) => strip_zero(bytes).map(Reference::Invoice),
+                Reference::PartnerAddress(bytes) => strip_zero(bytes).map(Reference::PartnerAddress),
+                _ => None,
+            };
+            let units = transfer.amount.0;
+            for reference in [transfer.reference.clone(), Reference::None].into_iter().chain(unpadded_reference) {
+                for amount in [Some(units), units.checked_mul(1000), units.is_multiple_of(1000).then_some(units / 1000)]
+                    .into_iter()
+                    .flatten()
+                {
+                    let row = Transfer { amount: Amount(amount), reference: reference.clone(), ..transfer };
+                    if let Some(&line_number) = line_numbers.get(&encode(&row)) {
+                        return Err(PayError::UnrecognizedReceipt { line_number, id });
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     fn check_other_chains(&self, group_key: &[u8], similar_rows: &HashMap<Vec<u8>, RowGroup>) -> Result<(), PayError> {

@@ -155,6 +155,25 @@ fn chain_stops_a_redemption_while_the_refund_of_another_machine_is_in_flight() {
 }
 
 #[test]
+fn token_does_not_repeat_a_row_that_version_0_2_read_differently() {
+    let cases = [
+        (("2027.0010", 500), ("2027.001", 500), None),
+        (("a", 125), ("a", 125_000), None),
+        (("a", 1_250_000), ("a", 1250), None),
+        (("January", 500), ("February", 500), Some(vec![true])),
+    ];
+    for (paid_row, row, expected) in cases {
+        let mut operator = create_slow_operator(0);
+        let [paid_actions, actions] = [paid_row, row].map(|(reference, amount)| build_payroll(reference, |_| amount));
+        operator.pay_with_secret_salts(if expected.is_some() { "earlier" } else { "payroll" }, &paid_actions[..1]);
+        assert_eq!(
+            operator.run_payer(&BatchName::Explicit("payroll".into()), &actions[..1], Faults::default()),
+            Ok(expected)
+        );
+    }
+}
+
+#[test]
 fn deposits_of_one_amount_are_not_retries_of_each_other() {
     let (mut operator, mint) = (Operator::new(0), build_request(GovernanceAction::Mint(AssetId(0), Amount(100))));
     let [[first_name, _], [second_name, _]] = [b"W1", b"W2"].map(|reference| BatchName::from_deposit(reference));

@@ -156,7 +156,7 @@ impl Operator {
     }
 
     /// Pays `actions` as the batch `name`, with the salts that version 0.2.0 derived from the secret key.
-    fn pay_with_secret_salts(&mut self, name: &str, actions: &[Action]) {
+    pub(super) fn pay_with_secret_salts(&mut self, name: &str, actions: &[Action]) {
         for (index, action) in actions.iter().enumerate() {
             let occurrence = actions[..index].iter().filter(|other| *other == action).count() as u64;
             let digest = Sha256::new_with_prefix(b"tilbury payer salt").chain_update(get_key().to_seed());
