@@ -212,3 +212,17 @@ fn known_issue_batch_without_a_receipt_or_journal_repeats_its_retry() {
         "known issue: a batch without a receipt or journal repeats its retry"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a token pays the edit of a row that version 0.2.0 paid")]
+fn known_issue_token_pays_an_edited_row_of_version_0_2() {
+    let mut operator = create_slow_operator(0);
+    operator.pay_with_secret_salts("payroll", &build_payroll("salary", |_| 100));
+    operator
+        .run_payer(&BatchName::Explicit("payroll".into()), &build_payroll("salary", |_| 90), Faults::default())
+        .unwrap();
+    assert!(
+        operator.ledger.check_payments().is_ok(),
+        "known issue: a token pays the edit of a row that version 0.2.0 paid"
+    );
+}
