@@ -11,7 +11,7 @@ use tilbury_replica::ChainUpdate;
 use tilbury_types::{Genesis, PROTOCOL_VERSION_2, Slot, Statement, fixtures, to_version_2_allocations_hash};
 
 use crate::adversary::{Adversary, Colluders, Stimulus};
-use crate::checks::{CheckResult, Liveness, Safety, StatementNews};
+use crate::checks::{CheckResult, CheckpointCheck, Liveness, Safety, StatementNews};
 use crate::cluster::{Cluster, Disk, Observation};
 use crate::event_log::Logger;
 use crate::fault_schedule::FaultSchedule;
@@ -36,6 +36,7 @@ pub(crate) struct Simulation<'scenario, 'log> {
     workload: Workload<'scenario>,
     operator: Operator,
     safety: Safety,
+    checkpoints: CheckpointCheck,
     liveness: Liveness<'scenario>,
     latency: LatencyMeter<'scenario>,
     logger: Logger<'log>,
@@ -86,6 +87,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             operator: Operator::default(),
             safety,
             colluders: Colluders::new(scenario, fork_random()),
+            checkpoints: CheckpointCheck::default(),
             liveness: Liveness::new(scenario, cluster.get_machines().len()),
             latency: LatencyMeter::new(scenario),
             logger: Logger(log),
@@ -124,6 +126,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
                 self.workload.hedge_submissions(&mut self.cluster);
                 let is_settled = self.faults.get_next_time_us().is_none();
                 self.liveness.check_time_limits(&self.cluster, &self.safety.chain, &self.faulty, is_settled)?;
+                self.checkpoints.check_signatures(&self.cluster, &self.safety, &self.faulty)?;
                 if is_settled
                     && self.liveness.is_recovered(&self.cluster, &self.faulty)
                     && self.workload.is_settled_until(self.get_now_ms(), self.liveness.get_last_fault_ms())

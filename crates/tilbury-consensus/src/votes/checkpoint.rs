@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, Checkpoint, CheckpointSignature, Operation, Statement, Term};
 
 use crate::blocks::BlockTree;
@@ -53,7 +54,9 @@ impl CheckpointSubmitter {
 
     /// Returns the operations, if a submission is due. The status interval is precise enough, so it sets no deadline.
     pub(crate) fn poll(&mut self, now_us: u64, signer: &Signer, retired: &RetiredKeys) -> Vec<Operation> {
-        if now_us < self.next_submission_us {
+        if now_us < self.next_submission_us
+            || (mutation::is_enabled(Mutation::SkipLaterCheckpoints) && self.get_term() > Term(1))
+        {
             return Vec::new();
         }
         self.next_submission_us = now_us + self.retry_interval_us;

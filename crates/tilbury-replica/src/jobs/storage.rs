@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use tilbury_consensus::PersistId;
 use tilbury_storage::{StorageError, StoredBlock};
+use tilbury_types::mutation::{self, Mutation};
 use tilbury_types::{BlockId, FinalityProof, Height};
 
-use crate::Finalization;
+use crate::{FinalBlock, Finalization};
 
 /// The writable files of a node. The node implements it with real files, and the simulator in memory.
 ///
@@ -95,7 +96,13 @@ pub fn run_storage_jobs(
                 needs_sync = true;
                 finalization.blocks.iter().try_for_each(|block| storage.append_block(&block.stored))?;
                 let ids: Vec<_> = finalization.blocks.iter().map(|block| block.executed.id).collect();
-                storage.append_finalized(&ids, &finalization.proof)?;
+                let changes_set =
+                    |FinalBlock { executed, .. }: &FinalBlock| executed.validator_set != executed.child_validator_set;
+                if !(mutation::is_enabled(Mutation::SkipRootProofPersistence)
+                    && finalization.blocks.iter().any(changes_set))
+                {
+                    storage.append_finalized(&ids, &finalization.proof)?;
+                }
                 result.finalizations.push(finalization);
             }
             StorageJob::Reset(finalization) => {

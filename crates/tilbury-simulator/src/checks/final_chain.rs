@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use tilbury_ledger::{ExecutedBlock, Ledger, StakingView};
 use tilbury_types::{
-    Block, BlockId, BlockTemplate, ChainId, FinalityProof, Genesis, Height, Operation, PROTOCOL_VERSION_1, Statement,
-    Term,
+    Block, BlockId, BlockTemplate, ChainId, Checkpoint, CheckpointSignature, FinalityProof, Genesis, Height, Operation,
+    PROTOCOL_VERSION_1, Statement, Term,
 };
 
 use super::block_store::BlockStore;
 use super::violation::{CheckResult, Violation};
 use crate::Report;
-use crate::keys::{IndexedSet, sign_statement};
+use crate::keys::{IndexedSet, get_vote_key, sign_statement};
 
 pub(crate) struct FinalChain {
     pub(crate) chain_id: ChainId,
@@ -54,6 +54,19 @@ impl FinalChain {
         let height = self.store.parameters.get_election_height(term).previous().unwrap_or_default();
         let block = self.blocks[height.min(self.get_tip().height).0 as usize];
         &self.store.get_block(&block.hash).child_elected_set
+    }
+
+    /// Returns the checkpoint of `term`, whose root must be final.
+    pub(super) fn build_checkpoint(&self, term: Term) -> Checkpoint {
+        let root = self.blocks[self.store.parameters.get_root_height(term).0 as usize];
+        Checkpoint::from_root(term, self.store.get_header(&root.hash))
+    }
+
+    /// Returns whether the next block could hold the signature of `checkpoint` by `validator`.
+    pub(super) fn accepts_checkpoint_signature(&self, checkpoint: Checkpoint, validator: usize) -> bool {
+        let signature = sign_statement(&self.chain_id, &Statement::Checkpoint(checkpoint), [validator]);
+        let signed = CheckpointSignature { checkpoint, vote_key: get_vote_key(validator).get_public_key(), signature };
+        self.ledger.get_finalized_state().check_operation(&Operation::CheckpointSignature(signed)).is_ok()
     }
 
     /// Returns whether the final root of `term` is a block from before an upgrade.

@@ -2,6 +2,7 @@
 
 mod block_store;
 mod bounds;
+mod checkpoints;
 mod durability;
 mod final_chain;
 mod light_clients;
@@ -18,6 +19,7 @@ use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_replica::{ChainUpdate, Warning};
 use tilbury_types::{Address, Batch, Block, BlockId, Genesis, Statement, Vote};
 
+pub(crate) use self::checkpoints::CheckpointCheck;
 pub(crate) use self::final_chain::FinalChain;
 use self::light_clients::LightClients;
 pub(crate) use self::liveness::Liveness;

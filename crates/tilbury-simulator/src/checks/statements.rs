@@ -62,6 +62,10 @@ impl StatementRecord {
         self.tallies.iter().map(|(statement, tally)| (*statement, tally.signers))
     }
 
+    pub(super) fn has_sent(&self, validator: usize, statement: &Statement) -> bool {
+        self.tallies.get(statement).is_some_and(|tally| tally.signers.contains(validator))
+    }
+
     /// Adds `validator` to the signers of `statement`, and returns them unless it was among them.
     pub(super) fn insert_signer(&mut self, statement: Statement, validator: usize) -> Option<ValidatorMask> {
         let Tally { signers, .. } = self.tallies.entry(statement).or_default();

@@ -125,6 +125,9 @@ pub enum Violation {
     /// A node that is connected to a quorum did not catch up and become active.
     #[error("n{0} is connected to a quorum and has not become active")]
     StartupStalled(usize),
+    /// A validator that is caught up has not sent its signature of the open term's checkpoint.
+    #[error("n{0} has not signed the checkpoint of term {1}")]
+    CheckpointUnsigned(usize, tilbury_types::Term),
     /// An honest validator stopped signing without a cause.
     #[error("honest n{0} has the signing status {1} without a cause")]
     SigningStopped(usize, String),

@@ -96,6 +96,19 @@ mod mutations {
     }
 
     #[test]
+    fn detects_unsigned_checkpoint() {
+        let is_expected = |violation: &Violation| matches!(violation, Violation::CheckpointUnsigned(..));
+        crate::assert_detected(Mutation::SkipLaterCheckpoints, |scenario| scenario.handoff_count = 3, is_expected);
+    }
+
+    #[test]
+    fn detects_vote_before_the_root_proof_is_stored() {
+        assert_detected(Mutation::SkipRootProofPersistence, |violation| {
+            matches!(violation, Violation::SentBeforeSync { missing_data: "the finality proof of the term's root", .. })
+        });
+    }
+
+    #[test]
     fn detects_lock_after_an_ack_of_another_block() {
         assert_detected(Mutation::LockAfterOtherAck, |it| matches!(it, Violation::ConflictingStatements { .. }));
     }

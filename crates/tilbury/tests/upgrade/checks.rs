@@ -8,6 +8,10 @@ use tilbury_types::{Statement, decode};
 use crate::cluster::{Node, Version};
 
 const VERSIONS: [Version; 2] = [Version::Released, Version::Current];
+/// Time from a node's start to its first new final block. It is the simulator's limit for any start.
+const MAX_PAUSE_MS: u64 = 6000;
+/// Time between two later final blocks, as in P4.
+const MAX_STALL_MS: u64 = 3000;
 
 fn get_number(value: &Value) -> u64 {
     value.as_u64().unwrap()
@@ -45,11 +49,22 @@ pub(crate) fn check_signatures(validators: &[Node]) {
     }
 }
 
-/// Returns the time from the start of the current binary on `node` to its first block above `released_height`.
-pub(crate) fn measure_pause_ms(node: &Node, released_height: u64) -> u64 {
-    let events = node.read_events(Version::Current, "finalized");
-    let first = events.iter().find(|event| get_number(&event["block"]["height"]) > released_height).unwrap();
-    (get_number(&first["time_us"]) - get_number(&node.read_events(Version::Current, "started")[0]["time_us"])) / 1000
+/// On every node, the current binary finalizes a block above `released_height` within [`MAX_PAUSE_MS`] of its start, and
+/// each further one within [`MAX_STALL_MS`]. Returns the longest pause and the longest stall, in milliseconds.
+pub(crate) fn check_time_limits(nodes: &[Node], released_height: u64) -> (u64, u64) {
+    let get_time_ms = |event: &Value| get_number(&event["time_us"]) / 1000;
+    let (mut max_pause_ms, mut max_stall_ms) = (0, 0);
+    for node in nodes {
+        let events = node.read_events(Version::Current, "finalized");
+        let new_events = events.iter().filter(|event| get_number(&event["block"]["height"]) > released_height);
+        let times_ms: Vec<_> = new_events.map(get_time_ms).collect();
+        let pause_ms = times_ms[0] - get_time_ms(&node.read_events(Version::Current, "started")[0]);
+        let stall_ms = times_ms.windows(2).map(|pair| pair[1].saturating_sub(pair[0])).max().unwrap();
+        assert!(pause_ms <= MAX_PAUSE_MS, "{} finalized no new block for {pause_ms} ms after its start", node.name);
+        assert!(stall_ms <= MAX_STALL_MS, "{} stalled for {stall_ms} ms after the upgrade", node.name);
+        (max_pause_ms, max_stall_ms) = (max_pause_ms.max(pause_ms), max_stall_ms.max(stall_ms));
+    }
+    (max_pause_ms, max_stall_ms)
 }
 
 /// Returns the largest finality lag of the current binary while the final height was at least `first_height`.

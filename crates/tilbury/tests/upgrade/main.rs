@@ -30,6 +30,8 @@ const ROOT_HEIGHT: u64 = 2 * EPOCH_LENGTH + SWITCH_DELAY;
 /// The number of blocks after the upgrade within which the current binary finalizes a root of its own.
 const MAX_WINDOW_LENGTH: u64 = EPOCH_LENGTH + 2 * MAX_FINALITY_LAG;
 const DEFAULT_SLOT_DURATION_MS: u64 = 250;
+/// Number of cores for each concurrent case: one for each of its seven nodes, and one for its clients.
+const CASE_CORE_COUNT: usize = 8;
 
 #[derive(Debug)]
 struct Case {
@@ -99,10 +101,11 @@ fn run_case(seed: u64, slot_duration_ms: u64) {
     checks::check_final_blocks(&nodes);
     checks::check_signatures(&nodes[..GATEWAY_INDEX]);
     assert!(checks::measure_max_lag(&nodes, released_height + MAX_WINDOW_LENGTH) <= MAX_FINALITY_LAG);
-    let pause_ms = checks::measure_pause_ms(&nodes[GATEWAY_INDEX], released_height);
+    let (pause_ms, stall_ms) = checks::check_time_limits(&nodes, released_height);
     let max_lag = checks::measure_max_lag(&nodes, released_height);
     println!(
-        "seed {seed}: last released height {released_height}, pause_ms {pause_ms}, max_lag {max_lag}, {payment_count} payments"
+        "seed {seed}: last released height {released_height}, pause_ms {pause_ms}, stall_ms {stall_ms}, \
+         max_lag {max_lag}, {payment_count} payments"
     );
 }
 
@@ -114,10 +117,15 @@ fn parse_seeds(text: &str) -> Option<Range<u64>> {
 #[test]
 #[ignore = "needs the released binary, which scripts/check-upgrade builds"]
 fn released_chain_continues_after_an_upgrade() {
-    let seeds = std::env::var("UPGRADE_SEEDS").map_or(0..1, |text| parse_seeds(&text).expect("UPGRADE_SEEDS is A..B"));
+    let seeds = std::env::var("UPGRADE_SEEDS").map_or(0..8, |text| parse_seeds(&text).expect("UPGRADE_SEEDS is A..B"));
     let slot_duration_ms =
         std::env::var("UPGRADE_SLOT_MS").map_or(DEFAULT_SLOT_DURATION_MS, |text| text.parse().unwrap());
-    seeds.for_each(|seed| run_case(seed, slot_duration_ms));
+    let thread_count = (std::thread::available_parallelism().unwrap().get() / CASE_CORE_COUNT).max(1);
+    std::thread::scope(|scope| {
+        for thread_seeds in (0..thread_count).map(|index| seeds.clone().skip(index).step_by(thread_count)) {
+            scope.spawn(|| thread_seeds.for_each(|seed| run_case(seed, slot_duration_ms)));
+        }
+    });
 }
 
 #[test]
