@@ -120,7 +120,7 @@ async fn read_frames(
                 shared.address_book.lock().learn_endpoints(decode(&frame.payload)?, now);
             }
         }
-        let delay = session.charge_frame(route, now);
+        let delay = session.charge_frame(route, &shared.other_frame_bucket, now);
         if !delay.is_zero() {
             session.pause_reading(route, sleep(delay)).await;
         }

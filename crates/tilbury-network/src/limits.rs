@@ -23,6 +23,10 @@ pub const MAX_ADDRESS_LENGTH: usize = tilbury_types::MAX_ENDPOINT_ADDRESS_LENGTH
 
 /// Maximum number of peers that are neither seeds nor known peers. Those two kinds are always admitted.
 pub const MAX_OTHER_PEER_COUNT: usize = 256;
+/// Frames per second from all of those other peers together, above which each has a lower frame rate.
+pub const OTHER_PEER_FRAMES_PER_SECOND: u32 = 20_000;
+/// The factor by which that rate is lower.
+pub const OVERLOAD_FRAME_RATE_DIVISOR: u32 = 20;
 /// Maximum number of inbound connections in their handshake. A further connection evicts the oldest.
 pub const MAX_INBOUND_HANDSHAKE_COUNT: usize = 512;
 /// Maximum number of endpoints learned from peers. A further endpoint evicts the one with the most failed dials.

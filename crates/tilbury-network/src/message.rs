@@ -1,6 +1,7 @@
 //! What the application receives.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use tilbury_types::NetworkKey;
@@ -60,7 +61,14 @@ pub struct Receivers {
 #[derive(Debug)]
 pub struct Permit {
     _bytes: OwnedSemaphorePermit,
-    _budget: Arc<ReceiveBudget>,
+    budget: Arc<ReceiveBudget>,
+}
+
+impl Permit {
+    /// Returns whether the sender is a seed or a known peer.
+    pub fn is_peer_reserved(&self) -> bool {
+        self.budget.is_reserved.load(Ordering::Relaxed)
+    }
 }
 
 /// The capacity that one peer may occupy in the inbound queues. It outlives a session while permits exist, so that
@@ -70,26 +78,28 @@ pub(crate) struct ReceiveBudget {
     bytes: [Arc<Semaphore>; Route::COUNT],
     /// Separate from `bytes`, so that unprocessed messages prevent no session.
     hellos: Arc<Semaphore>,
+    /// Whether the peer is a seed or a known peer.
+    pub(crate) is_reserved: AtomicBool,
 }
 
 impl ReceiveBudget {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(is_reserved: bool) -> Self {
         let bytes = Route::ALL.map(|route| Arc::new(Semaphore::new(route.get_limits().receive_queue_size)));
-        Self { bytes, hellos: Arc::new(Semaphore::new(MAX_UNPROCESSED_HELLO_COUNT)) }
+        Self { bytes, hellos: Arc::new(Semaphore::new(MAX_UNPROCESSED_HELLO_COUNT)), is_reserved: is_reserved.into() }
     }
 
     pub(crate) fn try_acquire_hello(self: &Arc<Self>) -> Option<Permit> {
-        Some(Permit { _bytes: self.hellos.clone().try_acquire_owned().ok()?, _budget: self.clone() })
+        Some(Permit { _bytes: self.hellos.clone().try_acquire_owned().ok()?, budget: self.clone() })
     }
 
     pub(crate) fn try_acquire(self: &Arc<Self>, route: Route, size: usize) -> Option<Permit> {
         let bytes = self.bytes[route as usize].clone().try_acquire_many_owned((size + MESSAGE_OVERHEAD) as u32);
-        Some(Permit { _bytes: bytes.ok()?, _budget: self.clone() })
+        Some(Permit { _bytes: bytes.ok()?, budget: self.clone() })
     }
 
     pub(crate) async fn acquire(self: &Arc<Self>, route: Route, size: usize) -> Permit {
         let bytes = self.bytes[route as usize].clone().acquire_many_owned((size + MESSAGE_OVERHEAD) as u32).await;
-        Permit { _bytes: bytes.expect("the semaphore is never closed"), _budget: self.clone() }
+        Permit { _bytes: bytes.expect("the semaphore is never closed"), budget: self.clone() }
     }
 
     pub(crate) fn has_capacity(&self, route: Route, size: usize) -> bool {

@@ -107,6 +107,7 @@ impl Network {
             peers: Default::default(),
             address_book: Default::default(),
             faults: Arc::default(),
+            other_frame_bucket: Default::default(),
             datagram_queue: Default::default(),
             is_udp_blocked: false.into(),
             duplicate_refusal_time: Default::default(),
@@ -170,7 +171,7 @@ impl Network {
     pub fn set_known_peers(&self, mut endpoints: Vec<Endpoint>) {
         endpoints.extend_from_slice(&self.seeds);
         let mut address_book = self.shared.address_book.lock();
-        self.shared.peers.write().reserved_keys = endpoints.iter().map(|endpoint| endpoint.network_key).collect();
+        self.shared.peers.write().set_reserved_keys(endpoints.iter().map(|endpoint| endpoint.network_key).collect());
         address_book.set_configured_endpoints(endpoints, Instant::now());
     }
 
@@ -267,6 +268,25 @@ mod tests {
             hello: Vec::new(),
             seeds,
         }
+    }
+
+    #[tokio::test]
+    async fn only_unknown_peers_have_a_lower_frame_rate_above_their_total() {
+        let (seed, mut receivers) = Network::start(build_config(0, Vec::new())).unwrap();
+        let endpoint = Endpoint { network_key: seed.shared.local_key, address: seed.listen_address.to_string() };
+        let _peer = Network::start(build_config(1, vec![endpoint.clone()])).unwrap();
+        receivers.events.recv().await.unwrap();
+        let session = seed.shared.list_sessions().remove(0);
+        let (mut now, total_bucket) =
+            (Instant::now(), parking_lot::Mutex::<crate::token_bucket::TokenBucket>::default());
+        let mut count_burst_frames = |total_backlog_s| {
+            now += Duration::from_secs(3600);
+            total_bucket.lock().consume(now, Duration::from_secs(total_backlog_s));
+            (0..).take_while(|_| session.charge_frame(Route::Consensus, &total_bucket, now).is_zero()).count()
+        };
+        assert_eq!([0, 2].map(&mut count_burst_frames), [2000, 100]);
+        seed.set_known_peers(vec![Endpoint { network_key: session.peer, ..endpoint }]);
+        assert_eq!(count_burst_frames(2), 2000);
     }
 
     #[tokio::test]

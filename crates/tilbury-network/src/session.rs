@@ -16,7 +16,10 @@ use crate::datagram::path::{Path, REPEAT_DELAY, SEND_BURST};
 use crate::datagram::shards::{Layout, MessageHeader, Shard};
 use crate::frame::{Frame, FrameKind, Route};
 use crate::handshake::Introduction;
-use crate::limits::{BULK_LIMITS, CONSENSUS_LIMITS, MAX_ADDRESS_LENGTH, MAX_VERSION_LENGTH, REDIAL_SILENCE};
+use crate::limits::{
+    BULK_LIMITS, CONSENSUS_LIMITS, MAX_ADDRESS_LENGTH, MAX_VERSION_LENGTH, OTHER_PEER_FRAMES_PER_SECOND,
+    OVERLOAD_FRAME_RATE_DIVISOR, REDIAL_SILENCE,
+};
 use crate::message::ReceiveBudget;
 use crate::metrics::Counters;
 use crate::ping::{IDLE_PING_INTERVAL, PingState};
@@ -221,8 +224,15 @@ impl Session {
     }
 
     /// Counts one frame of `route`, and returns the time until that route is within its frame rate again.
-    pub(crate) fn charge_frame(&self, route: Route, now: Instant) -> Duration {
-        let cost = Duration::from_secs(1) / route.get_limits().frames_per_second;
+    /// `total_bucket` counts the frames of all peers that are not reserved.
+    pub(crate) fn charge_frame(&self, route: Route, total_bucket: &Mutex<TokenBucket>, now: Instant) -> Duration {
+        let mut cost = Duration::from_secs(1) / route.get_limits().frames_per_second;
+        let total_cost = Duration::from_secs(1) / OTHER_PEER_FRAMES_PER_SECOND;
+        if !self.budget.is_reserved.load(Ordering::Relaxed)
+            && total_bucket.lock().try_consume(now, total_cost, BURST_DURATION).is_none()
+        {
+            cost *= OVERLOAD_FRAME_RATE_DIVISOR;
+        }
         self.frame_buckets[route as usize].lock().consume(now, cost).saturating_sub(BURST_DURATION)
     }
 

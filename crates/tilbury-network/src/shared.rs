@@ -1,7 +1,7 @@
 //! The state that all tasks share, and the rules that admit and close sessions.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -26,6 +26,7 @@ use crate::message::ReceiveBudget;
 use crate::metrics::Counters;
 use crate::session::{Session, SessionParameters};
 use crate::tls::{Stream, Tls};
+use crate::token_bucket::TokenBucket;
 use crate::{Event, Hello, Message, Permit};
 
 /// Interval at which a node sends the endpoints of its peers to all of them, in addition to each session's start.
@@ -49,6 +50,13 @@ impl Peers {
         self.sessions.get(peer).is_some_and(|session| session.is_responsive() && !session.has_stalled_connection())
     }
 
+    pub(crate) fn set_reserved_keys(&mut self, keys: HashSet<NetworkKey>) {
+        for (peer, budget) in &self.budgets {
+            budget.upgrade().inspect(|budget| budget.is_reserved.store(keys.contains(peer), Ordering::Relaxed));
+        }
+        self.reserved_keys = keys;
+    }
+
     fn get_or_create_budget(&mut self, peer: NetworkKey) -> Result<Arc<ReceiveBudget>, Refusal> {
         self.budgets.retain(|_, budget| budget.strong_count() > 0);
         if let Some(budget) = self.budgets.get(&peer).and_then(Weak::upgrade) {
@@ -58,7 +66,7 @@ impl Peers {
         if other_peer_count >= MAX_OTHER_PEER_COUNT && !self.reserved_keys.contains(&peer) {
             return Err(Refusal::AtCapacity);
         }
-        let budget = Arc::new(ReceiveBudget::new());
+        let budget = Arc::new(ReceiveBudget::new(self.reserved_keys.contains(&peer)));
         self.budgets.insert(peer, Arc::downgrade(&budget));
         Ok(budget)
     }
@@ -90,6 +98,8 @@ pub(crate) struct Shared {
     pub(crate) peers: RwLock<Peers>,
     pub(crate) address_book: Mutex<AddressBook>,
     pub(crate) faults: Arc<FaultInjector>,
+    /// The frames of all peers that are neither seeds nor known peers.
+    pub(crate) other_frame_bucket: Mutex<TokenBucket>,
     pub(crate) datagram_queue: DatagramQueue,
     pub(crate) is_udp_blocked: AtomicBool,
     /// When a seed or a known peer last refused a dial because another process has this network key.

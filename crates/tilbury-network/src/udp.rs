@@ -139,7 +139,7 @@ fn receive_packet(shared: &Shared, packet: &mut [u8], source: SocketAddr) -> Opt
     shared.counters.datagrams.received_frames.add(1);
     shared.counters.datagrams.received_bytes.add(packet.len());
     for (route, payload) in messages {
-        session.charge_frame(route, now);
+        session.charge_frame(route, &shared.other_frame_bucket, now);
         let permit = session.budget.try_acquire(route, payload.len())?;
         shared.deliver_message(&session, route, payload, permit);
     }

@@ -1,0 +1,87 @@
+use tilbury_network::{Network, NetworkConfig, Receivers};
+use tilbury_types::fixtures::derive_network_key;
+use tilbury_types::{Endpoint, Outbound, Priority};
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+fn get_key(index: usize) -> NetworkKey {
+    derive_network_key(index).get_network_key()
+}
+
+fn start_network(index: usize) -> (Network, Receivers) {
+    let config = NetworkConfig {
+        listen_address: ([127, 0, 0, 1], 0).into(),
+        advertised_address: None,
+        secret_key: derive_network_key(index),
+        process_key: derive_network_key(index),
+        chain_id: ChainId::ZERO,
+        hello: Vec::new(),
+        seeds: Vec::new(),
+    };
+    Network::start(config).unwrap()
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "condition is false after {TIMEOUT:?}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
+async fn seat_overtakes_the_backlog_of_an_unknown_peer() {
+    let [(node, Receivers { events, sync, .. }), (unknown, _), (seat, _)] = [0, 1, 2].map(start_network);
+    for (dialer, index, listener) in [(&unknown, 0, &node), (&node, 2, &seat)] {
+        let address = listener.get_listen_address().to_string();
+        dialer.set_known_peers(vec![Endpoint { network_key: get_key(index), address }]);
+    }
+    wait_until(|| [&unknown, &seat].iter().all(|peer| peer.get_peers().contains(&get_key(0)))).await;
+    let message =
+        Outbound { to: vec![get_key(0)], priority: Priority::Consensus, expiry_us: u64::MAX, payload: "".into() };
+    for (peer, message_count) in [(&unknown, 100), (&seat, 1)] {
+        let expected_count = events.len() + message_count;
+        peer.send_messages(0, vec![(message.clone(), Duration::ZERO); message_count]);
+        wait_until(|| events.len() >= expected_count).await;
+    }
+    let inbound = Inbound { open_sessions: Vec::new(), events, gossip: mpsc::unbounded_channel().1, sync };
+    let mut inbox = Inbox::new(ChainId::ZERO, mpsc::unbounded_channel().1, inbound, mpsc::channel(1).1);
+    loop {
+        if let ReplicaInput::Network(NetworkEvent::Consensus(peer, _)) = inbox.receive_input(TIMEOUT).await.unwrap() {
+            return assert_eq!(peer, get_key(2));
+        }
+    }
+}
+
+#[test]
+fn expensive_inputs_leave_other_lanes_their_time_and_other_peers_their_turn() {
+    let mut scheduler = Scheduler::new();
+    for (index, kind, name) in [(0, InputKind::Event, "flood"), (1, InputKind::Gossip, "batch")] {
+        (0..1000).for_each(|_| scheduler.push_input(NetworkKey([index; 32]), false, kind, name));
+    }
+    scheduler.push_input(NetworkKey([2; 32]), false, InputKind::Event, "status");
+    let selections = [(); 23].map(|()| {
+        let selection = scheduler.select_input(true).unwrap();
+        scheduler.record_cost(Duration::from_millis(if selection == Selection::Peer("flood") { 10 } else { 1 }));
+        selection
+    });
+    let expected = [Selection::Peer("flood"), Selection::Peer("status"), Selection::Peer("batch"), Selection::Client];
+    assert_eq!(expected.map(|selection| selections.iter().filter(|it| **it == selection).count()), [1, 1, 11, 10]);
+}
+
+#[test]
+fn events_of_a_peer_keep_their_order_and_precede_its_other_inputs() {
+    let mut scheduler = Scheduler::new();
+    let inputs =
+        [(false, InputKind::Event), (false, InputKind::Event), (true, InputKind::Event), (true, InputKind::Sync)];
+    for (index, (is_reserved, kind)) in inputs.into_iter().enumerate() {
+        scheduler.push_input(NetworkKey::ZERO, is_reserved, kind, index);
+    }
+    for index in 0..inputs.len() {
+        assert_eq!(scheduler.select_input(false), Some(Selection::Peer(index)));
+        scheduler.record_cost(Duration::from_millis(1));
+    }
+    assert_eq!(scheduler.select_input(false), None);
+}
