@@ -22,6 +22,9 @@ congestion check also ignored overdue echoes, so it cleared under the worst cong
 Over four seeds, the p99 fell from 6.9 to 9.1 s to 3.5 to 4.3 s. The throughput did not change: 90,000 to 116,000 before, and
 96,000 to 117,000 after. That is under half of what the relays could send, and remains open.
 
+With the final limit of 512 signatures, 11 of 12 seeds had a p99 of 3.6 to 4.8 s, and seed 4 had 7.6 s. So the collapse is rarer, and
+not gone.
+
 **Cost:** A slow gateway adds the hop to a relay.
 
 **Test:** `excess_over_the_links_capacity_is_refused`, and `known_issue_overloaded_links_carry_most_of_their_capacity`.

@@ -29,8 +29,9 @@ export async function runWithPage(test) {
 
 /** Asserts that nothing is cut off and no number is split. With `SCREENSHOT_DIRECTORY` set, it saves the page as `name`. */
 export async function checkLayout(page, name) {
+  // Only on a phone may a table scroll sideways.
   const overflowing = await page.evaluate(() =>
-    [...document.querySelectorAll("html, section, .figures div")]
+    [...document.querySelectorAll(`html, section, .figures div${window.innerWidth < 400 ? "" : ", .scroll"}`)]
       .filter((element) => element.scrollWidth > element.clientWidth)
       .map((element) => element.outerHTML.slice(0, 80)),
   );
