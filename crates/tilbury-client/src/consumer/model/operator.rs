@@ -16,7 +16,7 @@ use crate::clock::SIMULATED_TIMES_MS;
 use crate::consumer::ranges;
 use crate::{EventKind, PaymentRecord, PositionError, StorageError, Terminal, read_gaps, read_payment_records};
 
-const STEP_COUNT: usize = 60;
+const STEP_COUNT: usize = 68;
 const DAY_MS: u64 = 86_400_000;
 
 type Verdict = Result<(), String>;
@@ -42,6 +42,10 @@ pub(super) struct Operator {
 impl Operator {
     pub(super) fn new(seed: u64) -> Self {
         let directory = super::create_directory();
+        if seed % 2 == 1 {
+            // A file in place of the state directory leaves one marker.
+            fs::write(directory.path().join("state"), []).unwrap();
+        }
         let (process, backups, settled_sequences, log) = Default::default();
         Self {
             random: StdRng::seed_from_u64(seed),
@@ -60,7 +64,7 @@ impl Operator {
     pub(super) fn run_steps(&mut self) -> Verdict {
         for _ in 0..STEP_COUNT {
             self.update_clock();
-            match self.random.random_range(0..100) {
+            match self.random.random_range(0..108) {
                 0..22 => self.receive_payment(),
                 22..30 => self.chain.advance_time(self.random.random_range(0..200)),
                 30..58 => self.follow_honest_gateway()?,
@@ -69,7 +73,11 @@ impl Operator {
                 72..78 => self.fill_gap()?,
                 78..84 => self.interrupt_commit()?,
                 84..90 => self.back_up_files(),
-                _ => self.cause_accident()?,
+                90..94 => self.back_up_open_gap()?,
+                _ => {
+                    let backup_index = self.random.random::<u32>() as usize;
+                    self.cause_accident(backup_index)?;
+                }
             }
         }
         self.clock_lag_ms = 0;
@@ -263,16 +271,28 @@ impl Operator {
         }
     }
 
+    /// Takes a backup with a gap that the original then fills, and has an accident with that backup.
+    fn back_up_open_gap(&mut self) -> Verdict {
+        self.follow_honest_gateway()?;
+        self.receive_payment();
+        self.pass_pruned_payments()?;
+        self.back_up_files();
+        self.chain.advance_time(0);
+        self.follow_honest_gateway()?;
+        self.fill_gap()?;
+        self.cause_accident(self.backups.len().saturating_sub(1))
+    }
+
     /// Continues at a new path, whose file has another creation time than every earlier one.
     fn move_to_new_path(&mut self) {
         std::thread::sleep(std::time::Duration::from_millis(11));
         self.path = self.directory.path().join(format!("till-{}.db", self.log.len()));
     }
 
-    fn cause_accident(&mut self) -> Verdict {
+    fn cause_accident(&mut self, backup_index: usize) -> Verdict {
         self.process = None;
         self.chain.advance_time(self.random.random_range(0..40));
-        let (accident, backup_index) = (self.random.random_range(0..11), self.random.random::<u32>() as usize);
+        let accident = self.random.random_range(0..11);
         let backup_index = backup_index.checked_rem(self.backups.len());
         match (accident, backup_index.map(|index| self.backups[index].clone())) {
             (0, _) => {
@@ -302,7 +322,7 @@ impl Operator {
                 self.chain.advance_time(1);
                 return self.follow_honest_gateway();
             }
-            (8, Some([database, marker])) => {
+            (8, Some([database, marker])) if self.path.with_file_name("state").is_dir() => {
                 self.log.push(format!("backup {backup_index:?} overwrites the directory"));
                 fs::write(&self.path, database).unwrap();
                 fs::write(self.get_marker_path(), marker).unwrap();

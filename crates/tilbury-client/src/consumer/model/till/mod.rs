@@ -20,7 +20,7 @@ use crate::guard::{Guard, assert_guards_are_needed};
 use crate::{Checkout, EventKind, Invoice, InvoiceStatus, Outcome, PaymentRecord, Terminal, prune_payment_records};
 
 const STEP_COUNT: usize = 160;
-/// A clock that is 5 s ahead cannot be told from a delay.
+/// A clock that is 5 s ahead from the start cannot be told from a delay.
 const MAX_EXPIRY_ERROR_MS: u64 = 7000;
 const PRICE: u64 = 10;
 
