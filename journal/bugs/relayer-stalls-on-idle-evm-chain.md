@@ -8,7 +8,7 @@
 **Cause.** The simulation ran at the time of the latest block, and the contract refuses a header that is 60 s ahead of that.
 
 **Fix.** The simulation has the expected time of the next block as a block override, and is repeated without it if that fails. That
-time is the local clock's until the first own transaction is mined, and then that block's time plus monotonic time. With the
+time is the local clock's until a mined transaction fails, and then that block's time plus monotonic time. With the
 local clock alone, a clock that is ahead would send the same failing transaction again and again.
 
 **Cost.** One more request per simulation. An idle chain needs a node that accepts block overrides; only anvil was tried.

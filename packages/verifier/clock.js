@@ -23,6 +23,8 @@ export class ChainClock {
   /** The first of the latest stale audits that have advanced steadily, and the number of gateways left since. */
   #staleRun = null;
   #isLocalClockAhead = false;
+  /** The gateways with a stale audit since the latest current one. */
+  #staleGateways = new Set();
   /** Whether `#bestAudit` is known not to be from a stall. */
   #isCalibrated = false;
   /** It changes with a step of the wall clock, and with a suspension, in which the monotonic clock stops. */
@@ -49,7 +51,9 @@ export class ChainClock {
     if (this.#hasStepped()) [this.#staleRun, this.#isLocalClockAhead, this.#isCalibrated] = [null, false, false];
     this.#wallOffsetMs = readWallOffsetMs();
     if (timestampMs > this.#getLowerBoundMs(arrivalTimeMs)) this.#bestAudit = audit;
+    this.#staleGateways.add(audit.gatewayUrl);
     if (!isStale) {
+      this.#staleGateways.clear();
       [this.#staleRun, this.#isLocalClockAhead, this.#isCalibrated] = [null, false, true];
     } else if (timestampMs > this.blockTimeMs) {
       const run = this.#staleRun;
@@ -66,6 +70,14 @@ export class ChainClock {
   estimateTimeMs() {
     const timeMs = this.#getLowerBoundMs(performance.now()) + FINALITY_DELAY_MS;
     return this.#isLocalClockAhead && !this.#hasStepped() ? timeMs : Math.max(timeMs, Date.now());
+  }
+
+  /**
+   * Returns whether the estimate is below the local clock, although one of `gatewayUrls` has not shown its newest block.
+   * @param {(string | URL)[]} gatewayUrls
+   */
+  isProvisional(gatewayUrls) {
+    return this.#isLocalClockAhead && !gatewayUrls.every((url) => this.#staleGateways.has(url));
   }
 
   /** Returns whether the newest audited block is recent. */

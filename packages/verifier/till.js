@@ -186,6 +186,7 @@ export class Till {
     if (this.#clock.blockTimeMs < this.#clock.estimateTimeMs() - (performance.now() - startTimeMs)) {
       return "no gateway has proven a current block to followLane";
     }
+    if (this.#clock.isProvisional(this.#gatewayUrls ?? [])) return "the gateways that answer lag, or the local clock is ahead";
     const range = payments.map((payment) => findUnexaminedRange(state, payment)).find(Boolean);
     return range && `no gateway has proven the account's outgoing receipts ${range[0]} to ${range[1]}`;
   }

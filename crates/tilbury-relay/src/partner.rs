@@ -86,7 +86,7 @@ pub struct Partner {
     config: PartnerConfig,
     /// The nonce and the fees of the latest transaction that the node has accepted, or has refused for its fees.
     last_offer: Option<(u64, Eip1559Estimation)>,
-    /// The timestamp of the block with the latest own transaction, and when that block was read.
+    /// Once a mined transaction has failed: the timestamp of the block with the latest one, and when it was read.
     clock_sample: Option<(u64, Instant)>,
 }
 
@@ -158,6 +158,22 @@ impl Partner {
     async fn fetch_header(&self, block: EvmBlockId) -> Result<Header, RelayError> {
         let answer = self.provider.get_block(block).await.map_err(|error| self.convert_error(error))?;
         Ok(answer.ok_or_else(|| RelayError::Partner(format!("block {block} is unknown")))?.header)
+    }
+
+    /// Returns the latest block's number, and whether `contract` was recovered up to it, after `checked_number`.
+    pub(crate) async fn find_recovery(
+        &self,
+        contract: Address,
+        checked_number: Option<u64>,
+    ) -> Result<(u64, bool), RelayError> {
+        let number = self.fetch_header(EvmBlockId::latest()).await?.number;
+        let checked_number = checked_number.unwrap_or(number);
+        if number <= checked_number {
+            return Ok((checked_number, false));
+        }
+        let bridge = TilburyBridge::new(contract, &self.provider);
+        let events = bridge.HeaderTrusted_filter().from_block(checked_number + 1).to_block(number).query().await;
+        Ok((number, !events.map_err(|error| self.convert_error(error))?.is_empty()))
     }
 
     /// Runs `simulate` on the latest state, at the expected time of the next block or, if that fails, of the latest.
@@ -241,7 +257,10 @@ impl Partner {
         let receipt = (tokio::time::timeout(self.config.replacement_timeout, wait_until_mined).await)
             .map_err(|_| RelayError::NotMined { nonce, max_fee_per_gas: fees.max_fee_per_gas })?;
         // A local clock that is ahead of the chain's would otherwise let the same transaction fail again.
-        if let Ok(header) = self.fetch_header(EvmBlockId::latest()).await {
+        if (!receipt.status() || self.clock_sample.is_some())
+            && let Some(hash) = receipt.block_hash
+            && let Ok(header) = self.fetch_header(hash.into()).await
+        {
             self.clock_sample = Some((header.timestamp, Instant::now()));
         }
         if !receipt.status() {

@@ -8,10 +8,10 @@ use alloy::sol_types::SolCall;
 use tilbury_api::{BlockContents, ReceiptPage, ReceiptStream, paths};
 use tilbury_client::{Gateway, GatewayError, limit_response_time};
 use tilbury_light::{CatchUpPage, CatchUpStep, LightClient};
-use tilbury_types::merkle::{build_path, iterate_siblings};
+use tilbury_types::merkle::{build_path, compute_root_from_path, hash_history_leaf, iterate_siblings};
 use tilbury_types::{
-    AncestryProof, FinalityCertificate, FinalityProof, HandoffProof, Height, PaymentProof, Proof, Term, ValidatorSet,
-    encode,
+    AncestryProof, FinalityCertificate, FinalityProof, HandoffProof, Header, HeaderProof, Height, PaymentProof, Proof,
+    ReceiptProof, Term, ValidatorSet, encode,
 };
 
 use crate::calldata::{build_witness, encode_receipts, get_certificate, get_signature};
@@ -28,6 +28,25 @@ pub(crate) async fn limit_request<T>(
     request: impl Future<Output = Result<T, GatewayError>>,
 ) -> Result<T, GatewayError> {
     limit_response_time(REQUEST_TIMEOUT, request).await
+}
+
+/// Returns whether every path of `proof` leads to `anchor`. The contract reads no payment after its rate limit, so a
+/// simulation does not show that.
+fn leads_to_anchor(proof: &PaymentProof, anchor: &Header) -> bool {
+    let HeaderProof::Ancestry(AncestryProof { header, path }) = &proof.header else { return false };
+    let is_in_block = |entry: &ReceiptProof| {
+        compute_root_from_path(
+            entry.receipt.compute_leaf(),
+            entry.index.into(),
+            proof.receipt_count.into(),
+            &entry.path,
+        ) == Ok(header.receipts_root)
+    };
+    let root =
+        compute_root_from_path(hash_history_leaf(&header.compute_hash()), header.height.0, anchor.height.0, path);
+    (root == Ok(anchor.history_root) || (header == anchor && path.is_empty()))
+        && !proof.receipts.is_empty()
+        && proof.receipts.iter().all(is_in_block)
 }
 
 /// What one gateway offers to the contract in `state`.
@@ -83,7 +102,7 @@ impl Planner<'_> {
     }
 
     /// Returns the proofs of up to `payment_count` payments that the contract has not processed, up to the block at
-    /// `anchor_height`. It checks their lane and their order, and not their paths.
+    /// `anchor_height`. It checks their lane and their order.
     pub(crate) async fn fetch_payments(
         &self,
         payment_count: u64,
@@ -183,6 +202,9 @@ impl Planner<'_> {
         head: &FinalityProof,
         payments: &[PaymentProof],
     ) -> Result<Vec<u8>, RelayError> {
+        if !payments.iter().all(|proof| leads_to_anchor(proof, head.get_proven_header())) {
+            return Err(RelayError::UnexpectedAnswer("valid path from each payment to the final block"));
+        }
         let (proof, witness) = self.encode_proof(&Proof::Finality(head.clone())).await?;
         let blocks = payments.iter().map(|proof| encode_receipts(proof, head.get_proven_header())).collect();
         Ok(payOutCall { proof, witness, blocks }.abi_encode())

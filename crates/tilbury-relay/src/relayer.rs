@@ -44,6 +44,8 @@ pub struct Relayer {
     views: Views,
     /// The contract's finalized block, if the latest step found it frozen or expired.
     unusable_block: Option<BlockId>,
+    /// While a fork is known, the last EVM block that was searched for a recovery that no step has observed.
+    checked_number: Option<u64>,
     /// For each gateway, the number of payments in its next batch. It is halved when a batch is too slow or too large.
     batch_sizes: Vec<u64>,
     step_count: usize,
@@ -53,7 +55,16 @@ impl Relayer {
     /// Creates a relayer. It performs no I/O.
     pub fn new(partner: Partner, contract: Address, pool: GatewayPool) -> Self {
         let batch_sizes = vec![MAX_BATCH_PAYMENT_COUNT; pool.get_gateways().len()];
-        Self { partner, contract, views: Views::new(&pool), unusable_block: None, pool, batch_sizes, step_count: 0 }
+        Self {
+            partner,
+            contract,
+            views: Views::new(&pool),
+            unusable_block: None,
+            checked_number: None,
+            pool,
+            batch_sizes,
+            step_count: 0,
+        }
     }
 
     /// Sends the most urgent transaction, if any. Each step uses the next gateway, so that none can withhold a payment.
@@ -75,6 +86,7 @@ impl Relayer {
         }
         let mut sources = Vec::new();
         if self.views.fork.is_none() {
+            self.checked_number = None;
             let trusted = match self.views.load_trusted_state(state).await {
                 Ok(trusted) => trusted,
                 Err(cause) => return self.submit_rival_block(state, &gateways[first_index], cause).await,
@@ -82,6 +94,14 @@ impl Relayer {
             sources.extend(self.views.update_sources(state, &trusted).await.into_iter().enumerate());
         }
         if let Some(fork) = self.views.fork.clone() {
+            match self.partner.find_recovery(self.contract, self.checked_number).await {
+                Ok((_, true)) => {
+                    self.views = Views::new(&self.pool);
+                    return Ok(None);
+                }
+                Ok((number, false)) => self.checked_number = Some(number),
+                Err(cause) => tracing::warn!(%cause, "cannot search for a recovery of the contract"),
+            }
             return self.submit_fork(state, &fork).await;
         }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures_util::future::{join_all, select_ok};
-use tilbury_api::ErrorCode;
 use tilbury_client::{Gateway, GatewayError, GatewayPool, get_unix_time_ms};
 use tilbury_light::LightClient;
 use tilbury_types::{BlockId, FinalityProof, Height, Proof};
@@ -88,18 +87,14 @@ impl Source {
     ) -> Result<Option<Fork>, RelayError> {
         let (head_id, planner) = (self.head.get_proven_header().compute_id(), Planner { state, gateway });
         let compare_block = async |(id, claim): (&BlockId, &Option<Claim>)| {
-            let proof = match limit_request(async { Ok(self.prove_block(&planner, id.height).await) }).await? {
-                // A gateway that lacks the block shows no fork.
-                Err(RelayError::Gateway(GatewayError::Refused(error))) if error.code == ErrorCode::Pruned => {
-                    return Ok(None);
-                }
-                result => result?,
-            };
+            let proof = limit_request(async { Ok(self.prove_block(&planner, id.height).await) }).await??;
             let is_rival = proof.get_proven_header().compute_id() != *id;
             let rival = Claim { gateway: gateway.clone(), proof: Proof::Finality(proof) };
             Ok(is_rival.then(|| Fork { height: id.height, known: claim.clone(), rival }))
         };
-        let lower_blocks = blocks.iter().filter(|(id, _)| id.height <= head_id.height && **id != head_id);
+        // An honest gateway can lack the headers of earlier terms.
+        let heights = state.parameters.get_root_height(state.get_oldest_term())..=head_id.height;
+        let lower_blocks = blocks.iter().filter(|(id, _)| heights.contains(&id.height) && **id != head_id);
         let results = join_all(lower_blocks.map(compare_block)).await;
         results.into_iter().filter_map(Result::transpose).min_by_key(Result::is_err).transpose()
     }

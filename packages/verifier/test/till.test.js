@@ -175,6 +175,12 @@ test("a frozen till opens nothing, and never accepts the payments that it has pa
   await assert.rejects(acceptPayment(2), /abandoned fork/);
 });
 
+test("a lagging gateway proves nothing for an acceptance while another has not answered", async (context) => {
+  const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 25_000 }, { isDown: true }]);
+  refundPayment(2, "100.00");
+  await assert.rejects(acceptPayment(2), /may be refunded/);
+});
+
 test("known_issue_gateways_that_all_lag_from_the_start_shorten_invoices", async (context) => {
   const { lane, startTill, advanceTime } = createLane(context);
   const till = startTill([{ lagMs: 30_000 }]);

@@ -10,7 +10,7 @@ use tilbury_light::CatchUpPlanner;
 use tilbury_light::test_chain::TestChain;
 use tilbury_types::*;
 
-/// Returns the body for a request, or `None` for a failure.
+/// Returns the body for a request, or `None` for the refusal `pruned`.
 type Handler = Box<dyn Fn(&Url) -> Option<Vec<u8>> + Send>;
 
 pub(crate) struct MockGateway {
@@ -79,7 +79,8 @@ impl MockGateway {
         let handler = Arc::new(Mutex::<Handler>::new(Box::new(|_| None)));
         let gateway = Self { url: format!("http://{}", listener.local_addr().unwrap()), handler: handler.clone() };
         let router = axum::Router::new().fallback(async move |uri: Uri| {
-            handler.lock().unwrap()(&format!("http://gateway{uri}").parse().unwrap()).ok_or(StatusCode::BAD_GATEWAY)
+            handler.lock().unwrap()(&format!("http://gateway{uri}").parse().unwrap())
+                .ok_or((StatusCode::GONE, r#"{"code":"pruned","message":""}"#))
         });
         tokio::spawn(axum::serve(listener, router).into_future());
         gateway

@@ -275,6 +275,48 @@ async fn evm_gateway_that_withholds_handoffs_causes_one_set_change_for_a_waiting
     assert_eq!(kinds, ["set_change"]);
 }
 
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_refuses_a_padded_proof_that_the_rate_limit_hides_from_the_contract() {
+    let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    (0..3).for_each(|_| append_payment(&mut lane, LIMIT));
+    lane.chain.extend_to(Height(7));
+    gateways[0].set_handler(move |url| {
+        let body = lane.answer_request(url)?;
+        if url.path() != paths::RECEIPT_PROOFS {
+            return Some(body);
+        }
+        let mut page: tilbury_api::ReceiptPage = decode(&body).unwrap();
+        page.proofs.iter_mut().skip(2).for_each(|proof| proof.receipts[0].path = vec![Hash([1; 32]); 100]);
+        Some(encode(&page))
+    });
+    assert_eq!(run_steps(&mut relayer, 1).await, [""; 0]);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_pays_nothing_from_a_gateway_that_evades_the_comparison() {
+    let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    gateways[1].serve_chain(&mut lane.clone(), 3);
+    append_payment(&mut lane, 1);
+    lane.chain.extend_to(Height(9));
+    gateways[0].set_handler(move |url| lane.answer_request(url).filter(|_| url.query() != Some("height=3")));
+    assert_eq!(run_steps(&mut relayer, 2).await, [""; 0]);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_pays_after_a_recovery_between_two_of_its_steps() {
+    let Setup { mut fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    gateways[1].serve_chain(&mut lane.clone(), 3);
+    append_payment(&mut lane, 1);
+    gateways[0].serve_chain(&mut lane, 6);
+    assert_eq!(run_steps(&mut relayer, 1).await, ["conflict"]);
+    gateways[1].set_handler(|_| None);
+    trust_header(&mut fixture.admin, *fixture.bridge.address(), &lane.chain.create_client()).await.unwrap();
+    assert_eq!(run_steps(&mut relayer, 2).await, ["payout"]);
+}
+
 /// The steps of "Move a lane to a new contract" in docs/evm-bridge.md.
 #[tokio::test]
 #[ignore = "needs anvil"]
