@@ -307,11 +307,13 @@ export class LightClient {
         return this.#callWithState(state, method, body);
       }
     };
-    const result = await fetchOnce().catch(async (error) => {
+    const fetchAfterCatchUp = async (error) => {
       if (error.recovery !== "catch_up") throw error;
       await this.#catchUpWithin(gatewayUrl, CATCH_UP_TIMEOUT_MS);
       return fetchOnce();
-    });
+    };
+    // A term can end during a long catch-up.
+    const result = await fetchOnce().catch(fetchAfterCatchUp).catch(fetchAfterCatchUp);
     if (!hasUnknownAsset(result)) return result;
     if (hasCurrentAssets) throw buildGatewayError("the governance proof lacks an asset of the gateway's other proof");
     await this.fetchGovernance(gatewayUrl);

@@ -58,7 +58,8 @@ test("pays an asset that was added after genesis, past a gateway that denies eve
 
 test("a lying gateway makes no payment appear paid or expired", async (context) => {
   const [paidPayment, lostPayment] = [await signDollars(), await signDollars({ validityMs: 1 })];
-  assert.equal((await settlePayment(client, [gatewayUrl], paidPayment)).status, "paid");
+  const { status, receipt } = await settlePayment(client, [gatewayUrl], paidPayment);
+  assert.equal(status, "paid");
   const errors = [];
   const options = { timeoutMs: 1_000, onError: (error) => errors.push(error.message) };
   const swappingUrl = await startProxy(context, (path) => path.replace(lostPayment.id, paidPayment.id));
@@ -66,7 +67,8 @@ test("a lying gateway makes no payment appear paid or expired", async (context) 
   assert.match(errors.at(-1), /is not the receipt of/);
   assert.equal((await settlePayment(client, [swappingUrl, gatewayUrl], lostPayment)).status, "expired");
 
-  // The audit of a payment that has executed, as after its expiry.
+  // The audit of a payment that has executed, as after its expiry. An account proof counts it only from the next block on.
+  while ((await client.fetchAccount(gatewayUrl, paidPayment.sender)).timestamp_ms <= receipt.timestamp_ms);
   const oldPayment = { ...paidPayment, validUntilMs: lostPayment.validUntilMs };
   const denyProof = (path) => (path.startsWith("/v1/proofs/payment") ? null : path);
   assert.equal((await settlePayment(client, [await startProxy(context, denyProof)], oldPayment)).status, "paid");
