@@ -37,3 +37,22 @@ fn main() -> ExitCode {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn help_examples_use_the_default_gateway_port() {
+        let (mut commands, mut example_count) = (vec![super::Arguments::command()], 0);
+        while let Some(command) = commands.pop() {
+            let help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
+            for remainder in help.split("--gateway http://127.0.0.1:").skip(1) {
+                assert!(remainder.starts_with("7402"), "{help}");
+                example_count += 1;
+            }
+            commands.extend(command.get_subcommands().cloned());
+        }
+        assert_ne!(example_count, 0);
+    }
+}

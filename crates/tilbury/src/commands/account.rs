@@ -10,7 +10,7 @@ use crate::output::Output;
 
 /// Share an account among several keys, or show who can sign for it.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tilbury account show til1... --gateway http://127.0.0.1:8080")]
+#[command(after_help = "Example:\n  tilbury account show til1... --gateway http://127.0.0.1:7402")]
 pub(crate) struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -19,7 +19,7 @@ pub(crate) struct Arguments {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Show an account's signers and freezes, as one gateway reports them. They are not verified.
-    #[command(after_help = "Example:\n  tilbury account show til1... --gateway http://127.0.0.1:8080")]
+    #[command(after_help = "Example:\n  tilbury account show til1... --gateway http://127.0.0.1:7402")]
     Show {
         /// The account.
         address: Address,
@@ -29,7 +29,7 @@ enum Command {
     /// Replace the keys that sign for the account. It keeps its address, whose own key has no right unless it is listed.
     #[command(after_help = "Example:
   tilbury account set-signers --threshold 2 --signer til1...,til1...,til1... \\
-      --genesis genesis.json --gateway http://127.0.0.1:8080 --key treasury.key")]
+      --genesis genesis.json --gateway http://127.0.0.1:7402 --key treasury.key")]
     SetSigners {
         /// The number of signers that must sign a transaction.
         #[arg(long, value_name = "M")]

@@ -13,7 +13,7 @@ use crate::output::Output;
 
 /// Show an account's balances and counters, verified against a final block.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tilbury balance --genesis genesis.json --gateway http://127.0.0.1:8080 til1...")]
+#[command(after_help = "Example:\n  tilbury balance --genesis genesis.json --gateway http://127.0.0.1:7402 til1...")]
 pub(crate) struct Arguments {
     /// The account.
     address: Address,

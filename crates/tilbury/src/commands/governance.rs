@@ -29,7 +29,7 @@ pub(super) struct ChainArguments {
 ///
 /// It also stores the list of assets, from which commands without a gateway know those that genesis lacks.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  tilbury governance --genesis genesis.json --gateway http://127.0.0.1:8080")]
+#[command(after_help = "Example:\n  tilbury governance --genesis genesis.json --gateway http://127.0.0.1:7402")]
 pub(crate) struct Arguments {
     #[command(flatten)]
     chain: ChainArguments,

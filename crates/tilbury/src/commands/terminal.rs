@@ -14,7 +14,7 @@ use crate::output::Output;
 /// Run a merchant terminal, which releases goods exactly once for each final payment that matches an invoice.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  tilbury terminal --genesis genesis.json --gateway http://127.0.0.1:8080 --state till.db --address til1...
+  tilbury terminal --genesis genesis.json --gateway http://127.0.0.1:7402 --state till.db --address til1...
   tilbury invoice --genesis genesis.json --state till.db --reference INV-1 --amount 12.50")]
 pub(crate) struct Arguments {
     #[command(flatten)]

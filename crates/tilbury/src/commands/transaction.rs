@@ -74,7 +74,7 @@ enum Command {
     },
     /// Send the signed transactions, and prove the fate of each. A second run, on any machine, repeats nothing.
     #[command(
-        after_help = "Example:\n  tilbury transaction submit payroll.json --genesis genesis.json --gateway http://127.0.0.1:8080"
+        after_help = "Example:\n  tilbury transaction submit payroll.json --genesis genesis.json --gateway http://127.0.0.1:7402"
     )]
     Submit {
         /// The transaction file. The fates of several payments are written beside it, with the extension .results.csv.

@@ -23,7 +23,7 @@ use crate::output::Output;
 /// Create a state file that trusts a genesis document, and optionally a later checkpoint.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  tilbury light init --state light.state --genesis genesis.json --gateway http://127.0.0.1:8080")]
+  tilbury light init --state light.state --genesis genesis.json --gateway http://127.0.0.1:7402")]
 pub(super) struct InitArguments {
     /// The state file to create.
     #[arg(long, value_name = "FILE")]
@@ -70,9 +70,9 @@ impl InitArguments {
     group(ArgGroup::new("source").required(true).args(["state", "height"])),
     group(ArgGroup::new("destination").required(true).multiple(true).args(["output", "publish"])),
     after_help = "Example:
-  tilbury light create-checkpoint --key operator.key --state light.state --gateway http://127.0.0.1:8080 --publish
+  tilbury light create-checkpoint --key operator.key --state light.state --gateway http://127.0.0.1:7402 --publish
   tilbury light create-checkpoint --key operator.key --genesis genesis.json --height 912 --hash 5f0c... \\
-    --gateway http://127.0.0.1:8080 --publish"
+    --gateway http://127.0.0.1:7402 --publish"
 )]
 pub(super) struct CreateArguments {
     /// The account key file of the clients' operator: the authority's, unless they pinned another with --operator.
@@ -146,7 +146,7 @@ impl CreateArguments {
 #[command(
     group(ArgGroup::new("source").required(true).args(["checkpoint", "gateways"])),
     after_help = "Example:
-  tilbury light import-checkpoint --state till.db --gateway http://127.0.0.1:8080
+  tilbury light import-checkpoint --state till.db --gateway http://127.0.0.1:7402
   tilbury light import-checkpoint --state till.db today.checkpoint"
 )]
 pub(super) struct ImportArguments {

@@ -23,7 +23,7 @@ use crate::output::Output;
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tilbury light init --state light.state --genesis genesis.json
-  tilbury light sync --state light.state --gateway http://127.0.0.1:8080
+  tilbury light sync --state light.state --gateway http://127.0.0.1:7402
   tilbury light verify --state light.state payment.proof")]
 pub(crate) struct Arguments {
     #[command(subcommand)]
@@ -41,7 +41,7 @@ struct StateArguments {
 enum Command {
     Init(checkpoint::InitArguments),
     /// Catch up to a current final block. An interrupted run resumes where it stopped.
-    #[command(after_help = "Example:\n  tilbury light sync --state light.state --gateway http://127.0.0.1:8080")]
+    #[command(after_help = "Example:\n  tilbury light sync --state light.state --gateway http://127.0.0.1:7402")]
     Sync {
         #[command(flatten)]
         state: StateArguments,
@@ -54,7 +54,7 @@ enum Command {
     Verify(verify::Arguments),
     /// Fetch, verify and save the proof of a transaction's receipt.
     #[command(after_help = "Example:
-  tilbury light fetch-proof --state light.state --gateway http://127.0.0.1:8080 --output payment.proof 5f0c...")]
+  tilbury light fetch-proof --state light.state --gateway http://127.0.0.1:7402 --output payment.proof 5f0c...")]
     FetchProof {
         #[command(flatten)]
         state: StateArguments,

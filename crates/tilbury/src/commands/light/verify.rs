@@ -19,7 +19,7 @@ use crate::output::Output;
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   tilbury light verify --state light.state --genesis genesis.json payment.proof
-  tilbury light verify --state light.state --genesis genesis.json --gateway http://127.0.0.1:8080 last-year.proof")]
+  tilbury light verify --state light.state --genesis genesis.json --gateway http://127.0.0.1:7402 last-year.proof")]
 pub(super) struct Arguments {
     #[command(flatten)]
     state: StateArguments,

@@ -36,7 +36,7 @@ const MAX_WAIT_MS: u64 = 10_000;
 /// The exit code is 3 if no gateway retains some of the receipts. The file then lists their sequence numbers.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  tilbury statement --genesis genesis.json --gateway http://127.0.0.1:8080 til1... \\
+  tilbury statement --genesis genesis.json --gateway http://127.0.0.1:7402 til1... \\
       --since 2027-01-04 --until 2027-01-11 --output week-1.csv")]
 pub(crate) struct Arguments {
     /// The account.

@@ -25,8 +25,8 @@ use crate::output::Output;
 /// Send one payment or a file of payments, and prove the fate of each. It fails unless every payment is final.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:8080 --key payer.key --to til1... --amount 12.50
-  tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:8080 --key payer.key --file payroll.csv
+  tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key --to til1... --amount 12.50
+  tilbury transfer --genesis genesis.json --gateway http://127.0.0.1:7402 --key payer.key --file payroll.csv
 
 A file has a header with the columns recipient and amount, and optionally asset, lane, and one of reference,
 partner_address and refund per row. After a crash or a timeout, run the same command again: no row is paid twice.")]
