@@ -58,6 +58,7 @@ fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
     let (chain, merchant) = (network.format_chain_arguments(), network.merchant.clone());
     let transfer = format!("transfer {chain} --key payer.key --to {merchant} --asset USD --amount 7 --proof old.proof");
     let payment = workspace.run_command(&transfer).remove(0);
+    publish_checkpoint(&network, &network.gateway);
     assert_eq!(run_terminal(&network, &network.gateway, "--state old.db --first-sequence 1", 1), [1]);
 
     (0..network.validators.len()).for_each(|index| rotate_vote_key(&mut network, index));
@@ -106,6 +107,7 @@ fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
     publish_checkpoint(&network, &gateway);
     workspace.run_command(&format!("light import-checkpoint --state old.db --gateway {url}"));
     assert_eq!(run_terminal(&network, &gateway, "--state old.db", 2), [2]);
+    publish_checkpoint(&network, &gateway);
     assert_eq!(run_terminal(&network, &gateway, "--state new.db --first-sequence 2", 2), [2]);
     publish_checkpoint(&network, &gateway);
     workspace.run_command(&format!("light init --state dispute.state {chain}"));

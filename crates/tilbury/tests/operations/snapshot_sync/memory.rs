@@ -4,7 +4,7 @@ use tilbury_types::Address;
 
 use super::{assert_loads_peer_snapshot, wait_for_pruning};
 use crate::network::{Network, SHORT_RETENTION};
-use crate::workspace::Workspace;
+use crate::workspace::{Workspace, wait_until};
 
 const ACCOUNT_COUNT: usize = 490_000;
 
@@ -17,9 +17,11 @@ fn known_issue_snapshot_of_a_peer_is_loaded_beside_the_ledger() {
     workspace.write_file("balances.csv", [workspace.read_file("balances.csv"), rows.into_bytes()].concat());
     network.assemble_genesis();
     network.validators[0].set_config(SHORT_RETENTION);
-    network.start_nodes();
+    network.gateway.start_process();
+    wait_until("the gateway has a ledger", || !network.gateway.find_log_entries("loaded the ledger").is_empty());
     let usual_kib = network.gateway.read_peak_memory_kib();
     network.gateway.stop_process();
+    network.validators[0].start_process();
     wait_for_pruning(&network.validators);
     assert_loads_peer_snapshot(&mut network.gateway);
     let peak_kib = network.gateway.read_peak_memory_kib();
