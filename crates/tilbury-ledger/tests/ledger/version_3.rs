@@ -114,3 +114,11 @@ fn known_issue_offline_transaction_cannot_repeat_an_ordinary_one() {
     let codes = chain.execute_transactions(&[chain.sign_jointly(&[0], &offline)]);
     assert_eq!(codes, [SALT_USED], "known issue: the salt of an ordinary transaction lasts 15 minutes");
 }
+
+/// The rules of version 2 cannot change, so a chain needs the switch.
+#[test]
+#[should_panic(expected = "known issue: the fee rose after the signature")]
+fn known_issue_version_2_charges_a_fee_rise_at_once() {
+    let fees = change_fees(&mut TestChain::with_version_2_genesis());
+    assert_eq!(fees[0], 110, "known issue: the fee rose after the signature");
+}
