@@ -58,6 +58,9 @@ pub(super) struct Transfer {
     /// Selects the peer of the next probe.
     probe_count: usize,
     probe: Probe,
+    /// The time for which probes have shared the link, in total and since `progress`. It does not count against the source.
+    probing_us: u64,
+    silent_probing_us: u64,
 }
 
 fn build_chunk_query(height: Height, snapshot_size: u64, index: u64) -> Query {
@@ -80,6 +83,8 @@ impl Transfer {
             initial_size,
             progress: (start_us, initial_size),
             probe_count: 0,
+            probing_us: 0,
+            silent_probing_us: 0,
             probe: Probe::Waiting { since_us: start_us, start_us: start_us + SILENCE_TIMEOUT_US },
         }
     }
@@ -112,10 +117,15 @@ impl Transfer {
                 session.requests.add_query(build_chunk_query(height, offer.size, 0), Target::Peer(peer));
                 self.probe = Probe::Chunk { plan, start_us: now_us };
             }
-            (Event::Response(_, _, Response::Chunk(bytes)), Probe::Chunk { plan, start_us })
-                if self.is_overtaken(now_us, bytes.len(), now_us - start_us) =>
-            {
-                return Some(Ending::Overtaken(plan));
+            (Event::Response(_, _, Response::Chunk(bytes)), Probe::Chunk { plan, start_us }) => {
+                let duration_us = now_us - start_us;
+                self.probing_us += duration_us;
+                self.silent_probing_us += now_us - start_us.max(self.progress.0);
+                if self.is_overtaken(now_us, bytes.len(), duration_us) {
+                    return Some(Ending::Overtaken(plan));
+                }
+                // The source has the link for at least as long.
+                self.schedule_probe(now_us + duration_us);
             }
             (Event::Response(..) | Event::Loss(..), _) => self.schedule_probe(now_us),
             (Event::Written(Written::Chunk), _) => self.written_count += 1,
@@ -129,10 +139,11 @@ impl Transfer {
     fn is_overtaken(&self, now_us: u64, probe_size: usize, probe_duration_us: u64) -> bool {
         let estimate_size_since =
             |time_us: u64| probe_size as u128 * u128::from(now_us - time_us) / u128::from(probe_duration_us.max(1));
+        let received_size = u128::from(self.progress.1 - self.initial_size);
         let stored_size = u128::from(self.written_count) * SNAPSHOT_CHUNK_SIZE as u128;
-        let is_slow =
-            estimate_size_since(self.start_us) > TAKEOVER_FACTOR * u128::from(self.progress.1 - self.initial_size);
-        let is_silent = now_us >= self.get_silence_start_us() && estimate_size_since(self.progress.0) > stored_size;
+        let is_slow = estimate_size_since(self.start_us + self.probing_us) > TAKEOVER_FACTOR * received_size;
+        let is_silent = now_us >= self.get_silence_start_us()
+            && estimate_size_since(self.progress.0 + self.silent_probing_us) > stored_size.max(received_size);
         self.queued_count == self.written_count && (is_slow || is_silent)
     }
 
@@ -168,7 +179,7 @@ impl Transfer {
         let ((peer, height), chunk_count) = (self.source, self.size.div_ceil(SNAPSHOT_CHUNK_SIZE as u64));
         let received_size = session.requests.get_received_size(&peer);
         if received_size != self.progress.1 || self.queued_count == self.requested_count {
-            self.progress = (session.time.monotonic_us, received_size);
+            (self.progress, self.silent_probing_us) = ((session.time.monotonic_us, received_size), 0);
         }
         while self.requested_count < chunk_count.min(self.written_count + WINDOW_LENGTH) {
             session

@@ -35,7 +35,7 @@ pub(crate) enum Target {
     AnySource,
     /// One peer. The query is lost if that peer lacks the data, sends invalid data or is silent.
     Peer(NetworkKey),
-    /// The same, except that the query is repeated after a silence.
+    /// The same, except that the peer has no timeout, because a repetition would load a slow link further.
     PeerWithRetries(NetworkKey),
 }
 
@@ -326,7 +326,9 @@ impl Requests {
     }
 
     fn iterate_timeouts(&self) -> impl Iterator<Item = (NetworkKey, u64)> {
-        let busy_peers = self.peers.iter().filter(|(_, record)| record.attempt_count > 0);
+        let has_timeout = |peer| self.queries.values().all(|open| open.target != Target::PeerWithRetries(peer));
+        let busy_peers =
+            self.peers.iter().filter(move |(peer, record)| record.attempt_count > 0 && has_timeout(**peer));
         busy_peers.map(|(peer, record)| (*peer, record.active_us + SILENCE_TIMEOUT_US))
     }
 

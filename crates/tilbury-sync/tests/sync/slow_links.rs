@@ -126,3 +126,19 @@ fn large_blocks_complete_on_a_slow_link_with_few_duplicates() {
     let sent_size: u64 = cluster.peers.iter().map(|peer| peer.sent_size).sum();
     assert!(sent_size < 2 * needed_size, "{sent_size} bytes for {needed_size}");
 }
+
+/// TCP flows can share a slow link that unfairly.
+#[test]
+fn source_that_each_probe_starves_is_kept_and_sends_no_chunk_twice() {
+    let mut cluster = start_join(2, 125_000);
+    while cluster.snapshot_heights.is_empty() {
+        let probe_size = cluster.peers[1].sent_size;
+        cluster.run_for(10);
+        cluster.peers[0].bytes_per_second = if cluster.peers[1].sent_size > probe_size { 0 } else { 125_000 };
+        // The model gives half of the link to a source that does not use it.
+        cluster.bytes_per_second = 250_000 - cluster.peers[0].bytes_per_second;
+    }
+    assert_eq!(cluster.wait_for_end(), []);
+    let chunk_count = cluster.peers[0].requests.iter().filter(|it| matches!(it, Request::Chunk { .. })).count();
+    assert_eq!(chunk_count as u64, get_snapshot_size().div_ceil(1 << 20));
+}
