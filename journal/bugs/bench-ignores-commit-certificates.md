@@ -7,7 +7,7 @@
 **Cause.** The check compared the heights that clients had verified with the nodes' finalized heights. A commit certificate
 reaches a client about one slot before its block is finalized.
 
-**Fix.** The check counts the last commit of each node's current process, and compares the hashes of all committed blocks.
+**Fix.** With that finality mode, the check counts the last commit of each node's current process, and compares the hashes of all committed blocks.
 
 **Cost.** None.
 

@@ -135,7 +135,7 @@ pub struct HarnessFigures {
 pub fn build_report(plan: &Plan, directories: &[PathBuf]) -> Result<Report> {
     let measurements = &Measurements::read_directories(plan, directories)?;
     let windows = TransferWindows::new(measurements);
-    let mut violations = safety::check_safety(measurements);
+    let mut violations = safety::check_safety(measurements, plan.workload.finality);
     let liveness = liveness::check_liveness(&plan.cluster, measurements);
     liveness::describe_violations(&plan.cluster, measurements, &liveness, &mut violations);
     windows.check_payments(&mut violations);

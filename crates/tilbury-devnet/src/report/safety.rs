@@ -1,5 +1,6 @@
 //! The checks of P1 and P2 over the traces of all nodes and the blocks that clients accepted.
 
+use tilbury_api::FinalityMode;
 use tilbury_types::Height;
 
 use super::measurements::Measurements;
@@ -8,7 +9,7 @@ use crate::plan::ProcessName;
 use crate::results::{NodeSummary, Promise, Violations};
 
 /// Checks P1 and P2, and returns the violations together with those that the parts found.
-pub(super) fn check_safety(measurements: &Measurements) -> Violations {
+pub(super) fn check_safety(measurements: &Measurements, finality: FinalityMode) -> Violations {
     let mut violations = measurements.violations.clone();
     let mut deliveries = measurements.deliveries.clone();
     let reported_height = deliveries.blocks.keys().next_back().copied().unwrap_or_default();
@@ -18,7 +19,10 @@ pub(super) fn check_safety(measurements: &Measurements) -> Violations {
         let committed_blocks = summary.committed.iter().map(|(_, block)| *block);
         // A commit certificate reaches clients before the next block finalizes its block.
         let last_start_us = summary.starts.last().map_or(0, |start| start.time_us);
-        let last_commit = summary.committed.last().filter(|(time_us, _)| *time_us > last_start_us);
+        let last_commit = summary
+            .committed
+            .last()
+            .filter(|(time_us, _)| finality == FinalityMode::Commit && *time_us > last_start_us);
         stored_height = stored_height.max(last_commit.map_or(Height(0), |(_, block)| block.height));
         started_blocks
             .chain(committed_blocks)
@@ -105,7 +109,7 @@ mod tests {
     }
 
     fn list_safety_violations(measurements: &Measurements) -> Vec<Promise> {
-        check_safety(measurements).0.iter().map(|violation| violation.promise).collect()
+        check_safety(measurements, FinalityMode::DirectChild).0.iter().map(|violation| violation.promise).collect()
     }
 
     #[test]
@@ -125,7 +129,9 @@ mod tests {
             measurements.deliveries.record_block("a terminal", build_block(40, 0));
             let summary = measurements.nodes.get_mut(&ProcessName::Validator(0)).unwrap();
             summary.committed.push((40 * SECOND_US, build_block(40, hash_byte)));
-            assert_eq!(list_safety_violations(&measurements), expected);
+            let violations = check_safety(&measurements, FinalityMode::Commit).0;
+            assert_eq!(Vec::from_iter(violations.iter().map(|violation| violation.promise)), expected);
+            assert!(list_safety_violations(&measurements).contains(&Promise::P2));
         }
     }
 
