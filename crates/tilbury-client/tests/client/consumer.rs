@@ -1,3 +1,4 @@
+mod acceptance;
 mod forks;
 mod links;
 mod restores;

@@ -242,3 +242,12 @@ fn error_of_any_spreadsheet_is_no_reference() {
     }
     assert_eq!(read_amounts("to,amount,ref\nADDRESS,1,#A1042\n"), Ok(vec![100]));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the currency of a title is ignored")]
+fn known_issue_title_with_an_unlisted_spelling_pays_the_default_asset() {
+    for title in ["(Kes)", "(Eur)", "(gbp)", "- Euros", "in Canadian dollars"] {
+        let result = read_amounts(&format!("Payroll {title}\nto,amount\nADDRESS,1\n"));
+        assert!(result.is_err(), "known issue: the currency of a title is ignored: {title}");
+    }
+}

@@ -90,8 +90,7 @@ fn paused_node_needs_claims_that_were_not_queued_during_the_pause() {
     assert!(node.get_status().is_caught_up);
 }
 
-#[test]
-fn validator_with_a_majority_of_sessions_signs_only_while_certificates_arrive() {
+fn start_with_majority_of_sessions() -> TestNode {
     // Seats 5 and 6 hold a third of the stake together, and less than half of the other seats' stake.
     let mut seats = SET.get_seats().to_vec();
     seats[6].stake = Stake(2);
@@ -99,6 +98,12 @@ fn validator_with_a_majority_of_sessions_signs_only_while_certificates_arrive() 
     disk.tip.child_validator_set = set.into();
     let mut node = TestNode::start(Some(0), disk, 0);
     [5, 6].into_iter().for_each(|seat| node.submit_input(Input::PeerDisconnected(get_peer(seat))));
+    node
+}
+
+#[test]
+fn validator_with_a_majority_of_sessions_signs_only_while_certificates_arrive() {
+    let mut node = start_with_majority_of_sessions();
     for round in 1..4 {
         node.send_quorum(TestBlock::from_genesis().to_certificate(round));
         node.wait_until(round * 10_000);
@@ -106,4 +111,16 @@ fn validator_with_a_majority_of_sessions_signs_only_while_certificates_arrive() 
     }
     node.wait_until(33_000);
     assert!(node.get_status().is_suspended);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a majority of sessions does not end a suspension")]
+fn known_issue_validator_with_a_failed_link_stays_suspended_after_a_stall() {
+    let mut node = start_with_majority_of_sessions();
+    for round in 1..4 {
+        node.wait_until(15_000 + round * 5000);
+        node.send_quorum(TestBlock::from_genesis().to_certificate(round));
+    }
+    node.wait_until(35_000);
+    assert!(!node.get_status().is_suspended, "known issue: a majority of sessions does not end a suspension");
 }

@@ -92,3 +92,38 @@ async fn known_issue_expired_client_refuses_a_false_checkpoint_of_a_leaked_key()
         "known issue: an expired client trusts a leaked operator key"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a payout precedes the freeze")]
+async fn known_issue_payout_precedes_the_freeze_of_a_cross_check() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
+    fork.execute_transfers([build_payout(1000, b"B")]);
+    chain.append_blocks(3);
+    // The second gateway answers only HTTP requests, so no subscription reveals the conflict before the cross-check does.
+    let gateways = [MockGateway::start(&fork, Fault::None), MockGateway::start(&chain, Fault::Silent)];
+    let mut bridge = open_consumer(&path, &chain, create_pool(&gateways), Bridge);
+    limit_time(async { while bridge.process_event().await.is_ok() {} }).await;
+    assert!(read_light_client(&path).unwrap().get_conflict().is_some());
+    assert_eq!(Bridge::read_balances(&path).unwrap(), [], "known issue: a payout precedes the freeze");
+}
+
+/// `light sync --cross-check` makes the same two calls.
+#[tokio::test]
+#[should_panic(expected = "known issue: cross_check_gateways misses a fork in an earlier term")]
+async fn known_issue_light_sync_misses_a_fork_in_an_earlier_term() {
+    let chain = MockChain::new();
+    let fork = chain.create_fork();
+    chain.append_blocks(53);
+    fork.execute_transfers([build_payout(1000, b"B")]);
+    let gateways = [&chain, &fork].map(|chain| MockGateway::start(chain, Fault::None));
+    let config =
+        QueryConfig { max_staleness: crate::TEST_TIMEOUT, response_timeout: crate::TEST_TIMEOUT, ..Default::default() };
+    let mut client = QueryClient::new(create_pool(&gateways), chain.create_client(), config);
+    client.catch_up().await.unwrap();
+    assert!(client.get_light_client().get_term() > fork.lock().get_finalized_term());
+    assert!(
+        matches!(client.cross_check_gateways().await, Err(ClientError::Unusable(_))),
+        "known issue: cross_check_gateways misses a fork in an earlier term"
+    );
+}

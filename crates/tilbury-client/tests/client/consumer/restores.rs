@@ -46,27 +46,29 @@ fn copy_fixture(name: &str, directory: &Path) -> PathBuf {
     path
 }
 
+/// Returns a till in format 1 that has a current header and has processed two of three payments, with that header's source.
+async fn create_format_1_till(chain: &MockChain, directory: &Path) -> (PathBuf, QueryClient, MockGateway) {
+    let path = copy_fixture("terminal-v1.db", directory);
+    chain.execute_transfers(["A", "B", "C"].map(|reference| build_transfer(1, reference)));
+    let (gateway, config) =
+        (MockGateway::start(chain, Fault::None), QueryConfig { max_staleness: TEST_TIMEOUT, ..Default::default() });
+    let mut client = QueryClient::new(create_pool([&gateway]), chain.create_client(), config);
+    client.catch_up().await.unwrap();
+    let stored_client = client.get_light_client().clone();
+    Connection::open(&path)
+        .unwrap()
+        .execute("UPDATE consumer SET light_client = ?", [stored_client.to_bytes()])
+        .unwrap();
+    crate::wait_until(|| tilbury_client::get_unix_time_ms() > stored_client.get_finalized().get_timestamp_ms() + 25)
+        .await;
+    (path, client, gateway)
+}
+
 #[tokio::test]
 async fn format_1_continues_in_its_own_file_and_not_in_a_copy() {
     for is_original in [true, false] {
         let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
-        let path = copy_fixture("terminal-v1.db", directory.path());
-        chain.execute_transfers(["A", "B", "C"].map(|reference| build_transfer(1, reference)));
-        let (gateway, config) = (
-            MockGateway::start(&chain, Fault::None),
-            QueryConfig { max_staleness: TEST_TIMEOUT, ..Default::default() },
-        );
-        let mut client = QueryClient::new(create_pool([&gateway]), chain.create_client(), config);
-        client.catch_up().await.unwrap();
-        let stored_client = client.get_light_client().clone();
-        Connection::open(&path)
-            .unwrap()
-            .execute("UPDATE consumer SET light_client = ?", [stored_client.to_bytes()])
-            .unwrap();
-        crate::wait_until(|| {
-            tilbury_client::get_unix_time_ms() > stored_client.get_finalized().get_timestamp_ms() + 25
-        })
-        .await;
+        let (path, mut client, _gateway) = create_format_1_till(&chain, directory.path()).await;
         let copy_path = directory.path().join("copy.db");
         fs::copy(&path, &copy_path).unwrap();
         let path = if is_original { path } else { copy_path };
@@ -224,4 +226,20 @@ async fn known_issue_rollback_of_the_whole_disk_pays_nothing_again() {
     snapshot.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     let result = async { run_consumer(open_database::<Bridge>(&path, &chain, None)?, &chain, Bridge).await }.await;
     assert!(result.unwrap_or_default().is_empty(), "known issue: a rollback of the whole disk repeats payouts");
+}
+
+/// The copy's creation time precedes its stored header, as does that of a new file on a clock that is behind.
+#[tokio::test]
+#[should_panic(expected = "known issue: a copy in format 1 passes as the original")]
+async fn known_issue_format_1_copy_with_an_early_creation_time_passes_as_the_original() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let copy_path = directory.path().join("copy.db");
+    fs::write(&copy_path, []).unwrap();
+    let (path, ..) = create_format_1_till(&chain, directory.path()).await;
+    fs::copy(&path, &copy_path).unwrap();
+    let run_till =
+        async |path| run_consumer(open_database::<Terminal>(path, &chain, None)?, &chain, Terminal::default()).await;
+    assert_eq!(run_till(&path).await.unwrap(), [3]);
+    let repeated_sequences = run_till(&copy_path).await.unwrap_or_default();
+    assert!(repeated_sequences.is_empty(), "known issue: a copy in format 1 passes as the original");
 }
