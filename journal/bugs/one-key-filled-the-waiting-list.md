@@ -1,4 +1,4 @@
-# One key took every entry for transactions that wait for funds
+# One key took every entry for transactions that wait for funds (partly open)
 
 **Found by:** a model tester of stress.
 
@@ -13,7 +13,8 @@ their funds.
 
 **Cost:** An account whose funding is not final can have 1,536 transfers waiting, not 4,096.
 
-**Test:** `keys_without_accounts_neither_exclude_nor_displace_a_waiting_sender`.
+**Test:** `keys_without_accounts_neither_exclude_nor_displace_a_waiting_sender` and
+`known_issue_keys_without_accounts_fill_the_waiting_list`.
 
 **Wrong guesses:** The first fix evicted the newest entry of the largest holding. A second model tester then used 4,096 keys with one
 entry each to make a gateway forget accepted transfers just before their funds arrived. A refusal is better than that silent loss.

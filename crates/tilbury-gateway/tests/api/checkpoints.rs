@@ -1,7 +1,7 @@
 use tilbury_api::{ErrorCode, paths};
 use tilbury_gateway::GatewayConfig;
 use tilbury_ledger::fixture::{derive_account_key, derive_authority_key};
-use tilbury_types::{GovernanceAction, PROTOCOL_VERSION_2};
+use tilbury_types::{GovernanceAction, PROTOCOL_VERSION_2, SignerSet};
 
 use crate::scripted_chain::{NOW_MS, ScriptedChain, get_address, send_request};
 
@@ -71,4 +71,20 @@ async fn lower_checkpoint_replaces_one_of_another_fork() {
     }
     let path = paths::fill_path(paths::CHECKPOINT, get_address(2));
     assert_eq!(send_request(chain.build_get(&path)).await.unwrap(), files[1]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the authority's replaced key publishes checkpoints")]
+async fn known_issue_replaced_key_of_the_authority_publishes_checkpoints() {
+    let mut chain = ScriptedChain::start();
+    chain.protocol_version = PROTOCOL_VERSION_2;
+    let signers = SignerSet::new(1, vec![get_address(2)]).unwrap();
+    let replacement = chain.sign_as_authority(GovernanceAction::SetSigners(signers));
+    chain.execute_block(&[replacement]).await;
+    assert_eq!(chain.unfinalized_blocks[0].receipts[0].code, tilbury_types::ResultCode::SUCCESS);
+    chain.finalize_blocks(1).await;
+    let file = chain.create_light_client().export_checkpoint(&derive_authority_key(), NOW_MS).unwrap().to_bytes();
+    let path = paths::fill_path(paths::CHECKPOINT, chain.genesis.authority);
+    let result = send_request(chain.build_binary_post(&path, file)).await;
+    assert!(result.is_err(), "known issue: the authority's replaced key publishes checkpoints");
 }

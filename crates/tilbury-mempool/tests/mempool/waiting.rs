@@ -127,3 +127,15 @@ fn backlog_of_a_frozen_sender_enters_no_further_batch_and_is_released() {
     import_empty_blocks(&mut node, 10);
     assert_eq!(node.mempool.get_metrics().backlog_count, 0);
 }
+
+#[test]
+#[should_panic(expected = "known issue: keys without accounts fill the waiting list")]
+fn known_issue_keys_without_accounts_fill_the_waiting_list() {
+    let mut node = Node::start_gateway();
+    for index in 0..14 {
+        let entries = build_entries(100 + index, 0..(1536 >> index) + 1);
+        entries.chunks(512).for_each(|chunk| _ = node.submit_entries(chunk));
+    }
+    let results = node.submit_entries(&build_entries(FUNDED_COUNT, 0..1));
+    assert_ne!(results, [Err(SubmitError::Overloaded)], "known issue: keys without accounts fill the waiting list");
+}
