@@ -115,12 +115,22 @@ fn validator_with_a_majority_of_sessions_signs_only_while_certificates_arrive() 
 
 #[test]
 #[should_panic(expected = "known issue: a majority of sessions does not end a suspension")]
-fn known_issue_validator_with_a_failed_link_stays_suspended_after_a_stall() {
-    let mut node = start_with_majority_of_sessions();
-    for round in 1..4 {
-        node.wait_until(15_000 + round * 5000);
-        node.send_quorum(TestBlock::from_genesis().to_certificate(round));
-    }
-    node.wait_until(35_000);
-    assert!(!node.get_status().is_suspended, "known issue: a majority of sessions does not end a suspension");
+fn known_issue_validator_with_a_failed_link_stays_suspended_after_a_pause_of_its_peers() {
+    let is_resumed_by = |seats: &[usize]| {
+        let mut node = start_with_majority_of_sessions();
+        [3, 4].into_iter().for_each(|seat| node.submit_input(Input::PeerDisconnected(get_peer(seat))));
+        node.wait_until(1000);
+        assert!(node.get_status().is_suspended);
+        for &seat in seats {
+            let vote_key = Some(fixtures::derive_vote_key(seat).get_public_key());
+            node.submit_input(Input::PeerConnected { peer: get_peer(seat), vote_key });
+        }
+        for round in 1..4 {
+            node.send_quorum(TestBlock::from_genesis().to_certificate(round));
+            node.wait_until(round * 5000);
+        }
+        !node.get_status().is_suspended
+    };
+    assert!(is_resumed_by(&[3, 4, 5, 6]));
+    assert!(is_resumed_by(&[3, 4]), "known issue: a majority of sessions does not end a suspension");
 }
