@@ -106,12 +106,16 @@ fn moved_validator_is_not_fenced_and_import_never_lowers_a_watermark() {
     node.stop_process();
     node.set_config("vote_key_file = '../validator-0/vote.key'\nnetwork_key_file = '../validator-0/network.key'");
     assert_eq!(node.run_command("signer import --input first.json"), first_state);
-    std::fs::write(node.get_path("data/signer/record-import"), b"damaged").unwrap();
-    node.start_process();
-    node.wait_for_vote();
-    node.wait_for_vote();
-    node.stop_process();
-    assert_eq!(node.find_log_entries("fenced").len(), 0);
+    for is_import_damaged in [false, true] {
+        if is_import_damaged {
+            std::fs::write(node.get_path("data/signer/record-import"), b"damaged").unwrap();
+        }
+        node.start_process();
+        node.wait_for_vote();
+        node.wait_for_vote();
+        node.stop_process();
+        assert_eq!(node.find_log_entries("fenced").len(), 0);
+    }
     let signer_path = node.get_path(SIGNER_FILE);
     let newer_content = std::fs::read(&signer_path).unwrap();
     assert_ne!(node.run_command("signer import --input first.json")["vote_watermark"], first_state["vote_watermark"]);

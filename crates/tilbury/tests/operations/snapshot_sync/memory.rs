@@ -22,6 +22,7 @@ fn known_issue_snapshot_of_a_peer_is_loaded_beside_the_ledger() {
     let usual_kib = network.gateway.read_peak_memory_kib();
     network.gateway.stop_process();
     network.validators[0].start_process();
+    network.validators[0].wait_for_blocks(1);
     wait_for_pruning(&network.validators);
     assert_loads_peer_snapshot(&mut network.gateway);
     let peak_kib = network.gateway.read_peak_memory_kib();

@@ -19,7 +19,7 @@ use crate::clock::SIMULATED_TIMES_MS;
 use crate::guard::{Guard, assert_guards_are_needed};
 use crate::{Checkout, EventKind, Invoice, InvoiceStatus, Outcome, PaymentRecord, Terminal, prune_payment_records};
 
-const STEP_COUNT: usize = 160;
+const STEP_COUNT: usize = 168;
 /// A clock that is 5 s ahead from the start cannot be told from a delay.
 const MAX_EXPIRY_ERROR_MS: u64 = 7000;
 const PRICE: u64 = 10;
