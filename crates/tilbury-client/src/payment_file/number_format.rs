@@ -13,6 +13,8 @@ pub(super) struct NumberFormat {
 
 /// Stands for a literal character that would have a meaning in a pattern.
 const LITERAL_MARK: char = '·';
+/// Stands for a literal zero, which is a label like any other literal digit.
+const LITERAL_ZERO: char = '０';
 
 fn is_placeholder(character: char) -> bool {
     matches!(character, '0' | '#' | '?')
@@ -45,7 +47,11 @@ impl NumberFormat {
     /// Parses the sections of `format_code` that can apply to a positive number.
     pub(super) fn from_code(format_code: &str) -> Self {
         let (mut characters, mut text, mut has_condition) = (format_code.chars(), String::new(), false);
-        let to_literal = |it| if is_placeholder(it) || ".,;^".contains(it) { LITERAL_MARK } else { it };
+        let to_literal = |it| match it {
+            '0' => LITERAL_ZERO,
+            '#' | '?' | '.' | ',' | ';' | '^' => LITERAL_MARK,
+            _ => it,
+        };
         while let Some(character) = characters.next() {
             match character {
                 ';' if !has_condition => break,

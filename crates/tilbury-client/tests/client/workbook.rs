@@ -137,13 +137,12 @@ fn refuses_cells_whose_value_is_not_stored_in_them() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: literal zeros of a number format are ignored")]
-fn known_issue_literal_zeros_of_a_number_format_are_ignored() {
+fn literal_zeros_of_a_number_format_are_not_ignored() {
     // The number 5 is displayed as 5,000 and as 5000.
     for format_code in [r#"#,##0",000""#, r"0\0\0\0"] {
         let format = Format::new().set_num_format(format_code);
         let result = read_workbook(2, |sheet, _| _ = sheet.write_with_format(4, 2, 5, &format).unwrap());
         let is_misread = result.is_ok_and(|rows| rows[0].transfer.amount != Amount(500_000));
-        assert!(!is_misread, "known issue: literal zeros of a number format are ignored: {format_code}");
+        assert!(!is_misread, "{format_code}");
     }
 }
