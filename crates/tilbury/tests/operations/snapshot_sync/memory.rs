@@ -26,5 +26,5 @@ fn known_issue_snapshot_of_a_peer_is_loaded_beside_the_ledger() {
     wait_for_pruning(&network.validators);
     assert_loads_peer_snapshot(&mut network.gateway);
     let peak_kib = network.gateway.read_peak_memory_kib();
-    assert!(peak_kib < usual_kib * 3 / 2, "known issue: the node held two ledgers: {peak_kib} KiB against {usual_kib}");
+    assert!(peak_kib < usual_kib * 6 / 5, "known issue: the node held two ledgers: {peak_kib} KiB against {usual_kib}");
 }
