@@ -1,13 +1,26 @@
-# A copy of a 0.1.0 database can pass as the original (open)
+# A copy of a 0.1.0 database passed as the original
 
 - **Found by:** the project's own records (the slow clock), and a model tester of the fixed clients (the overwritten backup).
-- **Symptom:** A bridge of 0.1.0 is backed up twice with `cp partner.db* backup/`, with a payment in between. The original then
-  pays another transfer. Started on `backup/partner.db`, this version pays that transfer again. A new file has the same effect if
-  it is made within seconds of the last stored header, on a clock that is behind.
-- **Cause:** Format 1 stores no file identity, so `is_copy` in `consumer/identity.rs` takes a file for the original if it was
-  created before its stored header. `cp` over an existing file keeps that file's creation time, and a slow clock backdates a new
-  one.
-- **Fix:** None. Treating every format 1 file as a copy would close it, but each upgrade during which a payment arrived would then
-  need `--first-sequence`.
-- **Test:** `known_issue_format_1_copy_with_an_early_creation_time_passes_as_the_original`. It overwrites a file, and changes no
-  clock.
+- **Symptom:** A bridge of 0.1.0 is backed up twice with `cp partner.db* backup/`. The original then pays another transfer. Started
+  on `backup/partner.db`, this version paid that transfer again.
+- **Cause:** Format 1 stores no file identity, so a file counted as the original if it was created before its stored header. `cp`
+  over an existing file keeps that file's creation time, and a slow clock backdates a new one.
+- **Fix:** Version 0.1.0 creates an empty `.lock` file just before its database, and never writes it. A backup either lacks that
+  file, or has rewritten it after the stored header: `cp` raises its modification time, and `cp -p` backdates it below its creation
+  time and raises its change time. The change time counts only in that last case, because `chown` raises it too. Files that were
+  not created in the consumer's order must precede the header by 60 s, the most that a working client's clock can be behind.
+- **Cost:** A 0.1.0 database whose lock file was deleted or touched just before the upgrade counts as a copy.
+- **Wrong guess:** The first analysis looked only at the database file, and concluded that every upgrade would need a flag.
+- **Tests:** `format_1_copy_that_overwrote_an_older_backup_repeats_nothing`, and with both released binaries
+  `released_bridge_continues_without_a_flag_and_its_backup_does_not`.
+
+## What cannot be detected
+
+`cp backup/partner.db partner.db`, before this version has ever run there, is a [rollback](disk-rollback-repeats-payouts.md) of
+everything that 0.1.0 has stored. The bytes, the inode, the creation time and the lock file equal those of an original that was
+stopped at the backup. Only the modification time is later. But 0.1.0 uses a write-ahead log, which any later reader, such as
+`payments`, writes into the database, so an original has a late modification time too. Refusing one refuses the other.
+`known_issue_format_1_rollback_in_place_repeats_nothing` shows it.
+
+A backup directory whose lock file is old and was not copied again, as with `cp -u`, passes for the same reason: it equals a
+database that was moved there once and has run since. So does a fresh copy of both files within one tick of a slow clock.

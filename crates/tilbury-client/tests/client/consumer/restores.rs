@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use tilbury_client::rusqlite::Connection;
@@ -12,6 +13,7 @@ use tilbury_client::{
     open_state_store, prune_payment_records, read_light_client, read_payment_records,
 };
 use tilbury_types::{Address, Amount, Lane};
+use tokio::time::timeout;
 
 use super::{build_invoice, build_payout, build_setup, list_outcomes, open_consumer, process_until_audit};
 use crate::mock_chain::{MockChain, build_transfer};
@@ -48,6 +50,7 @@ fn copy_fixture(name: &str, directory: &Path) -> PathBuf {
 
 /// Returns a till in format 1 that has a current header and has processed two of three payments, with that header's source.
 async fn create_format_1_till(chain: &MockChain, directory: &Path) -> (PathBuf, QueryClient, MockGateway) {
+    fs::write(directory.join("terminal-v1.db.lock"), []).unwrap();
     let path = copy_fixture("terminal-v1.db", directory);
     chain.execute_transfers(["A", "B", "C"].map(|reference| build_transfer(1, reference)));
     let (gateway, config) =
@@ -170,18 +173,44 @@ async fn pruning_rewrites_the_file_only_of_a_stopped_consumer() {
     }
 }
 
-#[tokio::test]
-async fn payment_before_the_first_audit_of_a_new_database_waits_for_later_blocks() {
-    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
-    let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("partner.db"));
-    let database = open_database::<Bridge>(&path, &chain, None).unwrap();
-    let mut bridge = Consumer::new(database, Bridge, create_pool([&gateway]), SubscriptionConfig::default()).unwrap();
+/// Returns a new bridge that has received a payment before its first audit, and has not processed it.
+async fn start_delayed_payment(chain: &MockChain, gateway: &MockGateway, directory: &Path) -> Consumer<Bridge> {
+    let database = open_database::<Bridge>(&directory.join("partner.db"), chain, None).unwrap();
+    let mut bridge = Consumer::new(database, Bridge, create_pool([gateway]), SubscriptionConfig::default()).unwrap();
     tokio::time::sleep(Duration::from_secs(1)).await;
     chain.execute_transfers([build_payout(1, b"A")]);
-    let mut wait_for_payout = std::pin::pin!(async { while bridge.process_event().await.unwrap().1.is_empty() {} });
-    assert!(tokio::time::timeout(Duration::from_secs(2), &mut wait_for_payout).await.is_err());
-    let _chain = chain.start_blocks();
-    limit_time(wait_for_payout).await;
+    limit_time(async {
+        while bridge.get_subscription().get_next_sequence() == 1 {
+            assert!(timeout(Duration::from_millis(10), wait_for_payout(&mut bridge)).await.is_err());
+        }
+    })
+    .await;
+    bridge
+}
+
+async fn wait_for_payout(bridge: &mut Consumer<Bridge>) -> Result<(), ClientError> {
+    while bridge.process_event().await?.1.is_empty() {}
+    Ok(())
+}
+
+#[tokio::test]
+async fn payment_before_the_first_audit_of_a_new_database_waits_for_four_later_blocks() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let mut bridge = start_delayed_payment(&chain, &gateway, directory.path()).await;
+    chain.append_blocks(3);
+    assert!(timeout(Duration::from_secs(2), wait_for_payout(&mut bridge)).await.is_err());
+    chain.append_blocks(1);
+    limit_time(wait_for_payout(&mut bridge)).await.unwrap();
+}
+
+#[tokio::test]
+async fn payment_before_the_first_audit_of_a_new_database_stops_it_in_a_stall() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let mut bridge = start_delayed_payment(&chain, &gateway, directory.path()).await;
+    tokio::time::pause();
+    assert_unconfirmed(limit_time(wait_for_payout(&mut bridge)).await);
 }
 
 #[tokio::test]
@@ -228,18 +257,48 @@ async fn known_issue_rollback_of_the_whole_disk_pays_nothing_again() {
     assert!(result.unwrap_or_default().is_empty(), "known issue: a rollback of the whole disk repeats payouts");
 }
 
-/// The copy's creation time precedes its stored header, as does that of a new file on a clock that is behind.
+/// A copy over an older file has a creation time that precedes its stored header.
 #[tokio::test]
-#[should_panic(expected = "known issue: a copy in format 1 passes as the original")]
-async fn known_issue_format_1_copy_with_an_early_creation_time_passes_as_the_original() {
+async fn format_1_copy_that_overwrote_an_older_backup_repeats_nothing() {
+    for command in ["cp *.db backup", "cp *.db* backup", "cp -p *.db* backup"] {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let run_script = |script: &str| {
+            assert!(Command::new("sh").args(["-c", script]).current_dir(directory.path()).status().unwrap().success());
+        };
+        run_script(&format!("mkdir backup && touch terminal-v1.db.lock terminal-v1.db && {command} && rm *.db*"));
+        let (path, ..) = create_format_1_till(&chain, directory.path()).await;
+        // A change of the permissions or the owner can be part of an upgrade.
+        run_script(&format!("{command} && chmod 600 *.db*"));
+        let run_till = async |path| {
+            run_consumer(open_database::<Terminal>(path, &chain, None)?, &chain, Terminal::default()).await
+        };
+        assert_eq!(run_till(&path).await.unwrap(), [3]);
+        let copy_path = directory.path().join("backup/terminal-v1.db");
+        assert_unconfirmed(run_till(&copy_path).await);
+    }
+}
+
+#[track_caller]
+fn assert_unconfirmed<T: std::fmt::Debug>(result: Result<T, ClientError>) {
+    let is_unconfirmed =
+        matches!(result, Err(ClientError::Storage(StorageError::Position(PositionError::Unconfirmed { .. }))));
+    assert!(is_unconfirmed, "{result:?}");
+}
+
+/// Version 0.1.0 has no marker, so this restores everything that it has stored.
+#[tokio::test]
+#[should_panic(expected = "known issue: a rollback of a database in format 1 repeats payments")]
+async fn known_issue_format_1_rollback_in_place_repeats_nothing() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
-    let copy_path = directory.path().join("copy.db");
-    fs::write(&copy_path, []).unwrap();
     let (path, ..) = create_format_1_till(&chain, directory.path()).await;
-    fs::copy(&path, &copy_path).unwrap();
-    let run_till =
-        async |path| run_consumer(open_database::<Terminal>(path, &chain, None)?, &chain, Terminal::default()).await;
-    assert_eq!(run_till(&path).await.unwrap(), [3]);
-    let repeated_sequences = run_till(&copy_path).await.unwrap_or_default();
-    assert!(repeated_sequences.is_empty(), "known issue: a copy in format 1 passes as the original");
+    let backup = fs::read(&path).unwrap();
+    // Version 0.1.0 processes the third payment.
+    Connection::open(&path).unwrap().execute("UPDATE consumer SET next_sequence = 4", []).unwrap();
+    fs::write(&path, backup).unwrap();
+    let result =
+        async { run_consumer(open_database::<Terminal>(&path, &chain, None)?, &chain, Terminal::default()).await };
+    assert!(
+        result.await.unwrap_or_default().is_empty(),
+        "known issue: a rollback of a database in format 1 repeats payments"
+    );
 }

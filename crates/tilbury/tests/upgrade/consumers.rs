@@ -1,0 +1,72 @@
+//! The current binary continues from the client files that a released one has written, in their place.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::DEFAULT_SLOT_DURATION_MS;
+use crate::cluster::Version::{Current, Released};
+use crate::cluster::{Devnet, Process, read_lines, wait_until};
+use crate::webhook_receiver::{WEBHOOK_SECRET, WebhookReceiver};
+
+fn list_payouts(lines: impl IntoIterator<Item: AsRef<str>>) -> Vec<u64> {
+    let events = lines.into_iter().map(|line| serde_json::from_str::<Value>(line.as_ref()).unwrap());
+    events.filter(|event| event["event"] == "paid").map(|event| event["sequence"].as_u64().unwrap()).collect()
+}
+
+#[test]
+#[ignore = "needs the released binary, which scripts/check-upgrade builds"]
+fn released_bridge_continues_without_a_flag_and_its_backup_does_not() {
+    let devnet = Devnet::start(Current, DEFAULT_SLOT_DURATION_MS, 1);
+    let status = devnet.read_status();
+    let (url, address) =
+        (status["gateway_urls"][0].as_str().unwrap(), status["accounts"][1]["address"].as_str().unwrap());
+    let chain = format!("--genesis net/genesis.json --gateway {url}");
+    let bridge = format!("bridge {chain} --address {address} --state");
+    let transfer = format!(
+        "transfer {chain} --key net/keys/account-0.key --to {address} --asset USD --amount 1 --partner-address A"
+    );
+    fs::write(devnet.get_path("webhook.secret"), WEBHOOK_SECRET).unwrap();
+    let receivers = [(); 2].map(|()| WebhookReceiver::start());
+    let [released_webhook, current_webhook] =
+        receivers.each_ref().map(|it| format!("--webhook {} --webhook-secret webhook.secret", it.url));
+    let help = devnet.build_command(Released, "bridge --help").output().unwrap().stdout;
+    let has_webhook = String::from_utf8(help).unwrap().contains("--webhook");
+    let copy_database = || {
+        let script = "mkdir -p backup && cp partner.db* backup";
+        assert!(Command::new("sh").args(["-c", script]).current_dir(devnet.get_path("")).status().unwrap().success());
+    };
+
+    devnet.run_command(Released, "light init --genesis net/genesis.json --state light.state");
+    let sync = format!("light sync --state light.state --gateway {url}");
+    let released_height = devnet.run_command(Released, &sync)["finalized_height"].as_u64().unwrap();
+    devnet.run_command(Released, &format!("{bridge} partner.db --until-current"));
+    copy_database();
+    devnet.run_command(Current, &transfer);
+    let options = if has_webhook { released_webhook.as_str() } else { "" };
+    devnet.run_command(Released, &format!("{bridge} partner.db --until-sequence 1 {options}"));
+    // This process is killed, and has no webhook.
+    let process = Process::spawn(
+        &mut devnet.build_command(Released, &format!("{bridge} partner.db")),
+        &devnet.get_path("bridge"),
+    );
+    devnet.run_command(Current, &transfer);
+    wait_until("the released bridge has paid", || list_payouts(read_lines(&devnet.get_path("bridge.out"))) == [2]);
+    drop(process);
+    copy_database();
+    devnet.run_command(Current, &transfer);
+
+    let command = format!("{bridge} partner.db --until-sequence 3 {current_webhook}");
+    let output = devnet.build_command(Current, &command).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(list_payouts(String::from_utf8(output.stdout).unwrap().lines()), [3]);
+    let deliveries: Value = receivers[1].read_state().1.iter().map(|payment| payment["sequence"].clone()).collect();
+    assert_eq!(deliveries, if has_webhook { json!([2, 3]) } else { json!([1, 2, 3]) });
+    let balance =
+        devnet.run_command(Current, "payments --genesis net/genesis.json --state partner.db --partner-balances");
+    assert_eq!(balance["amount"], "3.00");
+    let error = devnet.run_failing_command(&format!("{bridge} backup/partner.db --until-sequence 3"));
+    assert!(error.contains("--first-sequence"), "{error}");
+    assert!(devnet.run_command(Current, &sync)["finalized_height"].as_u64().unwrap() > released_height);
+}
