@@ -75,6 +75,9 @@ pub struct FinalityQuery {
     /// The height to prove. The default is the latest finalized height.
     #[param(value_type = Option<u64>)]
     pub height: Option<Height>,
+    /// Whether a block of an earlier term is proven by its own certificate too, if the gateway retains that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub own_certificate: Option<bool>,
 }
 
 /// Describes the trusted state from which a light client catches up.

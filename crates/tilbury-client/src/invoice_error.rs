@@ -52,7 +52,10 @@ pub enum InvoiceError {
         last_sequence: u64,
     },
     /// The terminal has not audited the account lately.
-    #[error("payment #{0} may have been refunded: no current proof shows otherwise; run the terminal with a gateway")]
+    #[error(
+        "payment #{0} may have been refunded: no current proof shows otherwise; run the terminal with a gateway, and check \
+         that the local clock is not ahead"
+    )]
     NoCurrentAudit(u64),
     /// The payments do not cover the price.
     #[error("the parked payments amount to {parked_amount} base units, below the price of {amount}")]

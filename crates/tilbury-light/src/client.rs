@@ -321,6 +321,14 @@ impl LightClient {
         VerifiedClaim { chain_id: self.chain_id, claim: self.trusted.to_claim() }
     }
 
+    /// Returns `block`, which this client or a copy has verified, for [`Self::cross_check_claims`]. Only the claim of the
+    /// finalized header has a signature.
+    pub fn create_claim(&self, block: &VerifiedHeader) -> VerifiedClaim {
+        let VerifiedClaim { chain_id, claim } = self.get_finalized_claim();
+        let signed_statement = claim.signed_statement.filter(|_| *block == self.trusted.finalized);
+        VerifiedClaim { chain_id, claim: FinalityClaim { header: block.get_header().clone(), signed_statement } }
+    }
+
     /// Returns the block that `proof` shows to be final, for [`Self::cross_check_claims`]. The client does not change.
     ///
     /// # Errors
@@ -335,6 +343,7 @@ impl LightClient {
     }
 
     /// Compares two final blocks that this client or its copies have verified. They can be below the finalized header.
+    /// Their conflict replaces an earlier one that names no offender, if it names one.
     ///
     /// # Errors
     /// Freezes this client, and returns [`VerifyError::ConflictDetected`], if they contradict each other.
@@ -346,7 +355,10 @@ impl LightClient {
             return Ok(());
         }
         let (trusted, conflicting) = (first.claim.clone(), second.claim.clone());
-        self.conflict.get_or_insert_with(|| Arc::new(Conflict { trusted, conflicting, conflicting_proof: None }));
+        let conflict = Conflict { trusted, conflicting, conflicting_proof: None };
+        if self.conflict.as_ref().is_none_or(|earlier| earlier.to_evidence().len() < conflict.to_evidence().len()) {
+            self.conflict = Some(Arc::new(conflict));
+        }
         Err(VerifyError::ConflictDetected { height: blocks[1].get_height(), finalized_height: blocks[0].get_height() })
     }
 

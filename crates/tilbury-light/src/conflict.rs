@@ -4,7 +4,7 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tilbury_types::{ChainId, ChainParameters, Evidence, Hash, Height, Proof, SignedStatement, Statement};
+use tilbury_types::{ChainId, ChainParameters, Evidence, Hash, Header, Height, Proof, SignedStatement, Statement};
 
 use crate::VerifiedHeader;
 use crate::trusted_state::{FinalityClaim, get_named_sets};
@@ -47,6 +47,13 @@ impl Conflict {
 pub struct VerifiedClaim {
     pub(crate) chain_id: ChainId,
     pub(crate) claim: FinalityClaim,
+}
+
+impl VerifiedClaim {
+    /// Returns the final header.
+    pub fn get_header(&self) -> &Header {
+        &self.claim.header
+    }
 }
 
 /// Returns whether `first` and `second` name different blocks at one height, or different sets for one term.

@@ -2,6 +2,7 @@
 
 use rusqlite::Connection;
 
+use super::chain_clock::MIN_CLOCK_OFFSET_MS;
 use crate::get_unix_time_ms;
 
 /// All times are zero before the first audit.
@@ -31,12 +32,15 @@ impl AuditRecord {
             .map(drop)
     }
 
-    /// Makes a running consumer audit a block whose time is at least `time_ms`.
-    pub(crate) fn request_audit(database: &Connection, time_ms: u64) -> rusqlite::Result<()> {
-        database.execute("UPDATE consumer SET requested_audit_time_ms = ?", [time_ms]).map(drop)
+    /// Makes a running consumer audit a block that is later than this call, and returns the earliest time of such a block.
+    pub(crate) fn request_later_audit(database: &Connection) -> rusqlite::Result<u64> {
+        // Gateways that all lag lower the estimate as a fast clock does. It also omits an offset of up to
+        // `MIN_CLOCK_OFFSET_MS`, and a refund is final in less time than that.
+        let time_ms = Self::read(database)?.estimate_chain_time_ms().max(get_unix_time_ms()) + MIN_CLOCK_OFFSET_MS;
+        database.execute("UPDATE consumer SET requested_audit_time_ms = ?", [time_ms]).map(|_| time_ms)
     }
 
-    /// Returns the time of a [`Self::request_audit`] that no audit has answered.
+    /// Returns the time of a [`Self::request_later_audit`] that no audit has answered.
     pub(super) fn read_pending_request(database: &Connection) -> rusqlite::Result<Option<u64>> {
         let query =
             "SELECT max(requested_audit_time_ms) FROM consumer WHERE requested_audit_time_ms > audit_block_time_ms";

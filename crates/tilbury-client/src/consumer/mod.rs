@@ -8,6 +8,7 @@ mod identity;
 mod marker;
 #[cfg(test)]
 mod model;
+mod operator_keys;
 mod payment;
 mod ranges;
 mod recorder;
@@ -52,6 +53,9 @@ const MAX_GROUP_EVENT_COUNT: usize = 64;
 /// Time after which a consumer notices an invoice that another process has opened.
 const DEMAND_INTERVAL: Duration = Duration::from_millis(200);
 
+/// An event, the client that has waited for a later block, and that block unless the chain has stalled.
+type DelayedEvent = (Event, QueryClient, Result<Option<VerifiedHeader>, ClientError>);
+
 /// Applies each final payment of one lane to a [`PaymentHandler`] exactly once, across crashes.
 ///
 /// Payments that no reachable gateway retains are recorded as a gap, and later ones flow. After every audit the consumer
@@ -63,7 +67,7 @@ pub struct Consumer<H> {
     gap_search: Option<BoxFuture<'static, Finding>>,
     refund_search: Option<BoxFuture<'static, Finding>>,
     /// Yields the subscription's latest event, which is not committed yet, once a later block has dated it.
-    delayed_event: Option<BoxFuture<'static, Result<(Event, VerifiedHeader), ClientError>>>,
+    delayed_event: Option<BoxFuture<'static, DelayedEvent>>,
     /// An error that followed the payments of the last returned event.
     deferred_error: Option<ClientError>,
     is_always_expecting: bool,
@@ -152,33 +156,51 @@ impl<H: PaymentHandler> Consumer<H> {
         loop {
             let is_delaying = self.delayed_event.is_some();
             tokio::select! {
-                            biased;
-                            () = sleep_until(self.next_demand_time) => self.update_demand()?,
-                            Some(finding) = OptionFuture::from(self.gap_search.as_mut()) => {
-                                self.gap_search = None;
-                                return self.commit_finding(finding);
-                            }
-                            Some(finding) = OptionFuture::from(self.refund_search.as_mut()) => {
-                                self.refund_search = None;
-                                return self.commit_finding(finding);
-                            }
-                            Some(result) = OptionFuture::from(self.delayed_event.as_mut()) => {
-                                self.delayed_event = None;
-                                let (event, block) = result?;
-                                self.recorder.record_later_block(&block);
-                                return self.commit_group(Ok(event));
-                            }
-                            result = self.subscription.receive_event(), if !is_delaying => match result {
-                                Ok(event) if self.recorder.needs_later_block(&event.kind)? => {
-                                    let later_block = wait_for_later_block(self.subscription.create_query_client());
-                                    let next_sequence = ranges::read_next_sequence(&self.recorder.database.connection).map_err(StorageError::from)?;
-            let error = StorageError::from(PositionError::Unconfirmed { next_sequence });
-            self.delayed_event = Some(later_block.map(|block| Ok((event, block?.ok_or(error)?))).boxed());
-                                }
-                                result => return self.commit_group(result),
-                            },
-                        }
+                biased;
+                () = sleep_until(self.next_demand_time) => self.update_demand()?,
+                Some(finding) = OptionFuture::from(self.gap_search.as_mut()) => {
+                    self.gap_search = None;
+                    return self.commit_finding(finding);
+                }
+                Some(finding) = OptionFuture::from(self.refund_search.as_mut()) => {
+                    self.refund_search = None;
+                    return self.commit_finding(finding);
+                }
+                Some(result) = OptionFuture::from(self.delayed_event.as_mut()) => {
+                    self.delayed_event = None;
+                    let (event, client, result) = result;
+                    self.compare_copy(&client)?;
+                    self.record_later_block(result?)?;
+                    return self.commit_group(Ok(event));
+                }
+                result = self.subscription.receive_event(), if !is_delaying => match result {
+                    Ok(event) if self.recorder.needs_later_block(&event.kind)? => self.delay_event(event),
+                    result => return self.commit_group(result),
+                },
+            }
         }
+    }
+
+    fn delay_event(&mut self, event: Event) {
+        let mut client = self.subscription.create_query_client();
+        self.delayed_event = Some(Box::pin(async {
+            let result = wait_for_later_block(&mut client).await;
+            (event, client, result)
+        }));
+    }
+
+    /// Dates the start of this process by `block`, which is `None` in a stall.
+    fn record_later_block(&mut self, block: Option<VerifiedHeader>) -> Result<(), StorageError> {
+        let next_sequence = ranges::read_next_sequence(&self.recorder.database.connection)?;
+        self.recorder.record_later_block(&block.ok_or(PositionError::Unconfirmed { next_sequence })?);
+        Ok(())
+    }
+
+    /// Stores the conflict and fails, if the state of `client` is frozen or contradicts that of the subscription.
+    fn compare_copy(&mut self, client: &QueryClient) -> Result<(), ClientError> {
+        let Err(error) = self.subscription.compare_copy(client.get_light_client()) else { return Ok(()) };
+        self.recorder.database.save_light_client(self.subscription.get_light_client())?;
+        Err(error)
     }
 
     /// Follows the application's tables, which other processes can change.
@@ -206,6 +228,13 @@ impl<H: PaymentHandler> Consumer<H> {
             let can_extend = matches!(event.kind, EventKind::Receipts(_)) && events.len() + 1 < MAX_GROUP_EVENT_COUNT;
             events.push(event);
             next_result = can_extend.then(|| self.subscription.receive_event().now_or_never()).flatten();
+        }
+        if self.subscription.get_light_client().get_conflict().is_some()
+            && let Some(Err(error)) = next_result
+        {
+            // The payments of `events` can be on either side of the conflict.
+            self.recorder.database.save_light_client(self.subscription.get_light_client())?;
+            return Err(error);
         }
         let records = match events.first().map(|event| &event.kind) {
             Some(EventKind::Subscribed | EventKind::Disconnected(_)) => Vec::new(),
@@ -242,29 +271,27 @@ impl<H: PaymentHandler> Consumer<H> {
 
     fn start_searches(&mut self) -> Result<(), StorageError> {
         if self.gap_search.is_none() {
-            self.gap_search = start_search(self.subscription.create_query_client(), self.stream, self.read_gaps()?);
+            self.gap_search =
+                self.start_search(self.subscription.create_query_client(), self.stream, self.read_gaps()?);
         }
         if self.refund_search.is_none() {
             let stream = ReceiptStream::Outgoing { address: self.stream.get_address() };
             self.refund_search =
-                start_search(self.subscription.create_query_client(), stream, self.recorder.read_refund_gaps(0)?);
+                self.start_search(self.subscription.create_query_client(), stream, self.recorder.read_refund_gaps(0)?);
         }
         Ok(())
     }
 
     fn commit_finding(&mut self, finding: Finding) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
         let Finding { client, stream, last_sequence, page } = finding;
-        if let Err(error) = self.subscription.compare_copy(client.get_light_client()) {
-            self.commit_events(&[])?;
-            return Err(error);
-        }
+        self.compare_copy(&client)?;
         let (page, gateway_index, mut records) = (page?, client.get_gateway_index(), Vec::new());
         let kind = match page.last() {
             last_block if stream != self.stream => {
                 self.recorder.commit_refunds(&page)?;
                 let last_receipt = last_block.and_then(|block| block.get_receipts().last());
                 let sequence = last_receipt.map_or(last_sequence, |receipt| receipt.outgoing_sequence);
-                self.refund_search = start_search(client, stream, self.recorder.read_refund_gaps(sequence)?);
+                self.refund_search = self.start_search(client, stream, self.recorder.read_refund_gaps(sequence)?);
                 EventKind::Advanced
             }
             // A gap that was recorded during the search has not been requested yet.
@@ -272,7 +299,7 @@ impl<H: PaymentHandler> Consumer<H> {
             None => EventKind::Incomplete(self.read_gaps()?),
             Some(last_block) => {
                 records = self.recorder.commit_filled_page(&page)?;
-                self.gap_search = start_search(client, stream, self.read_gaps()?);
+                self.gap_search = self.start_search(client, stream, self.read_gaps()?);
                 if self.gap_search.is_none() {
                     self.subscription.request_audit(Duration::ZERO);
                 }
@@ -281,8 +308,14 @@ impl<H: PaymentHandler> Consumer<H> {
         };
         Ok((Event::new(kind, gateway_index), records))
     }
-}
 
-fn start_search(client: QueryClient, stream: ReceiptStream, ranges: Vec<Range>) -> Option<BoxFuture<'static, Finding>> {
-    (!ranges.is_empty()).then(|| search_receipts(client, stream, ranges).boxed())
+    fn start_search(
+        &self,
+        client: QueryClient,
+        stream: ReceiptStream,
+        ranges: Vec<Range>,
+    ) -> Option<BoxFuture<'static, Finding>> {
+        let is_cross_checked = self.subscription.is_cross_checked();
+        (!ranges.is_empty()).then(|| search_receipts(client, stream, ranges, is_cross_checked).boxed())
+    }
 }

@@ -73,7 +73,7 @@ fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
 
 /// `pending_first_sequence` is the operator's first sequence number until a proof confirms it, and otherwise zero.
 /// `gateway_urls` has a line for each gateway of the latest start, without credentials. The
-/// modules `effects` and `refunds` describe the tables.
+/// modules `effects`, `operator_keys` and `refunds` describe the tables.
 fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
     database.execute_batch(
         "ALTER TABLE consumer ADD COLUMN marker_directory BLOB;
@@ -83,6 +83,7 @@ fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
         CREATE TABLE consumer_effects (revision INTEGER NOT NULL, checksum INTEGER) STRICT;
         INSERT INTO consumer_effects VALUES (0, NULL);
         CREATE TABLE unknown_acceptances (sequence INTEGER PRIMARY KEY) STRICT;
+        CREATE TABLE replaced_operator_keys (address BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
         CREATE TABLE refund_gaps (
             first_sequence INTEGER PRIMARY KEY, last_sequence INTEGER NOT NULL, last_height INTEGER NOT NULL
         ) STRICT;

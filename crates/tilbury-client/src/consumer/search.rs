@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tilbury_api::ReceiptStream;
 use tilbury_light::{VerifiedHeader, VerifiedReceipts};
 
 use super::ranges::Range;
 use crate::ClientError;
 use crate::gateway::{check_age, create_backoff};
-use crate::query::{QueryClient, ReceiptsResult};
+use crate::query::{MAX_CROSS_CHECK_COUNT, QueryClient, ReceiptsResult};
 
 /// Maximum number of blocks that exist, and are not final, when a stall begins.
 const MAX_UNFINALIZED_COUNT: u64 = 3;
@@ -25,8 +26,14 @@ pub(super) struct Finding {
     pub(super) page: Result<Vec<VerifiedReceipts>, ClientError>,
 }
 
-/// Finds the first page of `stream` within `ranges` that any gateway has, or an empty one.
-pub(super) async fn search_receipts(mut client: QueryClient, stream: ReceiptStream, ranges: Vec<Range>) -> Finding {
+/// Finds the first page of `stream` within `ranges` that any gateway has, or an empty one. If it `is_cross_checked`, a
+/// gateway that contradicts one of its blocks freezes the client.
+pub(super) async fn search_receipts(
+    mut client: QueryClient,
+    stream: ReceiptStream,
+    ranges: Vec<Range>,
+    is_cross_checked: bool,
+) -> Finding {
     let (last_sequence, mut page) = (ranges.last().map_or(0, |range| *range.end()), Ok(Vec::new()));
     'ranges: for range in ranges {
         let mut from_sequence = *range.start();
@@ -46,12 +53,24 @@ pub(super) async fn search_receipts(mut client: QueryClient, stream: ReceiptStre
             break 'ranges;
         }
     }
+    if is_cross_checked && let Ok(blocks) = &page {
+        page = cross_check_page(&mut client, blocks).await.and(page);
+    }
     Finding { client, stream, last_sequence, page }
+}
+
+async fn cross_check_page(client: &mut QueryClient, page: &[VerifiedReceipts]) -> Result<(), ClientError> {
+    for blocks in page.chunks(MAX_CROSS_CHECK_COUNT) {
+        let claims = blocks.iter().map(|verified| client.get_light_client().create_claim(verified.get_block()));
+        let comparisons: Vec<_> = claims.map(|claim| client.clone_without_store().confirm_claim(claim, None)).collect();
+        join_all(comparisons).await.iter().try_for_each(|copy| client.adopt_light_client(copy))?;
+    }
+    Ok(())
 }
 
 /// Returns a final block that was proposed after the finalized block of `client` had become final, or `None` if the
 /// chain has stalled.
-pub(super) async fn wait_for_later_block(mut client: QueryClient) -> Result<Option<VerifiedHeader>, ClientError> {
+pub(super) async fn wait_for_later_block(client: &mut QueryClient) -> Result<Option<VerifiedHeader>, ClientError> {
     let start_time = tokio::time::Instant::now();
     let last_height = client.get_light_client().get_finalized_height().0 + MAX_UNFINALIZED_COUNT;
     let mut delays = create_backoff(Duration::from_millis(200), Duration::from_secs(2));

@@ -10,6 +10,7 @@ use tilbury_light::LightClient;
 use super::effects::record_unknown_acceptances;
 use super::identity::{is_copy, record_identity};
 use super::marker::Markers;
+use super::operator_keys::{find_replaced_key, record_replaced_key};
 use super::schema::{FORMAT, read_light_client, read_version, write_light_client};
 use crate::StorageError;
 use crate::database::{Database, begin_write};
@@ -60,14 +61,19 @@ impl StateStore for ConsumerState {
     }
 
     fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
+        let stored_client = self.load_light_client()?;
         // The parked payments of a frozen database can be from an abandoned fork.
-        let is_recovered = light_client.get_conflict().is_none() && self.load_light_client()?.get_conflict().is_some();
+        let is_recovered = light_client.get_conflict().is_none() && stored_client.get_conflict().is_some();
+        let replaced_key = find_replaced_key(&stored_client, light_client);
         // With a newer header, a copy in format 1 would look like its original.
-        if is_recovered || is_copy(&self.database, &self.path)? {
+        if is_recovered || replaced_key.is_some() || is_copy(&self.database, &self.path)? {
             self.database.migrate_file(&self.path, &FORMAT, |_| Ok(()))?;
             let transaction = begin_write(&self.database)?;
             record_identity(&transaction, &self.path)?;
-            record_unknown_acceptances(&transaction)?;
+            if is_recovered {
+                record_unknown_acceptances(&transaction)?;
+            }
+            replaced_key.map_or(Ok(()), |key| record_replaced_key(&transaction, key))?;
             transaction.commit()?;
         }
         write_light_client(&self.database, light_client)

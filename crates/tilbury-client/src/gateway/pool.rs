@@ -80,6 +80,11 @@ impl GatewayPool {
         Self::from_gateways(self.gateways.clone())
     }
 
+    /// Returns a pool of only the gateway at `index`.
+    pub(crate) fn create_single_pool(&self, index: usize) -> Self {
+        Self::from_gateways([self.get_gateway(index).clone()].into())
+    }
+
     /// Returns the gateways in their configured order.
     pub fn get_gateways(&self) -> &[Arc<Gateway>] {
         &self.gateways

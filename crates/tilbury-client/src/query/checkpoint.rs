@@ -5,16 +5,29 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use tilbury_api::paths;
 use tilbury_light::{CheckpointFile, CheckpointFileError, LightClient, VerifyError};
-use tilbury_types::{Address, BlockId, Height, Proof, ValidatorSet};
+use tilbury_types::{Address, BlockId, Header, Height, Proof, ValidatorSet};
 
 use super::QueryClient;
-use crate::{ClientError, GatewayError, get_unix_time_ms, limit_response_time};
+use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms, limit_response_time};
 
 /// Returns whether `light_client` is new, and needs a checkpoint file because its genesis block has expired.
 pub(crate) fn can_start_from_checkpoint(light_client: &LightClient) -> bool {
     light_client.get_finalized_height() == Height(0)
         && light_client.get_settings().operator_key.is_some()
         && matches!(light_client.check_usable(get_unix_time_ms()), Err(VerifyError::Expired { .. }))
+}
+
+/// Returns a client of the chain of `light_client` that trusts `header`, with the validator set from `gateway`.
+async fn fetch_trusted_state(
+    gateway: &Gateway,
+    light_client: &LightClient,
+    header: Header,
+) -> Result<LightClient, GatewayError> {
+    let (chain_id, parameters) = (*light_client.get_chain_id(), *light_client.get_parameters());
+    let path = paths::fill_path(paths::VALIDATOR_SET, parameters.get_term(header.height));
+    let set: Arc<ValidatorSet> = gateway.fetch_binary(&path).await?;
+    LightClient::from_trusted_header(chain_id, parameters, header, set)
+        .ok_or_else(|| GatewayError::Malformed("the header does not name the validator set".into()))
 }
 
 impl QueryClient {
@@ -51,7 +64,7 @@ impl QueryClient {
     /// # Errors
     /// Returns [`ClientError::Unavailable`] if no gateway has that block.
     pub async fn fetch_trusted_block(&mut self, block: BlockId) -> Result<LightClient, ClientError> {
-        let (chain_id, parameters) = (*self.light_client.get_chain_id(), *self.light_client.get_parameters());
+        let light_client = &self.light_client.clone();
         self.send_request(|gateway| async move {
             let path = format!("{}?height={}", paths::FINALITY_PROOF, block.height);
             let Proof::Finality(proof) = gateway.fetch_binary(&path).await? else {
@@ -61,12 +74,17 @@ impl QueryClient {
             if header.compute_id() != block {
                 return Err(GatewayError::ForeignBlock { block: header.compute_id(), expected_block: block });
             }
-            let path = paths::fill_path(paths::VALIDATOR_SET, parameters.get_term(block.height));
-            let set: Arc<ValidatorSet> = gateway.fetch_binary(&path).await?;
-            LightClient::from_trusted_header(chain_id, parameters, header, set)
-                .ok_or_else(|| GatewayError::Malformed("the header does not name the validator set".into()))
+            fetch_trusted_state(&gateway, light_client, header).await
         })
         .await
+    }
+
+    /// Returns a state with this one's settings that trusts the final `header`, whose set this one may have dropped.
+    pub(super) async fn fetch_state_at(&mut self, header: &Header) -> Result<LightClient, ClientError> {
+        let light_client = &self.light_client.clone();
+        let request =
+            |gateway: Arc<Gateway>| async move { fetch_trusted_state(&gateway, light_client, header.clone()).await };
+        Ok(self.send_request(request).await?.with_settings(*light_client.get_settings()))
     }
 
     /// Sends `file`, which `operator_key` has signed, to every gateway, and returns those that did not store it.

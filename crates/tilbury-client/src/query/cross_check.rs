@@ -1,16 +1,37 @@
-//! The comparison of the client's chain with those of gateways, at the highest height that both have finalized.
+//! The comparison of a final block with the chains of gateways, at the highest height that both have finalized.
 
 use std::time::Duration;
 
+use futures_util::future::select_ok;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tilbury_api::{ApiError, ErrorCode, paths};
-use tilbury_light::{LightClient, Recovery, VerifiedClaim, VerifyError};
+use tilbury_light::{LightClient, VerifiedClaim, VerifyError};
 use tilbury_types::{Height, Proof};
 use tokio::time::{Instant, sleep};
 
 use super::{POLL_INTERVAL, QueryClient, QueryConfig};
 use crate::error::Failure;
 use crate::gateway::is_ahead;
-use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms, limit_response_time};
+use crate::{ClientError, Gateway, GatewayError, GatewayPool, get_unix_time_ms, limit_response_time};
+
+/// Maximum number of blocks that a subscription or a search compares at the same time.
+pub(crate) const MAX_CROSS_CHECK_COUNT: usize = 32;
+
+/// Why a gateway has not confirmed a block.
+enum ComparisonError {
+    Unproven(GatewayError),
+    /// It has proven a conflict, which has frozen this copy of the state.
+    Conflict(Box<LightClient>, VerifyError),
+}
+
+impl From<GatewayError> for ComparisonError {
+    fn from(error: GatewayError) -> Self {
+        Self::Unproven(error)
+    }
+}
+
+type ComparisonResult<T> = Result<T, ComparisonError>;
 
 impl QueryClient {
     /// Asks every gateway for its block at the finalized height, and returns those that could not prove one.
@@ -18,137 +39,163 @@ impl QueryClient {
     /// # Errors
     /// Returns [`ClientError::Unusable`], with the state frozen, if a gateway proves another block.
     pub async fn cross_check_gateways(&mut self) -> Result<Vec<(String, GatewayError)>, ClientError> {
-        let mut failures = Vec::new();
-        for gateway in self.get_pool().clone().get_gateways() {
-            failures.extend(self.cross_check_gateway(gateway, None).await?.map(|error| (gateway.to_string(), error)));
-        }
-        Ok(failures)
+        self.check_usable()?;
+        self.cross_check_claim(&self.light_client.get_finalized_claim(), |_| true).await
     }
 
-    /// Compares the gateways `required_indices`. If none of them proves the finalized block, it continues with
-    /// `other_indices` until one does. Returns the state, which a conflict has frozen, and whether all proved that block.
-    ///
-    /// `earlier_client`, an earlier version of the state, verifies a gateway that is in a term whose set this one dropped.
-    pub(crate) async fn cross_check_selected_gateways(
-        mut self,
-        required_indices: Vec<usize>,
-        other_indices: Vec<usize>,
-        earlier_client: LightClient,
-    ) -> (LightClient, bool) {
-        let (pool, mut has_proof, mut has_failure) = (self.get_pool().clone(), false, false);
-        for index in required_indices.iter().chain(&other_indices) {
-            if has_proof && !required_indices.contains(index) {
-                break;
-            }
-            let gateway = pool.get_gateway(*index);
-            match self.cross_check_gateway(gateway, Some(&earlier_client)).await {
-                Ok(None) => has_proof = true,
-                Ok(Some(error)) => {
-                    has_failure = true;
-                    tracing::warn!(%gateway, %error, "cross-check failed");
+    /// Compares `claim` with the gateways whose index `is_selected`, and returns those that could not prove a block at its
+    /// height. The first conflict freezes the state, and ends the call.
+    pub(crate) async fn cross_check_claim(
+        &mut self,
+        claim: &VerifiedClaim,
+        is_selected: impl Fn(usize) -> bool,
+    ) -> Result<Vec<(String, GatewayError)>, ClientError> {
+        let (client, mut failures) = (&self.create_comparison(), Vec::new());
+        let gateways = client.pool.get_gateways().iter().enumerate().filter(|(index, _)| is_selected(*index));
+        let mut comparisons: FuturesUnordered<_> = gateways
+            .map(|(index, gateway)| client.compare_gateway(gateway, claim).map(move |it| (index, it)))
+            .collect();
+        while let Some((index, result)) = comparisons.next().await {
+            match result {
+                Ok(()) => {}
+                Err(ComparisonError::Unproven(error)) => failures.push((index, error)),
+                Err(ComparisonError::Conflict(frozen_client, error)) => {
+                    self.adopt_light_client(&frozen_client)?;
+                    return Err(ClientError::Unusable(error));
                 }
-                Err(_) => break,
             }
         }
-        (self.light_client, !has_failure)
+        failures.sort_by_key(|(index, _)| *index);
+        Ok(failures.into_iter().map(|(index, error)| (client.pool.get_gateway(index).to_string(), error)).collect())
     }
 
-    /// Returns why `gateway` could not prove a block at the finalized height, if it could not.
-    async fn cross_check_gateway(
-        &mut self,
-        gateway: &Gateway,
-        earlier_client: Option<&LightClient>,
-    ) -> Result<Option<GatewayError>, ClientError> {
-        let result = self.compare_gateway(gateway, earlier_client).await;
-        if self.light_client.get_conflict().is_some() {
-            self.save_state()?;
-        }
-        match result {
-            Ok(()) => Ok(None),
-            Err(Failure::Gateway(error)) => Ok(Some(error)),
-            Err(Failure::Client(error)) => Err(error),
-        }
+    /// Compares `claim` with every gateway except `source_index`, which has proven it, before the caller acts on
+    /// it. Returns the state, which a conflict has frozen. No gateway can delay the result beyond two response timeouts:
+    /// one for its block to become final, and one for the comparison of a lower block.
+    pub(crate) async fn confirm_claim(mut self, claim: VerifiedClaim, source_index: Option<usize>) -> LightClient {
+        let timeout = self.config.response_timeout.saturating_mul(2);
+        let _ =
+            tokio::time::timeout(timeout, self.cross_check_claim(&claim, |index| Some(index) != source_index)).await;
+        self.light_client
     }
 
-    /// Compares the finalized block with that of `gateway`, for which it waits if the gateway is about to finalize it.
-    async fn compare_gateway(
-        &mut self,
-        gateway: &Gateway,
-        earlier_client: Option<&LightClient>,
-    ) -> Result<(), Failure> {
-        let (height, own_claim) = (self.light_client.get_finalized_height(), self.light_client.get_finalized_claim());
-        let deadline = Instant::now() + self.config.response_timeout;
+    fn create_comparison(&self) -> Comparison {
+        Comparison {
+            pool: self.get_pool().clone(),
+            light_client: self.light_client.clone(),
+            earlier_client: self.earlier_client.clone(),
+            config: QueryConfig { max_staleness: Duration::MAX, retry_timeout: Duration::ZERO, ..self.config },
+        }
+    }
+}
+
+/// The inputs of concurrent comparisons, which change no state.
+struct Comparison {
+    pool: GatewayPool,
+    light_client: LightClient,
+    earlier_client: Box<LightClient>,
+    config: QueryConfig,
+}
+
+impl Comparison {
+    /// Compares `claim` with the block of `gateway`, for which it waits if the gateway is about to finalize it.
+    async fn compare_gateway(&self, gateway: &Gateway, claim: &VerifiedClaim) -> ComparisonResult<()> {
+        let (height, deadline) = (claim.get_header().height, Instant::now() + self.config.response_timeout);
         loop {
-            let error = match self.fetch_verified_claim(self.light_client.clone(), gateway, height).await {
-                Err(Failure::Gateway(error @ GatewayError::Refused(ApiError { code: ErrorCode::NotFinal, .. }))) => {
-                    error
-                }
-                result => return Ok(self.light_client.cross_check_claims(&own_claim, &result?)?),
+            let error = match self.fetch_claim(gateway, height).await {
+                Err(ComparisonError::Unproven(
+                    error @ GatewayError::Refused(ApiError { code: ErrorCode::NotFinal, .. }),
+                )) => error,
+                result => return self.compare_claims(claim, &result?),
             };
             let status = limit_response_time(self.config.response_timeout, gateway.fetch_status()).await?;
             if is_ahead(height, status.finalized_height) || deadline <= Instant::now() {
-                self.compare_lower_block(gateway, status.finalized_height.min(height), earlier_client).await?;
-                return Err(error.into());
+                let lower_claim = self.fetch_claim(gateway, status.finalized_height.min(height)).await?;
+                self.compare_lower_claim(gateway, &lower_claim).await?;
+                return self.compare_claims(claim, &lower_claim).and(Err(error.into()));
             }
             sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Compares the block of `gateway` at `height`, which is below the finalized one, with that of each other gateway.
-    async fn compare_lower_block(
-        &mut self,
-        gateway: &Gateway,
-        height: Height,
-        earlier_client: Option<&LightClient>,
-    ) -> Result<(), Failure> {
-        let claim = self.fetch_lower_claim(gateway, height, earlier_client).await?;
-        let pool = self.get_pool().clone();
-        for other_gateway in pool.get_gateways().iter().filter(|other| !std::ptr::eq(other.as_ref(), gateway)) {
-            match self.fetch_lower_claim(other_gateway, height, earlier_client).await {
-                Err(Failure::Gateway(_)) => {}
-                result => self.light_client.cross_check_claims(&result?, &claim)?,
+    /// Compares `claim` of `gateway` with the block of each other gateway at its height.
+    async fn compare_lower_claim(&self, gateway: &Gateway, claim: &VerifiedClaim) -> ComparisonResult<()> {
+        let mut requests: FuturesUnordered<_> =
+            self.list_other_gateways(gateway).map(|other| self.fetch_claim(other, claim.get_header().height)).collect();
+        while let Some(result) = requests.next().await {
+            match result {
+                Err(ComparisonError::Unproven(_)) => {}
+                result => self.compare_claims(&result?, claim)?,
             }
         }
         Ok(())
     }
 
-    async fn fetch_lower_claim(
-        &mut self,
-        gateway: &Gateway,
-        height: Height,
-        earlier_client: Option<&LightClient>,
-    ) -> Result<VerifiedClaim, Failure> {
-        let earlier_client = earlier_client.filter(|client| client.check_usable(get_unix_time_ms()).is_ok());
-        match (self.fetch_verified_claim(self.light_client.clone(), gateway, height).await, earlier_client) {
-            (Err(Failure::Gateway(GatewayError::InvalidProof(error))), Some(earlier_client))
-                if error.get_recovery() == Recovery::RequestAncestry =>
-            {
-                self.fetch_verified_claim(earlier_client.clone(), gateway, height).await
-            }
-            (result, _) => result,
-        }
+    fn compare_claims(&self, first: &VerifiedClaim, second: &VerifiedClaim) -> ComparisonResult<()> {
+        let mut copy = Box::new(self.light_client.clone());
+        copy.cross_check_claims(first, second).map_err(|error| ComparisonError::Conflict(copy, error))
     }
 
-    /// Returns the block of `gateway` at `height`. `verifier`, a copy of the state, follows that gateway's sets for it.
-    async fn fetch_verified_claim(
-        &mut self,
-        verifier: LightClient,
+    fn list_other_gateways<'a>(&'a self, gateway: &Gateway) -> std::vec::IntoIter<&'a Gateway> {
+        let gateways = self.pool.get_gateways().iter().map(AsRef::as_ref);
+        Vec::from_iter(gateways.filter(|other| !std::ptr::eq(*other, gateway))).into_iter()
+    }
+
+    /// Returns the block of `gateway` at `height`. If that gateway is in an earlier term, or its fork has elected other
+    /// sets, only a state from before the fork verifies it. The earlier state needs no gateway's help, so it comes first.
+    async fn fetch_claim(&self, gateway: &Gateway, height: Height) -> ComparisonResult<VerifiedClaim> {
+        let is_invalid = |result: &_| matches!(result, Err(ComparisonError::Unproven(GatewayError::InvalidProof(_))));
+        let mut result = self.verify_block(&self.light_client, gateway, height).await;
+        if is_invalid(&result) && self.earlier_client.check_usable(get_unix_time_ms()).is_ok() {
+            result = self.verify_block(&self.earlier_client, gateway, height).await;
+        }
+        let (first_height, mut distance) = (height.min(self.light_client.get_finalized_height()).0, 0);
+        let mut has_ancestor = first_height > 0;
+        while is_invalid(&result) && has_ancestor {
+            let ancestor_height = Height(first_height.saturating_sub(distance).max(1));
+            let Some(verifier) = self.fetch_ancestor_state(gateway, ancestor_height).await else { break };
+            result = self.verify_block(&verifier, gateway, height).await;
+            distance = distance.saturating_mul(2).max(self.light_client.get_parameters().epoch_length);
+            has_ancestor = ancestor_height > Height(1);
+        }
+        result
+    }
+
+    /// Returns an unexpired state that trusts the client's own block at `height`, from any gateway but `gateway`.
+    async fn fetch_ancestor_state(&self, gateway: &Gateway, height: Height) -> Option<LightClient> {
+        let verify_block = |other| self.verify_block(&self.light_client, other, height).boxed();
+        let requests: Vec<_> = self.list_other_gateways(gateway).map(verify_block).collect();
+        let (claim, _) = select_ok((!requests.is_empty()).then_some(requests)?).await.ok()?;
+        let state = self.create_client(&self.light_client).fetch_state_at(claim.get_header()).await.ok()?;
+        state.check_usable(get_unix_time_ms()).is_ok().then_some(state)
+    }
+
+    fn create_client(&self, light_client: &LightClient) -> QueryClient {
+        QueryClient::new(self.pool.clone(), light_client.clone(), self.config)
+    }
+
+    /// Returns the block of `gateway` at `expected_height`. A copy of `verifier` follows that gateway's sets for it.
+    async fn verify_block(
+        &self,
+        verifier: &LightClient,
         gateway: &Gateway,
         expected_height: Height,
-    ) -> Result<VerifiedClaim, Failure> {
-        let config = QueryConfig { max_staleness: Duration::MAX, ..self.config };
-        let mut copy = Self::new(self.get_pool().clone(), verifier, config);
-        let result =
-            copy.verify_response(gateway, &format!("{}?height={expected_height}", paths::FINALITY_PROOF)).await;
-        if copy.light_client.get_conflict().is_some() {
-            // This adopts the conflict, which `result` describes.
-            let _: Result<(), VerifyError> = self.light_client.cross_check(&copy.light_client);
-        }
-        let Proof::Finality(proof) = result?.1 else {
-            return Err(GatewayError::Malformed("the proof is not a finality proof".into()).into());
+    ) -> ComparisonResult<VerifiedClaim> {
+        let (mut copy, path) =
+            (self.create_client(verifier), format!("{}?height={expected_height}", paths::FINALITY_PROOF));
+        let proof = match Box::pin(copy.verify_response(gateway, &path)).await {
+            Ok((_, Proof::Finality(proof))) => proof,
+            Ok(_) => return Err(GatewayError::Malformed("the proof is not a finality proof".into()).into()),
+            Err(Failure::Gateway(error)) => return Err(error.into()),
+            Err(Failure::Client(ClientError::Unusable(error))) if copy.light_client.get_conflict().is_some() => {
+                return Err(ComparisonError::Conflict(copy.light_client.into(), error));
+            }
+            Err(Failure::Client(error)) => return Err(GatewayError::Malformed(error.to_string()).into()),
         };
         match proof.get_proven_header().height {
-            height if height == expected_height => Ok(copy.light_client.verify_claim(&proof, get_unix_time_ms())?),
+            height if height == expected_height => {
+                Ok(copy.light_client.verify_claim(&proof, get_unix_time_ms()).map_err(GatewayError::InvalidProof)?)
+            }
             height => Err(GatewayError::ForeignHeight { height, expected_height }.into()),
         }
     }

@@ -3,6 +3,8 @@
 mod checkpoint;
 mod claim;
 mod cross_check;
+mod evidence;
+mod later_account;
 mod receipts;
 
 use std::collections::BTreeMap;
@@ -11,6 +13,7 @@ use std::time::Duration;
 
 pub(crate) use checkpoint::can_start_from_checkpoint;
 pub use claim::fetch_claim;
+pub(crate) use cross_check::MAX_CROSS_CHECK_COUNT;
 pub use receipts::ReceiptsResult;
 pub(crate) use receipts::{check_sequences, format_receipts_path};
 use serde::de::DeserializeOwned;
@@ -65,6 +68,8 @@ pub struct CatchUpStatistics {
 /// genesis block, its first call starts it from the checkpoint file that the gateways serve.
 pub struct QueryClient {
     light_client: LightClient,
+    /// An earlier version of `light_client`. A cross-check verifies with it what the present sets do not.
+    earlier_client: Box<LightClient>,
     /// The store, and the state that it holds.
     store: Option<(Box<dyn StateStore>, LightClient)>,
     selector: GatewaySelector,
@@ -86,7 +91,7 @@ impl QueryClient {
     /// Creates a client whose state is in memory only.
     pub fn new(pool: GatewayPool, light_client: LightClient, config: QueryConfig) -> Self {
         let (selector, statistics) = (GatewaySelector::new(pool, 0), CatchUpStatistics::default());
-        Self { light_client, store: None, selector, config, statistics }
+        Self { earlier_client: light_client.clone().into(), light_client, store: None, selector, config, statistics }
     }
 
     /// Creates a client that saves its state to `store` after every page and before it returns a result.
@@ -101,7 +106,13 @@ impl QueryClient {
     /// Returns a client for concurrent requests. [`Self::adopt_light_client`] takes its state back.
     pub(crate) fn clone_without_store(&self) -> Self {
         let selector = GatewaySelector::new(self.get_pool().clone(), self.get_gateway_index());
-        Self { selector, ..Self::new(self.get_pool().clone(), self.light_client.clone(), self.config) }
+        let earlier_client = self.earlier_client.clone();
+        Self { selector, earlier_client, ..Self::new(self.get_pool().clone(), self.light_client.clone(), self.config) }
+    }
+
+    /// Sets the earlier version of the state for cross-checks. The default is the initial one.
+    pub(crate) fn with_earlier_client(self, earlier_client: Box<LightClient>) -> Self {
+        Self { earlier_client, ..self }
     }
 
     /// Returns the trusted state.
@@ -349,8 +360,11 @@ impl QueryClient {
         if can_start_from_checkpoint(&self.light_client) {
             self.import_checkpoint().await?;
         }
-        self.light_client.check_usable(get_unix_time_ms()).map_err(ClientError::Unusable)?;
-        Ok(self.create_attempts())
+        self.check_usable().map(|()| self.create_attempts())
+    }
+
+    fn check_usable(&self) -> Result<(), ClientError> {
+        self.light_client.check_usable(get_unix_time_ms()).map_err(ClientError::Unusable)
     }
 
     fn create_attempts(&self) -> Attempts {

@@ -14,6 +14,7 @@
 
 mod audit;
 mod config;
+mod confirmation;
 mod cursor;
 mod event;
 mod failback;
@@ -27,6 +28,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 pub use config::{SubscriptionConfig, to_finality_rule};
+use confirmation::ConfirmationQueue;
 #[cfg(test)]
 pub(crate) use cursor::AcceptedMessage;
 pub(crate) use cursor::Cursor;
@@ -43,7 +45,7 @@ use crate::{ClientError, get_unix_time_ms};
 
 /// A verified stream of receipts with gateway failover. It runs inside its caller's task.
 pub struct Subscription {
-    /// The newest trusted state of any source, and the first receipt that has not been yielded.
+    /// The newest trusted state of any source, and the first receipt that no source has verified.
     cursor: Cursor,
     pool: GatewayPool,
     config: SubscriptionConfig,
@@ -55,6 +57,8 @@ pub struct Subscription {
     cross_check: Option<BoxFuture<'static, (LightClient, bool)>>,
     /// The latest state that a cross-check confirmed, or else the first one.
     confirmed_client: Box<LightClient>,
+    /// It exists if [`SubscriptionConfig::is_cross_checked`] is set, and the pool has a second gateway.
+    confirmations: Option<ConfirmationQueue>,
 }
 
 impl Subscription {
@@ -75,8 +79,18 @@ impl Subscription {
             config.has_standing_connection.then(|| Source::new(pool.clone(), &cursor, standing_config).into());
         let gateway_index = config.gateway_index % pool.get_gateways().len();
         let confirmed_client = Box::new(cursor.light_client.clone());
-        let mut subscription =
-            Self { cursor, pool, config, active: None, standing, gateway_index, cross_check: None, confirmed_client };
+        let confirmations = (config.is_cross_checked && pool.get_gateways().len() > 1).then(Default::default);
+        let mut subscription = Self {
+            cursor,
+            pool,
+            config,
+            active: None,
+            standing,
+            gateway_index,
+            cross_check: None,
+            confirmed_client,
+            confirmations,
+        };
         subscription.set_expecting(true);
         subscription
     }
@@ -88,7 +102,12 @@ impl Subscription {
 
     /// Returns the sequence number of the first receipt that has not been yielded.
     pub fn get_next_sequence(&self) -> u64 {
-        self.cursor.next_sequence
+        self.confirmations.as_ref().and_then(ConfirmationQueue::get_next_sequence).unwrap_or(self.cursor.next_sequence)
+    }
+
+    /// Returns whether receipts wait for a comparison with the other gateways.
+    pub(crate) fn is_cross_checked(&self) -> bool {
+        self.confirmations.is_some()
     }
 
     /// States whether someone waits for a receipt, as while an invoice is open. Receipts arrive in either case. Without
@@ -115,7 +134,8 @@ impl Subscription {
 
     /// Returns a client with a copy of the trusted state, which asks each gateway once, starting with the current one.
     pub(crate) fn create_query_client(&self) -> QueryClient {
-        self.cursor.create_query_client(&self.pool, self.gateway_index, self.config)
+        let client = self.cursor.create_query_client(&self.pool, self.gateway_index, self.config);
+        client.with_earlier_client(self.confirmed_client.clone())
     }
 
     /// Freezes the trusted state if `copy`, which followed another gateway, contradicts it.
@@ -142,7 +162,7 @@ impl Subscription {
         Ok(event)
     }
 
-    /// Starts the comparisons that `event` calls for. They run beside the stream, and delay no receipt.
+    /// Starts the comparisons that `event` calls for. They run beside the stream, so they have no total deadline.
     fn start_cross_check(&mut self, event: &Event) {
         let is_periodic = event.kind.get_audit().is_some() && self.config.is_cross_checked;
         let latest_block = match &event.kind {
@@ -153,15 +173,16 @@ impl Subscription {
         // Merging a source's state compares only headers that are close to each other.
         let is_behind = latest_block
             .is_some_and(|block| is_ahead(self.cursor.light_client.get_finalized_height(), block.get_height()));
-        let is_required = |index: &usize| if *index == event.gateway_index { is_behind } else { is_periodic };
-        let required_indices: Vec<_> = self.list_sources().map(Source::get_gateway_index).filter(is_required).collect();
-        let gateway_count = self.pool.get_gateways().len();
-        if gateway_count > 1 && (is_periodic || !required_indices.is_empty()) {
-            let indices = (1..gateway_count).map(|offset| (event.gateway_index + offset) % gateway_count);
-            let other_indices = indices.filter(|index| is_periodic && !required_indices.contains(index)).collect();
-            let (client, earlier_client) = (self.create_query_client(), (*self.confirmed_client).clone());
-            self.cross_check =
-                Some(client.cross_check_selected_gateways(required_indices, other_indices, earlier_client).boxed());
+        if self.pool.get_gateways().len() > 1 && (is_periodic || is_behind) {
+            let (mut client, source_index) = (self.create_query_client(), event.gateway_index);
+            let compare_gateways = async move {
+                let is_selected = |index| if index == source_index { is_behind } else { is_periodic };
+                let claim = client.get_light_client().get_finalized_claim();
+                let failures = client.cross_check_claim(&claim, is_selected).await.unwrap_or_default();
+                failures.iter().for_each(|(gateway, error)| tracing::warn!(%gateway, %error, "cross-check failed"));
+                (client.get_light_client().clone(), failures.is_empty())
+            };
+            self.cross_check = Some(compare_gateways.boxed());
         }
     }
 
@@ -180,10 +201,29 @@ impl Subscription {
         if self.cursor.light_client.get_conflict().is_some() {
             self.cursor.light_client.check_usable(get_unix_time_ms()).map_err(ClientError::Unusable)?;
         }
+        loop {
+            if let Some(queue) = &mut self.confirmations {
+                let result = queue.poll_event(context, &mut self.cursor.light_client).map_err(ClientError::Unusable);
+                if result.is_ready() || queue.is_full() {
+                    return result;
+                }
+            }
+            let next_sequence = self.cursor.next_sequence;
+            let (event, is_active) = std::task::ready!(self.poll_sources(context))?;
+            let source = if is_active { &self.active } else { &self.standing };
+            let (Some(queue), Some(source)) = (&mut self.confirmations, source) else { return Poll::Ready(Ok(event)) };
+            let client =
+                QueryClient::new(self.pool.clone(), source.get_light_client().clone(), self.config.to_query_config());
+            queue.push_event(event, next_sequence, client.with_earlier_client(self.confirmed_client.clone()));
+        }
+    }
+
+    /// Polls for the next event of either source, and whether that is the active one.
+    fn poll_sources(&mut self, context: &mut Context<'_>) -> Poll<Result<(Event, bool), ClientError>> {
         if let Some(active) = &mut self.active
             && let Poll::Ready(result) = poll_source(active, context, &mut self.cursor)
         {
-            return Poll::Ready(result);
+            return Poll::Ready(Ok((result?, true)));
         }
         let Some(standing) = &mut self.standing else { return Poll::Pending };
         let mut event = std::task::ready!(poll_source(standing, context, &mut self.cursor))?;
@@ -200,7 +240,7 @@ impl Subscription {
             }
             _ => {}
         }
-        Poll::Ready(Ok(event))
+        Poll::Ready(Ok((event, false)))
     }
 }
 

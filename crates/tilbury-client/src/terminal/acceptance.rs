@@ -1,8 +1,11 @@
 //! Which parked payments can settle an invoice.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 use rusqlite::Connection;
 use tilbury_api::ReceiptStream;
-use tilbury_types::Reference;
+use tilbury_types::{Address, Height, Reference};
 
 use super::invoices::Invoice;
 use crate::consumer::{
@@ -10,7 +13,7 @@ use crate::consumer::{
     read_refund_gaps, read_unrefunded_payments,
 };
 use crate::guard::Guard;
-use crate::{GatewayPool, InvoiceError, Payment, QueryClient, QueryConfig, ReceiptsResult, StorageError};
+use crate::{GatewayPool, InvoiceError, Payment, QueryClient, ReceiptsResult, StorageError, SubscriptionConfig};
 
 /// Age of the latest audit above which the lane's state is unknown. It exceeds the longest time between two audits.
 pub(super) const MAX_AUDIT_AGE_MS: u64 = 9_500;
@@ -59,24 +62,49 @@ pub(super) fn check_unrefunded(database: &Connection, payment: &Payment) -> Resu
     Ok(())
 }
 
-/// Returns a search that proves, in place of a stopped terminal and at its gateways, that none of `payments` is refunded.
-pub(super) fn create_refund_search(
-    database: &Connection,
-    payments: Vec<Payment>,
-) -> Result<impl Future<Output = Result<(), InvoiceError>> + use<>, StorageError> {
-    let (sequence, (_, address, _)) = (payments[0].sequence, read_lane_id(database)?);
-    let urls: String = database.query_row("SELECT gateway_urls FROM consumer", [], |row| row.get(0))?;
-    let pool = GatewayPool::new(urls.lines()).map_err(|_| InvoiceError::NoCurrentAudit(sequence))?;
-    let mut client = QueryClient::new(pool, read_light_client(database)?, QueryConfig::default());
-    let (gaps, next_sequence) =
-        (read_refund_gaps(database, payments[0].block.height)?, read_next_outgoing_sequence(database)?);
-    Ok(async move {
-        let (stream, error) = (ReceiptStream::Outgoing { address }, InvoiceError::NoCurrentAudit(sequence));
-        let Ok((account, _)) = client.fetch_settled_account(&address).await else { return Err(error) };
-        for range in gaps.into_iter().chain([next_sequence..=stream.get_counter(account.get_record())]) {
+/// A search for refunds at a terminal's gateways, in place of that terminal.
+pub(super) struct RefundSearch {
+    pub(super) client: QueryClient,
+    address: Address,
+    /// The outgoing receipts that the terminal has counted and not examined.
+    gaps: Vec<RangeInclusive<u64>>,
+    /// The first outgoing receipt that it has not counted.
+    next_sequence: u64,
+}
+
+impl RefundSearch {
+    /// Creates a search for the refunds of payments from `height` on, unless `database` names no usable gateway.
+    pub(super) fn create(database: &Connection, height: Height) -> Result<Option<Self>, StorageError> {
+        let urls: String = database.query_row("SELECT gateway_urls FROM consumer", [], |row| row.get(0))?;
+        let Ok(pool) = GatewayPool::new(urls.lines()) else { return Ok(None) };
+        // The local clock can be wrong. The caller's time, which is corrected by the stored offset, decides what is stale.
+        let config = SubscriptionConfig::default().to_query_config();
+        Ok(Some(Self {
+            client: QueryClient::new(pool, read_light_client(database)?, config),
+            address: read_lane_id(database)?.1,
+            gaps: read_refund_gaps(database, height)?,
+            next_sequence: read_next_outgoing_sequence(database)?,
+        }))
+    }
+
+    /// Proves that none of `payments` was refunded before the call, or before `chain_time_ms`. It waits for a later block
+    /// for at most `block_timeout`.
+    pub(super) async fn check_unrefunded(
+        &mut self,
+        payments: &[Payment],
+        chain_time_ms: u64,
+        block_timeout: Duration,
+    ) -> Result<(), InvoiceError> {
+        let (Self { client, address, .. }, error) = (&mut *self, InvoiceError::NoCurrentAudit(payments[0].sequence));
+        let stream = ReceiptStream::Outgoing { address: *address };
+        let Ok(Some(account)) = client.fetch_later_account(address, chain_time_ms, block_timeout).await else {
+            return Err(error);
+        };
+        let uncounted_range = self.next_sequence..=stream.get_counter(account.get_record());
+        for range in self.gaps.clone().into_iter().chain([uncounted_range]) {
             let (mut first_sequence, last_sequence) = range.into_inner();
             while first_sequence <= last_sequence {
-                let page = match client.fetch_receipts(stream, first_sequence, Some(last_sequence)).await {
+                let page = match self.client.fetch_receipts(stream, first_sequence, Some(last_sequence)).await {
                     Ok(ReceiptsResult::Page(page)) if !page.is_empty() => page,
                     _ => return Err(error),
                 };
@@ -89,5 +117,5 @@ pub(super) fn create_refund_search(
             }
         }
         Ok(())
-    })
+    }
 }

@@ -4,20 +4,21 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rusqlite::{Connection, params};
+use tilbury_light::LightClient;
 use tilbury_types::{Address, Lane, Reference, ShortBytes};
 use tokio::time::Instant;
 
 use super::Terminal;
-use super::acceptance::{MAX_AUDIT_AGE_MS, check_unrefunded, create_refund_search, select_payments};
+use super::acceptance::{MAX_AUDIT_AGE_MS, RefundSearch, check_unrefunded, select_payments};
 use super::invoices::{
     Invoice, Phase, StoredInvoice, describe_reference, insert_invoice, read_invoice, read_unmigrated_invoice, set_phase,
 };
 use crate::consumer::{
-    AuditRecord, add_to_checksum, commit_shared_write, open_shared_database, raise_revision,
+    AuditRecord, ConsumerState, add_to_checksum, commit_shared_write, open_shared_database, raise_revision,
     read_first_complete_sequence, read_light_client, read_unrefunded_payments,
 };
 use crate::database::Database;
-use crate::storage::try_lock_file;
+use crate::storage::{StateStore, try_lock_file};
 use crate::{InvoiceError, Payment, PaymentRecord, PaymentRequest, StorageError, get_unix_time_ms};
 
 /// Time in which a terminal that was idle notices a new invoice, connects and audits.
@@ -195,15 +196,25 @@ impl Checkout {
     /// Settles the open invoice `reference` with the parked payments `sequences`, whatever their references are, or with
     /// all that have its reference if `sequences` is empty. The caller releases the goods if it succeeds.
     ///
+    /// It blocks for a few slots, while it searches for refunds up to the time of the call. The terminal can be on the
+    /// blocked thread, so it asks that terminal's gateways itself, and waits for the terminal only if they do not serve it.
+    ///
     /// # Errors
     /// Returns [`InvoiceError`] if the invoice is not open, or the payments are unusable, below its price or possibly
-    /// refunded. It can miss a refund of the last 10 s; [`Self::audit_and_accept_payments`] looks for one first.
+    /// refunded.
     pub fn accept_payments(&self, reference: &ShortBytes, sequences: &[u64]) -> Result<InvoiceState, StorageError> {
-        self.commit_acceptance(reference, sequences, check_unrefunded)
+        let mut checkout = Self::open(&self.path)?.with_marker_directory(self.marker_directory.clone());
+        // The caller's thread can be within a runtime, which forbids a second one.
+        let run_acceptance = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let runtime = runtime.map_err(StorageError::from_io(&checkout.path))?;
+            runtime.block_on(checkout.search_and_accept(reference, sequences, true))
+        };
+        let result = std::thread::scope(|scope| scope.spawn(run_acceptance).join());
+        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
-    /// As [`Self::accept_payments`], after a search for refunds up to the time of this call. A running terminal has about
-    /// 13 s for it. If it is stopped, this call asks its gateways.
+    /// As [`Self::accept_payments`], without blocking. A running terminal makes the search, and has about 13 s for it.
     ///
     /// # Errors
     /// As [`Self::accept_payments`].
@@ -212,22 +223,46 @@ impl Checkout {
         reference: &ShortBytes,
         sequences: &[u64],
     ) -> Result<InvoiceState, StorageError> {
+        self.search_and_accept(reference, sequences, false).await
+    }
+
+    /// The last step of an acceptance, for a model whose terminal has just audited.
+    #[cfg(test)]
+    pub(crate) fn accept_audited_payments(
+        &self,
+        reference: &ShortBytes,
+        sequences: &[u64],
+    ) -> Result<InvoiceState, StorageError> {
+        self.commit_acceptance(reference, sequences, check_unrefunded)
+    }
+
+    async fn search_and_accept(
+        &mut self,
+        reference: &ShortBytes,
+        sequences: &[u64],
+        is_blocking: bool,
+    ) -> Result<InvoiceState, StorageError> {
         let (payments, chain_time_ms) = self.commit_write(|transaction| {
             let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
-            let time_ms = AuditRecord::read(transaction)?.estimate_chain_time_ms() + 1;
-            AuditRecord::request_audit(transaction, time_ms)?;
-            Ok((payments, time_ms))
+            Ok((payments, AuditRecord::request_later_audit(transaction)?))
         })?;
         let sequences: Vec<_> = payments.iter().map(|payment| payment.sequence).collect();
-        if try_lock_file(&self.path).is_ok() {
-            let search = create_refund_search(&*self.database.unchecked_transaction()?, payments)?;
-            search.await?;
-            return self.commit_acceptance(reference, &sequences, |_, _| Ok(()));
-        }
         let slot_duration = Duration::from_millis(read_light_client(&self.database)?.get_parameters().slot_duration_ms);
-        let deadline = Instant::now() + REFUND_AUDIT_TIMEOUT + 4 * slot_duration;
-        let mut error = InvoiceError::NoCurrentAudit(sequences[0]);
-        while Instant::now() < deadline {
+        let (timeout, is_stopped) = (REFUND_AUDIT_TIMEOUT + 4 * slot_duration, try_lock_file(&self.path).is_ok());
+        let mut search = None;
+        if is_stopped || is_blocking {
+            search = RefundSearch::create(&*self.database.unchecked_transaction()?, payments[0].block.height)?;
+        }
+        if let Some(mut search) = search {
+            let result = search.check_unrefunded(&payments, chain_time_ms, timeout).await;
+            self.store_conflict(search.client.get_light_client())?;
+            if !matches!(result, Err(InvoiceError::NoCurrentAudit(_))) {
+                result?;
+                return self.commit_acceptance(reference, &sequences, |_, _| Ok(()));
+            }
+        }
+        let (deadline, mut error) = (Instant::now() + timeout, InvoiceError::NoCurrentAudit(sequences[0]));
+        while !is_stopped && Instant::now() < deadline {
             if AuditRecord::read(&self.database)?.block_time_ms >= chain_time_ms {
                 match self.commit_acceptance(reference, &sequences, check_unrefunded) {
                     Err(StorageError::Invoice(gap_error @ InvoiceError::RefundGap { .. })) => error = gap_error,
@@ -237,6 +272,23 @@ impl Checkout {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Err(error.into())
+    }
+
+    /// Fails if `copy` of the trusted state is frozen, and then freezes the database unless its terminal owns that state.
+    fn store_conflict(&self, copy: &LightClient) -> Result<(), StorageError> {
+        if copy.get_conflict().is_none() {
+            return Ok(());
+        }
+        match ConsumerState::open(&self.path) {
+            Err(StorageError::Locked(_)) => {}
+            result => {
+                let (store, mut stored_client) = (result?, read_light_client(&self.database)?);
+                if stored_client.cross_check(copy).is_err() {
+                    store.save_light_client(&stored_client)?;
+                }
+            }
+        }
+        Err(InvoiceError::Frozen.into())
     }
 
     fn commit_acceptance(

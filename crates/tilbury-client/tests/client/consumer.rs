@@ -168,13 +168,13 @@ async fn frozen_bridge_pays_nothing_until_a_checkpoint_is_imported() {
     chain.execute_transfers([build_payout(1, b"A")]);
     fork.execute_transfers([build_payout(1000, b"B")]);
     let gateways = [&chain, &fork].map(|chain| MockGateway::start(chain, Fault::None));
+    let open_bridge = || open_consumer(&path, &chain, create_pool(&gateways[..1]), Bridge);
+    assert_eq!(list_outcomes(&process_until_audit(&mut open_bridge()).await.unwrap()), [(1, "fulfilled")]);
     let mut bridge = open_consumer(&path, &chain, create_pool(&gateways), Bridge);
-    assert_eq!(list_outcomes(&process_until_audit(&mut bridge).await.unwrap()), [(1, "fulfilled")]);
     assert!(matches!(process_until_audit(&mut bridge).await, Err(ClientError::Unusable(VerifyError::Frozen))));
     drop(bridge);
 
     chain.execute_transfers([build_payout(2, b"A")]);
-    let open_bridge = || open_consumer(&path, &chain, create_pool(&gateways[..1]), Bridge);
     assert!(matches!(process_until_audit(&mut open_bridge()).await, Err(ClientError::Unusable(VerifyError::Frozen))));
 
     let mut operator =
@@ -213,6 +213,24 @@ fn database_belongs_to_one_process_role_account_and_lane() {
         get_message(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup)),
         "stored format version is 99, expected 1 to 3"
     );
+}
+
+#[test]
+fn replaced_operator_key_is_not_pinned_again() {
+    let (setup, directory) = (build_setup(&MockChain::new()), tempfile::tempdir().unwrap());
+    let (path, first_key) = (directory.path().join("till.db"), derive_authority_key().get_address());
+    let database = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap();
+    let keys = [first_key, get_address(2), get_address(2), first_key];
+    assert_eq!(keys.map(|key| database.pin_operator_key(key).unwrap()), [true, true, true, false]);
+    drop(database);
+
+    // As `light import-checkpoint --operator` does.
+    let settings = Settings { operator_key: Some(get_address(3)), ..Default::default() };
+    let setup = ConsumerSetup { light_client: setup.light_client.with_settings(settings), ..setup };
+    open_state_store(&path).unwrap().save_light_client(&setup.light_client).unwrap();
+    let database = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap();
+    assert!(!database.pin_operator_key(get_address(2)).unwrap());
+    assert_eq!(*database.load_light_client().unwrap().get_settings(), settings);
 }
 
 /// Every later version must open this terminal, which format version 1 wrote. Never regenerate the file.

@@ -267,15 +267,14 @@ async fn check_conflict<H: TestHandler>() {
     let insert_proof = |messages: &mut Vec<_>| messages.insert(find_last_payment_index(messages), conflicting_proof);
     fixture.gateway.coalesce_next_backlog(insert_proof);
     let mut consumer = fixture.open_consumer(&path, H::default());
-    let (_, records) = process_first_group(&mut consumer).await.unwrap();
+    let result = process_first_group(&mut consumer).await;
     assert!(read_light_client(&path).unwrap().get_conflict().is_some());
-    let result = limit_time(consumer.process_event()).await;
     assert!(matches!(result, Err(ClientError::Unusable(VerifyError::ConflictDetected { .. }))), "{result:?}");
-    assert_eq!(records, assert_stored_payments::<H>(&path, PAYMENT_COUNT - BLOCK_PAYMENT_COUNT));
+    assert_stored_payments::<H>(&path, 0);
 }
 
 #[tokio::test]
-async fn conflict_within_a_group_returns_the_earlier_payments_and_then_the_error() {
+async fn conflict_within_a_group_stores_the_conflict_and_no_payment() {
     check_conflict::<Bridge>().await;
     check_conflict::<Terminal>().await;
 }

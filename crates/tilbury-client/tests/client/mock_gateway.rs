@@ -33,6 +33,10 @@ pub(crate) enum Fault {
     Silent,
     /// Holds messages and the answers to submissions until the fault changes.
     Paused,
+    /// Refuses each request for a finality proof.
+    RefusedFinalityProofs,
+    /// Answers no request for a finality proof.
+    UnansweredFinalityProofs,
     /// Reports a delivery delay of a second.
     DelayedDelivery,
     /// Sends the first receipt of a subscription's backlog, and nothing after it.
@@ -120,6 +124,7 @@ impl MockGateway {
             .route(paths::RECEIPT_PROOFS, get(serve_receipts))
             .route(paths::STREAM_RANGE, get(serve_stream_range))
             .route(paths::FINALITY_PROOF, get(serve_finality))
+            .route(paths::VALIDATOR_SET, get(serve_validator_set))
             .route(paths::SUBSCRIPTION, get(accept_subscription))
             .with_state(server.clone());
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -262,11 +267,31 @@ fn forge_amount(proof: &mut PaymentProof, fault: Fault) {
 }
 
 async fn serve_finality(State(server): SharedServer, Query(query): Query<FinalityQuery>) -> Response {
+    match server.get_fault() {
+        Fault::RefusedFinalityProofs => return axum::http::StatusCode::BAD_GATEWAY.into_response(),
+        Fault::UnansweredFinalityProofs => std::future::pending().await,
+        _ => {}
+    }
     let (state, height) = (server.chain.lock(), query.height.unwrap());
     if height > state.get_finalized_height() {
         return (axum::http::StatusCode::NOT_FOUND, Json(ApiError::new(ErrorCode::NotFinal, height))).into_response();
     }
-    encode(&Proof::Finality(state.prove_block(height))).into_response()
+    let proof = if query.own_certificate == Some(true) {
+        state.blocks.prove_finality(height)
+    } else {
+        state.prove_block(height)
+    };
+    encode(&Proof::Finality(proof)).into_response()
+}
+
+async fn serve_validator_set(
+    State(server): SharedServer,
+    Path(term): Path<Term>,
+) -> Result<Vec<u8>, axum::http::StatusCode> {
+    let state = server.chain.lock();
+    (term <= state.get_finalized_term())
+        .then(|| encode(state.blocks.get_set(term)))
+        .ok_or(axum::http::StatusCode::NOT_FOUND)
 }
 
 async fn accept_subscription(

@@ -31,7 +31,10 @@ pub(super) async fn get_finality_proof(
                 // the tip has dropped the sets of earlier terms.
                 let term = tip_proof.get_signer_term(&parameters);
                 let own_proof = stores.read_exact_proof(height)?;
-                Ok(own_proof.filter(|proof| proof.get_signer_term(&parameters) == term).unwrap_or(tip_proof))
+                let accepts_any_term = query.own_certificate == Some(true);
+                Ok(own_proof
+                    .filter(|it| accepts_any_term || it.get_signer_term(&parameters) == term)
+                    .unwrap_or(tip_proof))
             };
             state.limits.bulk_reads.run_read(read_proof).await?
         }

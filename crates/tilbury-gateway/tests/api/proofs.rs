@@ -58,6 +58,9 @@ async fn earlier_block_of_the_current_term_is_proven_by_its_own_certificate() {
         let Proof::Finality(proof) = chain.get_binary(&path).await else { panic!() };
         assert_eq!((proof.get_proven_header().height.0, proof.header.height.0), (height, expected_certified_height));
     }
+    let path = format!("{}?height=10&own_certificate=true", paths::FINALITY_PROOF);
+    let Proof::Finality(proof) = chain.get_binary(&path).await else { panic!() };
+    assert_eq!(proof.header.height, Height(10));
 }
 
 #[tokio::test]

@@ -17,5 +17,5 @@ pub(crate) struct Arguments {
 
 pub(crate) fn run_command(Arguments { consumer }: Arguments, output: Output) -> anyhow::Result<()> {
     let genesis = consumer.genesis.read_genesis()?;
-    consumer.run_consumer(&genesis, consumer.open_database::<Bridge>(&genesis)?, Bridge, output)
+    consumer.run_consumer(&genesis, consumer.open_database::<Bridge>(&genesis, output)?, Bridge, output)
 }

@@ -8,8 +8,8 @@ use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tilbury_api::FinalityMode;
 use tilbury_client::{
-    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, PaymentHandler, QueryClient, QueryConfig, StateStore,
-    SubscriptionConfig, read_light_client,
+    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, PaymentHandler, QueryClient, QueryConfig,
+    SubscriptionConfig, open_state_store, read_light_client,
 };
 use tilbury_light::{LightClient, Settings, VerifiedAccount};
 use tilbury_types::{Address, AssetId, Genesis, Lane};
@@ -45,11 +45,12 @@ pub(super) struct ConsumerArguments {
     /// The certificates that count as proof of finality.
     #[arg(long, default_value = "direct-child", value_parser = create_finality_parser())]
     finality: FinalityMode,
-    /// With each audit, ask a second gateway for the same block, and freeze if it proves another.
+    /// Before acting on a block, ask every other gateway for it, and freeze if one proves another. A gateway that does not
+    /// answer delays each payment by up to 10 s.
     #[arg(long)]
     cross_check: bool,
     /// The address of the key whose checkpoint files start the state on an old chain, and recover it. The first run pins
-    /// it, and a later run replaces it. The default is the genesis document's authority.
+    /// it, and a later run replaces it for good. The default is the genesis document's authority.
     #[arg(long, value_name = "ADDRESS", value_parser = parse_operator)]
     operator: Option<Address>,
     /// States that exactly the payments below N have been processed. A database that is new, or a copy, needs it if the
@@ -99,19 +100,25 @@ impl ConsumerArguments {
     }
 
     /// Opens or creates the database of the application `H`.
-    pub(super) fn open_database<H: PaymentHandler>(&self, genesis: &Genesis) -> anyhow::Result<ConsumerDatabase> {
+    pub(super) fn open_database<H: PaymentHandler>(
+        &self,
+        genesis: &Genesis,
+        output: Output,
+    ) -> anyhow::Result<ConsumerDatabase> {
         let light_client = self.create_initial_client(genesis)?;
-        let operator_key = light_client.get_settings().operator_key;
         let Self { address, lane, first_sequence, .. } = *self;
         let setup = ConsumerSetup { light_client, address, lane, first_sequence };
         let marker_directory = find_state_directory();
         let database =
             ConsumerDatabase::open_with_marker_directory::<H>(&self.state, &setup, marker_directory.as_deref())
                 .with_context(|| format!("cannot open --state {}", self.state.display()))?;
-        if self.operator.is_some() && self.operator != operator_key {
-            let stored_client = database.load_light_client()?;
-            let settings = Settings { operator_key: self.operator, ..*stored_client.get_settings() };
-            database.save_light_client(&stored_client.with_settings(settings))?;
+        if let Some(key) = self.operator
+            && !database.pin_operator_key(key)?
+        {
+            output.print_warning(format_args!(
+                "--operator {key} is ignored, because another key has replaced it in --state. Remove the flag; only \
+                 `tilbury light import-checkpoint --operator` pins a replaced key again"
+            ));
         }
         self.skip_refund_gaps.map_or(Ok(()), |last_sequence| database.skip_refund_gaps(last_sequence))?;
         self.skip_gap.iter().try_for_each(|first_sequence| database.skip_gap(*first_sequence))?;
@@ -134,7 +141,7 @@ impl ConsumerArguments {
         };
         let mut webhook = self.webhook.open_webhook(&self.state)?;
         // A cross-check that gets no proof is reported in the log.
-        crate::logging::run_with_logging(output, || {
+        let result = crate::logging::run_with_logging(output, || {
             let _warning_queue = crate::output::start_warning_queue();
             let assets = ConsumerAssets {
                 list: AssetList::load(genesis, self.genesis.assets.as_deref())?.into(),
@@ -178,7 +185,21 @@ impl ConsumerArguments {
                 ensure!(!self.until_current && self.until_sequence.is_none(), "stopped by a signal");
                 Ok(())
             })
-        })
+        });
+        if result.is_err()
+            && read_light_client(&self.state).is_ok_and(|client| client.get_conflict().is_some())
+            && let Err(error) = self.collect_evidence()
+        {
+            output.print_warning(format_args!("cannot store the evidence of the conflict: {error}"));
+        }
+        result
+    }
+
+    /// Completes the evidence of the frozen database, while the gateways of both forks still run.
+    fn collect_evidence(&self) -> anyhow::Result<()> {
+        let config = QueryConfig { retry_timeout: Duration::ZERO, ..QueryConfig::default() };
+        let mut client = QueryClient::with_store(self.gateways.create_pool()?, open_state_store(&self.state)?, config)?;
+        Ok(create_runtime()?.block_on(client.collect_evidence())?)
     }
 
     /// Announces through `change_sender` that the database may have changed, and the highest asset of its payments so far.

@@ -37,7 +37,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         consumer.refresh_assets(&genesis, &mut assets, output)?;
     }
     let invoices = invoices.map(|path| read_invoices(&path, &assets, &consumer, &columns)).transpose()?;
-    let database = consumer.open_database::<Terminal>(&genesis)?;
+    let database = consumer.open_database::<Terminal>(&genesis, output)?;
     if let Some(invoices) = invoices {
         Terminal::add_invoices(&consumer.state, &invoices)?;
     }

@@ -57,6 +57,12 @@ fn expired_terminal_is_refused_until_the_operator_signs_a_checkpoint() {
     std::fs::copy(workspace.get_path("till.db"), workspace.get_path("copy.db")).unwrap();
     let other = derive_account_key(1).get_address();
     workspace.run_command(&format!("light import-checkpoint --state copy.db --operator {other} other.checkpoint"));
+    // The service file still names the replaced key.
+    let process = workspace.spawn_command(&terminal.replace("till.db", "copy.db"), "copy.out");
+    crate::workspace::wait_until("the terminal has started", || workspace.read_output("copy.out").len() > 1);
+    drop(process);
+    let light_client = tilbury_client::read_light_client(&workspace.get_path("copy.db")).unwrap();
+    assert_eq!(light_client.get_settings().operator_key, Some(other));
     let state = workspace.run_command("light import-checkpoint --state till.db operator.checkpoint").remove(0);
     assert_eq!((&state["condition"], &state["finalized_height"]), (&json!("usable"), &json!(1)));
 

@@ -59,20 +59,14 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     (0..2).for_each(|_| pay_bridge(&fork_url, "--amount 500 --partner-address DE-2"));
     let bridge = format!("bridge --genesis genesis.json --state partner.db --address {address} --operator {operator}");
     workspace.run_command(&format!("{bridge} --gateway {fork_url} --first-sequence 1 --until-sequence 2"));
-    let (database, export) =
-        (workspace.read_file("partner.db"), "light export-evidence --state partner.db --output conflict.evidence");
-    // A gateway that finalizes several blocks at once holds no certificate for the lower ones.
-    wait_until("a cross-check finds two certificates for one height", || {
-        workspace.write_file("partner.db", &database);
-        let error = workspace.run_failing_command(&format!("{bridge} --gateway {fork_url},{url} --cross-check"));
-        // The cross-check or the bridge's second connection sees the conflict first.
-        assert!(error.contains("client is frozen") && error.contains("export-evidence"), "{error}");
-        workspace.run_command(export)[0]["offenders"] != json!([])
-    });
+    let error = workspace.run_failing_command(&format!("{bridge} --gateway {fork_url},{url} --cross-check"));
+    // The cross-check or the bridge's second connection sees the conflict first.
+    assert!(error.contains("client is frozen") && error.contains("export-evidence"), "{error}");
 
     // Step 2: the two validators that signed both blocks are slashed.
     let mut offenders = [0, 1].map(|index| network.validators[index].show_key("vote.key"));
     offenders.sort();
+    let export = "light export-evidence --state partner.db --output conflict.evidence";
     let evidence = workspace.run_command(&format!("{export} --gateway {url}")).remove(0);
     assert_eq!(evidence["offenders"], json!(offenders));
     for node in &network.validators[..2] {
@@ -82,7 +76,8 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     // Step 4: both payouts are from the abandoned chain.
     let records = workspace.run_command("payments --genesis genesis.json --state partner.db");
     assert_eq!(select_events(&records, "paid"), [json!([1, "500.00"]), json!([2, "500.00"])]);
-    let frozen_height = evidence["trusted"]["height"].as_u64().unwrap();
+    let frozen_height =
+        workspace.run_command("light status --state partner.db")[0]["finalized_height"].as_u64().unwrap();
     network.gateway.wait_for_status("is above the bridge", |status| status.finalized.height.0 > frozen_height + 8);
     for record in &records {
         let (_, body) = send_request(&format!("{url}/v1/blocks/{}", record["height"]), None).unwrap();

@@ -7,6 +7,7 @@ use tilbury_types::{Amount, AssetId, Reference, Transfer};
 use super::chain::{Chain, LANE};
 use super::process::Process;
 use crate::clock::SIMULATED_TIMES_MS;
+use crate::consumer::AuditRecord;
 use crate::{Checkout, Invoice, InvoiceError, PaymentRecord, StorageError, generate_reference};
 
 fn set_clock(chain: &Chain, offset_ms: i64) {
@@ -91,7 +92,7 @@ fn accept_refunded_payment(delay_ms: i64) -> Result<(), StorageError> {
     set_clock(&chain, delay_ms);
     let checkout = Checkout::open(&path).unwrap();
     checkout.open_invoice(&invoice, None).unwrap();
-    checkout.accept_payments(&invoice.reference, &[1]).map(drop)
+    checkout.accept_audited_payments(&invoice.reference, &[1]).map(drop)
 }
 
 #[test]
@@ -100,9 +101,21 @@ fn payment_is_not_accepted_without_a_current_audit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: accept_payments misses a recent refund")]
-fn known_issue_blocking_acceptance_misses_a_recent_refund() {
-    assert!(accept_refunded_payment(1000).is_err(), "known issue: accept_payments misses a recent refund");
+fn audit_for_an_acceptance_is_later_than_the_request_on_a_clock_that_is_slightly_behind() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    set_clock(&chain, -900);
+    let mut process = Process::start(&chain, &directory.path().join("till.db"), Some(1)).unwrap();
+    audit_later_block(&mut process, &mut chain, -900);
+    let time_ms = AuditRecord::request_later_audit(&process.recorder.database.connection).unwrap();
+    assert!(time_ms >= chain.get_time_ms());
+}
+
+#[test]
+fn audit_for_an_acceptance_is_later_than_the_request_although_all_gateways_lag() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let (process, _) = start_with_old_audits(&mut chain, &directory.path().join("till.db"));
+    let time_ms = AuditRecord::request_later_audit(&process.recorder.database.connection).unwrap();
+    assert!(time_ms > crate::get_unix_time_ms());
 }
 
 #[test]

@@ -1,64 +1,150 @@
-//! The search for refunds that precedes an acceptance on a stopped till.
+//! The search for refunds that an acceptance makes in place of the terminal.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
+use tempfile::TempDir;
 use tilbury_client::{
-    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceError, StorageError, SubscriptionConfig, Terminal,
+    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceError, InvoiceState, StorageError, SubscriptionConfig,
+    Terminal, read_light_client,
 };
-use tilbury_types::{Reference, Transfer};
+use tilbury_types::{Reference, ShortBytes, Transfer};
 
 use super::{build_invoice, build_setup, process_until_audit};
 use crate::TEST_TIMEOUT;
-use crate::mock_chain::{MockChain, build_transfer, get_address};
+use crate::mock_chain::{ChainState, MockChain, build_transfer, get_address};
 use crate::mock_gateway::{Fault, MockGateway, create_pool};
 
-/// Parks a payment, stops the terminal, refunds the payment, and accepts it. With `is_lagging`, the gateway replays the
-/// blocks before the refund during the acceptance.
-async fn accept_refunded_payment(is_lagging: bool) -> Result<(), StorageError> {
-    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
-    let (path, invoice) = (directory.path().join("till.db"), build_invoice("A", 5));
-    // Only account 0 has funds, so it is both the payer and the till.
-    let transfer = Transfer { recipient: get_address(0), ..build_transfer(5, "mistyped") };
-    chain.execute_transfers([transfer.clone()]);
-    // Headers that are 50 s ahead of the clock do not become stale on a loaded machine.
-    chain.lock().blocks.append_edited_block(Vec::new(), |header| header.slot.0 += 2000);
-    chain.append_blocks(2);
-    let served_chain = chain.create_fork();
-    let gateway = MockGateway::start(&served_chain, Fault::None);
-    let setup = ConsumerSetup { address: get_address(0), ..build_setup(&chain) };
-    let database = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap();
-    let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
-    let mut terminal = Consumer::new(database, Terminal::default(), create_pool([&gateway]), config).unwrap();
-    let payment_id = process_until_audit(&mut terminal).await.unwrap()[0].payment.id;
-    drop(terminal);
-    let mut checkout = Checkout::open(&path).unwrap();
-    checkout.open_invoice(&invoice, None).unwrap();
+/// A till with an open invoice and a parked payment. Each gateway serves its own copy of `chain`.
+struct Till {
+    chain: MockChain,
+    served_chains: Vec<MockChain>,
+    _gateways: Vec<MockGateway>,
+    terminal: Option<Consumer<Terminal>>,
+    checkout: Checkout,
+    reference: ShortBytes,
+    refund: Transfer,
+    path: PathBuf,
+    _directory: TempDir,
+}
 
-    let record_states = || {
-        [(); 10].map(|()| {
-            chain.append_blocks(1);
-            chain.lock().clone()
-        })
-    };
-    let earlier_states = record_states();
-    chain.execute_transfers([Transfer { reference: Reference::Refund(payment_id), ..transfer }]);
-    assert_eq!(chain.list_paid_amounts(), [5, 5]);
-    let states = if is_lagging { earlier_states } else { record_states() };
-    *served_chain.lock() = states[0].clone();
-    tokio::spawn(async move {
-        for (index, state) in states.into_iter().enumerate() {
-            *served_chain.lock() = state;
-            tokio::time::sleep(Duration::from_millis(100 << index)).await;
+impl Till {
+    async fn create(gateway_count: usize) -> Self {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let (path, invoice) = (directory.path().join("till.db"), build_invoice("A", 5));
+        // Only account 0 has funds, so it is both the payer and the till.
+        let transfer = Transfer { recipient: get_address(0), ..build_transfer(5, "mistyped") };
+        chain.execute_transfers([transfer.clone()]);
+        let served_chains: Vec<_> = (0..gateway_count).map(|_| chain.create_fork()).collect();
+        let gateways: Vec<_> = served_chains.iter().map(|chain| MockGateway::start(chain, Fault::None)).collect();
+        let setup = ConsumerSetup { address: get_address(0), ..build_setup(&chain) };
+        let database = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap();
+        let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
+        let mut terminal = Consumer::new(database, Terminal::default(), create_pool(&gateways), config).unwrap();
+        let payment_id = process_until_audit(&mut terminal).await.unwrap()[0].payment.id;
+        let checkout = Checkout::open(&path).unwrap();
+        checkout.open_invoice(&invoice, None).unwrap();
+        let (refund, reference) =
+            (Transfer { reference: Reference::Refund(payment_id), ..transfer }, invoice.reference);
+        Self {
+            chain,
+            served_chains,
+            _gateways: gateways,
+            terminal: Some(terminal),
+            checkout,
+            reference,
+            refund,
+            path,
+            _directory: directory,
         }
-    });
-    checkout.audit_and_accept_payments(&invoice.reference, &[1]).await.map(drop)
+    }
+
+    /// Appends blocks that are `slot_count` slots apart, and returns the state after each.
+    fn record_states(&self, slot_count: u64) -> Vec<ChainState> {
+        let append_block = |_| {
+            self.chain.lock().blocks.append_edited_block(Vec::new(), |header| header.slot.0 += slot_count);
+            self.chain.lock().clone()
+        };
+        (0..10).map(append_block).collect()
+    }
+
+    /// Makes the gateway `index` serve one of `states` after another, for 100 s.
+    fn serve_states(&self, index: usize, states: Vec<ChainState>) {
+        let served_chain = self.served_chains[index].clone();
+        *served_chain.lock() = states[0].clone();
+        std::thread::spawn(move || {
+            for (index, state) in states.into_iter().enumerate() {
+                *served_chain.lock() = state;
+                std::thread::sleep(Duration::from_millis(100 << index));
+            }
+        });
+    }
+
+    /// Makes the gateway `index` serve the present chain, with a block in every slot.
+    fn serve_current_chain(&self, index: usize) {
+        *self.served_chains[index].lock() = self.chain.lock().clone();
+        self.served_chains[index].clone().start_blocks();
+    }
+
+    fn refund_payment(&self) {
+        self.chain.execute_transfers([self.refund.clone()]);
+        assert_eq!(self.chain.list_paid_amounts(), [5, 5]);
+    }
+
+    async fn stop_and_accept(&mut self) -> Option<InvoiceError> {
+        self.terminal = None;
+        get_error(self.checkout.audit_and_accept_payments(&self.reference, &[1]).await)
+    }
+}
+
+fn get_error(result: Result<InvoiceState, StorageError>) -> Option<InvoiceError> {
+    result.err().map(|error| if let StorageError::Invoice(error) = error { error } else { panic!("{error}") })
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a lagging gateway hides a refund from a stopped till")]
-async fn known_issue_stopped_till_misses_a_refund_behind_a_lagging_gateway() {
-    let result = accept_refunded_payment(false).await;
-    assert!(matches!(result, Err(StorageError::Invoice(InvoiceError::Unacceptable(1)))), "{result:?}");
-    let result = accept_refunded_payment(true).await;
-    assert!(result.is_err(), "known issue: a lagging gateway hides a refund from a stopped till");
+async fn stopped_till_accepts_no_proof_of_a_block_that_precedes_the_call() {
+    let mut till = Till::create(1).await;
+    let earlier_states = till.record_states(0);
+    till.refund_payment();
+    till.serve_states(0, earlier_states);
+    assert_eq!(till.stop_and_accept().await, Some(InvoiceError::NoCurrentAudit(1)));
+}
+
+#[tokio::test]
+async fn second_gateway_shows_a_refund_to_a_stopped_till_whose_clock_is_behind() {
+    for is_refunded in [true, false] {
+        let mut till = Till::create(2).await;
+        // The chain is now 30 s ahead of the clock.
+        till.record_states(120);
+        let earlier_states = till.record_states(0);
+        if is_refunded {
+            till.refund_payment();
+        }
+        till.serve_states(0, earlier_states);
+        till.serve_current_chain(1);
+        assert_eq!(till.stop_and_accept().await, is_refunded.then_some(InvoiceError::Unacceptable(1)));
+    }
+}
+
+#[tokio::test]
+async fn stopped_till_freezes_if_the_refund_is_on_a_shorter_fork() {
+    let mut till = Till::create(2).await;
+    till.served_chains[1].execute_transfers([till.refund.clone()]);
+    till.chain.append_blocks(10);
+    till.serve_current_chain(0);
+    assert_eq!(till.stop_and_accept().await, Some(InvoiceError::Frozen));
+    assert!(read_light_client(&till.path).unwrap().get_conflict().is_some());
+}
+
+#[tokio::test]
+async fn blocking_acceptance_on_the_thread_of_the_terminal_finds_a_recent_refund() {
+    for is_refunded in [true, false] {
+        let till = Till::create(1).await;
+        if is_refunded {
+            till.refund_payment();
+        }
+        till.serve_current_chain(0);
+        let error = get_error(till.checkout.accept_payments(&till.reference, &[1]));
+        assert_eq!(error, is_refunded.then_some(InvoiceError::Unacceptable(1)));
+    }
 }

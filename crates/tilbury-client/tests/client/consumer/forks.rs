@@ -1,14 +1,19 @@
 //! Forks of different lengths, and what a frozen database refuses.
 
+use std::path::Path;
+use std::time::Duration;
+
+use tilbury_api::{ApiError, ErrorCode, ReceiptStream, ServerMessage};
 use tilbury_client::{
     Bridge, Checkout, ClientError, InvoiceError, QueryClient, QueryConfig, StorageError, Terminal, open_state_store,
     read_light_client,
 };
+use tilbury_types::{Lane, Stake};
 
 use super::{build_invoice, build_payout, open_consumer, process_until_audit};
-use crate::limit_time;
-use crate::mock_chain::{MockChain, build_transfer};
+use crate::mock_chain::{MockChain, build_transfer, get_address};
 use crate::mock_gateway::{Fault, MockGateway, create_pool};
+use crate::{TEST_TIMEOUT, limit_time};
 
 #[tokio::test]
 async fn cross_check_freezes_on_a_shorter_fork_in_the_same_or_an_earlier_term() {
@@ -35,7 +40,7 @@ async fn gateway_that_is_only_behind_freezes_nothing() {
     let earlier_chain = chain.create_fork();
     chain.append_blocks(8);
     let gateways = [&chain, &earlier_chain].map(|chain| MockGateway::start(chain, Fault::None));
-    let config = QueryConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() };
+    let config = QueryConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
     let mut client = QueryClient::new(create_pool(&gateways), chain.create_client(), config);
     client.catch_up().await.unwrap();
     assert_eq!(client.cross_check_gateways().await.unwrap().len(), 1);
@@ -64,7 +69,7 @@ async fn frozen_till_opens_and_settles_no_invoice() {
     ));
 
     fork.append_blocks(2);
-    let config = QueryConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() };
+    let config = QueryConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
     let mut operator = QueryClient::new(create_pool([&fork_gateway]), fork.create_client(), config);
     operator.catch_up().await.unwrap();
     open_state_store(&path).unwrap().save_light_client(operator.get_light_client()).unwrap();
@@ -80,7 +85,7 @@ async fn known_issue_expired_client_refuses_a_false_checkpoint_of_a_leaked_key()
     false_chain.execute_transfers([build_payout(1000, b"B")]);
     let (gateway, config) = (
         MockGateway::start(&false_chain, Fault::None),
-        QueryConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() },
+        QueryConfig { max_staleness: TEST_TIMEOUT, ..Default::default() },
     );
     let mut signer = QueryClient::new(create_pool([&gateway]), chain.create_client(), config);
     signer.catch_up().await.unwrap();
@@ -93,37 +98,117 @@ async fn known_issue_expired_client_refuses_a_false_checkpoint_of_a_leaked_key()
     );
 }
 
+/// Runs the bridge at `path` until it stops, and asserts that it is frozen, and has paid nothing.
+async fn assert_bridge_freezes(path: &Path, chain: &MockChain, gateways: &[MockGateway]) {
+    let mut bridge = open_consumer(path, chain, create_pool(gateways), Bridge);
+    while let Ok((_, records)) = limit_time(bridge.process_event()).await {
+        assert_eq!(records, []);
+    }
+    assert!(read_light_client(path).unwrap().get_conflict().is_some());
+    assert_eq!(Bridge::read_balances(path).unwrap(), []);
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue: a payout precedes the freeze")]
-async fn known_issue_payout_precedes_the_freeze_of_a_cross_check() {
+async fn freeze_of_a_cross_check_precedes_the_payout() {
+    use Fault::{None, RefusedFinalityProofs};
+    for (block_count, fork_block_count, fault) in [(3, 0, None), (53, 0, RefusedFinalityProofs), (3, 50, None)] {
+        let chain = MockChain::new();
+        let fork = chain.create_fork();
+        fork.execute_transfers([build_payout(1000, b"B")]);
+        fork.append_blocks(fork_block_count);
+        chain.append_blocks(block_count);
+        // The last gateway answers only HTTP requests, so no subscription reveals the conflict before the cross-check does.
+        let gateways = [(&fork, fault), (&fork, Fault::UnansweredFinalityProofs), (&chain, Fault::Silent)];
+        assert_bridge_freezes(
+            &tempfile::tempdir().unwrap().path().join("partner.db"),
+            &chain,
+            &gateways.map(|(chain, fault)| MockGateway::start(chain, fault)),
+        )
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn payment_of_a_fork_below_a_confirmed_block_is_not_paid() {
+    let chain = MockChain::new();
+    let fork = chain.create_fork();
+    fork.execute_transfers([build_payout(1000, b"B")]);
+    chain.append_blocks(9);
+    let gateways = [(); 2].map(|()| MockGateway::start(&chain, Fault::None));
+    let stream = ReceiptStream::Incoming { address: get_address(1), lane: Lane(0) };
+    let (payment, height) = (fork.lock().prove_receipts(stream, 1).unwrap(), chain.lock().get_finalized_height());
+    let messages = [ServerMessage::Finality(chain.lock().prove_block(height)), ServerMessage::Payment(payment)];
+    gateways[0].coalesce_next_backlog(|backlog| backlog.extend(messages));
+    assert_bridge_freezes(&tempfile::tempdir().unwrap().path().join("partner.db"), &chain, &gateways).await;
+}
+
+#[tokio::test]
+async fn payment_that_a_fork_puts_in_a_gap_is_not_paid() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
     fork.execute_transfers([build_payout(1000, b"B")]);
-    chain.append_blocks(3);
-    // The second gateway answers only HTTP requests, so no subscription reveals the conflict before the cross-check does.
-    let gateways = [MockGateway::start(&fork, Fault::None), MockGateway::start(&chain, Fault::Silent)];
-    let mut bridge = open_consumer(&path, &chain, create_pool(&gateways), Bridge);
-    limit_time(async { while bridge.process_event().await.is_ok() {} }).await;
-    assert!(read_light_client(&path).unwrap().get_conflict().is_some());
-    assert_eq!(Bridge::read_balances(&path).unwrap(), [], "known issue: a payout precedes the freeze");
+    chain.execute_transfers([build_payout(1, b"A")]);
+    chain.append_blocks(6);
+    let gateways = [(&chain, Fault::PrunedBelow(2)), (&fork, Fault::RefusedFinalityProofs)];
+    let gateways = gateways.map(|(chain, fault)| MockGateway::start(chain, fault));
+    gateways[0]
+        .coalesce_next_backlog(|backlog| *backlog = vec![ServerMessage::Error(ApiError::new(ErrorCode::Pruned, ""))]);
+    let mut bridge = open_consumer(&path, &chain, create_pool(&gateways[..1]), Bridge);
+    while bridge.read_gaps().unwrap().is_empty() {
+        limit_time(bridge.process_event()).await.unwrap();
+    }
+    drop(bridge);
+    assert_bridge_freezes(&path, &chain, &gateways).await;
 }
 
-/// `light sync --cross-check` makes the same two calls.
 #[tokio::test]
-#[should_panic(expected = "known issue: cross_check_gateways misses a fork in an earlier term")]
-async fn known_issue_light_sync_misses_a_fork_in_an_earlier_term() {
-    let chain = MockChain::new();
-    let fork = chain.create_fork();
-    chain.append_blocks(53);
-    fork.execute_transfers([build_payout(1000, b"B")]);
-    let gateways = [&chain, &fork].map(|chain| MockGateway::start(chain, Fault::None));
-    let config =
-        QueryConfig { max_staleness: crate::TEST_TIMEOUT, response_timeout: crate::TEST_TIMEOUT, ..Default::default() };
-    let mut client = QueryClient::new(create_pool(&gateways), chain.create_client(), config);
-    client.catch_up().await.unwrap();
-    assert!(client.get_light_client().get_term() > fork.lock().get_finalized_term());
-    assert!(
-        matches!(client.cross_check_gateways().await, Err(ClientError::Unusable(_))),
-        "known issue: cross_check_gateways misses a fork in an earlier term"
-    );
+async fn gateway_that_answers_no_cross_check_stops_no_payout() {
+    let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
+    let faults = [Fault::None, Fault::UnansweredFinalityProofs, Fault::RefusedFinalityProofs];
+    let gateways = faults.map(|fault| MockGateway::start(&chain, fault));
+    let mut bridge = open_consumer(&directory.path().join("partner.db"), &chain, create_pool(&gateways), Bridge);
+    let mut sequences = Vec::new();
+    let send_payments = async {
+        for amount in 1..=20 {
+            chain.execute_transfers([build_payout(amount, b"A")]);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let process_payments = async {
+        while sequences.len() < 20 {
+            sequences.extend(bridge.process_event().await.unwrap().1.iter().map(|record| record.payment.sequence));
+        }
+    };
+    // Twenty timeouts in sequence would exceed the limit.
+    limit_time(futures_util::future::join(send_payments, process_payments)).await;
+    assert_eq!(sequences, Vec::from_iter(1..=20));
+}
+
+const QUERY_CONFIG: QueryConfig =
+    QueryConfig { max_staleness: TEST_TIMEOUT, response_timeout: TEST_TIMEOUT, retry_timeout: Duration::ZERO };
+
+/// `light sync --cross-check` makes the same calls. An earlier run can have dropped the sets that verify the fork.
+#[tokio::test]
+async fn light_sync_freezes_on_a_fork_in_an_earlier_term_and_names_the_offenders() {
+    for (is_second_run, has_other_sets) in [(false, false), (true, false), (true, true)] {
+        let chain = MockChain::new();
+        let fork = chain.create_fork();
+        chain.append_blocks(113);
+        fork.execute_transfers([build_payout(1000, b"B")]);
+        if has_other_sets {
+            fork.lock().blocks.set_next_members((100..104).map(|index| (index, Stake(1000))).collect());
+            fork.append_blocks(45);
+        }
+        let gateways = [&chain, &fork].map(|chain| MockGateway::start(chain, Fault::None));
+        let mut client = QueryClient::new(create_pool(&gateways), chain.create_client(), QUERY_CONFIG);
+        client.catch_up().await.unwrap();
+        if is_second_run {
+            client = QueryClient::new(create_pool(&gateways), client.get_light_client().clone(), QUERY_CONFIG);
+        }
+        assert!(client.get_light_client().get_term() > fork.lock().get_finalized_term());
+        let result = client.cross_check_gateways().await;
+        assert!(matches!(result, Err(ClientError::Unusable(_))), "{result:?}");
+        client.collect_evidence().await.unwrap();
+        assert_eq!(client.get_light_client().get_conflict().unwrap().to_evidence().len(), usize::from(!has_other_sets));
+    }
 }

@@ -130,8 +130,11 @@ impl StateArguments {
     fn sync_state(&self, gateways: &GatewayArguments, is_cross_checked: bool, output: Output) -> anyhow::Result<()> {
         let mut client = self.open_client(gateways)?;
         let failures = self.run_query(async {
-            client.catch_up().await?;
-            if is_cross_checked { client.cross_check_gateways().await } else { Ok(Vec::new()) }
+            let result = match client.catch_up().await {
+                Ok(()) if is_cross_checked => client.cross_check_gateways().await,
+                result => result.map(|()| Vec::new()),
+            };
+            client.collect_evidence().await.and(result)
         })?;
         print_state(client.get_light_client(), serde_json::to_value(client.get_statistics())?, output)?;
         anyhow::ensure!(failures.is_empty(), "cross-check failed: {}", describe_failures(&failures));

@@ -22,7 +22,7 @@ fn accept_payment(checkout: &Checkout, sale_index: usize, sequence: u64) -> bool
     let invoice = Invoice { reference: get_reference(sale_index), asset: AssetId(0), amount: Amount(PRICE) };
     checkout
         .open_invoice(&invoice, None)
-        .and_then(|_| checkout.accept_payments(&invoice.reference, &[sequence]))
+        .and_then(|_| checkout.accept_audited_payments(&invoice.reference, &[sequence]))
         .is_ok()
 }
 

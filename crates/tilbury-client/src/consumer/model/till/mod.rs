@@ -260,7 +260,7 @@ impl Till {
     fn accept_payments(&mut self, checkout: &Checkout, sale_index: usize) -> Verdict {
         let reference = get_reference(sale_index);
         let parked_payments = checkout.read_invoice(&reference).unwrap().parked_payments;
-        if checkout.accept_payments(&reference, &[]).is_err() {
+        if checkout.accept_audited_payments(&reference, &[]).is_err() {
             return Ok(());
         }
         let sequences: Vec<_> = parked_payments.iter().map(|record| record.payment.sequence).collect();

@@ -1,0 +1,59 @@
+//! The search for two certificates of one height, which name the keys that have signed both sides of a fork.
+
+use futures_util::future::join_all;
+use tilbury_api::paths;
+use tilbury_light::LightClient;
+use tilbury_types::{Height, Proof};
+
+use super::QueryClient;
+use crate::{ClientError, get_unix_time_ms, limit_response_time};
+
+/// Number of heights in a search. A gateway that finalizes several blocks at once has no certificate of the lower ones.
+const SEARCH_HEIGHT_COUNT: usize = 32;
+
+fn has_evidence(light_client: &LightClient) -> bool {
+    light_client.get_conflict().is_some_and(|conflict| !conflict.to_evidence().is_empty())
+}
+
+impl QueryClient {
+    /// If the state is frozen by a conflict that names no offender, replaces it with one that does, if the gateways of both
+    /// forks serve one. A gateway normally proves a block with its latest certificate, and those of two forks rarely have the
+    /// same height.
+    ///
+    /// # Errors
+    /// Returns [`ClientError::Storage`] if the state is not writable.
+    pub async fn collect_evidence(&mut self) -> Result<(), ClientError> {
+        let Some(conflict) = self.light_client.get_conflict().filter(|_| !has_evidence(&self.light_client)) else {
+            return Ok(());
+        };
+        let headers = [&conflict.trusted, &conflict.conflicting].map(|claim| claim.header.clone());
+        let mut verifiers = Vec::new();
+        for header in &headers {
+            verifiers.extend(self.fetch_state_at(header).await.ok());
+        }
+        let (mut gateways, timeout) = (self.get_pool().get_gateways().to_vec(), self.config.response_timeout);
+        for height in (1..=headers[0].height.min(headers[1].height).0).rev().take(SEARCH_HEIGHT_COUNT).map(Height) {
+            let path = format!("{}?height={height}&own_certificate=true", paths::FINALITY_PROOF);
+            let requests = gateways.iter().map(|gateway| limit_response_time(timeout, gateway.fetch_binary(&path)));
+            let (results, mut claims) = (join_all(requests).await, Vec::new());
+            for (gateway, result) in std::mem::take(&mut gateways).into_iter().zip(results) {
+                match result {
+                    Ok(Proof::Finality(proof)) => {
+                        claims.extend(verifiers.iter().find_map(|it| it.verify_claim(&proof, get_unix_time_ms()).ok()));
+                    }
+                    Err(error) if error.is_missing_item() => {}
+                    _ => continue,
+                }
+                gateways.push(gateway);
+            }
+            for (first, second) in claims.iter().flat_map(|first| claims.iter().map(move |second| (first, second))) {
+                // The state is frozen already.
+                let _ = self.light_client.cross_check_claims(first, second);
+            }
+            if has_evidence(&self.light_client) || gateways.len() < 2 {
+                break;
+            }
+        }
+        self.save_state()
+    }
+}

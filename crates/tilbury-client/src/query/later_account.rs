@@ -1,0 +1,66 @@
+//! An account proof that a gateway which lags cannot make older than the call.
+
+use std::time::Duration;
+
+use futures_util::future::{join_all, select_ok};
+use tilbury_light::VerifiedAccount;
+use tilbury_types::Address;
+use tokio::time::{sleep, timeout};
+
+use super::{POLL_INTERVAL, QueryClient, QueryConfig};
+use crate::ClientError;
+
+impl QueryClient {
+    /// Returns the record of `address` before a block that follows the finalized block of every gateway that answers, and
+    /// whose time is at least `min_time_ms`, or `None` if no gateway proves one within `block_timeout`. Either a current
+    /// gateway or a correct `min_time_ms` makes the record include every receipt that was final at the call.
+    pub(crate) async fn fetch_later_account(
+        &mut self,
+        address: &Address,
+        min_time_ms: u64,
+        block_timeout: Duration,
+    ) -> Result<Option<VerifiedAccount>, ClientError> {
+        // The copies below need not catch up each.
+        self.fetch_account(address).await?;
+        let (config, response_timeout) =
+            (QueryConfig { retry_timeout: Duration::ZERO, ..self.config }, self.get_response_timeout());
+        let requests = (0..self.get_pool().get_gateways().len()).map(|index| {
+            let mut copy = Self::new(self.get_pool().create_single_pool(index), self.light_client.clone(), config);
+            async move {
+                let result = timeout(response_timeout, copy.fetch_account(address)).await;
+                (index, copy, matches!(result, Ok(Ok(_))))
+            }
+        });
+        let mut copies = Vec::new();
+        for (index, copy, has_answered) in join_all(requests.collect::<Vec<_>>()).await {
+            self.adopt_light_client(&copy.light_client)?;
+            copies.extend(has_answered.then_some((index, copy)));
+        }
+        self.check_usable()?;
+        let height = self.light_client.get_finalized_height();
+        let poll_gateway = |(index, mut copy): (usize, Self)| {
+            Box::pin(async move {
+                loop {
+                    sleep(POLL_INTERVAL).await;
+                    let (account, _) = copy.fetch_account(address).await?;
+                    let block = account.get_block();
+                    if block.get_height() > height && block.get_timestamp_ms() >= min_time_ms {
+                        return Ok::<_, ClientError>((index, copy.light_client, account));
+                    }
+                }
+            })
+        };
+        if copies.is_empty() {
+            return Ok(None);
+        }
+        let requests: Vec<_> = copies.into_iter().map(poll_gateway).collect();
+        let Ok(result) = timeout(block_timeout, select_ok(requests)).await else { return Ok(None) };
+        let (index, light_client, account) = result?.0;
+        let claim = light_client.create_claim(account.get_block());
+        let confirmation = self.clone_without_store().confirm_claim(claim, Some(index));
+        self.adopt_light_client(&confirmation.await)?;
+        self.adopt_light_client(&light_client)?;
+        self.select_gateway(index);
+        self.check_usable().map(|()| Some(account))
+    }
+}

@@ -1,0 +1,95 @@
+//! The events that wait until the other gateways have been asked for their blocks.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll};
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tilbury_api::ServerMessage;
+use tilbury_light::{LightClient, VerifiedClaim, VerifyError};
+use tilbury_types::{BlockId, HeaderProof, decode};
+
+use super::event::{Event, EventKind};
+use crate::query::{MAX_CROSS_CHECK_COUNT, QueryClient};
+
+/// Maximum number of events in the queue. An event has at most 64 payments.
+const MAX_EVENT_COUNT: usize = 256;
+
+struct QueuedEvent {
+    event: Event,
+    /// The subscription's next sequence number before the event.
+    next_sequence: u64,
+    /// The block whose comparison the event waits for.
+    block: Option<BlockId>,
+}
+
+/// Events in their order. Their comparisons overlap, so a slow gateway adds a delay that does not accumulate.
+#[derive(Default)]
+pub(super) struct ConfirmationQueue {
+    events: VecDeque<QueuedEvent>,
+    /// Each yields its block, and a copy of the state, which a conflict has frozen.
+    comparisons: FuturesUnordered<BoxFuture<'static, (BlockId, LightClient)>>,
+    unconfirmed_blocks: Vec<BlockId>,
+    /// The block of the latest comparison. One certificate proves a whole backlog.
+    latest_block: Option<BlockId>,
+}
+
+impl ConfirmationQueue {
+    pub(super) fn is_full(&self) -> bool {
+        self.events.len() >= MAX_EVENT_COUNT || self.comparisons.len() >= MAX_CROSS_CHECK_COUNT
+    }
+
+    /// Returns the subscription's next sequence number before the queued events, if there are any.
+    pub(super) fn get_next_sequence(&self) -> Option<u64> {
+        self.events.front().map(|queued| queued.next_sequence)
+    }
+
+    /// Appends `event`, which the state of `client` has just verified, and starts the comparison that it needs.
+    pub(super) fn push_event(&mut self, event: Event, next_sequence: u64, client: QueryClient) {
+        let claim = find_claim(&event, client.get_light_client());
+        let block = claim.as_ref().map(|claim| claim.get_header().compute_id());
+        if let Some((claim, block)) = claim.zip(block)
+            && self.latest_block.replace(block) != Some(block)
+            && !self.unconfirmed_blocks.contains(&block)
+        {
+            self.unconfirmed_blocks.push(block);
+            self.comparisons
+                .push(client.confirm_claim(claim, Some(event.gateway_index)).map(move |it| (block, it)).boxed());
+        }
+        self.events.push_back(QueuedEvent { event, next_sequence, block });
+    }
+
+    /// Polls for the first event. A conflict in any comparison freezes `light_client`.
+    pub(super) fn poll_event(
+        &mut self,
+        context: &mut Context<'_>,
+        light_client: &mut LightClient,
+    ) -> Poll<Result<Event, VerifyError>> {
+        while let Poll::Ready(Some((block, copy))) = self.comparisons.poll_next_unpin(context) {
+            light_client.cross_check(&copy)?;
+            self.unconfirmed_blocks.retain(|it| *it != block);
+        }
+        let is_confirmed =
+            |queued: &mut QueuedEvent| queued.block.is_none_or(|it| !self.unconfirmed_blocks.contains(&it));
+        self.events.pop_front_if(is_confirmed).map_or(Poll::Pending, |queued| Poll::Ready(Ok(queued.event)))
+    }
+}
+
+/// Returns the highest final block that is proven to be the block of `event` or its descendant, if the event has a block.
+fn find_claim(event: &Event, light_client: &LightClient) -> Option<VerifiedClaim> {
+    let block = match &event.kind {
+        EventKind::Receipts(verified) => verified.get_block(),
+        kind => kind.get_audit()?.get_block(),
+    };
+    let finalized = light_client.get_finalized();
+    // A block below the finalized one that has its own certificate can be on another fork than that one.
+    let is_ancestor = match decode(&event.message) {
+        Ok(ServerMessage::Payment(proof)) => match &proof.header {
+            HeaderProof::Finality(proof) => proof.header == *finalized.get_header(),
+            HeaderProof::Ancestry(_) => true,
+        },
+        _ => false,
+    };
+    Some(light_client.create_claim(if is_ancestor { finalized } else { block }))
+}
