@@ -1,9 +1,26 @@
-# Some titles that name another currency pay the default asset (open)
+# Titles that named another currency paid the default asset
 
-- **Found by:** a model tester of the fixed clients.
-- **Symptom:** With `--asset USD`, a file titled "Payroll" and `(Kes)`, `(Eur)`, `(gbp)`, `- Euros` or `in Canadian dollars` is
-  paid in USD.
-- **Cause:** In `payment_file/currency.rs`, a code counts only in upper case, or in lower case if the chain has that asset. A name
-  counts only after "in" or a parenthesis, and the word before it is not read.
-- **Fix:** None yet. No list has every spelling; an asset column is reliable.
-- **Test:** `known_issue_title_with_an_unlisted_spelling_pays_the_default_asset`.
+**Found by.** A model tester of the fixed clients. Scales and notes were found while fixing it.
+
+**How it showed.** With `--asset USD`, a file titled "Payroll" and `(Kes)`, `(gbp)`, `- Euros` or `in Canadian dollars` was paid in
+USD. A note `euros` and a title `Amounts in thousands` were ignored too.
+
+**Cause.** The check failed open: it knew about 90 codes in upper case and 12 names, and every other word passed. Two earlier fixes
+had only extended those lists.
+
+**Fix.** `payment_file/title.rs` has two rules.
+
+1. The codes, symbols and English names come from ISO 4217, through the crate `iso_currency`. They count anywhere, in any case,
+   with or without diacritics and plural.
+2. Where a unit stands, the check fails closed: after a label such as "Currency" or "amounts in", as an abbreviation in brackets or
+   after "in", and beside a name that several currencies share. The list that decides there is that of harmless words, as for columns,
+   so an omission is a refusal. `(NIS)`, `amounts in quid` and `Aussie dollars` are in no list, and are refused.
+
+**Cost.** `Payroll (NYC)` is refused until the file has an asset column. A currency's name in an unlisted language, in running
+text at none of those positions, is still not recognized.
+
+**Test.** `title_with_any_spelling_of_another_currency_is_refused`, `title_that_scales_the_amounts_is_refused`,
+`note_that_is_the_name_of_another_currency_is_refused`, and for the other side `ordinary_title_is_skipped`.
+
+**Rejected fixes.** Refusing every unknown word refuses every company's name. Refusing every word in brackets refuses
+`(Engineering)`. Matching all codes without exceptions refuses `all departments` and `Prepared by Bob`.

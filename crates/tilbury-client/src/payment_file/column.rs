@@ -71,6 +71,11 @@ pub(super) fn is_descriptive_name(name: &str) -> bool {
     is_boundary[letters.len()] || name == "#"
 }
 
+/// Returns whether the descriptive column `name` holds free text.
+pub(super) fn is_note_name(name: &str) -> bool {
+    ["comment", "description", "note", "remark"].iter().any(|word| normalize_name(name).contains(word))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

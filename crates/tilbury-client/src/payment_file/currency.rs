@@ -14,27 +14,12 @@ const CURRENCY_SYMBOLS: &str = "AUD A$ AUD $ BDT ৳ BRL R$ CAD CA$ CAD $ CNY CN
 const OTHER_CODES: &str = "AED AFN AOA ARS AZN BGN BHD BIF BWP BYN CDF CHF CLP CRC CZK DKK DOP DZD ETB GMD GNF GTQ HKD \
     HNL HTG HUF IQD IRR ISK JMD JOD KGS KHR KWD KZT LBP LKR LYD MDL MGA MMK MUR MWK MYR MZN NOK NPR NZD OMR PYG QAR RSD \
     RUB RWF SAR SDG SEK SGD TND TWD UYU UZS VES ZMW";
-/// Each English name of a currency, with the codes that it can mean.
-const CURRENCY_NAMES: [(&str, &str); 12] = [
-    ("dollar", "AUD CAD HKD JMD NZD SGD TWD USD"),
-    ("euro", "EUR"),
-    ("franc", "BIF CDF CHF GNF RWF XAF XOF"),
-    ("naira", "NGN"),
-    ("peso", "ARS CLP COP DOP MXN PHP UYU"),
-    ("pound", "EGP GBP LBP SDG"),
-    ("rand", "ZAR"),
-    ("rupee", "INR LKR MUR NPR PKR"),
-    ("shilling", "KES TZS UGX"),
-    ("sterling", "GBP"),
-    ("yen", "JPY"),
-    ("yuan", "CNY"),
-];
 /// The codes above, and the symbols that are longer than one letter.
 static KNOWN_MARKERS: LazyLock<HashSet<&str>> =
     LazyLock::new(|| CURRENCY_SYMBOLS.split(' ').chain(OTHER_CODES.split(' ')).filter(|it| it.len() > 1).collect());
 
 /// Iterates over the pairs of [`CURRENCY_SYMBOLS`].
-fn iterate_currencies() -> impl Iterator<Item = (&'static str, &'static str)> {
+pub(super) fn iterate_currencies() -> impl Iterator<Item = (&'static str, &'static str)> {
     CURRENCY_SYMBOLS.split(' ').zip(CURRENCY_SYMBOLS.split(' ').skip(1)).step_by(2)
 }
 
@@ -72,21 +57,4 @@ pub(super) fn iterate_markers<'a>(text: &'a str, assets: &'a [AssetRecord]) -> i
             || assets.iter().any(|asset| asset.code.eq_ignore_ascii_case(word) && has_one_case());
         if is_code { Some(word) } else { word.contains(is_currency_sign).then(|| word.trim_matches(char::is_numeric)) }
     })
-}
-
-/// Returns a word of the title `text` that names another currency than `asset`, which is one of `assets`. A name, which a
-/// company can have too, counts after "in" or an opening parenthesis.
-pub(super) fn find_other_currency<'a>(
-    text: &'a str,
-    assets: &'a [AssetRecord],
-    asset: &AssetRecord,
-) -> Option<&'a str> {
-    let is_other_name = |word: &&str| {
-        let entry =
-            CURRENCY_NAMES.iter().find(|(name, _)| word.trim_end_matches(['s', 'S']).eq_ignore_ascii_case(name));
-        entry.is_some_and(|(_, codes)| !codes.split(' ').any(|code| code == asset.code))
-    };
-    let words = text.split_whitespace().skip_while(|word| !word.eq_ignore_ascii_case("in") && !word.starts_with('('));
-    let name = words.map(|word| word.trim_matches(|character: char| !character.is_alphabetic())).find(is_other_name);
-    iterate_markers(text, assets).find(|marker| !is_marker_of(asset, marker)).or(name)
 }

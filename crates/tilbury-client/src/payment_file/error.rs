@@ -84,7 +84,10 @@ pub enum RowProblem {
     #[error("a payment is above the header")]
     PaymentAboveHeader,
     /// A title names an asset, and rows without an asset cell would be paid in another.
-    #[error("the title names {title_code}, but rows without an asset would be paid in {default_code}")]
+    #[error(
+        "the title names {title_code}, which can mean another currency, and rows without an asset would be paid in \
+         {default_code}; add an asset column, or remove that word"
+    )]
     TitleAsset {
         /// The asset in the title.
         title_code: String,

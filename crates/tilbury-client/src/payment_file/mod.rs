@@ -9,6 +9,7 @@ mod currency;
 mod error;
 mod number_format;
 mod table;
+mod title;
 mod totals;
 mod workbook;
 
@@ -16,14 +17,15 @@ use std::fmt;
 use std::io::Read;
 
 pub use amount::{AmountCellError, DecimalSeparator, parse_typed_amount};
-use column::{Column, is_descriptive_name, is_ignored_name, strip_column_name};
-use currency::{find_other_currency, is_marker_of, iterate_markers};
+use column::{Column, is_descriptive_name, is_ignored_name, is_note_name, strip_column_name};
+use currency::{is_marker_of, iterate_markers};
 use error::quote_cell;
 pub use error::{MAX_FILE_SIZE, MAX_ROW_COUNT, PaymentFileError, RowProblem, RowProblems};
 use table::{AmountSplit, Row, RowKind, Table, contains_address};
 use tilbury_types::{
     Address, Amount, AssetId, AssetRecord, Lane, MAX_LANE_COUNT, Reference, Transfer, is_small_order_key,
 };
+use title::Title;
 use totals::Totals;
 use workbook::CellType;
 
@@ -100,7 +102,7 @@ pub fn read_payment_file_ignoring(
         Ok(())
     })?;
     if parser.problems.is_empty() {
-        check_unused_columns(&table, assets, ignored_names)?;
+        check_unused_columns(&table, assets, options.default_asset, ignored_names)?;
         parser.problems = parser.totals.list_problems(assets);
     }
     if !parser.problems.is_empty() {
@@ -115,21 +117,33 @@ pub fn read_payment_file_ignoring(
 fn check_unused_columns(
     table: &Table,
     assets: &[AssetRecord],
+    default_asset: Option<AssetId>,
     ignored_names: &[String],
 ) -> Result<(), PaymentFileError> {
     let columns: Vec<_> = (table.iterate_unused_columns())
         .filter(|(_, name)| !is_ignored_name(name, ignored_names))
         // Data-frame libraries write the row index as a first column without a name.
-        .map(|(index, name)| (index, name, is_descriptive_name(name) || (index == 0 && name.is_empty())))
+        .map(|(index, name)| {
+            (index, name, is_descriptive_name(name) || (index == 0 && name.is_empty()), is_note_name(name))
+        })
         .collect();
     table.visit_rows(|kind, row| {
         let present_columns = columns.iter().take(row.iterate_cells().count());
-        for (index, name, is_descriptive) in present_columns.filter(|_| kind == RowKind::Payment) {
+        for (index, name, is_descriptive, is_note) in present_columns.filter(|_| kind == RowKind::Payment) {
             let is_formula = row.get_cell_type_at(*index) == Some(&CellType::Uncalculated);
             let Some(cell) = row.get_cell_at(*index).or(is_formula.then_some("=")) else { continue };
             let is_other_address = cell.parse::<Address>().is_ok()
                 && row.get_cell(Column::Recipient).is_some_and(|recipient| !recipient.eq_ignore_ascii_case(cell));
-            if !is_descriptive || is_other_address || iterate_markers(cell, assets).eq([cell]) {
+            let is_other_currency = |asset: AssetId| {
+                let note = Title::from_text(cell);
+                note.is_currency_name() && note.find_other_currency(assets, &assets[usize::from(asset.0)]).is_some()
+            };
+            // A person or a town can have the name of a currency, so only notes are read as titles are.
+            let has_other_currency = *is_note
+                && cell.len() <= Title::MAX_SIZE
+                && row.get_cell(Column::Asset).is_none()
+                && default_asset.is_some_and(is_other_currency);
+            if !is_descriptive || is_other_address || has_other_currency || iterate_markers(cell, assets).eq([cell]) {
                 let (name, line_number, value) = (quote_cell(name), row.line_number, quote_cell(cell));
                 return Err(PaymentFileError::UnknownColumn { column_number: index + 1, name, line_number, value });
             }
@@ -206,12 +220,24 @@ impl<'a> RowParser<'a> {
         {
             return Err(RowProblem::PaymentAboveHeader);
         }
+        let text = row.iterate_cells().filter(|cell| !cell.is_empty()).collect::<Vec<_>>().join(", ");
+        if text.len() > Title::MAX_SIZE {
+            return Err(RowProblem::from_invalid_cell("title", &text, format!("exceeds {} bytes", Title::MAX_SIZE)));
+        }
+        let title = Title::from_text(&text);
+        if let Some(word) = title.find_scale() {
+            return Err(RowProblem::from_invalid_cell(
+                "the title's word",
+                word,
+                "scales the amounts; write them in full",
+            ));
+        }
         let Some(default_asset) = self.options.default_asset.filter(|_| self.uses_default_asset) else { return Ok(()) };
         if row.has_uncalculated_cell() {
             return Err(RowProblem::UncalculatedCell("the title"));
         }
         let default_record = &self.assets[usize::from(default_asset.0)];
-        match row.iterate_cells().find_map(|cell| find_other_currency(cell, self.assets, default_record)) {
+        match title.find_other_currency(self.assets, default_record) {
             Some(code) => {
                 Err(RowProblem::TitleAsset { title_code: quote_cell(code), default_code: default_record.code.clone() })
             }
