@@ -11,5 +11,4 @@ only record.
 
 **Cost.** A rehearsal with the same key and file on a test chain makes the real run need `--allow-repeat`.
 
-**Test.** `file_that_another_chain_has_paid_is_refused_until_confirmed`. A row that is both edited and renamed stays identical to
-a new payment: `known_issue_paid_row_that_is_edited_and_renamed_is_paid_again`.
+**Test.** `file_that_another_chain_has_paid_is_refused_until_confirmed`.

@@ -6,9 +6,11 @@
 
 **Cause.** The period's end was silently clamped to the block of the account proof.
 
-**Fix.** `fetch_statement` fails for a period that ends after the proof. The command first waits for a later proof, if the end is
-at most 10 s ahead.
+**Fix.** `fetch_statement` fails for a period that has ended after the proof. The command first waits for a later proof, if the end is
+at most 10 s ahead. For a later `--until` it warns, and the statement names its real end.
 
-**Cost.** A `--until` further in the future is an error. Omit it for a statement to date.
+**Test.** `statements_cover_exactly_their_periods_and_continue_where_the_last_ended`,
+`period_that_has_ended_needs_a_later_proof_and_a_future_one_ends_at_the_proof`.
 
-**Test.** `statements_cover_exactly_their_periods_and_continue_where_the_last_ended`.
+**Wrong guesses and rejected fixes.** The first fix refused every future `--until`. That broke month-to-date statements, which 0.2.0
+wrote truthfully.

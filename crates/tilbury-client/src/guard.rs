@@ -24,8 +24,12 @@ pub(crate) enum Guard {
     ForeignPayment,
     /// An unnamed run continues an equal one that was interrupted.
     UnnamedResumption,
-    /// A batch recognizes the salts that version 0.2.0 derived from the secret key, or stops if it cannot test them.
+    /// A signer stops at a receipt whose salt it cannot test, because a key file derives that from its secret.
     SecretSalt,
+    /// It also stops if the row can be an edit of that receipt.
+    EditedReceipt,
+    /// A row is compared with the payments that have its invoice and another amount or recipient.
+    EditedPayment,
     /// A file is compared with single payments too.
     SinglePayment,
     /// The comparison with other payments is repeated in the transaction that stores the attempts.

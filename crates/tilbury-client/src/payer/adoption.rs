@@ -13,7 +13,7 @@ use super::row::{Row, get_refunded_id, get_transfer};
 /// Returns an attempt of `round` for each of `receipts` that belongs to the batch of `signer`, which has `rows`. It skips
 /// `tested_sequences`, and adds the receipts that it tests.
 ///
-/// A test costs up to 2,300 hashes. So receipts that share neither a recipient nor an amount with a row are tested only
+/// A test costs about 1,000 hashes. So receipts that share neither a recipient nor an amount with a row are tested only
 /// if the batch is known to have run elsewhere.
 pub(super) fn find_own_receipts(
     signer: &BatchSigner,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::deposit::PrunedDeposits;
 use crate::{QueryConfig, SubscriptionConfig};
 
 /// Settings of a [`super::Payer`].
@@ -20,6 +21,8 @@ pub struct PayerConfig {
     pub allows_repeats: bool,
     /// The user's confirmation that the pruned receipts which the journal lacks need no comparison. The journal keeps it.
     pub accepts_history_gap: bool,
+    /// Set for a deposit that could not be compared with all of the depositor's receipts.
+    pub pruned_deposits: Option<PrunedDeposits>,
     /// The user's confirmation to sign although the published fee is excessive.
     pub accepts_high_fee: bool,
     /// Whether to stop if the chain has more assets than the payer. The rows of a payment file are only valid if it was
@@ -42,6 +45,7 @@ impl Default for PayerConfig {
             is_balance_checked: true,
             allows_repeats: false,
             accepts_history_gap: false,
+            pruned_deposits: None,
             accepts_high_fee: false,
             requires_all_assets: false,
             defers_report: false,

@@ -46,6 +46,35 @@ pub enum PayError {
         /// The other transaction.
         id: TransactionId,
     },
+    /// A row can be the correction of a payment outside its batch, or that payment can be the row's.
+    #[error(
+        "line {line_number} may already be paid in another form: transaction {id}, which is not part of this batch, has \
+         its reference, and its recipient or amount. Remove the row, or pass --allow-repeat to pay it in addition"
+    )]
+    EditedPayment {
+        /// The row.
+        line_number: u64,
+        /// The other transaction.
+        id: TransactionId,
+    },
+    /// Another journal of the sender has a transaction for a row that can still execute.
+    #[error(
+        "line {line_number} may be paid by transaction {id}, which the journal of the account's token or offline \
+         signer has sent without a result. Run that command again, or pass --allow-repeat to pay the row in addition"
+    )]
+    PendingElsewhere {
+        /// The row.
+        line_number: u64,
+        /// The other transaction.
+        id: TransactionId,
+    },
+    /// A former issuer can have made the deposit, and no gateway has all of the depositor's receipts.
+    #[error(
+        "cannot tell whether a former issuer has made this deposit: no reachable gateway has all of the depositor's \
+         receipts. Add a --gateway that retains them, or pass --accept-history-gap once to confirm that you will not \
+         repeat a former issuer's deposits of this asset"
+    )]
+    PrunedDeposit,
     /// A row equals a transaction of a run that stopped before it reported the result.
     #[error(
         "line {line_number} equals transaction {id} of batch {batch_name:?}, which stopped without a result, and has \
@@ -63,8 +92,8 @@ pub enum PayError {
     /// A row can have been executed by a transaction that the payer cannot attribute to any batch.
     #[error(
         "line {line_number} may already have executed: transaction {id}, which this journal did not send, can be the \
-         same action of this batch. Use the journal and the key that sent it, or pass --allow-repeat to send the row in \
-         addition"
+         same row of this batch, perhaps before an edit. Use the journal or the key file that sent it, or pass \
+         --allow-repeat to send the row in addition"
     )]
     UnrecognizedReceipt {
         /// The row.

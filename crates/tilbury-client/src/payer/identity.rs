@@ -4,8 +4,8 @@
 //! the batch and the row, and the expiry is a whole second. A row then has 301 possible IDs in a block, and the payer
 //! tries each. An offline transaction expires at midnight UTC and its maximum fee is a power of ten, which adds 160.
 //!
-//! Every signer derives the same salt. Version 0.2.0 derived that of a key file from its secret, so a key file tries
-//! those 301 IDs too.
+//! A key file derives its salts from its secret, and every other signer from the address. Version 0.2.0 tries only its
+//! own kind, so it would pay a row with any other salt again. A key file tries both.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -16,7 +16,7 @@ use tilbury_types::{
 };
 
 use super::error::PayError;
-use super::row::{get_redeemed_id, get_refunded_id};
+use super::row::{format_redemption_name, get_refunded_id};
 use super::signer::Signer;
 use super::transaction_file::FileRow;
 use crate::guard::Guard;
@@ -44,6 +44,12 @@ fn list_expiries(timestamps_ms: &BTreeSet<u64>, step_ms: u64, max_validity_ms: u
     steps.into_iter().map(|step| step * step_ms).collect()
 }
 
+fn hash_salt(prefix: [u8; 32], input: &[u8]) -> u64 {
+    let digest = Sha256::new_with_prefix(b"tilbury payer salt").chain_update(prefix).chain_update(input);
+    let value = u64::from_le_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes"));
+    if Guard::SingleUseSalt.is_enabled() { to_single_use_salt(value) } else { value }
+}
+
 /// Signs and recognizes the transactions of one batch.
 pub(super) struct BatchSigner<'a> {
     chain_id: &'a ChainId,
@@ -52,6 +58,10 @@ pub(super) struct BatchSigner<'a> {
     batch_name: String,
     /// The signed rows of [`Signer::Offline`], by salt.
     signed_rows: HashMap<u64, &'a FileRow>,
+    /// The refunds among them, by their original.
+    signed_refunds: HashMap<TransactionId, &'a FileRow>,
+    /// The burns with which the sender could redeem the payments that it refunds.
+    pub(super) redemptions: HashMap<TransactionId, Action>,
 }
 
 /// A receipt that belongs to the batch.
@@ -64,45 +74,44 @@ pub(super) struct Recognition {
 impl<'a> BatchSigner<'a> {
     pub(super) fn new(chain_id: &'a ChainId, signer: &'a Signer, batch_name: &str) -> Self {
         let rows = if let Signer::Offline(file) = signer { &file.rows[..] } else { &[] };
-        let signed_rows = rows
+        let signed_rows: HashMap<_, _> = rows
             .iter()
             .filter(|row| !row.is_sent && !row.signatures.is_empty())
             .map(|row| (row.body.salt, row))
             .collect();
-        Self { chain_id, signer, sender: signer.get_address(), batch_name: batch_name.into(), signed_rows }
+        let signed_refunds =
+            signed_rows.values().filter_map(|row| Some((get_refunded_id(&row.body.action)?, *row))).collect();
+        let (sender, batch_name) = (signer.get_address(), batch_name.into());
+        Self { chain_id, signer, sender, batch_name, signed_rows, signed_refunds, redemptions: HashMap::new() }
     }
 
-    /// Returns the salt of the row with `action` that has `occurrence` equal rows before it.
+    /// Iterates over the salts of the row with `action` that has `occurrence` equal rows before it. It is signed with
+    /// the first.
     ///
-    /// All refunds and the redemption of one payment share a salt, so the chain stops the second of two simultaneous ones.
-    fn derive_salt(&self, action: &Action, occurrence: usize) -> u64 {
-        let original_id = get_refunded_id(action).or_else(|| get_redeemed_id(&self.batch_name, action));
-        self.hash_salt(self.sender.0, original_id, action, occurrence)
+    /// All refunds of one payment share a salt, so the chain stops the second of two simultaneous ones. An issuer's
+    /// have the salt of the payment's redemption, which they exclude too.
+    fn iterate_salts(&self, action: &Action, occurrence: usize, is_offline: bool) -> impl Iterator<Item = u64> + use<> {
+        let encode_row = |name: &str, action: &Action, occurrence| encode(&("row", name, action, occurrence as u64));
+        let inputs = match get_refunded_id(action) {
+            Some(id) => [
+                self.redemptions.get(&id).map(|burn| encode_row(&format_redemption_name(id), burn, 0)),
+                Some(encode(&("refund", id))),
+            ],
+            None => [Some(encode_row(&self.batch_name, action, occurrence)), None],
+        };
+        let secret = match self.signer {
+            Signer::Key(key) if !is_offline => Some(key.to_seed()),
+            _ => None,
+        };
+        let prefixes = [secret, Some(self.sender.0)];
+        inputs
+            .into_iter()
+            .flatten()
+            .flat_map(move |input| prefixes.into_iter().flatten().map(move |it| hash_salt(it, &input)))
     }
 
-    /// Returns the salt of the same row in version 0.2.0. With `uses_secret`, it is that of a key file, if this is one.
-    fn derive_former_salt(&self, action: &Action, occurrence: usize, uses_secret: bool) -> u64 {
-        let prefix = match self.signer {
-            Signer::Key(key) if uses_secret && Guard::SecretSalt.is_enabled() => key.to_seed(),
-            _ => self.sender.0,
-        };
-        self.hash_salt(prefix, get_refunded_id(action), action, occurrence)
-    }
-
-    fn hash_salt(
-        &self,
-        prefix: [u8; 32],
-        original_id: Option<TransactionId>,
-        action: &Action,
-        occurrence: usize,
-    ) -> u64 {
-        let input = match original_id {
-            Some(id) => encode(&("refund", id)),
-            None => encode(&("row", &self.batch_name, action, occurrence as u64)),
-        };
-        let digest = Sha256::new_with_prefix(b"tilbury payer salt").chain_update(prefix).chain_update(input);
-        let value = u64::from_le_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes"));
-        if Guard::SingleUseSalt.is_enabled() { to_single_use_salt(value) } else { value }
+    fn derive_salt(&self, action: &Action, occurrence: usize, is_offline: bool) -> u64 {
+        self.iterate_salts(action, occurrence, is_offline).next().expect("every row has a salt")
     }
 
     pub(super) fn build_body(
@@ -112,7 +121,7 @@ impl<'a> BatchSigner<'a> {
         valid_until_ms: u64,
         offline_max_fee: Option<Amount>,
     ) -> TransactionBody {
-        let salt = self.derive_salt(action, occurrence);
+        let salt = self.derive_salt(action, occurrence, offline_max_fee.is_some());
         TransactionBody {
             offline_max_fee,
             ..TransactionBody::new(self.chain_id, self.sender, salt, valid_until_ms, action.clone())
@@ -121,8 +130,10 @@ impl<'a> BatchSigner<'a> {
 
     /// Returns the signed row of [`Signer::Offline`] that has `action` and `occurrence`.
     pub(super) fn find_signed_row(&self, action: &Action, occurrence: usize) -> Option<&FileRow> {
-        let row = self.signed_rows.get(&self.derive_salt(action, occurrence));
-        let row = row.or_else(|| self.signed_rows.get(&self.derive_former_salt(action, occurrence, false)));
+        let row = match get_refunded_id(action) {
+            Some(id) => self.signed_refunds.get(&id),
+            None => self.signed_rows.get(&self.derive_salt(action, occurrence, true)),
+        };
         row.copied().filter(|row| row.body.action == *action)
     }
 
@@ -171,9 +182,8 @@ impl<'a> BatchSigner<'a> {
             let max_fees = std::iter::once(None).chain(iterate_max_fees().map(Some));
             let bodies = max_fees.flat_map(|max_fee| {
                 let body = self.build_body(action, occurrence, 0, max_fee);
-                let former_salts = [false, max_fee.is_none()].map(|it| self.derive_former_salt(action, occurrence, it));
-                let salts: BTreeSet<_> = former_salts.into_iter().chain([body.salt]).collect();
-                salts.into_iter().map(move |salt| TransactionBody { salt, ..body.clone() })
+                self.iterate_salts(action, occurrence, max_fee.is_some())
+                    .map(move |salt| TransactionBody { salt, ..body.clone() })
             });
             for mut body in bodies {
                 let expiries_ms =

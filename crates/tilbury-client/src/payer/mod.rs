@@ -11,6 +11,8 @@ mod adoption;
 mod batch;
 mod chain;
 mod config;
+mod deposit;
+mod edits;
 mod error;
 mod expiry;
 mod funds;
@@ -37,6 +39,7 @@ mod signing;
 mod transaction_file;
 
 pub use config::PayerConfig;
+pub use deposit::PrunedDeposits;
 pub use error::{PayError, RefundProblem};
 use gateway_chain::GatewayChain;
 use journal::BatchRecord;

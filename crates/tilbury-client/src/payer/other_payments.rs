@@ -1,12 +1,13 @@
 //! Everything that the sender has sent outside one batch, whichever signer, name or journal sent it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use tilbury_types::{Action, ResultCode, TransactionId, encode};
+use tilbury_types::{Action, Address, GovernanceAction, ResultCode, TransactionId, Transfer, encode};
 
 use super::journal::{BatchRecord, ForeignReceipt, Journal};
 use super::row::get_transfer;
 use crate::StorageError;
+use crate::guard::Guard;
 
 /// An attempt of another batch, or a successful receipt that the journal cannot attribute.
 #[derive(Clone)]
@@ -31,6 +32,8 @@ pub(super) struct OtherPayments<'a> {
     pub(super) batch_name: &'a str,
     /// The successful foreign receipts, in ascending order.
     pub(super) foreign_receipts: Vec<ForeignReceipt>,
+    /// The other foreign receipts.
+    pub(super) failed_receipts: Vec<ForeignReceipt>,
     foreign_groups: HashMap<Vec<u8>, Vec<OtherPayment>>,
 }
 
@@ -41,8 +44,9 @@ impl<'a> OtherPayments<'a> {
         batch_name: &'a str,
         first_sequence: Option<u64>,
     ) -> Result<Self, StorageError> {
-        let mut foreign_receipts = first_sequence.map_or(Ok(Vec::new()), |it| journal.list_foreign_receipts(it))?;
-        foreign_receipts.retain(|receipt| receipt.summary.code == ResultCode::SUCCESS);
+        let receipts = first_sequence.map_or(Ok(Vec::new()), |it| journal.list_foreign_receipts(it))?;
+        let (foreign_receipts, failed_receipts): (Vec<_>, _) =
+            receipts.into_iter().partition(|receipt| receipt.summary.code == ResultCode::SUCCESS);
         let mut foreign_groups = HashMap::<_, Vec<_>>::new();
         for receipt @ ForeignReceipt { summary, .. } in foreign_receipts.iter().rev() {
             if let Some(action) = receipt.to_action() {
@@ -56,7 +60,55 @@ impl<'a> OtherPayments<'a> {
                 });
             }
         }
-        Ok(Self { journal, batch_name, foreign_receipts, foreign_groups })
+        Ok(Self { journal, batch_name, foreign_receipts, failed_receipts, foreign_groups })
+    }
+
+    /// Returns the foreign receipts below `end_sequence`.
+    pub(super) fn get_receipts_before(&self, end_sequence: u64) -> &[ForeignReceipt] {
+        &self.foreign_receipts[..self.foreign_receipts.partition_point(|it| it.summary.sequence < end_sequence)]
+    }
+
+    /// Returns whether a file with `row_count` different rows, of which the batch `name` has `match_count`, is its copy.
+    ///
+    /// Most of the smaller batch must match. One row does not make a file the copy of a single payment. Of foreign
+    /// receipts, which have no `name`, and of a batch that has run elsewhere, the expired rows are unknown, so one
+    /// match counts.
+    pub(super) fn is_similar_batch(
+        &self,
+        name: Option<&str>,
+        match_count: usize,
+        row_count: usize,
+    ) -> Result<bool, StorageError> {
+        let Some(name) = name else { return Ok(true) };
+        let is_majority = |action_count: usize| 2 * match_count > row_count.min(action_count.max(2));
+        Ok(Guard::SimilarBatch.is_enabled() && self.journal.count_actions(name)?.is_none_or(is_majority))
+    }
+
+    /// Returns the sequence number of the latest successful governance action for which `select` has a value, with it.
+    pub(super) fn find_last_action<T: Ord>(
+        &self,
+        select: impl Fn(&GovernanceAction) -> Option<T>,
+    ) -> Result<Option<(u64, T)>, StorageError> {
+        let select_action = |(sequence, action)| match action {
+            Action::Governance(request) => Some((sequence, select(&request.action)?)),
+            _ => None,
+        };
+        let foreign_actions =
+            self.foreign_receipts.iter().filter_map(|it| Some((it.summary.sequence, it.to_action()?)));
+        Ok(foreign_actions.chain(self.journal.list_governance_actions()?).filter_map(select_action).max())
+    }
+
+    /// Returns the recipients of the sender's transfers that satisfy `is_match`.
+    pub(super) fn list_recipients(
+        &self,
+        is_match: impl Fn(&Transfer) -> bool,
+    ) -> Result<BTreeSet<Address>, StorageError> {
+        let mut recipients = BTreeSet::new();
+        let mut add_transfer =
+            |transfer: &Transfer| recipients.extend(is_match(transfer).then_some(transfer.recipient));
+        self.foreign_groups.values().flatten().filter_map(|it| get_transfer(&it.action)).for_each(&mut add_transfer);
+        self.journal.visit_transfers(add_transfer)?;
+        Ok(recipients)
     }
 
     /// Returns the payments with `group_key`: the journal's attempts and then the foreign receipts, each newest first.

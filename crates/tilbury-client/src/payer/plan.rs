@@ -26,7 +26,7 @@ pub(super) enum RowState {
     },
 }
 
-/// The result of matching rows with attempts. Every index of an attempt is in at most one field.
+/// The result of matching rows with attempts.
 pub(super) struct Plan {
     pub(super) rows: Vec<RowState>,
     /// The live attempts that match no row, in ascending order.
@@ -66,7 +66,10 @@ impl Plan {
                 *entry = (index, entry.1.min(attempt.first_sequence));
             } else if live_salts.insert((group_index, attempt.transaction.body.salt)) {
                 groups[group_index].live_attempts.push(index);
-                groups[group_index].live_occurrences.insert(attempt.occurrence);
+                // Another signer gives the same row another salt.
+                if !groups[group_index].live_occurrences.insert(attempt.occurrence) && attempt.fate.is_some() {
+                    duplicate_attempts.push(index);
+                }
             } else if attempt.fate.is_some() {
                 duplicate_attempts.push(index);
             }

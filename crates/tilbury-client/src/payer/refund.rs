@@ -55,6 +55,15 @@ pub(super) fn check_repeated_refunds(
     Ok(())
 }
 
+/// Returns the burn that redeems the payment `original`.
+pub(super) fn build_redemption(original: &Receipt) -> Option<Action> {
+    let (&Transfer { asset, amount, .. }, _) = original.get_payment()?;
+    Some(Action::Governance(Box::new(GovernanceRequest {
+        fee_asset: asset,
+        action: GovernanceAction::Burn(asset, amount),
+    })))
+}
+
 /// Refuses to redeem a payment that is refunded, and to refund one that is redeemed. A foreign burn below
 /// `recognizable_sequence` can be a redemption although `sender` does not recognize it.
 pub(super) fn check_redemptions(
@@ -71,9 +80,8 @@ pub(super) fn check_redemptions(
         }
     }
     for (line_number, original_id, _) in iterate_refunds(payable_rows) {
-        let Some((&Transfer { asset, amount, .. }, _)) = originals[&original_id].get_payment() else { continue };
-        let request = GovernanceRequest { fee_asset: asset, action: GovernanceAction::Burn(asset, amount) };
-        let (burn, name) = (Action::Governance(Box::new(request)), format_redemption_name(original_id));
+        let Some(burn) = build_redemption(&originals[&original_id]) else { continue };
+        let name = format_redemption_name(original_id);
         for payment in others.list_payments(&encode_group_key(&burn))?.into_iter().filter(|it| it.is_live) {
             let is_redemption = payment.batch.as_ref().map(|batch| batch.name == name).unwrap_or_else(|| {
                 let index = others.foreign_receipts.partition_point(|it| it.summary.sequence < payment.sequence);

@@ -10,18 +10,20 @@
 //! | equals it | the payment's run stopped without a result |
 //! | resembles it | it followed the row's first attempt, so the user has probably retried under another name |
 //! | equals it | it followed the batch's first attempt |
-//! | equals it, as version 0.2.0 read it | it is foreign, and the signer cannot test whether it belongs to the batch |
-//! | resembles it | it is on another chain, and the row's batch has its name or is named by a path |
+//! | equals it, but for one field at most | it is foreign, and the signer cannot test whether it belongs to the batch |
+//! | has its invoice, and its recipient or amount | it followed the row's first attempt, or the file is a corrected copy of its batch |
+//! | resembles it | it is on another chain or pending in another journal, and the row's batch has its name or is named by a path |
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use tilbury_types::{Action, Amount, Reference, ShortBytes, Transfer, encode};
+use tilbury_types::{Action, encode};
 
+use super::edits::{check_edited_payments, iterate_edited_receipts};
 use super::error::PayError;
 use super::journal::BatchRecord;
 use super::other_payments::{OtherPayment, OtherPayments, encode_group_key};
 use super::plan::PayableRow;
-use super::row::{Row, get_payment_key, get_transfer, is_obligation_name};
+use super::row::{Row, get_payment_key, is_obligation_name};
 use crate::guard::Guard;
 
 /// What decides which payments stop a batch's rows.
@@ -37,6 +39,8 @@ pub(super) struct Comparison<'a> {
     pub(super) has_unknown_rows: bool,
     /// The foreign receipts below this sequence number can belong to the batch although it has not recognized them.
     pub(super) recognizable_sequence: u64,
+    /// The time of the block before which the receipts are known.
+    pub(super) timestamp_ms: u64,
 }
 
 /// The rows that have one action, or that resemble each other.
@@ -95,7 +99,7 @@ impl Comparison<'_> {
         }
         let (mut overlaps, mut retry_error) = (BTreeMap::<Option<String>, Overlap>::new(), None);
         for group_key in rows.iter().map(|row| encode_group_key(&row.action)).collect::<BTreeSet<_>>() {
-            self.check_other_chains(&group_key, &similar_rows)?;
+            self.check_other_journals(&group_key, &similar_rows)?;
             for payment in self.others.list_payments(&group_key)? {
                 let key = encode_resemblance(&payment.action);
                 let Some(similar) = similar_rows.get(&key) else { continue };
@@ -120,64 +124,25 @@ impl Comparison<'_> {
         }
         for (batch_name, Overlap { keys, repeated_row }) in overlaps.into_iter().rev() {
             let Some((line_number, payment)) = repeated_row else { continue };
-            // Most of the smaller batch must match. One equal amount does not make a file the copy of a single payment.
-            // Of foreign receipts, and of a batch that has run elsewhere, the expired rows are unknown, so one match counts.
-            let is_majority = |action_count: usize| 2 * keys.len() > similar_rows.len().min(action_count.max(2));
-            let is_similar = match batch_name {
-                Some(name) => {
-                    Guard::SimilarBatch.is_enabled()
-                        && self.others.journal.count_actions(&name)?.is_none_or(is_majority)
-                }
-                None => true,
-            };
-            if is_similar {
+            if self.others.is_similar_batch(batch_name.as_deref(), keys.len(), similar_rows.len())? {
                 return Err(report_copy(line_number, &payment));
             }
         }
-        retry_error.map_or_else(|| self.check_former_readings(payable_rows), Err)
-    }
-
-    /// Refuses a row if a receipt that the signer cannot test is what version 0.2.0 can have read from the same cells. It
-    /// could be wrong by a factor of 1,000, append a zero to the reference, and take it from an ignored column.
-    fn check_former_readings(&self, payable_rows: &[PayableRow]) -> Result<(), PayError> {
-        let receipts = &self.others.foreign_receipts;
-        let receipts = &receipts[..receipts.partition_point(|it| it.summary.sequence < self.recognizable_sequence)];
-        if receipts.is_empty() {
-            return Ok(());
-        }
-        let line_numbers: HashMap<_, _> = payable_rows
-            .iter()
-            .rev()
-            .filter_map(|it| Some((encode(get_transfer(&it.row.action)?), it.row.line_number)))
-            .collect();
-        for (id, action) in receipts.iter().map(|receipt| (receipt.summary.id, receipt.to_action())) {
-            let Some(Action::Transfer(transfer)) = action else { continue };
-            let strip_zero = |bytes: &ShortBytes| {
-                ShortBytes::new(bytes.as_slice().strip_suffix(b"0").filter(|it| it.iter().rev().nth(3) == Some(&b'.'))?)
-                    .ok()
-            };
-            let unpadded_reference = match &transfer.reference {
-                Reference::Invoice(bytes) => strip_zero(bytes).map(Reference::Invoice),
-                Reference::PartnerAddress(bytes) => strip_zero(bytes).map(Reference::PartnerAddress),
-                _ => None,
-            };
-            let units = transfer.amount.0;
-            for reference in [transfer.reference.clone(), Reference::None].into_iter().chain(unpadded_reference) {
-                for amount in [Some(units), units.checked_mul(1000), units.is_multiple_of(1000).then_some(units / 1000)]
-                    .into_iter()
-                    .flatten()
-                {
-                    let row = Transfer { amount: Amount(amount), reference: reference.clone(), ..transfer };
-                    if let Some(&line_number) = line_numbers.get(&encode(&row)) {
-                        return Err(PayError::UnrecognizedReceipt { line_number, id });
-                    }
-                }
+        retry_error.map_or(Ok(()), Err)?;
+        let receipts = self.others.get_receipts_before(self.recognizable_sequence);
+        match iterate_edited_receipts(self.others.batch_name, receipts, payable_rows).next() {
+            Some((line_number, receipt)) if Guard::EditedReceipt.is_enabled() => {
+                Err(PayError::UnrecognizedReceipt { line_number, id: receipt.id })
             }
+            _ => check_edited_payments(self.others, self.is_derived, rows, payable_rows),
         }
-        Ok(())
     }
 
-    fn check_other_chains(&self, group_key: &[u8], similar_rows: &HashMap<Vec<u8>, RowGroup>) -> Result<(), PayError> {
+    fn check_other_journals(
+        &self,
+        group_key: &[u8],
+        similar_rows: &HashMap<Vec<u8>, RowGroup>,
+    ) -> Result<(), PayError> {
         for journal in &self.others.journal.other_chains {
             for (batch, attempt) in journal.list_other_attempts(None, group_key)? {
                 if let Some(&RowGroup { payable_line_number: Some(line_number), .. }) =
@@ -185,7 +150,12 @@ impl Comparison<'_> {
                     && attempt.is_live()
                     && (self.is_derived || batch.name == self.others.batch_name)
                 {
-                    return Err(PayError::PaidOnOtherChain { line_number, id: attempt.id });
+                    if !self.others.journal.has_same_chain(journal) {
+                        return Err(PayError::PaidOnOtherChain { line_number, id: attempt.id });
+                    }
+                    if attempt.fate.is_none() && attempt.transaction.body.valid_until_ms >= self.timestamp_ms {
+                        return Err(PayError::PendingElsewhere { line_number, id: attempt.id });
+                    }
                 }
             }
         }

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use tilbury_types::{Action, GovernanceAction, ReceiptDetail, ResultCode, StakingAction, encode, is_small_order_key};
 
 use super::batch::Batch;
+use super::edits::iterate_edited_receipts;
 use super::error::PayError;
 use super::history::History;
 use super::journal::{Attempt, BatchRecord};
@@ -67,13 +68,19 @@ impl Review<'_> {
         check_redemptions((self.sender, recognizable_sequence), originals, &others, payable_rows)?;
         if !config.allows_repeats {
             let earlier_attempts = (0..).zip(attempts).filter(|(index, _)| !self.signed_attempts.contains(index));
+            let recognizable_sequence = if record.has_chosen_name() { recognizable_sequence } else { 0 };
+            let failed_sequence = self.find_failed_row(&others, recognizable_sequence);
             let comparison = Comparison {
                 others: &others,
                 stopped_batches: &history.stopped_batches,
                 is_derived: self.is_derived,
-                start_sequence: earlier_attempts.map(|(_, attempt)| attempt.first_sequence).min(),
-                has_unknown_rows: record.is_adopted || !record.is_reported,
-                recognizable_sequence: if record.has_chosen_name() { recognizable_sequence } else { 0 },
+                start_sequence: earlier_attempts
+                    .map(|(_, attempt)| attempt.first_sequence)
+                    .chain(failed_sequence)
+                    .min(),
+                has_unknown_rows: record.is_adopted || !record.is_reported || failed_sequence.is_some(),
+                recognizable_sequence,
+                timestamp_ms: history.audit.timestamp_ms,
             };
             comparison.check_rows(self.rows, payable_rows)?;
             payable_rows.iter().try_for_each(|payable| check_hidden_execution(record, &others, payable))?;
@@ -86,30 +93,38 @@ impl Review<'_> {
                 }
             }
         }
-        check_gap(history)
+        check_gap(history)?;
+        config.pruned_deposits.filter(|_| !config.accepts_history_gap).map_or(Ok(()), |it| it.check_issuers(&others))
+    }
+
+    /// Returns the first failed receipt below `recognizable_sequence` that equals a row. It can be the batch's attempt.
+    fn find_failed_row(&self, others: &OtherPayments, recognizable_sequence: u64) -> Option<u64> {
+        let mut receipts =
+            others.failed_receipts.iter().filter(|it| it.summary.sequence < recognizable_sequence).peekable();
+        receipts.peek()?;
+        let actions: HashSet<_> = self.rows.iter().map(|row| encode(&row.action)).collect();
+        Some(
+            receipts
+                .find(|it| it.to_action().is_some_and(|action| actions.contains(&encode(&action))))?
+                .summary
+                .sequence,
+        )
     }
 
     /// Returns the sequence number from which on no receipt can have a salt that the signer cannot test. Only a key
-    /// file that signs alone has used such salts.
+    /// file that signs alone uses such salts.
     fn find_recognizable_sequence(&self, others: &OtherPayments) -> Result<u64, PayError> {
         if matches!(self.sender.signer, Signer::Key(_))
-            || others.foreign_receipts.is_empty()
+            || (others.foreign_receipts.is_empty() && others.failed_receipts.is_empty())
             || !Guard::SecretSalt.is_enabled()
         {
             return Ok(0);
         }
         let address = self.sender.signer.get_address();
-        let excludes_own_key = |action: &Action| match action {
-            Action::Governance(request) => match &request.action {
-                GovernanceAction::SetSigners(set) => Some(set.threshold > 1 || !set.keys.contains(&address)),
-                _ => None,
-            },
+        let last_change = others.find_last_action(|action| match action {
+            GovernanceAction::SetSigners(set) => Some(set.threshold > 1 || !set.keys.contains(&address)),
             _ => None,
-        };
-        let foreign_actions =
-            others.foreign_receipts.iter().filter_map(|it| Some((it.summary.sequence, it.to_action()?)));
-        let actions = foreign_actions.chain(others.journal.list_governance_actions()?);
-        let last_change = actions.filter_map(|(sequence, action)| Some((sequence, excludes_own_key(&action)?))).max();
+        })?;
         Ok(if let Some((sequence, true)) = last_change { sequence + 1 } else { u64::MAX })
     }
 
@@ -123,6 +138,20 @@ impl Review<'_> {
         let mut attempts: HashMap<_, _> =
             live_attempts.map(|attempt| (encode(attempt.get_action()), attempt)).collect();
         Ok(payable_rows.iter().find_map(|it| Some((it.row.line_number, attempts.remove(&encode(&it.row.action))?))))
+    }
+
+    /// Keeps what the user's confirmations of `payable_rows` say of receipts, so that next month's rows need none.
+    pub(super) fn confirm_receipts(&self, record: &BatchRecord, payable_rows: &[PayableRow]) -> Result<(), PayError> {
+        let Sender { journal, config, .. } = self.sender;
+        let pruned_deposits = config.pruned_deposits.filter(|_| config.accepts_history_gap);
+        if !record.has_chosen_name() || !(config.allows_repeats || pruned_deposits.is_some()) {
+            return Ok(());
+        }
+        let others = OtherPayments::load(journal, &record.name, Some(1))?;
+        let end_sequence = if config.allows_repeats { self.find_recognizable_sequence(&others)? } else { 0 };
+        iterate_edited_receipts(&record.name, others.get_receipts_before(end_sequence), payable_rows)
+            .try_for_each(|(_, receipt)| journal.confirm_receipt(receipt.sequence))?;
+        pruned_deposits.map_or(Ok(()), |it| it.record_confirmation(&others))
     }
 
     /// Keeps the user's confirmation of `payable_rows`, so that the stopped batches which they repeat ask only once.

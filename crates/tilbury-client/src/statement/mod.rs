@@ -35,7 +35,7 @@ pub struct StatementRequest {
     /// The account, from [`QueryClient::fetch_settled_account`].
     pub account: VerifiedAccount,
     /// The Unix times of the listed blocks. By default they reach from `earlier_proof`, or genesis, to `account`.
-    /// A start of 0 and an end of `u64::MAX` have those defaults too.
+    /// A start of 0 and an end in the future have those defaults too.
     pub period_ms: Option<Range<u64>>,
     /// A proof of the account from the start of the period or before it, against which the balances are checked.
     pub earlier_proof: Option<AccountProof>,
@@ -123,10 +123,8 @@ pub enum StatementError {
         /// The time of the block.
         timestamp_ms: u64,
     },
-    /// The period ends after the block of the account proof, so more receipts can follow in it.
-    #[error(
-        "the period has not ended: its end_ms {end_ms} is after the latest final block's timestamp_ms {timestamp_ms}"
-    )]
+    /// The period has ended after the block of the account proof, which therefore does not count its last receipts.
+    #[error("the period has ended at end_ms {end_ms}, after the account proof's timestamp_ms {timestamp_ms}")]
     UnfinishedPeriod {
         /// The end of the period.
         end_ms: u64,
@@ -240,7 +238,18 @@ pub async fn fetch_statement_with(
     })
 }
 
-/// Returns the first retained payment to `lane` of `account` that `is_match`.
+/// The result of [`find_payment`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PaymentSearch {
+    /// The first retained payment that matches.
+    Found(Box<Receipt>),
+    /// No payment matches.
+    Absent,
+    /// No retained payment matches, and others are pruned.
+    Pruned,
+}
+
+/// Searches the payments to `lane` of `account` for one that `is_match`.
 ///
 /// # Errors
 /// Returns [`StatementError`] if the gateways fail, or withhold a receipt.
@@ -249,17 +258,18 @@ pub async fn find_payment(
     account: &VerifiedAccount,
     lane: Lane,
     is_match: impl Fn(&Receipt) -> bool,
-) -> Result<Option<Receipt>, StatementError> {
+) -> Result<PaymentSearch, StatementError> {
     let (stream, permits) =
         (ReceiptStream::new(account.get_address(), Some(lane)), Arc::new(Semaphore::new(MAX_REQUEST_COUNT)));
     let sequences = 1..stream.get_counter(account.get_record()) + 1;
     let mut reader = StreamReader::new(client, stream, sequences, PREFETCH_PAGE_COUNT, permits);
     while let Some(receipts) = reader.read_receipts(client).await? {
         if let Some(receipt) = receipts.get_receipts().iter().find(|receipt| is_match(receipt)) {
-            return Ok(Some(receipt.clone()));
+            return Ok(PaymentSearch::Found(Box::new(receipt.clone())));
         }
     }
-    Ok(None)
+    let is_complete = reader.into_missing_ranges(account.get_block().get_timestamp_ms()).next().is_none();
+    Ok(if is_complete { PaymentSearch::Absent } else { PaymentSearch::Pruned })
 }
 
 /// Verifies `proof` through a current proof of its block, because the client may no longer trust its signers.
@@ -273,14 +283,15 @@ async fn verify_earlier_proof(
         .map_err(StatementError::InvalidEarlierProof)
 }
 
-/// Returns `period_ms`, which must lie between `earlier_time_ms` and `timestamp_ms`. An open start or end moves there.
+/// Returns `period_ms`, which must lie between `earlier_time_ms` and `timestamp_ms`. An open start moves there, and so
+/// does an end that is still ahead.
 fn limit_period(period_ms: Range<u64>, earlier_time_ms: u64, timestamp_ms: u64) -> Result<Range<u64>, StatementError> {
     let start_ms = if period_ms.start == 0 { earlier_time_ms.min(period_ms.end) } else { period_ms.start };
     if earlier_time_ms > start_ms {
         Err(StatementError::LateEarlierProof { timestamp_ms: earlier_time_ms, start_ms })
     } else if start_ms > timestamp_ms {
         Err(StatementError::FuturePeriod { start_ms, timestamp_ms })
-    } else if (timestamp_ms + 1..u64::MAX).contains(&period_ms.end) {
+    } else if (timestamp_ms + 1..=get_unix_time_ms()).contains(&period_ms.end) {
         Err(StatementError::UnfinishedPeriod { end_ms: period_ms.end, timestamp_ms })
     } else {
         Ok(start_ms..period_ms.end.clamp(start_ms, timestamp_ms))

@@ -44,6 +44,22 @@ impl History {
         Some(self.block_times_ms[1]..self.block_times_ms[2])
     }
 
+    async fn fetch_account(&self, gateways: &[MockGateway]) -> (QueryClient, tilbury_light::VerifiedAccount) {
+        let (retry_timeout, response_timeout) = (Duration::ZERO, crate::TEST_TIMEOUT);
+        let config = QueryConfig { retry_timeout, response_timeout, max_staleness: crate::TEST_TIMEOUT };
+        let mut client = QueryClient::new(create_pool(gateways), self.chain.create_client(), config);
+        // The mock's head can be in a term that its last catch-up page did not reach.
+        let account = limit_time(async {
+            loop {
+                if let Ok((account, _)) = client.fetch_account(&get_address(0)).await {
+                    break account;
+                }
+            }
+        })
+        .await;
+        (client, account)
+    }
+
     /// Returns the statement from one gateway per fault, and the sequence numbers of its entries.
     async fn fetch_statement(
         &self,
@@ -52,18 +68,8 @@ impl History {
         earlier_proof: Option<&AccountProof>,
     ) -> Result<(Statement, Vec<u64>), StatementError> {
         let gateways: Vec<_> = faults.iter().map(|fault| MockGateway::start(&self.chain, *fault)).collect();
-        let (retry_timeout, response_timeout) = (Duration::ZERO, crate::TEST_TIMEOUT);
-        let config = QueryConfig { retry_timeout, response_timeout, max_staleness: crate::TEST_TIMEOUT };
-        let mut client = QueryClient::new(create_pool(&gateways), self.chain.create_client(), config);
-        // The mock's head can be in a term that its last catch-up page did not reach.
-        let account = limit_time(async {
-            loop {
-                if let Ok((account, _)) = client.fetch_account(&get_address(0)).await {
-                    break account;
-                }
-            }
-        });
-        let request = StatementRequest { account: account.await, period_ms, earlier_proof: earlier_proof.cloned() };
+        let (mut client, account) = self.fetch_account(&gateways).await;
+        let request = StatementRequest { account, period_ms, earlier_proof: earlier_proof.cloned() };
         let mut sequences = Vec::new();
         let record_entry = |event: StatementEvent<'_>| {
             if let StatementEvent::Entry(entry) = event {
@@ -150,4 +156,20 @@ async fn earlier_proof_replaces_pruned_receipts_and_checks_the_balance() {
     assert_eq!(statement.assets[&AssetId(0)].reconciliation, Reconciliation::Difference(INITIAL_BALANCE.0.into()));
     let result = history.fetch_statement(&[Fault::None], Some(u64::MAX - 1..u64::MAX), None).await;
     assert!(matches!(result, Err(StatementError::FuturePeriod { .. })));
+}
+
+#[tokio::test]
+async fn period_that_has_ended_needs_a_later_proof_and_a_future_one_ends_at_the_proof() {
+    let history = History::create();
+    let gateways = [MockGateway::start(&history.chain, Fault::None)];
+    let (mut client, account) = history.fetch_account(&gateways).await;
+    let proof_time_ms = account.get_block().get_timestamp_ms();
+    tokio::time::sleep(Duration::from_millis((proof_time_ms + 2).saturating_sub(tilbury_client::get_unix_time_ms())))
+        .await;
+    let mut fetch_period = async |end_ms| {
+        let request = StatementRequest { account: account.clone(), period_ms: Some(0..end_ms), earlier_proof: None };
+        fetch_statement(&mut client, request, |_| Ok(())).await.map(|statement| statement.period_ms)
+    };
+    assert!(matches!(fetch_period(proof_time_ms + 1).await, Err(StatementError::UnfinishedPeriod { .. })));
+    assert_eq!(fetch_period(2 * proof_time_ms).await.unwrap(), 0..proof_time_ms);
 }

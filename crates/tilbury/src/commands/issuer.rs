@@ -2,8 +2,9 @@
 
 use anyhow::{Context, bail, ensure};
 use tilbury_client::parse_reference_text;
-use tilbury_client::payer::BatchName;
-use tilbury_client::statement::find_payment;
+use tilbury_client::payer::{BatchName, PayError, Payer, PayerConfig, PrunedDeposits};
+use tilbury_client::payment_file::PaymentRow;
+use tilbury_client::statement::{PaymentSearch, find_payment};
 use tilbury_types::{
     Action, Address, Amount, AssetId, GovernanceAction, Lane, Receipt, Reference, ShortBytes, TransactionId, Transfer,
 };
@@ -158,21 +159,39 @@ fn take_deposit(
     let [mint_name, transfer_name] = BatchName::from_deposit(reference.as_slice());
     let transfer = Transfer { recipient: to, lane, asset, amount, reference: Reference::Invoice(reference.clone()) };
     let mint = build_request(asset, GovernanceAction::Mint(asset, amount))?;
-    if !arguments.issuer.sender.build_config().allows_repeats {
-        let result = check_other_issuers(&sender, &arguments.issuer.sender.payer.chain, &transfer);
-        sender.refusal = result.err().map(|error| format!("{error:#}"));
-    }
+    let config = arguments.issuer.sender.build_config();
+    let transfer_error = find_transfer_error(&sender, config, &transfer_name, &transfer)?;
+    let chain = &arguments.issuer.sender.payer.chain;
+    let result = if config.allows_repeats { Ok(()) } else { check_other_issuers(&mut sender, chain, &transfer) };
+    let issuer_refusal = result.err().map(|error| format!("{error:#}"));
+    sender.refusal = issuer_refusal.clone().or(transfer_error.map(|error| error.to_string()));
     sender.complete_action(mint_name, mint)?;
+    sender.refusal = issuer_refusal;
     sender.complete_action(transfer_name, Action::Transfer(transfer)).map_err(|error| {
-        let state =
-            if error.is::<ProvenFailure>() { "but not paid; remove the cause, and" } else { "and may be paid;" };
+        let is_unpaid = error.is::<ProvenFailure>()
+            || matches!(error.downcast_ref(), Some(PayError::HighFee { .. } | PayError::InsufficientBalance { .. }));
+        let state = if is_unpaid { "but not paid; remove the cause, and" } else { "and may be paid;" };
         error.context(format!("the deposit is minted {state} run the same command again"))
     })
 }
 
+/// Returns why the payer would refuse `transfer` as the batch `name` although it is minted.
+fn find_transfer_error(
+    sender: &Sender,
+    config: PayerConfig,
+    name: &BatchName,
+    transfer: &Transfer,
+) -> anyhow::Result<Option<PayError>> {
+    let rows = [PaymentRow { line_number: 1, transfer: transfer.clone() }];
+    let check_rows = async |payer: &mut Payer| Ok(payer.check_rows(name, &rows, drop).await.err());
+    let (error, _) = sender.run_payer((PayerConfig { is_balance_checked: false, ..config }, false), check_rows)?;
+    // A sent transfer has its mint, whose own batch reports an edit.
+    Ok(error.filter(|error| !matches!(error, PayError::EditedRow { .. })))
+}
+
 /// Refuses the `transfer` of a deposit that the issuer before a hand-over can have made. Only the depositor's receipts
 /// show that, because the chain does not list former issuers.
-fn check_other_issuers(sender: &Sender, chain: &ChainArguments, transfer: &Transfer) -> anyhow::Result<()> {
+fn check_other_issuers(sender: &mut Sender, chain: &ChainArguments, transfer: &Transfer) -> anyhow::Result<()> {
     let (issuer, state) =
         (sender.get_account()?, chain.trust.load_state(&sender.genesis, &chain.gateways.create_pool()?)?);
     let is_deposit = |receipt: &Receipt| {
@@ -185,11 +204,21 @@ fn check_other_issuers(sender: &Sender, chain: &ChainArguments, transfer: &Trans
         runtime.block_on(client.fetch_account(&transfer.recipient)).map_err(|error| state.explain_error(error))?;
     let result = runtime.block_on(find_payment(&mut client, &account, transfer.lane, is_deposit));
     state.save_state(client.get_light_client(), sender.output);
-    let Some(Receipt { id, sender, .. }) = result? else { return Ok(()) };
-    bail!(
-        "the depositor has received transaction {id} with this reference from {sender}, which may be a former issuer; \
-         pass --allow-repeat if that was not this deposit"
-    )
+    match result? {
+        PaymentSearch::Found(receipt) => bail!(
+            "the depositor has received transaction {} with this reference from {}, which may be a former issuer; \
+             pass --allow-repeat if that was not this deposit",
+            receipt.id,
+            receipt.sender
+        ),
+        PaymentSearch::Pruned => {
+            let record = sender.genesis.assets.get(usize::from(transfer.asset.0));
+            let is_first_issuer = record.is_some_and(|record| record.issuer == issuer);
+            sender.pruned_deposits = Some(PrunedDeposits { asset: transfer.asset, is_first_issuer });
+        }
+        PaymentSearch::Absent => {}
+    }
+    Ok(())
 }
 
 fn redeem_payment(id: TransactionId, arguments: &SenderArguments, output: Output) -> anyhow::Result<()> {

@@ -32,7 +32,7 @@ pub(super) struct PayerArguments {
     /// Confirm that rows are to be sent although another batch may have paid them.
     #[arg(long)]
     allow_repeat: bool,
-    /// Confirm that the sender's pruned receipts, which the journal lacks, need no comparison. The journal keeps this.
+    /// Confirm that the pruned receipts of the sender or a depositor need no comparison. The journal keeps this.
     #[arg(long)]
     accept_history_gap: bool,
 }
@@ -108,8 +108,11 @@ impl PayerArguments {
         };
         let preferred_path =
             self.journal.clone().or_else(|| setup.journal_path.clone().filter(|path| !is_read_only(path)));
-        let path = preferred_path.clone().or(fallback_path).context("this sender needs --journal")?;
-        let (path, other_paths) = find_journals(path, &chain_id, &sender);
+        let path = preferred_path.clone().or(fallback_path.clone()).context("this sender needs --journal")?;
+        let (path, mut other_paths) = find_journals(path, &chain_id, &sender);
+        // The account's other signers use that journal, and the chain does not stop a key file's copy of their rows.
+        let is_other_journal = |it: &PathBuf| it.exists() && it.canonicalize().ok() != path.canonicalize().ok();
+        other_paths.extend(fallback_path.filter(|it| matches!(setup.signer, Signer::Key(_)) && is_other_journal(it)));
         if let (None, Some(directory), false) = (preferred_path, path.parent(), setup.is_dry_run) {
             tilbury_files::create_directory(directory)
                 .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -119,7 +122,7 @@ impl PayerArguments {
             .with_context(|| format!("cannot open --journal {}", path.display()))?;
         for path in other_paths {
             (journal.attach_other_chain(&path, &sender))
-                .with_context(|| format!("cannot read {}, the journal of another chain", path.display()))?;
+                .with_context(|| format!("cannot read {}, another journal of the sender", path.display()))?;
         }
         Ok(journal)
     }

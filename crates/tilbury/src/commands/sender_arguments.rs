@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tilbury_client::payer::{
-    BatchName, Fate, MAX_OFFLINE_DAY_COUNT, OfflineTerms, PayError, Payer, PayerConfig, RowResult, Signer,
-    TransactionFile,
+    BatchName, Fate, MAX_OFFLINE_DAY_COUNT, OfflineTerms, PayError, Payer, PayerConfig, PrunedDeposits, RowResult,
+    Signer, TransactionFile,
 };
 use tilbury_types::{Action, Address, Genesis, ResultCode};
 
@@ -63,6 +63,8 @@ pub(super) struct Sender<'a> {
     pub(super) output: Output,
     /// The reason why nothing may be signed. A rerun still reports what an earlier run has sent.
     pub(super) refusal: Option<String>,
+    /// The value of [`PayerConfig::pruned_deposits`].
+    pub(super) pruned_deposits: Option<PrunedDeposits>,
     keys: OnceCell<Vec<Arc<AccountKey>>>,
 }
 
@@ -79,7 +81,15 @@ impl std::fmt::Display for ProvenFailure {
 impl SenderArguments {
     pub(super) fn load_sender(&self, output: Output) -> anyhow::Result<Sender<'_>> {
         let (genesis, assets) = self.payer.chain.genesis.read_chain()?;
-        Ok(Sender { arguments: self, genesis, assets, output, refusal: None, keys: OnceCell::new() })
+        Ok(Sender {
+            arguments: self,
+            genesis,
+            assets,
+            output,
+            refusal: None,
+            pruned_deposits: None,
+            keys: OnceCell::new(),
+        })
     }
 
     pub(super) fn get_explicit_batch(&self) -> Option<BatchName> {
@@ -204,7 +214,7 @@ impl Sender<'_> {
             assets: &self.assets,
             signer,
             journal_path,
-            config,
+            config: PayerConfig { pruned_deposits: self.pruned_deposits, ..config },
             is_dry_run,
             refusal,
         };

@@ -104,9 +104,10 @@ fn statements_cover_exactly_their_periods_and_continue_where_the_last_ended() {
         sender.recipient
     );
     let fetch_summary = |options: &str| workspace.run_command(&format!("{command} {options}")).remove(0);
-    assert!(
-        workspace.run_failing_command(&format!("{command} --until 2999-01-01")).starts_with("the period has not ended")
-    );
+    let output = workspace.build_command(&format!("{command} --until 2999-01-01")).output().unwrap();
+    let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let (until, warning) = (summary["until"].as_str().unwrap(), String::from_utf8(output.stderr).unwrap());
+    assert!(output.status.success() && until < "2999" && warning.contains(until), "{until}: {warning}");
     sender.run_transfer("--to TO --amount 1");
     let until = format!("{:.3}", jiff::Timestamp::now() + std::time::Duration::from_secs(2));
     assert_eq!(fetch_summary(&format!("--until {until}"))["until"], until);

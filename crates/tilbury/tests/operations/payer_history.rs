@@ -100,8 +100,7 @@ fn checks_of_the_chain_stop_an_ineffective_or_repeated_action_but_not_a_rerun() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new issuer repeats a deposit whose receipt is pruned")]
-fn known_issue_new_issuer_repeats_a_pruned_deposit() {
+fn new_issuer_does_not_repeat_a_pruned_deposit() {
     let workspace = Workspace::create();
     let mut network = Network::assemble_traced(&workspace, "", "");
     network.gateway.set_config("gateway = { receipt_retention_s = 10, segment_bytes = 1024 }");
@@ -114,6 +113,8 @@ fn known_issue_new_issuer_repeats_a_pruned_deposit() {
         network.merchant
     );
     wait_until("the receipt is pruned", || send_request(&url, None).unwrap().0 == 410);
-    let status = workspace.build_command(&deposit).output().unwrap().status;
-    assert!(!status.success(), "known issue: a new issuer repeats a deposit whose receipt is pruned");
+    let error = workspace.run_failing_command(&deposit);
+    assert!(error.starts_with("cannot tell whether a former issuer has made this deposit"), "{error}");
+    workspace.run_command(&format!("{deposit}0 --accept-history-gap"));
+    workspace.run_command(&format!("{deposit}1"));
 }

@@ -15,8 +15,8 @@ pub(super) use receipts::{ForeignReceipt, ReceiptSummary};
 pub(super) use records::{Attempt, BatchRecord, Changes};
 use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_types::{
-    Action, Address, AssetId, ChainId, GovernanceAction, GovernanceRequest, Height, ResultCode, Transaction, decode,
-    encode, is_single_use_salt,
+    Action, Address, AssetId, ChainId, GovernanceAction, GovernanceRequest, Height, ResultCode, Transaction, Transfer,
+    decode, encode, is_single_use_salt,
 };
 
 use super::identity::EXPIRY_STEP_MS;
@@ -160,6 +160,28 @@ impl Journal {
         let read_row = |row: &rusqlite::Row| Ok((read_batch(row, 6)?, self.read_attempt(row)?));
         let mut statement = self.database.prepare_cached(&query)?;
         statement.query_and_then(params![key_prefix, last_key, batch_name], read_row)?.collect()
+    }
+
+    /// Passes each transfer among the attempts to `visit_transfer`. It reads only their index.
+    pub(super) fn visit_transfers(&self, mut visit_transfer: impl FnMut(&Transfer)) -> Result<(), StorageError> {
+        let mut statement = self.database.prepare_cached("SELECT DISTINCT action_key FROM attempts")?;
+        for key in statement.query_map([], |row| row.get::<_, Vec<u8>>(0))? {
+            decode(&key?).iter().for_each(&mut visit_transfer);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the user has accepted that deposits of the former issuers of `asset` can be pruned, since the
+    /// sender last handed it over with the receipt `hand_over_sequence`.
+    pub(super) fn has_accepted_asset(&self, asset: AssetId, hand_over_sequence: u64) -> Result<bool, StorageError> {
+        let query = "SELECT 1 FROM accepted_assets WHERE asset = ? AND hand_over_sequence = ?";
+        Ok(self.database.prepare(query)?.exists(params![asset.0, hand_over_sequence])?)
+    }
+
+    /// Makes [`Self::has_accepted_asset`] true of `asset`.
+    pub(super) fn accept_asset(&self, asset: AssetId, hand_over_sequence: u64) -> Result<(), StorageError> {
+        let query = "INSERT OR REPLACE INTO accepted_assets VALUES (?, ?)";
+        Ok(self.database.execute(query, params![asset.0, hand_over_sequence]).map(drop)?)
     }
 
     /// Returns the successful governance actions among the attempts, each with its receipt's sequence number.

@@ -19,7 +19,12 @@ impl Journal {
         Ok(ChainId(database.query_row("SELECT chain_id FROM sender", [], |row| row.get(0))?))
     }
 
-    /// Makes runs compare their rows with the journal of `sender` at `path`, which is of another chain. It is only read.
+    pub(in crate::payer) fn has_same_chain(&self, other: &Self) -> bool {
+        self.chain_id == other.chain_id
+    }
+
+    /// Makes runs compare their rows with the journal of `sender` at `path`, which is only read. If it is of
+    /// this chain too, only its pending transactions count, because the others have receipts.
     ///
     /// # Errors
     /// As [`Self::open`].

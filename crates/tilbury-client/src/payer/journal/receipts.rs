@@ -23,6 +23,8 @@ pub(in crate::payer) struct ReceiptSummary {
 pub(in crate::payer) struct ForeignReceipt {
     pub(in crate::payer) summary: ReceiptSummary,
     pub(in crate::payer) detail: ReceiptDetail,
+    /// Whether it stops only an equal row, because the user has confirmed one that can be its edit.
+    pub(in crate::payer) is_confirmed: bool,
 }
 
 impl ForeignReceipt {
@@ -52,7 +54,7 @@ fn read_summary(row: &rusqlite::Row) -> rusqlite::Result<ReceiptSummary> {
 pub(super) fn insert_receipt(database: &Connection, receipt: &FinalReceipt, is_own: bool) -> rusqlite::Result<()> {
     let ReceiptSummary { sequence, id, height, timestamp_ms, code } = receipt.into();
     let detail = (!is_own).then(|| encode(&receipt.receipt.detail));
-    let query = "INSERT INTO receipts VALUES (?, ?, ?, ?, ?, ?, FALSE) \
+    let query = "INSERT INTO receipts VALUES (?, ?, ?, ?, ?, ?, FALSE, FALSE) \
                  ON CONFLICT DO UPDATE SET detail = excluded.detail, is_outdated = FALSE WHERE is_outdated";
     database.prepare_cached(query)?.execute(params![sequence, id.0, height.0, timestamp_ms, code.0, detail]).map(drop)
 }
@@ -120,6 +122,12 @@ impl Journal {
         Ok(receipts.take_while(|receipt| !receipt.as_ref().is_ok_and(is_late)).collect::<Result<_, _>>()?)
     }
 
+    /// Sets [`ForeignReceipt::is_confirmed`] of the receipt `sequence`.
+    pub(in crate::payer) fn confirm_receipt(&self, sequence: u64) -> Result<(), StorageError> {
+        let query = "UPDATE receipts SET is_confirmed = TRUE WHERE sequence = ?";
+        Ok(self.database.prepare_cached(query)?.execute([sequence]).map(drop)?)
+    }
+
     /// Returns the foreign receipts from `first_sequence` on, in ascending order.
     pub(in crate::payer) fn list_foreign_receipts(
         &self,
@@ -129,7 +137,8 @@ impl Journal {
                      WHERE sequence >= ? AND detail IS NOT NULL \
                      AND NOT EXISTS (SELECT 1 FROM attempts WHERE transaction_id = id) ORDER BY sequence";
         let read_receipt = |row: &rusqlite::Row| {
-            Ok(ForeignReceipt { summary: read_summary(row)?, detail: decode(&row.get::<_, Vec<u8>>("detail")?)? })
+            let detail = decode(&row.get::<_, Vec<u8>>("detail")?)?;
+            Ok(ForeignReceipt { summary: read_summary(row)?, detail, is_confirmed: row.get("is_confirmed")? })
         };
         self.database.prepare_cached(query)?.query_and_then([first_sequence], read_receipt)?.collect()
     }

@@ -75,10 +75,14 @@ fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
 /// - A failed receipt keeps its `detail` too. One that version 2 stored without it `is_outdated`, and is fetched again.
 /// - Receipts that were accepted as pruned are requested again, because a gateway can have retained some of them.
 /// - A batch records whether it `allows_repeats`. That is unknown of a stopped one, so its rerun continues it.
+/// - A foreign receipt `is_confirmed` once the user has confirmed that a row which differs in one field is not its edit.
+/// - Of the `accepted_assets`, the user repeats no deposit of a former issuer.
 fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
     database.execute_batch(
         "ALTER TABLE attempts ADD transaction_id BLOB NOT NULL DEFAULT x'';
         ALTER TABLE receipts ADD is_outdated INTEGER NOT NULL DEFAULT FALSE;
+        ALTER TABLE receipts ADD is_confirmed INTEGER NOT NULL DEFAULT FALSE;
+        CREATE TABLE accepted_assets (asset INTEGER PRIMARY KEY, hand_over_sequence INTEGER NOT NULL) STRICT;
         ALTER TABLE batches ADD allows_repeats INTEGER NOT NULL DEFAULT FALSE;
         UPDATE batches SET allows_repeats = NOT is_reported;
         UPDATE sender SET accepted_sequence = max(accepted_sequence, complete_sequence), complete_sequence = 0;",

@@ -89,10 +89,9 @@ fn key_file_recognizes_a_transaction_of_version_0_2() {
 
 /// A key file of version 0.2.0 tests online receipts only against the salt that it would use itself.
 #[test]
-#[should_panic(expected = "known issue: version 0.2.0 does not recognize this salt")]
-fn known_issue_version_0_2_does_not_recognize_later_batches() {
+fn key_file_signs_with_the_salt_of_version_0_2() {
     let (journal, attempts, _directory) = open_fixture("journal-v2");
     let (signer, body) = (Ed25519SecretKey::from_seed([1; 32]).into(), &attempts[0].transaction.body);
     let transaction = BatchSigner::new(&journal.chain_id, &signer, "payroll").sign_row(&body.action, 0, 0).unwrap();
-    assert_eq!(transaction.body.salt, body.salt, "known issue: version 0.2.0 does not recognize this salt");
+    assert_eq!(transaction.body.salt, body.salt);
 }

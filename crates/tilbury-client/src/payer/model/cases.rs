@@ -2,11 +2,15 @@
 
 use std::sync::atomic::Ordering;
 
-use tilbury_types::{Action, Amount, AssetId, Authorization, GovernanceAction, GovernanceRequest, TransactionId};
+use tilbury_types::{
+    Action, Amount, AssetId, Authorization, GovernanceAction, GovernanceRequest, Reference, ShortBytes, TransactionId,
+};
 
 use super::ledger::{Faults, Ledger};
-use super::operator::{Operator, build_payroll, create_sender, get_key};
-use crate::payer::{BatchName, Signer};
+use super::operator::{Operator, build_payroll, build_transfer, create_sender, get_key, get_recipient};
+use super::process::number_rows;
+use crate::payer::plan::Plan;
+use crate::payer::{BatchName, PayerConfig, PrunedDeposits, Signer};
 
 /// Returns an operator each of whose signatures takes `block_count` blocks.
 fn create_slow_operator(block_count: u64) -> Operator {
@@ -17,6 +21,14 @@ fn create_slow_operator(block_count: u64) -> Operator {
         Ok(Authorization::Ed25519(get_key().sign(&id.to_message())))
     });
     operator.senders[0].signer = Signer::External { account: get_key().get_address(), sign_id };
+    operator
+}
+
+/// Returns an operator who issues the asset.
+fn create_issuer() -> Operator {
+    let mut operator = Operator::new(0);
+    operator.senders[0].assets[0].issuer = get_key().get_address();
+    operator.ledger.governance = Some(operator.build_governance());
     operator
 }
 
@@ -144,7 +156,7 @@ fn payment_is_either_refunded_or_redeemed_with_any_journal() {
 
 #[test]
 fn chain_stops_a_redemption_while_the_refund_of_another_machine_is_in_flight() {
-    let mut operator = Operator::new(0);
+    let mut operator = create_issuer();
     operator.ledger.is_version_2 = true;
     let (refund, empty_journal) = (operator.receive_payment(), operator.senders[0].journal.create_copy());
     operator.run_payer(&BatchName::Unnamed, &[refund], Faults { update_limit: Some(0), ..Faults::default() }).unwrap();
@@ -152,25 +164,6 @@ fn chain_stops_a_redemption_while_the_refund_of_another_machine_is_in_flight() {
     let (name, burn) =
         (BatchName::from_redemption(TransactionId([0; 32])), GovernanceAction::Burn(AssetId(0), Amount(50)));
     assert_eq!(operator.run_payer(&name, &build_request(burn), Faults::default()), Ok(Some(vec![false])));
-}
-
-#[test]
-fn token_does_not_repeat_a_row_that_version_0_2_read_differently() {
-    let cases = [
-        (("2027.0010", 500), ("2027.001", 500), None),
-        (("a", 125), ("a", 125_000), None),
-        (("a", 1_250_000), ("a", 1250), None),
-        (("January", 500), ("February", 500), Some(vec![true])),
-    ];
-    for (paid_row, row, expected) in cases {
-        let mut operator = create_slow_operator(0);
-        let [paid_actions, actions] = [paid_row, row].map(|(reference, amount)| build_payroll(reference, |_| amount));
-        operator.pay_with_secret_salts(if expected.is_some() { "earlier" } else { "payroll" }, &paid_actions[..1]);
-        assert_eq!(
-            operator.run_payer(&BatchName::Explicit("payroll".into()), &actions[..1], Faults::default()),
-            Ok(expected)
-        );
-    }
 }
 
 #[test]
@@ -213,16 +206,164 @@ fn known_issue_batch_without_a_receipt_or_journal_repeats_its_retry() {
     );
 }
 
+/// Returns the results of `actions` as the batch `name`, without faults.
+fn pay_batch(operator: &mut Operator, name: &str, actions: &[Action]) -> Option<Vec<bool>> {
+    let name = if name.ends_with(".csv") { BatchName::Derived(name.into()) } else { BatchName::Explicit(name.into()) };
+    operator.run_payer(&name, actions, Faults::default()).unwrap()
+}
+
+/// Returns a transfer for each index of a recipient, amount and reference.
+fn build_rows(rows: &[(u8, u64, &str)]) -> Vec<Action> {
+    let build_row = |&(index, amount, text): &(u8, u64, &str)| {
+        let reference = Some(text).filter(|it| !it.is_empty()).map(|it| ShortBytes::new(it.as_bytes()).unwrap());
+        Action::Transfer(build_transfer(
+            get_recipient(index),
+            amount,
+            reference.map_or(Reference::None, Reference::Invoice),
+        ))
+    };
+    rows.iter().map(build_row).collect()
+}
+
 #[test]
-#[should_panic(expected = "known issue: a token pays the edit of a row that version 0.2.0 paid")]
-fn known_issue_token_pays_an_edited_row_of_version_0_2() {
-    let mut operator = create_slow_operator(0);
-    operator.pay_with_secret_salts("payroll", &build_payroll("salary", |_| 100));
+fn token_stops_at_a_row_that_can_be_the_edit_of_one_that_the_key_file_paid() {
+    let cases = [
+        ((1, 100, "salary"), (1, 90, "salary"), false),
+        ((1, 100, ""), (1, 90, ""), false),
+        ((1, 100, "salary"), (2, 100, "salary"), false),
+        ((1, 100, "000123"), (1, 100, "123"), false),
+        ((1, 125, "2027.0010"), (1, 125_000, "2027.001"), false),
+        ((1, 1_250_000, "private"), (1, 1250, ""), false),
+        ((1, 100, "January"), (1, 90, "February"), true),
+        ((1, 100, "salary"), (2, 90, "salary"), true),
+    ];
+    for (paid_row, row, is_paid) in cases {
+        let mut operator = create_slow_operator(0);
+        operator.pay_with_secret_salts(if is_paid { "earlier" } else { "payroll" }, &build_rows(&[paid_row]));
+        assert_eq!(pay_batch(&mut operator, "payroll", &build_rows(&[row])), is_paid.then(|| vec![true]), "{row:?}");
+    }
+}
+
+#[test]
+fn token_needs_one_confirmation_for_the_months_after_those_of_the_key_file() {
+    let (mut operator, build_month) = (create_slow_operator(0), |month| build_rows(&[(1, 100, month)]));
+    operator.pay_with_secret_salts("January", &build_month("January"));
+    for (month, allows_repeats, is_paid) in
+        [("February", false, false), ("February", true, true), ("March", false, true), ("January", false, false)]
+    {
+        operator.senders[0].config.allows_repeats = allows_repeats;
+        assert_eq!(pay_batch(&mut operator, month, &build_month(month)), is_paid.then(|| vec![true]), "{month}");
+    }
+}
+
+#[test]
+fn token_does_not_repeat_its_retry_of_a_row_that_failed_for_the_key_file() {
+    let (mut operator, actions) = (create_slow_operator(0), build_rows(&[(1, 100, "salary")]));
+    operator.ledger.failure_probability = 1.0;
+    operator.pay_with_secret_salts("january", &actions);
+    operator.ledger.failure_probability = 0.0;
+    assert_eq!(["retry", "january"].map(|name| pay_batch(&mut operator, name, &actions)), [Some(vec![true]), None]);
+}
+
+#[test]
+fn corrected_copy_is_refused_and_an_unrelated_file_is_paid() {
+    let cases: [(&[_], _); 8] = [
+        (&[(1, 90, "salary"), (2, 180, "salary")], false),
+        (&[(5, 300, "INV-3")], false),
+        (&[(1, 90, "salary"), (2, 180, "salary"), (5, 300, "INV-3"), (6, 1, "a"), (7, 1, "b"), (8, 1, "c")], false),
+        (&[(1, 90, "bonus"), (2, 180, "bonus")], true),
+        (&[(4, 390, "")], true),
+        (&[(5, 100, "salary"), (6, 100, "salary"), (7, 100, "salary")], true),
+        (&[(3, 50, "INV-3"), (5, 1, "INV-5"), (6, 2, "INV-6")], true),
+        (&[(5, 100, "salary"), (6, 200, "salary"), (7, 100, "salary"), (8, 200, "salary")], true),
+    ];
+    for (rows, is_paid) in cases {
+        let mut operator = Operator::new(0);
+        let paid_rows = [(1, 100, "salary"), (2, 200, "salary"), (3, 300, "INV-3"), (4, 400, "")];
+        pay_batch(&mut operator, "payroll.csv", &build_rows(&paid_rows)).unwrap();
+        assert_eq!(pay_batch(&mut operator, "other.csv", &build_rows(rows)).is_some(), is_paid, "{rows:?}");
+        assert_eq!(pay_batch(&mut operator, "february", &build_rows(rows)), Some(vec![true; rows.len()]));
+    }
+}
+
+#[test]
+fn failed_row_is_not_paid_after_its_correction() {
+    for correction in [(1, 90, "INV-1"), (2, 100, "INV-1")] {
+        let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 100, "INV-1")]));
+        operator.ledger.failure_probability = 1.0;
+        assert_eq!(pay_batch(&mut operator, "january", &actions), Some(vec![false]));
+        operator.ledger.failure_probability = 0.0;
+        assert_eq!(pay_batch(&mut operator, "correction.csv", &build_rows(&[correction])), Some(vec![true]));
+        assert_eq!(pay_batch(&mut operator, "january", &actions), None);
+    }
+}
+
+#[test]
+fn redemption_has_the_salt_of_version_0_2() {
+    let (name, burn) =
+        (format!("redemption {}", TransactionId([0; 32])), GovernanceAction::Burn(AssetId(0), Amount(50)));
+    let (mut operator, actions) = (Operator::new(0), build_request(burn));
+    operator.receive_payment();
+    pay_batch(&mut operator, &name, &actions).unwrap();
+    operator.ledger.append_blocks(100);
+    operator.pay_with_secret_salts(&name, &actions);
+    assert_eq!(operator.ledger.receipts[0].1, operator.ledger.receipts[1].1);
+}
+
+#[test]
+fn issuer_recognizes_its_refund_without_the_journal() {
+    let mut operator = create_issuer();
+    let (refund, empty_journal) = ([operator.receive_payment()], operator.senders[0].journal.create_copy());
+    pay_batch(&mut operator, "refund", &refund).unwrap();
+    operator.senders[0].journal = empty_journal;
+    assert_eq!((pay_batch(&mut operator, "refund", &refund), operator.ledger.receipts.len()), (Some(vec![true]), 1));
+}
+
+#[test]
+fn pruned_deposits_need_one_confirmation_after_each_hand_over() {
+    let (mut operator, mint) = (create_issuer(), build_request(GovernanceAction::Mint(AssetId(0), Amount(100))));
+    let hand_over = build_request(GovernanceAction::SetIssuer(AssetId(0), get_recipient(9)));
+    let mut references = b'a'..;
+    let mut is_minted = |operator: &mut Operator, accepts_history_gap| {
+        let config = operator.senders[0].config;
+        let pruned_deposits = Some(PrunedDeposits { asset: AssetId(0), is_first_issuer: true });
+        operator.senders[0].config = PayerConfig { accepts_history_gap, pruned_deposits, ..config };
+        let [name, _] = BatchName::from_deposit(&[references.next().unwrap()]);
+        let results = operator.run_payer(&name, &mint, Faults::default());
+        operator.senders[0].config = config;
+        results == Ok(Some(vec![true]))
+    };
+    assert!(is_minted(&mut operator, false));
+    for name in ["first", "second"] {
+        pay_batch(&mut operator, name, &hand_over).unwrap();
+        assert_eq!([false, true, false].map(|it| is_minted(&mut operator, it)), [false, true, true]);
+    }
+}
+
+/// Runs a batch with the key file while a token, with another journal, has its rows in flight.
+fn overlap_signers() -> Operator {
+    let (mut operator, actions) = (Operator::new(0), build_payroll("salary", u64::from));
+    operator.ledger.is_version_2 = true;
+    let token_sender = create_slow_operator(0).senders.remove(0);
+    let (name, faults) = (BatchName::Explicit("january".into()), Faults { update_limit: Some(0), ..Faults::default() });
+    operator.ledger.run_payer(&token_sender, (&name, &actions), faults, None).unwrap();
+    pay_batch(&mut operator, "january", &actions);
     operator
-        .run_payer(&BatchName::Explicit("payroll".into()), &build_payroll("salary", |_| 90), Faults::default())
-        .unwrap();
+}
+
+#[test]
+fn rows_that_two_signers_have_paid_are_reported_as_duplicates() {
+    let attempts = overlap_signers().senders[0].journal.load_attempts("january").unwrap();
+    let plan = Plan::new(&number_rows(&build_payroll("salary", u64::from)), &attempts);
+    assert_eq!(plan.duplicate_attempts.len(), 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the key file pays a row that a token has in flight")]
+fn known_issue_two_kinds_of_signer_pay_a_row_in_flight() {
+    let operator = overlap_signers();
     assert!(
         operator.ledger.check_payments().is_ok(),
-        "known issue: a token pays the edit of a row that version 0.2.0 paid"
+        "known issue: the key file pays a row that a token has in flight"
     );
 }

@@ -46,6 +46,8 @@ fn disabling_any_guard_causes_a_violation() {
         UnnamedResumption,
         SingleRefund,
         SecretSalt,
+        EditedReceipt,
+        EditedPayment,
         SinglePayment,
         AtomicComparison,
         RecentHistory,

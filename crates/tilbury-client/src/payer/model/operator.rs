@@ -116,11 +116,12 @@ impl Operator {
         ));
     }
 
-    /// Lets time pass, and perhaps replaces the journal or prunes receipts.
-    pub(super) fn draw_accidents(&mut self, has_stable_salts: bool) {
+    /// Lets time pass, and perhaps replaces the journal or prunes receipts. Returns whether the journal is replaced.
+    pub(super) fn draw_accidents(&mut self, has_stable_salts: bool) -> bool {
         let block_count = *[0, 0, 1, 3, 40, 2000].choose(&mut self.ledger.random).unwrap();
         self.ledger.append_blocks(block_count);
-        if self.draw_event(0.35) {
+        let is_replaced = self.draw_event(0.35);
+        if is_replaced {
             // Only the chain's rule stops a transaction that is in flight from another journal, and only by its salt.
             if !(has_stable_salts && self.ledger.is_version_2) {
                 self.ledger.append_blocks(QUIET_BLOCK_COUNT);
@@ -130,6 +131,7 @@ impl Operator {
         if self.draw_event(0.06) {
             self.prune_receipts();
         }
+        is_replaced
     }
 
     pub(super) fn run_with_faults(&mut self, name: &BatchName, actions: &[Action]) -> RunResult {
@@ -156,9 +158,10 @@ impl Operator {
         use Scenario::*;
         for _ in 0..MONTH_COUNT {
             self.start_month()?;
-            let scenario = *[Rerun, Edit, SaveAs, Retry, Refund, Bond, ChangeSigner, PaySingly, Correct, Overlap]
-                .choose(&mut self.ledger.random)
-                .unwrap();
+            let scenario =
+                *[Rerun, Edit, SaveAs, EditAndSaveAs, Retry, Refund, Bond, ChangeSigner, PaySingly, Correct, Overlap]
+                    .choose(&mut self.ledger.random)
+                    .unwrap();
             self.ledger.reports.log.push(format!("month {}: {scenario:?}", self.ledger.reports.month));
             self.ledger.failure_probability = 0.15;
             self.run_scenario(scenario)?;

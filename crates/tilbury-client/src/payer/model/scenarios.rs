@@ -29,6 +29,8 @@ pub(super) enum Scenario {
     Edit,
     /// Saves the file under new names with a spreadsheet, which can rewrite the references.
     SaveAs,
+    /// Changes every amount, and saves the file under new names.
+    EditAndSaveAs,
     /// Retries a run without a result under another name, and then runs the first command again.
     Retry,
     /// Refunds one payment again and again.
@@ -81,12 +83,16 @@ impl Operator {
                         build_payroll(["0123", "123"].choose(random).unwrap(), |index| 1000 * month + u64::from(index)),
                     )
                 }
+                Scenario::EditAndSaveAs => {
+                    let stem = random.random_range(0..3).to_string();
+                    (self.name_file(&stem), self.draw_corrected_payroll(&format!("wage {month}")))
+                }
                 Scenario::Refund => {
                     ([BatchName::Unnamed, name.clone()].choose(random).unwrap().clone(), vec![refund.clone()])
                 }
                 _ => (name.clone(), build_payroll("salary", |index| amounts[usize::from(index)])),
             };
-            actions.shuffle(random);
+            actions.shuffle(&mut self.ledger.random);
             self.run_with_faults(&name, &actions)?;
             self.draw_accidents(matches!(scenario, Scenario::Rerun | Scenario::Refund));
         }
@@ -155,7 +161,7 @@ impl Operator {
         BatchName::Derived(format!("/{}/{stem}.csv", self.ledger.reports.month))
     }
 
-    /// Pays `actions` as the batch `name`, with the salts that version 0.2.0 derived from the secret key.
+    /// Pays `actions` as the batch `name`, with the salts of a key file of version 0.2.0.
     pub(super) fn pay_with_secret_salts(&mut self, name: &str, actions: &[Action]) {
         for (index, action) in actions.iter().enumerate() {
             let occurrence = actions[..index].iter().filter(|other| *other == action).count() as u64;
@@ -187,25 +193,46 @@ impl Operator {
     }
 
     fn run_signers(&mut self, name: &str) -> Result<(), String> {
-        let actions = self.build_monthly_payroll("salary");
+        let (mut actions, has_edits) = (self.build_monthly_payroll("salary"), self.draw_event(0.3));
         if self.draw_event(0.4) {
             self.pay_with_secret_salts(name, &actions);
         }
         let name = BatchName::Explicit(name.into());
+        // Whether this journal, and whether another, can have rows in flight: of the key file, and of the other signers.
+        let (mut is_in_flight, mut is_hidden) = ([false; 2], [false; 2]);
         for _ in 0..RUN_COUNT_PER_MONTH {
+            let signer_index = self.ledger.random.random_range(0..3usize);
+            // See `known_issue_two_kinds_of_signer_pay_a_row_in_flight`.
+            if is_hidden[1 - signer_index.min(1)] {
+                self.ledger.append_blocks(QUIET_BLOCK_COUNT);
+                (is_in_flight, is_hidden) = Default::default();
+            }
+            is_in_flight[signer_index.min(1)] = true;
+            if has_edits {
+                actions = self.draw_corrected_payroll("salary");
+            }
             let sign_id = Box::new(|id: &TransactionId| Ok(Authorization::Ed25519(get_key().sign(&id.to_message()))));
-            self.senders[0].signer = match self.ledger.random.random_range(0..3) {
+            self.senders[0].signer = match signer_index {
                 0 => get_key().into(),
                 1 => Signer::External { account: get_key().get_address(), sign_id },
-                _ => self.build_signed_file(&name, &actions).map_or(get_key().into(), Signer::Offline),
+                _ => (self.build_signed_file(&name, &actions).map(Signer::Offline))
+                    .unwrap_or(Signer::External { account: get_key().get_address(), sign_id }),
             };
             // A lost offline transaction stays open for hours, so each run needs a timeout.
             let faults = self.draw_faults();
             self.run_payer(&name, &actions, Faults { update_limit: faults.update_limit.or(Some(30)), ..faults })?;
             self.senders[0].signer = get_key().into();
-            self.draw_accidents(true);
+            if self.draw_accidents(!has_edits) {
+                is_hidden = is_in_flight;
+            }
         }
         Ok(())
+    }
+
+    /// Returns the month's payroll, perhaps with a correction of every amount.
+    fn draw_corrected_payroll(&mut self, reference: &str) -> Vec<Action> {
+        let first_amount = 1000 * u64::from(self.ledger.reports.month) + 100 * self.ledger.random.random_range(0..3);
+        build_payroll(reference, |index| first_amount + u64::from(index))
     }
 
     fn run_single_payment(&mut self) -> Result<(), String> {

@@ -211,6 +211,7 @@ impl<'a> Run<'a> {
             self.check_refusal()?;
             fetch_originals(chain, (self.sender, &self.batch.get_record().name), &rows, &mut self.originals).await?;
             self.review.compare_rows((&self.batch, &history, &self.originals), &plan, &rows)?;
+            journal.run_transaction(|_| self.review.confirm_receipts(self.batch.get_record(), &rows))?;
         }
         let used_ids: HashSet<_> = journal.list_receipts(1, u64::MAX)?.iter().map(|receipt| receipt.id).collect();
         let is_used = |row: &FileRow| used_ids.contains(&row.body.compute_id(chain_id));
@@ -251,6 +252,7 @@ impl<'a> Run<'a> {
         if needs_history && history.gap.is_none() {
             self.batch.set_history_bounds(history.complete_sequence, history.audit.record.outgoing_sequence);
         }
+        self.load_redemptions(chain).await?;
         // A receipt that was unavailable at the previous call can have arrived.
         self.adopt_receipts(if self.batch.get_record().is_named { 1 } else { history.next_sequence })?;
         Ok(history)

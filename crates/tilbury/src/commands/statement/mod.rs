@@ -129,6 +129,9 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         Err(StatementError::Output(error)) => return Err(error).context(format!("--output {}", path.display())),
         result => result?,
     };
+    if (end.time_ms + 1..u64::MAX).contains(&end_ms) {
+        output.print_warning(format_args!("--until is in the future, so the statement ends at {}", summary.until));
+    }
     let end = Some(&end).filter(|end| end.time_ms < account.get_block().get_timestamp_ms());
     proof_path.iter().try_for_each(|path| write_file_atomically(path, &encode_proof_file(&proof, end)))?;
     output.print_result(&summary, &summary)?;

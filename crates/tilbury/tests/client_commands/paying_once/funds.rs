@@ -56,6 +56,11 @@ fn machine_without_an_asset_list_uses_the_current_assets_and_fees() {
     workspace.run_command(&format!("governance {chain}"));
     let transfer = format!("transfer {chain} --key payer.key --asset GOLD --to {issuer} --amount 1");
     assert!(workspace.run_failing_command(&transfer).contains("charges up to 400.00 GOLD"));
+    let error = workspace.run_failing_command(&deposit.replace("W1", "W2"));
+    assert!(error.starts_with("line 1: the issuer charges up to 400.00 GOLD"), "{error}");
+    // Another amount would be refused if the first had been minted.
+    workspace.run_command(&format!("issuer mint {options} --amount 400"));
+    workspace.run_command(&format!("{} --accept-high-fee", deposit.replace("W1", "W2").replace(" 500 ", " 600 ")));
     let payment = workspace.run_command(&format!("{transfer} --accept-high-fee")).remove(0);
     forget_assets();
     workspace

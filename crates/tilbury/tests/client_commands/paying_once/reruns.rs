@@ -2,6 +2,7 @@
 
 use std::fs::File;
 
+use crate::faulty_proxy::ProxyFault;
 use crate::sender::Sender;
 
 fn format_chain(sender: &Sender) -> String {
@@ -18,14 +19,13 @@ fn batch_that_the_key_has_paid_needs_no_offline_signature() {
         format_chain(&sender),
         sender.address
     );
-    assert!(sender.workspace.run_failing_command(&format!("{build} january")).starts_with("nothing needs a signature"));
-    // Without the key's journal or secret, these payments can be February's, by version 0.2.0.
-    assert!(
-        sender
-            .workspace
-            .run_failing_command(&format!("{build} february --journal new"))
-            .contains("which this journal did not send")
-    );
+    let error = sender.workspace.run_failing_command(&format!("{build} january --journal payer.key.journal"));
+    assert!(error.starts_with("nothing needs a signature"), "{error}");
+    // Without the key's journal or secret, these payments can be those of any batch.
+    for name in ["january", "february"] {
+        let error = sender.workspace.run_failing_command(&format!("{build} {name}"));
+        assert!(error.contains("which this journal did not send"), "{error}");
+    }
     sender.workspace.run_command(&format!("{build} february --journal payer.key.journal"));
 
     sender.workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
@@ -86,15 +86,28 @@ fn rerun_reports_an_action_that_has_removed_its_own_signer() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a renamed batch with edited amounts is paid again")]
-fn known_issue_paid_row_that_is_edited_and_renamed_is_paid_again() {
+fn paid_row_that_is_edited_and_renamed_is_refused_until_confirmed() {
     let sender = Sender::create();
     sender.write_payroll("payroll.csv", &[("100", "salary")]);
     sender.run_transfer("--file payroll.csv");
     sender.write_payroll("corrected.csv", &[("90", "salary")]);
-    let command = sender.format_transfer_through(&sender.get_gateway_url(), "--file corrected.csv");
-    sender.workspace.build_command(&command).output().unwrap();
-    assert_eq!(sender.fetch_balance(), "100.00", "known issue: a renamed batch with edited amounts is paid again");
+    sender.assert_refused("--file corrected.csv", "line 2 may already be paid in another form");
+    sender.run_transfer("--file corrected.csv --batch february");
+    assert_eq!(sender.fetch_balance(), "190.00");
+}
+
+#[test]
+fn key_file_does_not_repeat_a_pending_offline_row_of_its_machine() {
+    let sender = Sender::create();
+    let (workspace, proxy) = (&sender.workspace, sender.start_proxy(ProxyFault::LostSubmissions));
+    let payment = format!("--to {} --amount 5 --batch", sender.recipient);
+    let build = format!("transfer {} --account {} --asset USD", format_chain(&sender), sender.address);
+    workspace.run_command(&format!("{build} {payment} january --unsigned out.json"));
+    workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
+    let submit = format!("transaction submit out.json --genesis genesis.json --gateway {} --timeout-s 1", proxy.url);
+    assert!(workspace.run_failing_command(&submit).contains("no proven fate"));
+    sender.assert_refused(&format!("{payment} january"), "has sent without a result");
+    sender.run_transfer(&format!("{payment} february"));
 }
 
 #[test]

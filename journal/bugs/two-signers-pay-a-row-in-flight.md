@@ -1,0 +1,25 @@
+# A key file and another signer can pay one row at the same moment (open)
+
+**Found by.** The payer's model.
+
+**How it shows.** The key file's transfer is in flight, and a token, a cosigner or an offline file sends the same row of the same batch
+with another journal. Both succeed. Version 0.2.0 has this too.
+
+**Cause.** Nothing proves a transfer in flight, so only an equal single-use salt can stop the second, and the two salts differ.
+
+**Why no salt fixes it.** A key file of 0.2.0 recognizes an online receipt only by a salt from its secret. So the new key file must
+use that salt, or [its batches are paid again](earlier-release-paid-later-batch-again.md). A token cannot compute it. We built both
+schemes, and kept the one whose failure needs two runs within one validity period. The other failed at any later time.
+
+| also considered | why not |
+|---|---|
+| The key file signs in the offline form, whose salt every version derives from the address | It expires at midnight, and costs an account price per row. |
+| A second transaction per batch with the old salt, which makes 0.2.0 refuse the batch as edited | It is a real payment that nobody ordered. |
+| The other signer waits out `MAX_VALIDITY_MS` | Every batch takes five minutes, and two live runs still race. |
+| The ledger refuses equal actions | Equal rows are separate payments. |
+
+**Partial fix.** An offline transaction stays valid for days, and on one machine the two signers have different default journals. So a key
+file reads that other journal, and stops at its pending transaction.
+
+**Test.** `key_file_does_not_repeat_a_pending_offline_row_of_its_machine`;
+`known_issue_two_kinds_of_signer_pay_a_row_in_flight`. The model's `ChangeSigner` waits in exactly this case.
