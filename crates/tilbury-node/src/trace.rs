@@ -3,18 +3,21 @@
 use std::fs::{File, OpenOptions};
 use std::io::Write;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 use tilbury_types::{BlockId, BlsPublicKey, BlsSignature, Hash, Height, SeatIndex, Slot};
 
 use crate::NodeError;
-use crate::clock::get_time_us;
+use crate::clock::{get_monotonic_us, get_time_us};
+
+/// The Unix time at which the monotonic clock read zero. It is read once, so no step of the wall clock can hide a stall.
+static BOOT_TIME_US: LazyLock<u64> = LazyLock::new(|| get_time_us().wrapping_sub(get_monotonic_us()));
 
 /// One line of the trace file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TraceRecord {
-    /// Unix time of the event.
+    /// Unix time of the event. It follows no step of the wall clock after the process's first record.
     pub time_us: u64,
     /// The event.
     #[serde(flatten)]
@@ -109,7 +112,7 @@ impl TraceFile {
 
     pub(crate) fn record_event(&self, event: TraceEvent) {
         let Some(mut file) = self.0.as_deref() else { return };
-        let record = TraceRecord { time_us: get_time_us(), event };
+        let record = TraceRecord { time_us: BOOT_TIME_US.wrapping_add(get_monotonic_us()), event };
         let mut line = serde_json::to_vec(&record).expect("a trace record has only string keys");
         line.push(b'\n');
         if let Err(error) = file.write_all(&line) {

@@ -102,11 +102,13 @@ fn damage_disk(
         let ordering = set.compare_with_third(faulty_validators);
         ordering.is_lt() || (ordering.is_eq() && matches!(damage, DiskDamage::Wipe(_)))
     });
-    if is_tolerated || matches!(damage, DiskDamage::UnboundedWipe(_)) {
+    if is_tolerated || matches!(damage, DiskDamage::UnboundedWipe(_) | DiskDamage::UnboundedRollback(_)) {
         logger.log_event(cluster.get_now_us(), format_args!("n{node} disk damage: {damage:?}"));
         cluster.damage_disk(node, damage);
         faulty.damaged = faulty.damaged.with(validator);
-        if matches!(damage, DiskDamage::Rollback(DamagedFiles::All | DamagedFiles::Signer)) {
+        if let DiskDamage::Rollback(files) | DiskDamage::UnboundedRollback(files) = damage
+            && files != DamagedFiles::Log
+        {
             safety.statements.forget_history(validator);
         }
     }

@@ -1,54 +1,112 @@
-//! The operator who runs `signer recover` when fenced validators halt the chain.
+//! The operator who follows the runbook's procedure for a stalled chain.
+//!
+//! It runs `signer recover` once every node is running and fenced validators prevent a quorum, also while faults are in
+//! progress. Only after the last fault does it know the last final block, with which the command must then succeed.
 
-use tilbury_consensus::{RecoveryRequest, SigningStatus};
+use std::collections::BTreeMap;
 
-use crate::checks::Safety;
+use tilbury_consensus::{RecoveryObstacle, RecoveryRequest, SigningStatus};
+use tilbury_types::BlockId;
+
+use crate::checks::{CheckResult, Safety};
 use crate::cluster::{Cluster, ProcessId};
 use crate::keys::FaultyValidators;
+use crate::{Scenario, Violation};
 
 /// Number of blocks from the final block within which a set must have a quorum.
 const HANDOFF_DISTANCE: u64 = 3;
-/// Time after which `signer recover` has failed, and is repeated with the last final block of the highest node.
-const RECOVERY_TIMEOUT_MS: u64 = 12_000;
+/// The default of the command's `--connection-time-s`.
+const CONNECTION_TIME_US: u64 = 3_000_000;
+/// Time after which `signer recover` has failed.
+const RECOVERY_TIMEOUT_MS: u64 = 15_000;
 
-#[derive(Default)]
+/// A running `signer recover`.
+struct Attempt {
+    process: ProcessId,
+    start_ms: u64,
+    is_after_faults: bool,
+    final_block: Option<BlockId>,
+}
+
 pub(crate) struct Operator {
-    /// The processes that were started to recover their signer, each with its start time.
-    recovering_processes: Vec<(ProcessId, u64)>,
+    validator_count: usize,
+    /// The runbook asks for one command at a time, but independent operators can run theirs together.
+    max_attempt_count: usize,
+    /// By node.
+    attempts: BTreeMap<usize, Attempt>,
+    /// Whether an attempt has failed although no fault was in progress.
+    needs_final_block: bool,
+    /// When the last attempt ended. Until then, no quorum was available.
+    pub(crate) last_attempt_end_ms: u64,
 }
 
 impl Operator {
-    /// Recovers the signers of the fenced validators if the chain cannot continue without them. Returns those nodes.
+    pub(crate) fn new(scenario: &Scenario) -> Self {
+        let validator_count = scenario.stakes.len();
+        let max_attempt_count = if scenario.seed.is_multiple_of(2) { validator_count } else { 1 };
+        Self {
+            validator_count,
+            max_attempt_count,
+            attempts: BTreeMap::new(),
+            needs_final_block: false,
+            last_attempt_end_ms: 0,
+        }
+    }
+
+    /// Restarts each node whose `signer recover` has ended.
+    pub(crate) fn finish_attempts(&mut self, cluster: &mut Cluster<'_>) -> CheckResult {
+        for (node, attempt) in std::mem::take(&mut self.attempts) {
+            let Some(process) = cluster.find_process(node).filter(|it| it.id == attempt.process) else { continue };
+            let stored_state = cluster.get_machines()[node].hardware.disk.read_signer_state();
+            match process.replica.get_engine().get_recovery_outcome() {
+                Some(Ok(_)) if stored_state.is_some_and(|state| state.fence.is_none()) => {}
+                Some(Err(RecoveryObstacle::NotFenced)) => {}
+                _ if cluster.get_now_ms() < attempt.start_ms + RECOVERY_TIMEOUT_MS => {
+                    self.attempts.insert(node, attempt);
+                    continue;
+                }
+                Some(Err(obstacle)) if attempt.final_block >= Some(process.status.finalized) => {
+                    return Err(Violation::RecoveryRefused(node, obstacle.to_string()));
+                }
+                _ => self.needs_final_block = attempt.is_after_faults,
+            }
+            self.last_attempt_end_ms = cluster.get_now_ms();
+            cluster.restart_process(node, None);
+        }
+        Ok(())
+    }
+
+    /// Starts `signer recover` on fenced validators if the chain cannot continue without them. Returns those nodes.
     pub(crate) fn recover_fenced_signers(
         &mut self,
         cluster: &mut Cluster<'_>,
         safety: &mut Safety,
         faulty: &FaultyValidators,
-        validator_count: usize,
+        is_after_faults: bool,
     ) -> Vec<usize> {
         let is_fenced =
             |node: &usize| cluster.find_process(*node).is_some_and(|it| it.status.signing == SigningStatus::Fenced);
-        let honest_validators = (0..validator_count).filter(|node| !faulty.controlled.contains(*node));
+        let honest_validators = (0..self.validator_count).filter(|node| !faulty.controlled.contains(*node));
         let (mut fenced_nodes, other_nodes): (Vec<usize>, Vec<usize>) = honest_validators.partition(is_fenced);
         let available_validators = other_nodes.into_iter().collect();
-        if safety.chain.list_nearby_sets(HANDOFF_DISTANCE).iter().all(|set| set.is_quorum(available_validators)) {
+        let is_any_node_stopped = cluster.get_machines().iter().any(|machine| machine.process.is_none());
+        if (is_any_node_stopped && !is_after_faults)
+            || safety.chain.list_nearby_sets(HANDOFF_DISTANCE).iter().all(|set| set.is_quorum(available_validators))
+        {
             return Vec::new();
         }
-        let now_ms = cluster.get_now_ms();
         let honest_machines = cluster.get_machines().iter().filter(|machine| faulty.is_honest(machine.validator));
         let highest_block =
             honest_machines.filter_map(|machine| Some(machine.process.as_ref()?.status.finalized)).max();
-        fenced_nodes.retain(|&node| {
-            let id = cluster.find_process(node).map(|process| process.id);
-            let attempt = self.recovering_processes.iter().find(|(process, _)| Some(*process) == id);
-            if attempt.is_some_and(|(_, start_ms)| now_ms < start_ms + RECOVERY_TIMEOUT_MS) {
-                return false;
-            }
-            let request = RecoveryRequest { connection_time_us: 0, final_block: attempt.and(highest_block) };
+        let (start_ms, final_block) = (cluster.get_now_ms(), highest_block.filter(|_| self.needs_final_block));
+        fenced_nodes.retain(|node| !self.attempts.contains_key(node) && !cluster.get_faults().is_paused(*node));
+        fenced_nodes.truncate(self.max_attempt_count - self.attempts.len());
+        for &node in &fenced_nodes {
             safety.statements.forget_history(node);
-            self.recovering_processes.push((cluster.restart_for_recovery(node, request), now_ms));
-            true
-        });
+            let process = cluster
+                .restart_process(node, Some(RecoveryRequest { connection_time_us: CONNECTION_TIME_US, final_block }));
+            self.attempts.insert(node, Attempt { process, start_ms, is_after_faults, final_block });
+        }
         fenced_nodes
     }
 }

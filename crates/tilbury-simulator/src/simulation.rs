@@ -84,7 +84,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             faulty,
             adversary: Adversary::new(scenario, adversary_random),
             workload: Workload::new(scenario, &genesis, workload_random),
-            operator: Operator::default(),
+            operator: Operator::new(scenario),
             safety,
             colluders: Colluders::new(scenario, fork_random()),
             checkpoints: CheckpointCheck::default(),
@@ -144,18 +144,17 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
         self.workload.retry_submissions(&mut self.cluster);
         self.workload.submit_governance_action(&mut self.cluster);
         self.workload.submit_staking_transactions(&mut self.cluster, tip.height);
-        if self.faults.get_next_time_us().is_none() {
-            let validator_count = self.scenario.stakes.len();
-            for node in
-                self.operator.recover_fenced_signers(&mut self.cluster, &mut self.safety, &self.faulty, validator_count)
-            {
-                self.logger.log_event(self.cluster.get_now_us(), format_args!("n{node} is recovered by its operator"));
-                self.report.operator_recovery_count += 1;
-            }
+        self.operator.finish_attempts(&mut self.cluster)?;
+        let is_settled = self.faults.get_next_time_us().is_none();
+        for node in self.operator.recover_fenced_signers(&mut self.cluster, &mut self.safety, &self.faulty, is_settled)
+        {
+            self.logger.log_event(self.cluster.get_now_us(), format_args!("n{node} is recovered by its operator"));
+            self.report.operator_recovery_count += 1;
         }
         let final_block_ms =
             self.scenario.parameters.get_slot_start_ms(self.safety.chain.store.get_header(&tip.hash).slot);
-        self.workload.check_settlement(self.liveness.get_last_fault_ms(), final_block_ms)
+        let repair_ms = self.liveness.get_last_fault_ms().max(self.operator.last_attempt_end_ms);
+        self.workload.check_settlement(repair_ms, final_block_ms)
     }
 
     fn route_observation(&mut self, node: usize, observation: Observation) -> CheckResult {

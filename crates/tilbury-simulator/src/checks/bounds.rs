@@ -9,11 +9,23 @@ use super::final_chain::FinalChain;
 use crate::Scenario;
 use crate::keys::{IndexedSet, ValidatorMask};
 
-/// Time in which a node that is connected to a quorum must be up. A starting validator waits for 3 s of it.
-pub(super) const STARTUP_TIMEOUT_MS: u64 = 6000;
+/// The wait of a starting validator.
+const STARTUP_WAIT_MS: u64 = 3000;
+/// Time in which a node must be up, apart from that wait or from the execution of the blocks that it has missed.
+const CATCH_UP_LIMIT_MS: u64 = 3000;
 
 const REFERENCE_SEAT_COUNT: usize = 45;
 const NEIGHBOUR_COUNT: usize = 14;
+
+/// Returns the time in which a node that is connected to a quorum must be up, if it must execute blocks for `execution_ms`.
+pub(super) fn compute_startup_bound_ms(execution_ms: u64) -> u64 {
+    CATCH_UP_LIMIT_MS + execution_ms.max(STARTUP_WAIT_MS)
+}
+
+/// Returns the stall limit of any set, without the rounds whose first audible seat is Byzantine or impaired.
+pub(super) fn compute_honest_stall_limit_ms(scenario: &Scenario) -> u64 {
+    compute_stall_limit_us(&scenario.parameters, 1000 * scenario.timing.vote_delay_ms) / 1000
+}
 
 /// Returns `Δ`: the longest time from a cause at one node to its effect at another.
 fn compute_delay_ms(scenario: &Scenario) -> u64 {
@@ -33,7 +45,7 @@ fn find_required_limit_us(scenario: &Scenario, set: &IndexedSet, disturbing: Val
     };
     match set.iterate_seats(disturbing).count() {
         _ if !is_reference => None,
-        0 => Some(compute_stall_limit_us(&scenario.parameters, 1000 * scenario.timing.vote_delay_ms)),
+        0 => Some(1000 * compute_honest_stall_limit_ms(scenario)),
         _ => (0..REFERENCE_SEAT_COUNT).any(is_within_neighbours).then_some(NEIGHBOUR_STALL_LIMIT_US),
     }
 }

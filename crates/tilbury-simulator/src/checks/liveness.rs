@@ -2,7 +2,8 @@
 //!
 //! A node is *up* while it is honest, running, unaffected by any fault, caught up and not fenced. The condition of P4
 //! holds while the validators that are up hold a quorum, of both sets at a handoff. Then the finalized height of every
-//! node that is up must rise within the bound of [`compute_stall_bound_ms`].
+//! node that is up must rise within the bound of [`compute_stall_bound_ms`], and within that of
+//! [`compute_honest_stall_limit_ms`] on the [`HonestClock`].
 //!
 //! The [`Monitor`] that judges real processes applies the same bound to each node that says that it is caught up, and to
 //! the time for which it trails another.
@@ -12,8 +13,9 @@ use tilbury_consensus::Status;
 use tilbury_promises::{Condition, Members, Monitor, NodeState, Rule};
 use tilbury_types::{Height, Term};
 
-use super::bounds::{MAX_LAG, STARTUP_TIMEOUT_MS, compute_stall_bound_ms};
+use super::bounds::{MAX_LAG, compute_honest_stall_limit_ms, compute_stall_bound_ms, compute_startup_bound_ms};
 use super::final_chain::FinalChain;
+use super::honest_clock::HonestClock;
 use super::violation::{CheckResult, Violation};
 use crate::cluster::{Cluster, ProcessId};
 use crate::keys::{FaultyValidators, ValidatorMask};
@@ -63,6 +65,7 @@ pub(crate) struct Liveness<'a> {
     scenario: &'a Scenario,
     nodes: Vec<NodeRecord>,
     monitor: Monitor,
+    honest_clock: HonestClock,
     /// The sets that the monitor knows, by term.
     sets: Vec<Members>,
     /// The last time at which the condition of P4 did not hold.
@@ -82,6 +85,7 @@ impl<'a> Liveness<'a> {
             scenario,
             nodes: vec![NodeRecord::default(); node_count],
             monitor: Monitor::new(scenario.parameters, node_count, 1000 * GENESIS_TIME_MS),
+            honest_clock: HonestClock::default(),
             sets: Vec::new(),
             outage_ms: GENESIS_TIME_MS,
             last_fault: (GENESIS_TIME_MS, Height(0)),
@@ -104,6 +108,7 @@ impl<'a> Liveness<'a> {
         if status.finalized != previous.finalized {
             self.nodes[node].progress_ms = now_ms;
         }
+        self.honest_clock.record_status(previous, status);
         match status.signing {
             SigningStatus::Fenced if faulty.damaged.contains(node) => Ok(()),
             signing @ (SigningStatus::Fenced | SigningStatus::DuplicateKey) => {
@@ -124,17 +129,16 @@ impl<'a> Liveness<'a> {
         let now_ms = cluster.get_now_ms();
         let elapsed_ms = now_ms - std::mem::replace(&mut self.last_check_ms, now_ms);
         (0..self.nodes.len()).for_each(|node| self.update_record(cluster, chain, faulty, node));
-        let is_in_transition = chain.is_transition_term(self.scenario.parameters.get_open_term(chain.get_tip().height));
-        if now_ms < GENESIS_TIME_MS
-            || is_in_transition
-            || !self.has_quorum(chain, |record| record.up_since_ms.is_some())
-        {
+        let up = self.select_validators(|record| record.up_since_ms.is_some());
+        let disturbing = self.select_validators(|record| record.disturbance_ms == now_ms);
+        self.honest_clock.advance_time(cluster, chain, up, disturbing);
+        if now_ms < GENESIS_TIME_MS || !self.has_quorum(chain, |record| record.up_since_ms.is_some()) {
             self.outage_ms = self.outage_ms.max(now_ms);
         } else {
             self.checked_ms += elapsed_ms * u64::from(self.scenario.checks_liveness_bounds);
             self.check_progress(cluster, chain)?;
         }
-        self.check_monitor(now_ms, chain, is_in_transition)?;
+        self.check_monitor(now_ms, chain)?;
         if !are_faults_settled {
             self.last_scheduled_fault_ms = now_ms;
         }
@@ -224,9 +228,13 @@ impl<'a> Liveness<'a> {
         if stall_ms <= self.scenario.parameters.slot_duration_ms {
             return Ok(());
         }
-        let bound_ms = self.compute_bound_ms(chain, start_ms);
-        match cluster.find_process(node) {
-            Some(process) if stall_ms > bound_ms && self.scenario.checks_liveness_bounds => {
+        let limits_ms = [
+            (stall_ms, self.compute_bound_ms(chain, start_ms)),
+            (self.honest_clock.get_elapsed_ms(start_ms), compute_honest_stall_limit_ms(self.scenario)),
+        ];
+        let exceeded_limit_ms = limits_ms.into_iter().find(|(elapsed_ms, bound_ms)| elapsed_ms > bound_ms);
+        match cluster.find_process(node).zip(exceeded_limit_ms) {
+            Some((process, (_, bound_ms))) if self.scenario.checks_liveness_bounds => {
                 Err(Violation::FinalityStalled { node, finalized_height: process.status.finalized.height, bound_ms })
             }
             _ => Ok(()),
@@ -240,15 +248,13 @@ impl<'a> Liveness<'a> {
         compute_stall_bound_ms(self.scenario, chain, up, disturbing)
     }
 
-    fn check_monitor(&mut self, now_ms: u64, chain: &FinalChain, is_in_transition: bool) -> CheckResult {
+    fn check_monitor(&mut self, now_ms: u64, chain: &FinalChain) -> CheckResult {
         let elected_term = self.scenario.parameters.get_elected_term(chain.get_tip().height);
         for set in (self.sets.len() as u64..=elected_term.0).map(|term| chain.get_set(Term(term))) {
             let stakes = set.set.get_seats().iter().map(|seat| seat.stake);
             self.sets.push(set.validators.iter().copied().zip(stakes).collect());
         }
-        let get_state =
-            |record: &NodeRecord| if is_in_transition { NodeState::default() } else { record.monitored_state };
-        let states: Vec<_> = self.nodes.iter().map(get_state).collect();
+        let states: Vec<_> = self.nodes.iter().map(|record| record.monitored_state).collect();
         self.monitor.update_states(1000 * now_ms, &states, &self.sets, 1000 * self.scenario.timing.vote_delay_ms);
         for ((node, rule), violation) in self.monitor.take_violations() {
             let (finalized_height, bound_ms) =
@@ -265,7 +271,7 @@ impl<'a> Liveness<'a> {
 
     fn check_startup(&self, now_ms: u64, chain: &FinalChain) -> CheckResult {
         let is_due = |record: &NodeRecord| {
-            record.connected_since_ms.is_some_and(|it| it + STARTUP_TIMEOUT_MS + record.catch_up_ms < now_ms)
+            record.connected_since_ms.is_some_and(|it| it + compute_startup_bound_ms(record.catch_up_ms) < now_ms)
         };
         match self.nodes.iter().position(|record| is_due(record) && record.up_since_ms.is_none()) {
             Some(node) if self.scenario.checks_liveness_bounds && self.has_quorum(chain, is_due) => {

@@ -5,6 +5,7 @@ mod bounds;
 mod checkpoints;
 mod durability;
 mod final_chain;
+mod honest_clock;
 mod light_clients;
 mod liveness;
 mod offers;

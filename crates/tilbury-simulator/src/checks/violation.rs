@@ -134,6 +134,9 @@ pub enum Violation {
     /// Long after the last fault, finality has not resumed or a node has not recovered.
     #[error("the nodes have not recovered long after the last fault; the final height is {0}")]
     NoRecovery(Height),
+    /// `signer recover` failed after the last fault, although its operator named the last final block.
+    #[error("signer recover failed on n{0} with the last final block: {1}")]
+    RecoveryRefused(usize, String),
     /// A job failed, which stops a real node.
     #[error("n{node} stopped with an error: {reason}")]
     NodeFailed {

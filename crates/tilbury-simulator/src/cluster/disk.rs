@@ -160,11 +160,11 @@ impl Disk {
             DiskDamage::Wipe(files) | DiskDamage::UnboundedWipe(files) => {
                 (files, (DataDirectory::new(genesis), SignerDirectory::default()))
             }
-            DiskDamage::Rollback(files) if !backups.is_empty() => {
+            DiskDamage::Rollback(files) | DiskDamage::UnboundedRollback(files) if !backups.is_empty() => {
                 let first_index = if random.random() { backups.len().saturating_sub(10) } else { 0 };
                 (files, backups[random.random_range(first_index..backups.len())].clone())
             }
-            DiskDamage::Rollback(_) | DiskDamage::None => return,
+            DiskDamage::Rollback(_) | DiskDamage::UnboundedRollback(_) | DiskDamage::None => return,
         };
         if files != DamagedFiles::Signer {
             self.data = data;

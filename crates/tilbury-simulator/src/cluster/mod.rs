@@ -67,7 +67,9 @@ impl<'a> Cluster<'a> {
     ) -> Self {
         let skew_ms = scenario.timing.clock_skew_ms;
         let build_machine = |(node, validator)| {
-            let is_rollback = |fault: &Fault| matches!(fault.kind, FaultKind::Crash(DiskDamage::Rollback(_)));
+            let is_rollback = |fault: &Fault| {
+                matches!(fault.kind, FaultKind::Crash(DiskDamage::Rollback(_) | DiskDamage::UnboundedRollback(_)))
+            };
             let keeps_backups = scenario.faults.iter().any(|fault| is_rollback(fault) && fault.nodes.contains(&node));
             let clock_skew_ms = random.random_range(-skew_ms..=skew_ms);
             let mut disk = Disk::new(&genesis);
@@ -270,14 +272,14 @@ impl<'a> Cluster<'a> {
         }
     }
 
-    /// Restarts the running `node` as `signer recover` does.
-    pub(crate) fn restart_for_recovery(
+    /// Restarts the running `node`, with a `request` as `signer recover` does.
+    pub(crate) fn restart_process(
         &mut self,
         node: usize,
-        request: tilbury_consensus::RecoveryRequest,
+        request: Option<tilbury_consensus::RecoveryRequest>,
     ) -> ProcessId {
         self.crash_process(node);
-        self.machines[node].hardware.recovery = Some(request);
+        self.machines[node].hardware.recovery = request;
         self.start_process(node);
         ProcessId { node, start_count: self.machines[node].start_count }
     }

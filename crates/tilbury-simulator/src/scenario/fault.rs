@@ -124,6 +124,8 @@ pub enum DiskDamage {
     UnboundedWipe(DamagedFiles),
     /// The files return to an earlier state. Skipped if faulty stake would reach a third.
     Rollback(DamagedFiles),
+    /// The files return to an earlier state, whatever the stake. The condition of [`Self::UnboundedWipe`] applies.
+    UnboundedRollback(DamagedFiles),
 }
 
 /// The files that a [`DiskDamage`] affects.

@@ -1,8 +1,8 @@
 //! The named scenarios, in virtual time. Every run also checks P1 to P4.
 
-use tilbury_simulator::{NamedScenario, Report, Scenario};
+use tilbury_simulator::{Fault, FaultKind, NamedScenario, Report, Scenario};
 
-use crate::{assert_p99_within, run_passing_scenario};
+use crate::{assert_p99_within, build_fault, build_height_trigger, run_passing_scenario};
 
 /// Runs the scenario `name` across one handoff.
 fn run_named(name: &str) -> Report {
@@ -60,6 +60,17 @@ fn keeps_the_lag_bound_with_14_colluders() {
 #[test]
 fn backups_replace_14_withheld_proposals() {
     assert!(run_named("withheld-proposals").max_stall_ms < 3000);
+}
+
+#[test]
+fn five_seats_with_slow_disks_yield_their_turns() {
+    let mut scenario = Scenario { handoff_count: 1, ..NamedScenario::find("healthy").unwrap().build(0) };
+    (scenario.timing.execution_ms, scenario.permanent_validators) = (10..=30, (5..10).collect());
+    let fault = build_fault(build_height_trigger(4), 0, 5..10, FaultKind::DelayFsync(1000));
+    scenario.faults.push(Fault { duration_ms: None, ..fault });
+    let report = run_passing_scenario(&scenario);
+    assert_eq!(report.yield_count, 5, "each seat yields without a break, also during the handoff: {report}");
+    assert_p99_within(&report, 2000);
 }
 
 #[test]
