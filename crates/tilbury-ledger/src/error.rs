@@ -5,7 +5,7 @@ use tilbury_types::{
     MAX_BLOCK_OPERATION_COUNT, MAX_SEAT_COUNT, ResultCode, SeatIndex, Slot,
 };
 
-use crate::AllocationsError;
+use crate::{AllocationsError, SnapshotError};
 
 /// Maximum number of executed blocks that are not final.
 pub const MAX_UNFINALIZED_BLOCK_COUNT: usize = 4096;
@@ -27,6 +27,9 @@ pub enum LedgerError {
     /// The allocations file is malformed.
     #[error(transparent)]
     Allocations(#[from] AllocationsError),
+    /// A snapshot cannot be loaded.
+    #[error(transparent)]
+    Snapshot(#[from] SnapshotError),
     /// The allocations belong to another genesis document.
     #[error("allocations have hash {actual}, but allocations_hash of the genesis document is {expected}")]
     AllocationsHashMismatch {

@@ -85,7 +85,21 @@ impl Ledger {
     /// # Errors
     /// Returns [`SnapshotError`] if the stream is not exactly the snapshot that `trusted` commits to.
     pub fn from_snapshot(genesis: &Genesis, reader: impl Read, trusted: &Header) -> Result<Self, SnapshotError> {
-        Ok(Self::new(read_snapshot(genesis, reader, trusted)?, Some(trusted)))
+        Ok(Self::new(read_snapshot(genesis, reader, trusted, true)?, Some(trusted)))
+    }
+
+    /// Drops the accounts, and only then continues with the result of `load_ledger`.
+    ///
+    /// # Errors
+    /// Returns the error of `load_ledger`, after which this ledger is unusable.
+    pub fn replace_state(
+        &mut self,
+        load_ledger: impl FnOnce() -> Result<Self, SnapshotError>,
+    ) -> Result<(), SnapshotError> {
+        let max_protocol_version = self.max_protocol_version;
+        *self = Self::new(self.branches.get_base().copy_without_accounts(), None);
+        *self = Self { max_protocol_version, ..load_ledger()? };
+        Ok(())
     }
 
     fn new((state, store): (State, AccountStore), trusted: Option<&Header>) -> Self {

@@ -26,6 +26,7 @@ mod index_table;
 mod ledger;
 mod parallel;
 mod receipts;
+mod release;
 mod replay;
 mod snapshot;
 mod snapshot_sections;

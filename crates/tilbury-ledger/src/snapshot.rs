@@ -18,8 +18,8 @@ use crate::finalized_state::ProvableState;
 use crate::governance::Governance;
 use crate::replay::{IdPrefix, ReplayWindow};
 use crate::snapshot_sections::{
-    MAX_SNAPSHOT_FORMAT_VERSION, SnapshotError, check_section, read_leaves, read_tree, read_value, write_leaves,
-    write_tree,
+    AccountSink, MAX_SNAPSHOT_FORMAT_VERSION, SnapshotError, check_section, read_leaves, read_tree, read_value,
+    write_leaves, write_tree,
 };
 use crate::staking::Staking;
 use crate::state::{State, StateCache, SystemSummary, Version2Summary};
@@ -50,6 +50,14 @@ impl Snapshot {
     /// Returns [`SnapshotError`] if the stream is unreadable or has another format version.
     pub fn read_header(mut reader: impl Read) -> Result<Header, SnapshotError> {
         Ok(read_version_and_header(&mut reader)?.1)
+    }
+
+    /// Makes the checks of [`crate::Ledger::from_snapshot`] without holding the accounts in memory.
+    ///
+    /// # Errors
+    /// Returns [`SnapshotError`] if the stream is not exactly the snapshot that `trusted` commits to.
+    pub fn verify_stream(genesis: &Genesis, reader: impl Read, trusted: &Header) -> Result<(), SnapshotError> {
+        read_snapshot(genesis, reader, trusted, false).map(drop)
     }
 
     /// Writes the snapshot to `writer`, which need not be buffered. All nodes write the same bytes for one header.
@@ -86,11 +94,12 @@ fn read_version_and_header(reader: &mut impl Read) -> Result<(u16, Header), Snap
     }
 }
 
-/// Reads and verifies the state that `trusted` commits to.
+/// Reads and verifies the state that `trusted` commits to. Without `keeps_accounts`, the result is unusable.
 pub(crate) fn read_snapshot(
     genesis: &Genesis,
     reader: impl Read,
     trusted: &Header,
+    keeps_accounts: bool,
 ) -> Result<(State, AccountStore), SnapshotError> {
     let reader = &mut BufReader::with_capacity(BUFFER_SIZE, reader);
     let (format_version, snapshot_header) = read_version_and_header(reader)?;
@@ -126,8 +135,10 @@ pub(crate) fn read_snapshot(
         },
         None => Governance::from_genesis(genesis, PROTOCOL_VERSION_1),
     };
-    let mut store = AccountStore::with_capacity(summary.account_count as usize);
-    read_leaves("accounts", TreeDigest { leaf_count: summary.account_count, root: accounts_root }, &mut store, reader)?;
+    let store = AccountStore::with_capacity(if keeps_accounts { summary.account_count as usize } else { 0 });
+    let mut sink = AccountSink { store, keeps_accounts };
+    read_leaves("accounts", TreeDigest { leaf_count: summary.account_count, root: accounts_root }, &mut sink, reader)?;
+    let store = sink.store;
 
     let mut replay = ReplayWindow::default();
     for bucket in &summary.replay_buckets {

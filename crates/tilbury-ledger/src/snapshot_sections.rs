@@ -8,7 +8,7 @@ use tilbury_types::state::{compute_tree_root, is_right_branch};
 use tilbury_types::{Hash, Height};
 
 use crate::account::Account;
-use crate::accounts::AccountStore;
+use crate::accounts::{AccountStore, PathPrefix};
 use crate::tree::{Leaf, Located, Tree, TreeDigest};
 
 /// Format 2 adds a second summary and the account controls, and format 3 the fee caps. A state is written in the lowest
@@ -74,16 +74,25 @@ impl<L: Leaf> LeafSink<L> for Tree<L> {
     }
 }
 
-impl LeafSink<Account> for AccountStore {
+pub(crate) struct AccountSink {
+    pub(crate) store: AccountStore,
+    /// If not, `store` holds only the accounts that later hashes can depend on.
+    pub(crate) keeps_accounts: bool,
+}
+
+impl LeafSink<Account> for AccountSink {
     fn append_leaves(&mut self, leaves: Vec<Located<Account>>) -> TreeDigest {
-        let mut accounts = self.create_working_set();
+        if !self.keeps_accounts {
+            self.store.drop_shards_before(PathPrefix::from_address(&leaves[0].leaf.address));
+        }
+        let mut accounts = self.store.create_working_set();
         let indices = accounts.load_accounts(&leaves.iter().map(|located| located.leaf.address).collect::<Vec<_>>());
         leaves.into_iter().zip(indices).for_each(|(located, index)| *accounts[index].modify_account() = located.leaf);
-        self.commit_changes(accounts).get_digest()
+        self.store.commit_changes(accounts).get_digest()
     }
 
     fn list_siblings(&self, key: &<Account as Leaf>::Key) -> Vec<Hash> {
-        self.get_newest().prove_account(key).1
+        self.store.get_newest().prove_account(key).1
     }
 }
 

@@ -85,6 +85,10 @@ impl Environment {
         self.views.push_front(FinalView { genesis: self.config.genesis.clone(), state });
     }
 
+    pub(crate) fn release_accounts(&mut self) {
+        self.views.iter_mut().for_each(|view| view.state.release_accounts());
+    }
+
     pub(crate) fn build_fee_check(&self) -> FeeCheck {
         let (latest, earlier) = (self.views[0].clone(), self.views[self.views.len() - 1].clone());
         FeeCheck { latest, earlier, now_ms: self.time.slot_clock_ms, random_seed: self.config.random_seed }

@@ -90,6 +90,8 @@ pub enum MempoolInput {
     Select(BlockTemplate),
     /// The ledger has finalized blocks, by consensus or by sync. It unpins every block up to the finalized height.
     Finalized(FinalizedState),
+    /// A snapshot replaces the ledger, so no account is known until the next [`MempoolInput::Finalized`].
+    ReleaseAccounts,
 }
 
 /// An action for the replica.

@@ -148,6 +148,7 @@ impl Mempool {
                 capacity.take_report().into_iter().for_each(|it| environment.broadcast_message(&Gossip::Capacity(it)));
             }
             MempoolInput::Select(template) => scheduler.prepare_proposal(environment, pool, template),
+            MempoolInput::ReleaseAccounts => environment.release_accounts(),
             MempoolInput::Finalized(state) => {
                 operations.remove_obsolete(&state);
                 capacity.set_chain_limit(state.get_block_limit() as usize);

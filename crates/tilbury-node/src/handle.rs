@@ -92,9 +92,14 @@ impl NodeHandle {
         self.submitter.submit_evidence(evidence).await
     }
 
-    /// Returns the finalized state once the ledger is loaded, with the proof of its block unless that is genesis.
+    /// Returns the finalized state while the ledger is loaded, with the proof of its block unless that is genesis.
     pub fn get_proven_state(&self) -> Option<(FinalizedState, Option<Arc<FinalityProof>>)> {
-        self.view.proven_state.read().clone().map(|proven| (proven.state, proven.proof))
+        self.view
+            .proven_state
+            .read()
+            .clone()
+            .filter(|proven| !proven.is_released)
+            .map(|proven| (proven.state, proven.proof))
     }
 
     /// Returns the finality proof of a recent header, and the path of `address` to that header's state root.

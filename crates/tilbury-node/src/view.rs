@@ -20,6 +20,8 @@ use crate::clock::{get_monotonic_us, get_time_ms};
 pub(crate) struct ProvenState {
     pub(crate) state: FinalizedState,
     pub(crate) proof: Option<Arc<FinalityProof>>,
+    /// Whether a snapshot is replacing the state, which then has no accounts.
+    pub(crate) is_released: bool,
 }
 
 /// The replica's latest figures.

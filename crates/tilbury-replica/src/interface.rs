@@ -131,6 +131,8 @@ pub enum ChainUpdate {
     Stored(Finalization),
     /// The ledger's state after the block of this proof, which an earlier [`ChainUpdate::Finalized`] contained.
     State(FinalizedState, Arc<FinalityProof>),
+    /// The ledger is about to load a snapshot. Holders of the last [`ChainUpdate::State`] must release its accounts.
+    ReplacingState,
 }
 
 /// A problem that does not stop the node.

@@ -6,7 +6,7 @@ use tilbury_consensus::{Input, Message};
 use tilbury_fetch::{FetchEffect, FetchInput};
 use tilbury_mempool::{MempoolEffect, MempoolInput};
 use tilbury_sync::{Import, SyncEffect, SyncInput};
-use tilbury_types::{BlockTemplate, NetworkKey, Outbound, Priority, Time, encode};
+use tilbury_types::{BlockTemplate, Height, NetworkKey, Outbound, Priority, Time, encode};
 
 use crate::{ChainUpdate, Job, LedgerJob, ReplicaEffect, StorageJob, Warning};
 
@@ -27,6 +27,8 @@ pub(crate) struct Router {
     effects: Vec<ReplicaEffect>,
     /// Whether the engine's latest request for a block forbids batches.
     is_proposal_empty: bool,
+    /// The highest height that a ledger job executes or has executed.
+    max_executed_height: Option<Height>,
 }
 
 impl Router {
@@ -51,6 +53,7 @@ impl Router {
     }
 
     pub(crate) fn run_ledger_job(&mut self, job: LedgerJob) {
+        self.max_executed_height = self.max_executed_height.max(job.get_executed_height());
         self.effects.push(ReplicaEffect::Run(Job::Ledger(job)));
     }
 
@@ -116,6 +119,11 @@ impl Router {
                 self.run_ledger_job(LedgerJob::Import(blocks, proof))
             }
             SyncEffect::Import(Import::Snapshot { ledger, block, proof }) => {
+                // Otherwise the ledger can skip the snapshot, and its accounts are still needed.
+                if self.max_executed_height < Some(block.block.header.height) {
+                    self.push_step(Step::Mempool(MempoolInput::ReleaseAccounts));
+                    self.effects.push(ReplicaEffect::Publish(ChainUpdate::ReplacingState));
+                }
                 self.run_ledger_job(LedgerJob::Replace { ledger, stored: block, proof });
             }
             SyncEffect::Finished { failed_peers } => {

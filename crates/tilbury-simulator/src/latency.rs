@@ -36,7 +36,7 @@ impl<'a> LatencyMeter<'a> {
             ChainUpdate::Executed(executed) => {
                 return drop(self.executed_blocks.insert(executed.id.hash, executed.clone()));
             }
-            ChainUpdate::State(..) | ChainUpdate::Stored(_) => return,
+            ChainUpdate::State(..) | ChainUpdate::Stored(_) | ChainUpdate::ReplacingState => return,
             ChainUpdate::Committed(proof) => (proof, 1),
             ChainUpdate::Finalized(finalization) => {
                 self.executed_blocks

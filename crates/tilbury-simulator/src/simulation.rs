@@ -125,7 +125,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
                 check_us += CHECK_INTERVAL_US;
                 self.workload.hedge_submissions(&mut self.cluster);
                 let is_settled = self.faults.get_next_time_us().is_none();
-                self.liveness.check_time_limits(&self.cluster, &self.safety.chain, &self.faulty, is_settled)?;
+                self.liveness.check_time_limits(&self.cluster, &self.safety, &self.faulty, is_settled)?;
                 self.checkpoints.check_signatures(&self.cluster, &self.safety, &self.faulty)?;
                 if is_settled
                     && self.liveness.is_recovered(&self.cluster, &self.faulty)

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tilbury_ledger::Ledger;
 use tilbury_storage::StoredBlock;
 use tilbury_types::{Batch, BlockId, ChainParameters, FinalityProof, Hash, Header, Height, NetworkKey, Outbound};
 
@@ -108,7 +107,7 @@ pub enum Import {
     /// A state that replaces the ledger and the block log. The store holds the term and the header of `block`.
     Snapshot {
         /// A ledger at the parent of `block`.
-        ledger: Box<Ledger>,
+        ledger: crate::VerifiedSnapshot,
         /// The block that the ledger must execute next.
         block: Box<StoredBlock>,
         /// The proof of `block`.

@@ -36,6 +36,6 @@ pub use jobs::{SyncJob, SyncJobId, SyncJobResult};
 pub use memory_store::MemoryStore;
 pub use protocol::{Inventory, Request, SnapshotOffer, SyncMessage};
 pub use retention::HistoryRetention;
-pub use store::{StoreResult, SyncStore};
+pub use store::{StoreResult, SyncStore, VerifiedSnapshot};
 pub use trust::{Trust, TrustTimes};
 pub use verifier::{BlsVerifier, ProofVerifier, TrustedTerm};

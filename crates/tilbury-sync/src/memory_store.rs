@@ -11,7 +11,7 @@ use tilbury_types::merkle::{MerkleFrontier, build_path, hash_history_leaf};
 use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Hash, Header, Height, Term};
 
 use crate::archiving::derive_term_records;
-use crate::store::{StoreResult, SyncStore};
+use crate::store::{StoreResult, SyncStore, VerifiedSnapshot};
 
 #[derive(Clone, Debug, Default)]
 struct Content {
@@ -272,12 +272,12 @@ impl SyncStore for MemoryStore {
         Ok(Ok(()))
     }
 
-    fn finish_snapshot(&self) -> StoreResult<Result<Ledger, SnapshotError>> {
+    fn finish_snapshot(&self) -> StoreResult<Result<VerifiedSnapshot, SnapshotError>> {
         let mut content = self.content.write();
         let (trusted, bytes) = content.download.take().expect("a download has begun");
         let result = Ledger::from_snapshot(&self.genesis, bytes.as_slice(), &trusted);
         content.snapshots.extend(result.is_ok().then(|| (trusted.height, Arc::new(bytes))));
-        Ok(result)
+        Ok(result.map(Into::into))
     }
 
     fn discard_snapshot(&self) {

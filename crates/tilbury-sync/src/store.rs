@@ -1,5 +1,6 @@
 //! The storage on which jobs run.
 
+use std::fmt;
 use std::ops::RangeInclusive;
 
 use tilbury_ledger::{Ledger, SnapshotError};
@@ -9,6 +10,24 @@ use tilbury_types::{AncestryProof, Block, FinalityProof, Header, Height, Term};
 
 /// The result of a [`SyncStore`] method. An error is a failure of the local disk, never a peer's fault.
 pub type StoreResult<T> = Result<T, StorageError>;
+
+/// A snapshot that is verified and stored.
+pub struct VerifiedSnapshot {
+    /// Returns [`Ledger::from_snapshot`] of it. An error is a failure of the local disk.
+    pub load_ledger: Box<dyn FnOnce() -> Result<Ledger, SnapshotError> + Send + Sync>,
+}
+
+impl From<Ledger> for VerifiedSnapshot {
+    fn from(ledger: Ledger) -> Self {
+        Self { load_ledger: Box::new(|| Ok(ledger)) }
+    }
+}
+
+impl fmt::Debug for VerifiedSnapshot {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("VerifiedSnapshot").finish_non_exhaustive()
+    }
+}
 
 /// A node's finalized chain. Reads return `None` for data that the node lacks, and may run concurrently with anything.
 /// At most one of the writing methods runs at a time.
@@ -76,8 +95,8 @@ pub trait SyncStore {
     /// Appends unverified `bytes` to the download. The inner error may come before the end of an invalid snapshot.
     fn append_snapshot(&self, bytes: Vec<u8>) -> StoreResult<Result<(), SnapshotError>>;
 
-    /// Ends the download. If it is valid, publishes the snapshot and returns [`Ledger::from_snapshot`] of it.
-    fn finish_snapshot(&self) -> StoreResult<Result<Ledger, SnapshotError>>;
+    /// Ends the download. If it is valid, publishes the snapshot.
+    fn finish_snapshot(&self) -> StoreResult<Result<VerifiedSnapshot, SnapshotError>>;
 
     /// Discards the download, if there is one.
     fn discard_snapshot(&self);

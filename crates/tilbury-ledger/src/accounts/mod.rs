@@ -91,6 +91,11 @@ impl AccountStore {
         Arc::clone(self.get_newest())
     }
 
+    /// Keeps only the hashes of the shards before that of `prefix`. Their accounts must not be read or changed again.
+    pub(crate) fn drop_shards_before(&mut self, prefix: PathPrefix) {
+        self.get_newest().store[..prefix.get_shard_index()].iter().for_each(Shard::drop_content);
+    }
+
     /// Undoes the commits after `version`. Their versions must not be read again.
     pub(crate) fn revert_to(&mut self, version: &Arc<AccountsVersion>) {
         let newest = Arc::clone(self.get_newest());

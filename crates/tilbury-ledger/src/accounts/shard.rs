@@ -54,6 +54,12 @@ impl Shard {
         self.rows.write().set_capacity(capacity);
     }
 
+    /// Frees the memory of all versions.
+    pub(super) fn drop_content(&self) {
+        *self.tree.lock() = HashTree::default();
+        *self.rows.write() = Rows::default();
+    }
+
     /// Stores the modified accounts of `changes`, and returns the new version with its hash.
     ///
     /// Versions before `oldest` become unreadable.

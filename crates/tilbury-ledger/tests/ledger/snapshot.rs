@@ -17,7 +17,10 @@ fn build_chain() -> TestChain {
 }
 
 fn load_snapshot(chain: &TestChain, bytes: &[u8]) -> Result<Ledger, SnapshotError> {
-    Ledger::from_snapshot(&chain.genesis, bytes, &chain.get_header(16))
+    let result = Ledger::from_snapshot(&chain.genesis, bytes, &chain.get_header(16));
+    let verdict = tilbury_ledger::Snapshot::verify_stream(&chain.genesis, bytes, &chain.get_header(16));
+    assert_eq!(verdict.as_ref().err(), result.as_ref().err());
+    result
 }
 
 #[test]

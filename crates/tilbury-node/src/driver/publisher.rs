@@ -63,6 +63,12 @@ impl Publisher {
                 blocks.iter().for_each(|block| self.record_final_block(block));
             }
             ChainUpdate::State(state, proof) => self.publish_state(state, Some(proof)),
+            ChainUpdate::ReplacingState => {
+                if let Some(proven) = &mut *self.view.proven_state.write() {
+                    proven.state.release_accounts();
+                    proven.is_released = true;
+                }
+            }
         }
         Ok(())
     }
@@ -79,7 +85,7 @@ impl Publisher {
             self.network.set_known_peers(endpoints.clone());
             self.known_peers = endpoints;
         }
-        let _previous = self.view.proven_state.write().replace(ProvenState { state, proof });
+        let _previous = self.view.proven_state.write().replace(ProvenState { state, proof, is_released: false });
     }
 
     /// Returns the status of consensus if it has changed.

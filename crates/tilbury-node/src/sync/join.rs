@@ -34,6 +34,7 @@ pub(crate) async fn download_snapshot(
     messages: &mut mpsc::UnboundedReceiver<Message>,
     mut report_trust: impl FnMut(bool),
 ) -> Result<DownloadedSnapshot, NodeError> {
+    let runner = runner.create_ledger_loader();
     let (result_sender, mut results) = mpsc::unbounded_channel();
     let (mut peers, mut needs_trusted_block) = (BTreeSet::new(), None);
     let mut poll_timer = tokio::time::interval(POLL_INTERVAL);
@@ -56,7 +57,8 @@ pub(crate) async fn download_snapshot(
                     runner.spawn_job(job, move |result| drop(result_sender.send((id, result))));
                 }
                 SyncEffect::Import(Import::Snapshot { ledger, block, proof }) => {
-                    return Ok(DownloadedSnapshot { ledger: *ledger, block: *block, proof });
+                    let ledger = (ledger.load_ledger)().expect("the runner has loaded the ledger");
+                    return Ok(DownloadedSnapshot { ledger, block: *block, proof });
                 }
                 SyncEffect::Import(Import::Blocks { .. }) | SyncEffect::Finished { .. } => {
                     unreachable!("a sync without a ledger imports no blocks, and receives no Start")

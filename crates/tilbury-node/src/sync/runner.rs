@@ -24,6 +24,11 @@ impl SyncRunner {
         Self { parameters: genesis.parameters, store: Arc::new(DiskStore::new(genesis, writer)), verifier, runtime }
     }
 
+    /// Returns a runner for a node without a ledger. It loads a snapshot during the download, which saves a second pass.
+    pub(super) fn create_ledger_loader(&self) -> Self {
+        Self { store: Arc::new(self.store.create_ledger_loader()), ..self.clone() }
+    }
+
     /// Runs `job` in the background, and passes its result to `complete_job`.
     pub(crate) fn spawn_job(
         &self,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tilbury_ledger::{Ledger, SnapshotError};
 use tilbury_storage::{TermElection, TermRecord};
-use tilbury_sync::{StoreResult, SyncStore};
+use tilbury_sync::{StoreResult, SyncStore, VerifiedSnapshot};
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{AncestryProof, Block, FinalityProof, Genesis, Header, Height, Term};
 
@@ -16,12 +16,33 @@ use crate::{ChainStores, ChainWriter};
 pub(super) struct DiskStore {
     genesis: Arc<Genesis>,
     stores: ChainStores,
+    /// Whether a download builds the ledger. Otherwise it only verifies the file.
+    builds_ledger: bool,
     download: Mutex<Option<SnapshotLoader>>,
 }
 
 impl DiskStore {
     pub(super) fn new(genesis: Arc<Genesis>, writer: &ChainWriter) -> Self {
-        Self { genesis, stores: writer.stores.clone(), download: Mutex::default() }
+        Self { genesis, stores: writer.stores.clone(), builds_ledger: false, download: Mutex::default() }
+    }
+
+    pub(super) fn create_ledger_loader(&self) -> Self {
+        Self {
+            genesis: self.genesis.clone(),
+            stores: self.stores.clone(),
+            builds_ledger: true,
+            download: Mutex::default(),
+        }
+    }
+
+    /// Opens the published snapshot for `trusted` now, so that no pruning can remove it before it is loaded.
+    fn open_snapshot(&self, trusted: Header) -> StoreResult<Result<VerifiedSnapshot, SnapshotError>> {
+        let Some(mut reader) = self.stores.snapshots.open_reader(trusted.height)? else {
+            return Ok(Err(SnapshotError::Read("newer snapshots have replaced the file".into())));
+        };
+        let genesis = self.genesis.clone();
+        let load_ledger = Box::new(move || Ledger::from_snapshot(&genesis, &mut reader, &trusted));
+        Ok(Ok(VerifiedSnapshot { load_ledger }))
     }
 }
 
@@ -98,7 +119,8 @@ impl SyncStore for DiskStore {
     fn begin_snapshot(&self, trusted: &Header) -> StoreResult<()> {
         self.discard_snapshot();
         let writer = self.stores.snapshots.create_writer(trusted.height)?;
-        *self.download.lock() = Some(SnapshotLoader::start(self.genesis.clone(), trusted.clone(), writer)?);
+        *self.download.lock() =
+            Some(SnapshotLoader::start(self.genesis.clone(), trusted.clone(), writer, self.builds_ledger)?);
         Ok(())
     }
 
@@ -106,8 +128,13 @@ impl SyncStore for DiskStore {
         self.download.lock().as_mut().expect("a download has begun").append_bytes(bytes)
     }
 
-    fn finish_snapshot(&self) -> StoreResult<Result<Ledger, SnapshotError>> {
-        self.download.lock().take().expect("a download has begun").finish()
+    fn finish_snapshot(&self) -> StoreResult<Result<VerifiedSnapshot, SnapshotError>> {
+        let loader = self.download.lock().take().expect("a download has begun");
+        let trusted = loader.trusted.clone();
+        match loader.finish()?.transpose() {
+            Some(result) => Ok(result.map(Into::into)),
+            None => self.open_snapshot(trusted),
+        }
     }
 
     fn discard_snapshot(&self) {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tilbury_ledger::{ExecutedBlock, FinalizedState, Ledger, LedgerError, Snapshot};
 use tilbury_storage::StoredBlock;
+use tilbury_sync::VerifiedSnapshot;
 use tilbury_types::{Batch, Block, BlockTemplate, FinalityProof, Hash, Height, Operation, Slot};
 
 use crate::{FinalBlock, Finalization};
@@ -25,8 +26,8 @@ pub enum LedgerJob {
     Import(Vec<StoredBlock>, Arc<FinalityProof>),
     /// Continues with a ledger from a downloaded snapshot, unless the current one has reached the snapshot's block.
     Replace {
-        /// The loaded snapshot. Its finalized block is the parent of `stored`.
-        ledger: Box<Ledger>,
+        /// The snapshot. Its finalized block is the parent of `stored`.
+        ledger: VerifiedSnapshot,
         /// The block whose header commits to the snapshot.
         stored: Box<StoredBlock>,
         /// The proof of `stored`.
@@ -34,6 +35,18 @@ pub enum LedgerJob {
     },
     /// Captures the finalized state for [`crate::Job::Snapshot`].
     TakeSnapshot,
+}
+
+impl LedgerJob {
+    /// Returns the height of the highest block that the job executes.
+    pub(crate) fn get_executed_height(&self) -> Option<Height> {
+        match self {
+            Self::Execute(_, block, _) => Some(block.header.height),
+            Self::Build(template, ..) => Some(template.parent.height.next()),
+            Self::Import(_, proof) | Self::Replace { proof, .. } => Some(proof.get_proven_header().height),
+            Self::PrepareStateRoot(_) | Self::Discard(_) | Self::Finalize(_) | Self::TakeSnapshot => None,
+        }
+    }
 }
 
 /// The result of one [`LedgerJob`].
@@ -112,14 +125,14 @@ pub fn run_ledger_job(ledger: &mut Ledger, job: LedgerJob) -> Result<LedgerResul
             blocks.retain(|stored| stored.block.header.height > finalized_height);
             import_blocks(ledger, blocks, proof, false)?
         }
-        LedgerJob::Replace { ledger: mut replacement, stored, proof } => {
+        LedgerJob::Replace { ledger: replacement, stored, proof } => {
             let id = stored.block.header.compute_id();
             // The engine may be about to finalize the executed descendants of that block, which must then stay.
             if id.height <= finalized_height || ledger.get_executed_block(&id.hash).is_some() {
                 return Ok(LedgerResult::ImportSkipped);
             }
-            replacement.set_max_protocol_version(ledger.get_max_protocol_version());
-            *ledger = *replacement;
+            let result = ledger.replace_state(replacement.load_ledger);
+            result.map_err(|error| LedgerJobError { height: id.height, cause: error.into() })?;
             import_blocks(ledger, vec![*stored], proof, true)?
         }
         LedgerJob::TakeSnapshot => LedgerResult::Snapshot(ledger.take_snapshot()),

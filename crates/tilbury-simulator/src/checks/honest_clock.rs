@@ -25,8 +25,6 @@ impl HonestClock {
     }
 
     /// Counts the time since the previous call, if the first audible seat of the highest round is `up`.
-    ///
-    /// It never counts a transition term, in which finality waits until the chain has passed the votes of version 1.
     pub(super) fn advance_time(
         &mut self,
         cluster: &Cluster<'_>,
@@ -39,8 +37,7 @@ impl HonestClock {
         let proposer = highest_round
             .filter(|id| id.term <= parameters.get_elected_term(height))
             .and_then(|id| self.find_first_proposer(chain, id, up.union(disturbing)));
-        let is_running = proposer.is_some_and(|validator| up.contains(validator))
-            && !chain.is_transition_term(parameters.get_open_term(height));
+        let is_running = proposer.is_some_and(|validator| up.contains(validator));
         let (previous_ms, honest_ms) = self.readings_ms.last().copied().unwrap_or((now_ms, 0));
         self.readings_ms.push((now_ms, honest_ms + u64::from(is_running) * (now_ms - previous_ms)));
     }

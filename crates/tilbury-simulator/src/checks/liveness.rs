@@ -13,6 +13,7 @@ use tilbury_consensus::Status;
 use tilbury_promises::{Condition, Members, Monitor, NodeState, Rule};
 use tilbury_types::{Height, Term};
 
+use super::Safety;
 use super::bounds::{MAX_LAG, compute_honest_stall_limit_ms, compute_stall_bound_ms, compute_startup_bound_ms};
 use super::final_chain::FinalChain;
 use super::honest_clock::HonestClock;
@@ -122,23 +123,23 @@ impl<'a> Liveness<'a> {
     pub(crate) fn check_time_limits(
         &mut self,
         cluster: &Cluster<'_>,
-        chain: &FinalChain,
+        safety: &Safety,
         faulty: &FaultyValidators,
         are_faults_settled: bool,
     ) -> CheckResult {
-        let now_ms = cluster.get_now_ms();
+        let (now_ms, chain, can_vote) = (cluster.get_now_ms(), &safety.chain, !safety.is_vote_forbidden_by_upgrade());
         let elapsed_ms = now_ms - std::mem::replace(&mut self.last_check_ms, now_ms);
         (0..self.nodes.len()).for_each(|node| self.update_record(cluster, chain, faulty, node));
         let up = self.select_validators(|record| record.up_since_ms.is_some());
         let disturbing = self.select_validators(|record| record.disturbance_ms == now_ms);
         self.honest_clock.advance_time(cluster, chain, up, disturbing);
-        if now_ms < GENESIS_TIME_MS || !self.has_quorum(chain, |record| record.up_since_ms.is_some()) {
+        if now_ms < GENESIS_TIME_MS || !can_vote || !self.has_quorum(chain, |record| record.up_since_ms.is_some()) {
             self.outage_ms = self.outage_ms.max(now_ms);
         } else {
             self.checked_ms += elapsed_ms * u64::from(self.scenario.checks_liveness_bounds);
             self.check_progress(cluster, chain)?;
         }
-        self.check_monitor(now_ms, chain)?;
+        self.check_monitor(now_ms, chain, can_vote)?;
         if !are_faults_settled {
             self.last_scheduled_fault_ms = now_ms;
         }
@@ -248,13 +249,14 @@ impl<'a> Liveness<'a> {
         compute_stall_bound_ms(self.scenario, chain, up, disturbing)
     }
 
-    fn check_monitor(&mut self, now_ms: u64, chain: &FinalChain) -> CheckResult {
+    fn check_monitor(&mut self, now_ms: u64, chain: &FinalChain, can_vote: bool) -> CheckResult {
         let elected_term = self.scenario.parameters.get_elected_term(chain.get_tip().height);
         for set in (self.sets.len() as u64..=elected_term.0).map(|term| chain.get_set(Term(term))) {
             let stakes = set.set.get_seats().iter().map(|seat| seat.stake);
             self.sets.push(set.validators.iter().copied().zip(stakes).collect());
         }
-        let states: Vec<_> = self.nodes.iter().map(|record| record.monitored_state).collect();
+        let get_state = |record: &NodeRecord| if can_vote { record.monitored_state } else { NodeState::default() };
+        let states: Vec<_> = self.nodes.iter().map(get_state).collect();
         self.monitor.update_states(1000 * now_ms, &states, &self.sets, 1000 * self.scenario.timing.vote_delay_ms);
         for ((node, rule), violation) in self.monitor.take_violations() {
             let (finalized_height, bound_ms) =

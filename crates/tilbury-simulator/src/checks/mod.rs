@@ -18,7 +18,7 @@ use std::sync::Arc;
 use tilbury_consensus::Status;
 use tilbury_ledger::{ExecutedBlock, Ledger};
 use tilbury_replica::{ChainUpdate, Warning};
-use tilbury_types::{Address, Batch, Block, BlockId, Genesis, Statement, Vote};
+use tilbury_types::{Address, Batch, Block, BlockId, Genesis, Height, Statement, Vote};
 
 pub(crate) use self::checkpoints::CheckpointCheck;
 pub(crate) use self::final_chain::FinalChain;
@@ -40,6 +40,8 @@ pub(crate) struct Safety {
     proposals: ProposalRecord,
     /// The highest block that the sent locks and the Byzantine keys could decide.
     decided: BlockId,
+    /// The highest target of a vote of protocol version 1.
+    version_1_target_height: Option<Height>,
     /// By validator: the account that registered it.
     owners: Vec<Address>,
     indirect_root_count: u64,
@@ -62,6 +64,7 @@ impl Safety {
         let chain = FinalChain::new(genesis, ledger);
         Self {
             decided: chain.get_tip(),
+            version_1_target_height: None,
             chain,
             statements: StatementRecord::default(),
             light_clients: LightClients::new(genesis, scenario.certificate_sample_interval, random),
@@ -117,8 +120,14 @@ impl Safety {
         voters: ValidatorMask,
     ) -> CheckResult {
         voters.iter().for_each(|validator| self.statements.insert_old_vote(validator, vote));
+        self.version_1_target_height = self.version_1_target_height.max(Some(vote.target.height));
         let now_ms = self.chain.store.parameters.get_slot_start_ms(self.chain.store.get_header(&vote.target.hash).slot);
         self.certify_statement(now_ms, faulty, Statement::Vote(vote), voters).map(drop)
+    }
+
+    /// Returns whether the watermarks of protocol version 1 can still forbid a vote from the highest decided block.
+    pub(crate) fn is_vote_forbidden_by_upgrade(&self) -> bool {
+        Some(self.decided.height) <= self.version_1_target_height
     }
 
     /// Applies what `signers` and the Byzantine keys could prove with `statement`.
@@ -170,7 +179,7 @@ impl Safety {
     pub(crate) fn check_update(&self, cluster: &Cluster<'_>, node: usize, update: &ChainUpdate) -> CheckResult {
         let disk = &cluster.get_machines()[node].hardware.disk;
         let proof = match update {
-            ChainUpdate::Executed(_) => return Ok(()),
+            ChainUpdate::Executed(_) | ChainUpdate::ReplacingState => return Ok(()),
             ChainUpdate::Committed(proof) => {
                 self.chain.check_proof(node, proof)?;
                 return durability::check_reported_commit(node, disk, &proof.header);

@@ -6,7 +6,7 @@ mod history_gaps;
 mod response_check;
 mod serve;
 
-use tilbury_ledger::{Ledger, SnapshotError};
+use tilbury_ledger::SnapshotError;
 use tilbury_storage::TermRecord;
 use tilbury_types::merkle::MerkleFrontier;
 use tilbury_types::{ChainParameters, Header, NetworkKey, Outbound, Term};
@@ -16,7 +16,7 @@ use self::chain_checks::{CheckError, Checker};
 pub(crate) use self::history_gaps::HistoryRange;
 use crate::protocol::{Request, SyncMessage};
 use crate::query::{Query, Response};
-use crate::store::{StoreResult, SyncStore};
+use crate::store::{StoreResult, SyncStore, VerifiedSnapshot};
 use crate::verifier::ProofVerifier;
 
 /// Identifies an outstanding [`SyncJob`].
@@ -70,7 +70,7 @@ pub(crate) enum Written {
     MissingPage(HistoryRange, Option<Box<Query>>),
     UnreadableHistory,
     Chunk,
-    Snapshot(Box<Ledger>),
+    Snapshot(VerifiedSnapshot),
     InvalidSnapshot(SnapshotError),
     Nothing,
 }
@@ -127,9 +127,7 @@ fn run_write(parameters: &ChainParameters, store: &dyn SyncStore, write: Write) 
         Write::AppendSnapshot(bytes) => {
             store.append_snapshot(bytes)?.map_or_else(Written::InvalidSnapshot, |()| Written::Chunk)
         }
-        Write::FinishSnapshot => {
-            store.finish_snapshot()?.map_or_else(Written::InvalidSnapshot, |ledger| Written::Snapshot(Box::new(ledger)))
-        }
+        Write::FinishSnapshot => store.finish_snapshot()?.map_or_else(Written::InvalidSnapshot, Written::Snapshot),
         Write::DiscardSnapshot => {
             store.discard_snapshot();
             Written::Nothing

@@ -245,7 +245,7 @@ impl Cluster {
         let (blocks, proof) = match import {
             Import::Blocks { blocks, proof } => (blocks, proof),
             Import::Snapshot { ledger: loaded_ledger, block, proof } => {
-                *ledger = *loaded_ledger;
+                *ledger = (loaded_ledger.load_ledger)().unwrap();
                 store.prune_blocks(block.block.header.height);
                 self.snapshot_heights.push(block.block.header.height.0);
                 (vec![*block], proof)

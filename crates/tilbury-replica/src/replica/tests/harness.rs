@@ -152,13 +152,17 @@ impl Harness {
 
     /// Queues the ledger job of a sync that has downloaded the snapshot at `height`.
     pub(crate) fn start_snapshot_import(&mut self, height: u64) {
-        let mut ledger = Box::new(self.genesis_ledger.clone());
+        let mut ledger = self.genesis_ledger.clone();
         for FinalBlock { stored, executed } in &self.chain[..height as usize - 1] {
             ledger.execute_block(&stored.block, &[]).unwrap();
             ledger.finalize(&executed.id.hash).unwrap();
         }
         let stored = Box::new(StoredBlock::clone(&self.get_block(height).stored));
-        self.ledger_jobs.push_back(LedgerJob::Replace { ledger, stored, proof: Arc::new(self.build_proof(height)) });
+        self.ledger_jobs.push_back(LedgerJob::Replace {
+            ledger: ledger.into(),
+            stored,
+            proof: Arc::new(self.build_proof(height)),
+        });
     }
 
     pub(crate) fn emit_effect(&mut self, effect: Effect) {

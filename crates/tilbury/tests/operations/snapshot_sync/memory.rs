@@ -9,8 +9,7 @@ use crate::workspace::{Workspace, wait_until};
 const ACCOUNT_COUNT: usize = 490_000;
 
 #[test]
-#[should_panic(expected = "known issue: the node held two ledgers")]
-fn known_issue_snapshot_of_a_peer_is_loaded_beside_the_ledger() {
+fn snapshot_of_a_peer_is_not_loaded_beside_the_ledger() {
     let workspace = Workspace::create();
     let mut network = Network::prepare_ceremony(&workspace, 1, "");
     let rows: String = (0..ACCOUNT_COUNT).map(|_| format!("{},USD,1\n", Address(rand::random()))).collect();
@@ -26,5 +25,6 @@ fn known_issue_snapshot_of_a_peer_is_loaded_beside_the_ledger() {
     wait_for_pruning(&network.validators);
     assert_loads_peer_snapshot(&mut network.gateway);
     let peak_kib = network.gateway.read_peak_memory_kib();
-    assert!(peak_kib < usual_kib * 6 / 5, "known issue: the node held two ledgers: {peak_kib} KiB against {usual_kib}");
+    println!("peak_kib {peak_kib}, usual_kib {usual_kib}");
+    assert!(peak_kib < usual_kib * 6 / 5, "the node held two ledgers: {peak_kib} KiB against {usual_kib}");
 }
