@@ -20,7 +20,7 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TLBYCKPT", version: 1 };
 pub(crate) struct CheckpointStore {
     directory: PathBuf,
     chain_id: ChainId,
-    /// The operators besides the chain's current authority.
+    /// The operators besides the current keys of the chain's authority.
     configured_operators: Vec<Address>,
     /// It includes the files of former operators.
     files: RwLock<HashMap<Address, CheckpointFile>>,
@@ -71,20 +71,22 @@ impl CheckpointStore {
         }
     }
 
-    /// Checks that `operator` is configured, or is the authority in the finalized state of `node`.
+    /// Checks that `operator` is configured, or is a key of the authority in the finalized state of `node`.
     fn check_operator(&self, node: &dyn ChainNode, operator: &Address) -> Result<()> {
         if self.configured_operators.contains(operator) {
             return Ok(());
         }
-        match node.get_proven_state() {
-            None => Err(Failure::new(ErrorCode::NotCaughtUp, "gateway has not loaded the state yet")),
-            Some((state, _)) if state.get_governance().authority == *operator => Ok(()),
-            Some(_) => {
-                let message =
-                    format!("{operator} is neither the chain's authority nor in gateway.checkpoint_operators");
-                Err(Failure::new(ErrorCode::NotFound, message))
-            }
+        let Some((state, _)) = node.get_proven_state() else {
+            return Err(Failure::new(ErrorCode::NotCaughtUp, "gateway has not loaded the state yet"));
+        };
+        let authority = state.get_governance().authority;
+        let signers = state.get_account_controls(&authority).signers;
+        if signers.map_or(authority == *operator, |signers| signers.keys.contains(operator)) {
+            return Ok(());
         }
+        let message =
+            format!("{operator} is neither a current key of the chain's authority nor in gateway.checkpoint_operators");
+        Err(Failure::new(ErrorCode::NotFound, message))
     }
 
     pub(crate) fn get_file(&self, node: &dyn ChainNode, operator: &Address) -> Result<CheckpointFile> {

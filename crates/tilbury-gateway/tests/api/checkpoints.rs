@@ -74,17 +74,21 @@ async fn lower_checkpoint_replaces_one_of_another_fork() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the authority's replaced key publishes checkpoints")]
-async fn known_issue_replaced_key_of_the_authority_publishes_checkpoints() {
+async fn signers_of_the_authority_publish_in_place_of_its_replaced_key() {
     let mut chain = ScriptedChain::start();
     chain.protocol_version = PROTOCOL_VERSION_2;
+    let file = chain.create_light_client().export_checkpoint(&derive_authority_key(), NOW_MS).unwrap().to_bytes();
+    let path = paths::fill_path(paths::CHECKPOINT, chain.genesis.authority);
+    send_request(chain.build_binary_post(&path, file.clone())).await.unwrap();
     let signers = SignerSet::new(1, vec![get_address(2)]).unwrap();
     let replacement = chain.sign_as_authority(GovernanceAction::SetSigners(signers));
     chain.execute_block(&[replacement]).await;
-    assert_eq!(chain.unfinalized_blocks[0].receipts[0].code, tilbury_types::ResultCode::SUCCESS);
     chain.finalize_blocks(1).await;
-    let file = chain.create_light_client().export_checkpoint(&derive_authority_key(), NOW_MS).unwrap().to_bytes();
-    let path = paths::fill_path(paths::CHECKPOINT, chain.genesis.authority);
-    let result = send_request(chain.build_binary_post(&path, file)).await;
-    assert!(result.is_err(), "known issue: the authority's replaced key publishes checkpoints");
+    assert_eq!(send_request(chain.build_binary_post(&path, file.clone())).await.unwrap_err().code, ErrorCode::NotFound);
+    assert_eq!(chain.get_error_code(&path).await, ErrorCode::NotFound);
+    assert_eq!(publish_checkpoint(&chain, 2, &sign_checkpoint(&chain, 2)).await, Ok(()));
+
+    chain.config.checkpoint_operators = vec![chain.genesis.authority];
+    chain.restart_gateway().await;
+    assert_eq!(send_request(chain.build_get(&path)).await.unwrap(), file);
 }
