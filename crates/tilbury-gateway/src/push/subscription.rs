@@ -269,14 +269,26 @@ impl Subscription {
     /// be below the client of another gateway until the validators have restarted too.
     async fn wait_for_anchor(&mut self) -> Result<()> {
         let (prover, height) = (self.prover.clone(), self.client.height);
-        while height.0 <= prover.tips.get_finalized_height().0 + MAX_LOST_BLOCK_COUNT {
-            match timeout_at(self.last_send_time + self.heartbeat_interval, prover.wait_for_anchor(height)).await {
-                Ok(Ok(())) => break,
-                Ok(Err(_)) => {}
+        let wait = async {
+            loop {
+                let result = prover.wait_for_anchor(height).await;
+                if result.is_ok() || height.0 > prover.tips.get_finalized_height().0 + MAX_LOST_BLOCK_COUNT {
+                    return result;
+                }
+            }
+        };
+        Ok(self.send_heartbeats_during(wait).await??)
+    }
+
+    /// Returns the result of `future`, and sends the heartbeats that become due before it.
+    async fn send_heartbeats_during<T>(&mut self, future: impl Future<Output = T>) -> Result<T> {
+        let mut future = std::pin::pin!(future);
+        loop {
+            match timeout_at(self.last_send_time + self.heartbeat_interval, &mut future).await {
+                Ok(result) => return Ok(result),
                 Err(_) => self.send_heartbeat().await?,
             }
         }
-        Ok(prover.wait_for_anchor(height).await?)
     }
 
     async fn send_delivery(&mut self, delivery: &Delivery) -> Result<()> {
@@ -311,7 +323,8 @@ impl Subscription {
 
     /// Sends the stored receipts, which must include `last_sequence` once the block at `height` is final.
     async fn replay_through(&mut self, height: Height, last_sequence: u64) -> Result<()> {
-        self.prover.tips.wait_for_tip(FinalityMode::DirectChild, height).await?;
+        let tips = self.prover.tips.clone();
+        self.send_heartbeats_during(tips.wait_for_tip(FinalityMode::DirectChild, height)).await??;
         self.replay_backlog().await?;
         if self.next_sequence <= last_sequence {
             return Err(self.prover.report_pruned_receipt(self.next_sequence).into());

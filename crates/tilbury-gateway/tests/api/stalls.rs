@@ -99,3 +99,16 @@ async fn subscriber_that_is_ahead_of_a_restarted_gateway_waits_for_it() {
     chain.produce_blocks(3, 0).await;
     subscriber.assert_messages(&["receipts 2..=2 at 2 by ancestry"]).await;
 }
+
+#[tokio::test]
+async fn subscriber_that_is_far_ahead_gets_heartbeats_until_its_refusal() {
+    let (mut behind, mut ahead) = (ScriptedChain::start(), ScriptedChain::start());
+    behind.produce_blocks(1, 1).await;
+    ahead.produce_blocks(20, 1).await;
+    let mut subscriber = Subscriber::connect(&ahead, get_lane_stream(1), 20).await;
+    subscriber.verify_through(20).await;
+    let mode = FinalityMode::DirectChild;
+    let mut subscriber = Subscriber::connect_with(&behind, get_lane_stream(1), 1, subscriber.light_client, mode).await;
+    assert_eq!(subscriber.verify_message().await, "heartbeat");
+    subscriber.assert_messages(&["error not_final"]).await;
+}
