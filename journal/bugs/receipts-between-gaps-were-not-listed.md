@@ -12,8 +12,15 @@ ones. The index is a hash table, so a miss does not say on which side a retained
 gateway probes the buckets of 64 sequence numbers in random order until one has a receipt at those heights, and bisects from
 there.
 
-**Cost:** Up to 2,048 index searches per retained range. Above sequence number 131,072 that is a sample, so one answer can omit a
-short range; each answer draws a new sample. An exact answer needs an index entry per stream and block, and a rebuild of every
-existing index.
+That is exact up to sequence number 131,072, which takes 2,048 probes. From there on, the index has one more entry per stream and
+block, under the key of a window of 1,024 heights, and the gateway probes the windows of the retained range.
 
-**Test:** `stream_range_lists_the_receipts_between_gaps`, and `known_issue_stream_range_lists_a_short_range_of_a_long_stream`.
+**Cost:** Up to 2,048 index searches per retained range, and one per 1,024 of its blocks. 16 bytes per block for each long stream in
+it. Index files have format 2. An upgrade keeps those of format 1, because rebuilding all would read the whole log. One is rebuilt in
+the background when a search by window needs it, and that search fails meanwhile.
+
+**Test:** `stream_range_lists_the_receipts_between_gaps`, `stream_range_lists_a_short_range_of_a_long_stream` and
+`run_of_format_1_serves_look_ups_and_is_rebuilt_for_a_search_by_window`.
+
+**Wrong guesses:** The first fix sampled the buckets of a long stream, and so could omit a short range. We had assumed that an exact
+answer needs the extra entry for every stream, and a rebuild of every index at the upgrade.

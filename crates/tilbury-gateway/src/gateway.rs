@@ -10,12 +10,13 @@ use std::thread::JoinHandle;
 use tilbury_client::{GatewayConfigError, GatewayPool};
 use tilbury_node::ChainEvent;
 use tilbury_storage::StorageError;
-use tilbury_types::Genesis;
+use tilbury_types::{Genesis, Height};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::chain_tips::{ChainTips, Tip};
 use crate::checkpoint_store::CheckpointStore;
+use crate::fork_check::ForkCheck;
 use crate::http::GatewayState;
 use crate::imported_stores::ImportedStores;
 use crate::limits::Limits;
@@ -40,6 +41,9 @@ pub enum GatewayError {
     /// The receipts are not of the configured chain.
     #[error("{} holds the receipts of another chain; move it away", .0.display())]
     ForeignReceipts(PathBuf),
+    /// The receipts are not of the node's side of a fork.
+    #[error("{} holds the receipts of another fork, whose block {} differs from this node's; move it away", .0.display(), .1)]
+    ForkedReceipts(PathBuf, Height),
     /// The listening socket cannot be opened.
     #[error("cannot listen on gateway.listen_address {0}: {1}")]
     Listen(SocketAddr, io::Error),
@@ -61,6 +65,7 @@ pub struct Gateway {
     tips: Arc<ChainTips>,
     subscribers: Arc<SubscriberRegistry>,
     receipts: Arc<ReceiptArchive>,
+    fork_check: Arc<ForkCheck>,
     checkpoints: Arc<CheckpointStore>,
     /// The importer takes them when serving starts.
     imported_stores: Option<ImportedStores>,
@@ -69,8 +74,8 @@ pub struct Gateway {
     events: mpsc::Sender<ChainEvent>,
     is_stopping: Arc<AtomicBool>,
     /// The results of the receipt writer and of the importer.
-    thread_results: mpsc::Receiver<Result<(), StorageError>>,
-    result_sender: Option<mpsc::Sender<Result<(), StorageError>>>,
+    thread_results: mpsc::Receiver<Result<(), GatewayError>>,
+    result_sender: Option<mpsc::Sender<Result<(), GatewayError>>>,
     server: Option<ServerRuntime>,
 }
 
@@ -99,6 +104,7 @@ impl Gateway {
             (data_directory.join("receipts"), config.get_retention(&genesis.parameters));
         let store = ReceiptStore::open(&receipt_directory, retention)?;
         bind_store(&store, &receipt_directory, &genesis)?;
+        let fork_check = Arc::new(ForkCheck::open(&store, &receipt_directory)?);
         let receipts = Arc::new(ReceiptArchive {
             recent: Default::default(),
             executed: store.get_source().clone(),
@@ -117,10 +123,11 @@ impl Gateway {
         let (commands, command_receiver) = std::sync::mpsc::sync_channel(WRITER_QUEUE_CAPACITY);
         let (result_sender, thread_results) = mpsc::channel(2);
         let (writer_tips, archive, writer_result) = (tips.clone(), receipts.clone(), result_sender.clone());
+        let writer_check = fork_check.clone();
         spawn_thread("receipt-writer", move || {
             tilbury_node::lower_thread_priority();
-            let _ =
-                writer_result.try_send(run_writer(store, command_receiver, &writer_tips, &archive.recent, &parameters));
+            let result = run_writer(store, &writer_check, command_receiver, &writer_tips, &archive.recent, &parameters);
+            let _ = writer_result.try_send(result.map_err(Into::into));
         })?;
 
         let (events, event_receiver) = mpsc::channel(EVENT_QUEUE_CAPACITY);
@@ -135,6 +142,7 @@ impl Gateway {
             tips,
             subscribers,
             receipts,
+            fork_check,
             checkpoints,
             imported_stores,
             importer_guard: None,
@@ -154,8 +162,10 @@ impl Gateway {
     /// Starts to serve clients, and returns the listening address.
     ///
     /// # Errors
-    /// Returns [`GatewayError`] if the address is unavailable or the node's block log is unreadable.
+    /// Returns [`GatewayError`] if the address is unavailable, the node's block log is unreadable, or the receipts are
+    /// of another fork.
     pub fn serve(&mut self, node: Arc<dyn ChainNode>) -> Result<SocketAddr, GatewayError> {
+        self.fork_check.compare_headers(&node.get_stores().history)?;
         // The node repeats old blocks while it starts. The reported finalized height must not fall meanwhile.
         let blocks = &node.get_stores().blocks;
         if let Some(proof) = blocks.get_retained_range().map_or(Ok(None), |range| blocks.read_proof(*range.end()))? {
@@ -170,6 +180,7 @@ impl Gateway {
             node,
             tips: self.tips.clone(),
             receipts: self.receipts.clone(),
+            fork_check: self.fork_check.clone(),
             limits: limits.clone(),
             caches: ProofCaches::new(parameters),
         };
@@ -203,6 +214,7 @@ impl Gateway {
             sources: (!urls.is_empty()).then(|| GatewayPool::new(urls)).transpose()?,
             stores,
             archive: self.receipts.clone(),
+            fork_check: self.fork_check.clone(),
             tips: self.tips.clone(),
             history: node.get_stores().history.clone(),
             parameters: self.genesis.parameters,
@@ -216,7 +228,7 @@ impl Gateway {
             let result = runtime.block_on(async {
                 tokio::select! {
                     Err(error) = importer.import_continuously() => Err(error),
-                    _ = stop_request => importer.stores.sync_stores(),
+                    _ = stop_request => importer.stores.sync_stores().map_err(Into::into),
                 }
             });
             drop(importer);
@@ -227,7 +239,7 @@ impl Gateway {
 
     /// Resolves when the receipt store has failed. It is safe to cancel.
     pub async fn wait_for_failure(&mut self) -> GatewayError {
-        self.thread_results.recv().await.and_then(Result::err).map_or(GatewayError::Stopped, GatewayError::Storage)
+        self.thread_results.recv().await.and_then(Result::err).unwrap_or(GatewayError::Stopped)
     }
 
     /// Closes all client connections, so that clients fail over without waiting for a timeout.

@@ -19,6 +19,7 @@ mod chain_tips;
 mod checkpoint_store;
 mod config;
 mod failure;
+mod fork_check;
 mod gateway;
 mod http;
 mod imported_stores;

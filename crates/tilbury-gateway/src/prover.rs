@@ -16,6 +16,7 @@ use tilbury_types::{
 use crate::chain_node::ChainNode;
 use crate::chain_tips::{ChainTips, Tip};
 use crate::failure::{Failure, Result};
+use crate::fork_check::ForkCheck;
 use crate::limits::Limits;
 use crate::read_queue::ReadQueue;
 use crate::receipt_archive::{ArchiveReader, ReceiptArchive};
@@ -160,6 +161,7 @@ pub(crate) struct Prover {
     pub(crate) node: Arc<dyn ChainNode>,
     pub(crate) tips: Arc<ChainTips>,
     pub(crate) receipts: Arc<ReceiptArchive>,
+    pub(crate) fork_check: Arc<ForkCheck>,
     pub(crate) limits: Arc<Limits>,
     pub(crate) caches: ProofCaches,
 }
@@ -178,9 +180,20 @@ impl Prover {
     pub(crate) fn check_caught_up(&self) -> Result<()> {
         let (progress, height) = (self.node.get_progress(), self.tips.get_finalized_height());
         if progress.is_caught_up && progress.finalized_height.0 <= height.0 + MAX_EVENT_LAG {
-            return Ok(());
+            return self.check_required_height(height);
         }
         Err(Failure::new(ErrorCode::NotCaughtUp, format!("gateway is syncing, at finalized height {height}")))
+    }
+
+    /// Refuses while the finalized `height` is below the stored receipts, which may then be of another fork.
+    fn check_required_height(&self, height: Height) -> Result<()> {
+        let required_height = self.fork_check.required_height;
+        if height >= required_height {
+            return Ok(());
+        }
+        let message =
+            format!("gateway is at finalized height {height}, below its receipts of height {required_height}");
+        Err(Failure::new(ErrorCode::NotCaughtUp, message))
     }
 
     /// Returns whether the finalized block is so old that clients count this gateway as stale.
@@ -253,8 +266,14 @@ impl Prover {
         read: impl FnOnce(&mut ArchiveReader, Arc<Tip>) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let tip = self.tips.wait_for_receipts(&self.tips.readable_height).await?;
-        let source = self.receipts.clone();
-        queue.run_read(move || read(&mut source.create_reader(tip.header.height), tip)).await
+        self.check_required_height(tip.header.height)?;
+        let (source, fork_check, history) = (self.receipts.clone(), self.fork_check.clone(), self.get_history());
+        let check_and_read = move || {
+            let mut reader = source.create_reader(tip.header.height);
+            reader.unconfirmed_height = fork_check.compare_headers(&history).map_err(Failure::new_internal)?;
+            read(&mut reader, tip)
+        };
+        queue.run_read(check_and_read).await
     }
 
     /// Returns the counter of `stream`, and the last block that it includes.

@@ -8,13 +8,10 @@ use tilbury_api::{ExportQuery, ExportedBlock, HeightRange, ReceiptStream, Sequen
 use tilbury_storage::StorageError;
 use tilbury_types::{Height, Receipt, TransactionId};
 
-use crate::receipt_store::{BUCKET_SIZE, BlockReceiptProofs, ReceiptReader, ReceiptSource};
+use crate::receipt_store::{BUCKET_SIZE, BlockReceiptProofs, MIN_WINDOW_SEQUENCE, ReceiptReader, ReceiptSource};
 use crate::recent_blocks::{IndexedBlock, RecentBlocks};
 
 type Result<T> = std::result::Result<T, StorageError>;
-
-/// Number of index buckets that one search for a stream's receipts below a gap reads.
-const MAX_PROBE_COUNT: usize = 2048;
 
 pub(crate) struct ReceiptArchive {
     pub(crate) recent: RecentBlocks,
@@ -40,6 +37,7 @@ impl ReceiptArchive {
             first_recent_height: Height(max_height.0.saturating_add(1) - covered_count),
             unstored,
             stores,
+            unconfirmed_height: Height(0),
         }
     }
 
@@ -83,6 +81,8 @@ pub(crate) struct ArchiveReader {
     /// Those of `recent` that `stores` may lack.
     unstored: Vec<Arc<IndexedBlock>>,
     stores: Vec<ReceiptReader>,
+    /// See [`crate::fork_check::ForkCheck::compare_headers`].
+    pub(crate) unconfirmed_height: Height,
 }
 
 impl ArchiveReader {
@@ -179,15 +179,23 @@ impl ArchiveReader {
     /// Returns the sequence number of any receipt of `stream` in the blocks `heights`. All are below `end_sequence`.
     ///
     /// The index is a hash table of buckets, and a miss does not show on which side the receipts are. So this reads
-    /// every bucket, or a new random sample of them in each call.
+    /// every window of `heights`, and every bucket below [`MIN_WINDOW_SEQUENCE`]. A random order finds a long range early.
     fn probe_stream(
         &mut self,
         stream: &ReceiptStream,
         end_sequence: u64,
         heights: &RangeInclusive<Height>,
     ) -> Result<Option<u64>> {
-        let bucket_count = if heights.is_empty() { 0 } else { end_sequence.div_ceil(BUCKET_SIZE) as usize };
-        let buckets = rand::seq::index::sample(&mut rand::rng(), bucket_count, bucket_count.min(MAX_PROBE_COUNT));
+        if heights.is_empty() {
+            return Ok(None);
+        }
+        if end_sequence > MIN_WINDOW_SEQUENCE
+            && let Some(sequence) = self.find_first(|reader| reader.search_windows(stream, heights))?
+        {
+            return Ok(Some(sequence));
+        }
+        let bucket_count = end_sequence.min(MIN_WINDOW_SEQUENCE).div_ceil(BUCKET_SIZE) as usize;
+        let buckets = rand::seq::index::sample(&mut rand::rng(), bucket_count, bucket_count);
         let probe_bucket = |bucket: usize| {
             let start = bucket as u64 * BUCKET_SIZE;
             self.find_first(|reader| reader.find_sequence(stream, start..=start + BUCKET_SIZE - 1, heights)).transpose()

@@ -13,6 +13,7 @@ use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{ChainParameters, Height, Receipt};
 
 use crate::chain_tips::ChainTips;
+use crate::fork_check::ForkCheck;
 use crate::imported_stores::{ImportLimit, ImportedStores, MAX_STORE_COUNT};
 use crate::receipt_archive::{ReceiptArchive, find_first_match};
 use crate::receipt_store::BlockReceipts;
@@ -49,17 +50,20 @@ pub(crate) struct ReceiptImporter {
     pub(crate) sources: Option<GatewayPool>,
     pub(crate) stores: ImportedStores,
     pub(crate) archive: Arc<ReceiptArchive>,
+    pub(crate) fork_check: Arc<ForkCheck>,
     pub(crate) tips: Arc<ChainTips>,
     pub(crate) history: HistoryStore,
     pub(crate) parameters: ChainParameters,
 }
 
 impl ReceiptImporter {
-    /// Runs until a local write fails. It blocks its thread during disk I/O, and is safe to cancel.
-    pub(crate) async fn import_continuously(&mut self) -> Result<std::convert::Infallible, StorageError> {
+    /// Runs until a local write fails, or a header refutes the stored receipts. It blocks its thread during disk I/O,
+    /// and is safe to cancel.
+    pub(crate) async fn import_continuously(&mut self) -> Result<std::convert::Infallible, crate::GatewayError> {
         let mut stored_height = self.tips.stored_height.subscribe();
         let (mut previous_ranges, mut turns) = (Vec::new(), Turns { first_index: 0, duration: MIN_TURN_DURATION });
         loop {
+            self.fork_check.compare_headers(&self.history)?;
             self.prune_stores()?;
             let (sources, ranges) = (self.sources.clone(), self.list_required_ranges()?);
             let required_count: u64 = ranges.iter().map(|range| range.last_height.0 - range.first_height.0 + 1).sum();

@@ -9,6 +9,7 @@ use tilbury_types::{ChainParameters, Height};
 use tokio::sync::oneshot;
 
 use crate::chain_tips::ChainTips;
+use crate::fork_check::ForkCheck;
 use crate::receipt_store::{BlockReceipts, ReceiptStore};
 use crate::recent_blocks::{IndexedBlock, RecentBlocks};
 
@@ -26,15 +27,18 @@ pub(crate) enum WriterCommand {
 /// Executes `commands` until the channel closes, then syncs `store`.
 pub(crate) fn run_writer(
     mut store: ReceiptStore,
+    fork_check: &ForkCheck,
     commands: Receiver<WriterCommand>,
     tips: &ChainTips,
     recent_blocks: &RecentBlocks,
     parameters: &ChainParameters,
 ) -> Result<(), StorageError> {
+    let mut last_id = None;
     for command in commands {
         match command {
             WriterCommand::Append(indexed) => {
                 let (start_time, block) = (Instant::now(), &indexed.executed);
+                fork_check.prepare_append(&store, *last_id.insert(block.id))?;
                 store.append_block(BlockReceipts {
                     height: block.header.height,
                     timestamp_ms: parameters.get_slot_start_ms(block.header.slot),
@@ -53,5 +57,8 @@ pub(crate) fn run_writer(
             }
         }
     }
-    store.sync()
+    store.sync()?;
+    // With this ID, the next start need not read the last segment.
+    let last_id = last_id.filter(|id| store.get_last_block().is_some_and(|(height, _)| height == id.height));
+    last_id.map_or(Ok(()), |id| fork_check.record_block(id))
 }

@@ -2,13 +2,15 @@
 
 use axum::Json;
 use axum::extract::State;
-use tilbury_api::{LookupRequest, MAX_LOOKUP_ID_COUNT, ReceiptView, TransactionState, TransactionStatus, paths};
+use tilbury_api::{
+    ErrorCode, LookupRequest, MAX_LOOKUP_ID_COUNT, ReceiptView, TransactionState, TransactionStatus, paths,
+};
 use tilbury_types::{Height, Receipt, TransactionId, decode};
 
 use super::request::{BufferedBody, Path, check_item_count};
 use super::response::{Binary, BinaryBody};
 use super::state::{GatewayState, SharedState};
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::prover::read_header;
 
 /// Number of IDs per turn on a reader thread, so that a large look-up delays other requests only briefly.
@@ -26,6 +28,12 @@ async fn find_transactions(state: &GatewayState, ids: Vec<TransactionId>, from_h
     let outcomes = state.prover.read_receipts(&state.limits.lookup_reads, move |reader, _| {
         let find_outcome = |id| {
             Ok(match reader.find_receipt(id, from_height)? {
+                // This answer has no proof, so the client could not detect a receipt of another fork.
+                Some((height, _)) if height <= reader.unconfirmed_height => {
+                    let message =
+                        format!("this gateway lacks the header that confirms its receipts of height {height}");
+                    return Err(Failure::new(ErrorCode::Pruned, message));
+                }
                 Some((height, receipt)) => Outcome::Final(height, Box::new(receipt)),
                 None if pending_blocks.iter().any(|block| block.find_id(id).is_some()) => Outcome::Pending,
                 None => Outcome::Unknown,

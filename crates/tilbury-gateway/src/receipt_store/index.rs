@@ -4,7 +4,7 @@
 //! keeps the largest runs and rebuilds the ranges between them, so no manifest is needed.
 
 use std::cmp::Reverse;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,7 +14,7 @@ use std::thread::JoinHandle;
 use itertools::Itertools;
 use parking_lot::{Mutex, RwLock};
 use tilbury_storage::{FileLock, IoContext, StorageError, lock_directory, remove_file};
-use tilbury_types::Receipt;
+use tilbury_types::{Height, Receipt};
 
 use super::key::KeyHasher;
 use super::memory_run::{MemoryRun, is_memory_full};
@@ -28,6 +28,14 @@ pub(super) struct IndexView {
     pub(super) hasher: KeyHasher,
     pub(super) runs: Vec<Arc<Run>>,
     pub(super) memory_runs: Vec<Arc<MemoryRun>>,
+}
+
+impl IndexView {
+    /// Iterates over the runs that can have entries of the blocks `heights`.
+    pub(super) fn iterate_runs(&self, heights: &RangeInclusive<Height>) -> impl Iterator<Item = &Arc<Run>> {
+        let runs = self.runs.iter().skip_while(|run| run.summary.last_block.height < *heights.start());
+        runs.take_while_inclusive(|run| run.summary.last_block.height < *heights.end())
+    }
 }
 
 /// The state that the writer shares with the maintenance thread.

@@ -5,12 +5,17 @@
 
 use siphasher::sip::SipHasher13;
 use tilbury_api::ReceiptStream;
-use tilbury_types::TransactionId;
+use tilbury_types::{Height, TransactionId};
 
 use super::segment::{CHUNK_RECEIPT_COUNT, Position};
 
 /// Number of consecutive sequence numbers of a stream whose keys are adjacent, so that one search finds them all.
 pub(crate) const BUCKET_SIZE: u64 = 64;
+/// From this sequence number on, a stream also has one entry per block, with the key of the block's window. That finds
+/// its receipts by height. The buckets of lower numbers are few enough to read them all.
+pub(crate) const MIN_WINDOW_SEQUENCE: u64 = 2048 * BUCKET_SIZE;
+/// Number of consecutive heights in a window.
+pub(super) const WINDOW_SIZE: u64 = 1024;
 
 /// Derives the index keys of a store.
 #[derive(Clone, Copy)]
@@ -32,6 +37,11 @@ impl KeyHasher {
             .copy_from_slice(&(sequence / BUCKET_SIZE * 2 + u64::from(stream.get_lane().is_some())).to_le_bytes());
         bytes[40..].copy_from_slice(&stream.get_lane().unwrap_or_default().0.to_le_bytes());
         self.0.hash(&bytes) / BUCKET_SIZE * BUCKET_SIZE + sequence % BUCKET_SIZE
+    }
+
+    pub(super) fn compute_window_key(&self, stream: &ReceiptStream, height: Height) -> u64 {
+        // No stream reaches the sequence numbers whose keys these are.
+        self.compute_stream_key(stream, u64::MAX - height.0 / WINDOW_SIZE * BUCKET_SIZE)
     }
 }
 

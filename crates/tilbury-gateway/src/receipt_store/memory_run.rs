@@ -3,10 +3,11 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use hashbrown::HashSet;
 use tilbury_api::ReceiptStream;
 use tilbury_types::Receipt;
 
-use super::key::{Entry, KeyHasher};
+use super::key::{Entry, KeyHasher, MIN_WINDOW_SEQUENCE};
 use super::run::select_entries;
 use super::segment::{BlockSummary, CHUNK_RECEIPT_COUNT, Placement, Position};
 
@@ -27,12 +28,16 @@ pub(super) struct MemoryRun {
 
 impl MemoryRun {
     pub(super) fn new(hasher: KeyHasher, block: BlockSummary, receipts: &[Receipt], placement: &Placement) -> Self {
-        let mut entries = Vec::with_capacity(3 * receipts.len());
+        let (mut entries, mut window_keys) = (Vec::with_capacity(3 * receipts.len()), HashSet::new());
         for (chunk, position) in receipts.chunks(CHUNK_RECEIPT_COUNT).zip(&placement.chunk_positions) {
             for (index, receipt) in chunk.iter().enumerate() {
                 entries.push(Entry::new(hasher.compute_id_key(&receipt.id), *position, index));
                 ReceiptStream::list_positions(receipt).for_each(|(stream, sequence)| {
                     entries.push(Entry::new(hasher.compute_stream_key(&stream, sequence), *position, index));
+                    let key =
+                        (sequence >= MIN_WINDOW_SEQUENCE).then(|| hasher.compute_window_key(&stream, block.height));
+                    let new_key = key.filter(|key| window_keys.insert(*key));
+                    entries.extend(new_key.map(|key| Entry::new(key, *position, index)));
                 });
             }
         }

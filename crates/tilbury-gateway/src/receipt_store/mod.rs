@@ -18,7 +18,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use self::key::BUCKET_SIZE;
+pub(crate) use self::key::{BUCKET_SIZE, MIN_WINDOW_SEQUENCE};
 pub use self::log::ReceiptRetention;
 pub use self::reader::{BlockReceiptProofs, ReceiptReader};
 pub use self::store::{BlockReceipts, ReceiptSource, ReceiptStore};

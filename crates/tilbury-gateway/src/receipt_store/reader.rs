@@ -3,14 +3,13 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use itertools::Itertools;
-use tilbury_api::ReceiptStream;
+use tilbury_api::{HeightRange, ReceiptStream};
 use tilbury_storage::RecordReader;
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{Height, Receipt, ReceiptProof, TransactionId};
 
 use super::index::IndexView;
-use super::key::{BUCKET_SIZE, Entry};
+use super::key::{BUCKET_SIZE, Entry, WINDOW_SIZE};
 use super::run::select_entries;
 use super::segment::{BlockRecord, CHUNK_RECEIPT_COUNT, ChunkHeader, GROUP_CHUNK_COUNT, LogView, Position, Result};
 
@@ -50,6 +49,8 @@ struct LocatedReceipt {
 pub struct ReceiptReader {
     log: LogView,
     index: Arc<IndexView>,
+    /// The stored heights.
+    ranges: Arc<[HeightRange]>,
     max_height: Height,
     segment: LastValue<u64, Option<RecordReader>>,
     chunk: LastValue<Position, (ChunkHeader, Vec<Receipt>)>,
@@ -59,10 +60,11 @@ pub struct ReceiptReader {
 }
 
 impl ReceiptReader {
-    pub(super) fn new(log: LogView, index: Arc<IndexView>, max_height: Height) -> Self {
+    pub(super) fn new(log: LogView, index: Arc<IndexView>, ranges: Arc<[HeightRange]>, max_height: Height) -> Self {
         Self {
             log,
             index,
+            ranges,
             max_height,
             segment: LastValue(None),
             chunk: LastValue(None),
@@ -121,14 +123,43 @@ impl ReceiptReader {
         heights: &RangeInclusive<Height>,
     ) -> Result<Option<u64>> {
         let compute_key = |sequence: &u64| self.index.hasher.compute_stream_key(stream, *sequence);
-        let (keys, mut entries) = (compute_key(sequences.start())..=compute_key(sequences.end()), Vec::new());
-        let runs = self.index.runs.iter().skip_while(|run| run.summary.last_block.height < *heights.start());
-        for run in runs.take_while_inclusive(|run| run.summary.last_block.height < *heights.end()) {
-            run.find_entries(&keys, &mut entries)?;
+        let keys = compute_key(sequences.start())..=compute_key(sequences.end());
+        self.search_heights(keys, heights, |receipt| stream.get_sequence(receipt).filter(|it| sequences.contains(it)))
+    }
+
+    /// Returns any sequence number from [`super::MIN_WINDOW_SEQUENCE`] on that `stream` has in the blocks `heights`.
+    pub(crate) fn search_windows(
+        &mut self,
+        stream: &ReceiptStream,
+        heights: &RangeInclusive<Height>,
+    ) -> Result<Option<u64>> {
+        for range in &*self.ranges.clone() {
+            let (mut height, last_height) =
+                (range.first_height.max(*heights.start()), range.last_height.min(*heights.end()));
+            while height <= last_height {
+                let window = height..=last_height.min(Height(height.0 | (WINDOW_SIZE - 1)));
+                self.index.iterate_runs(&window).try_for_each(|run| run.require_windows())?;
+                let key = self.index.hasher.compute_window_key(stream, height);
+                if let Some(sequence) = self.search_heights(key..=key, &window, |it| stream.get_sequence(it))? {
+                    return Ok(Some(sequence));
+                }
+                height = window.end().next();
+            }
         }
+        Ok(None)
+    }
+
+    /// Returns any result of `get_sequence` for the receipts in the blocks `heights` that have one of `keys`.
+    fn search_heights(
+        &mut self,
+        keys: RangeInclusive<u64>,
+        heights: &RangeInclusive<Height>,
+        get_sequence: impl Fn(&Receipt) -> Option<u64>,
+    ) -> Result<Option<u64>> {
+        let mut entries = Vec::new();
+        self.index.iterate_runs(heights).try_for_each(|run| run.find_entries(&keys, &mut entries))?;
         let memory_runs = self.index.memory_runs.iter().filter(|run| heights.contains(&run.block.height));
         entries.extend(memory_runs.flat_map(|run| run.find_entries(&keys)));
-        let get_sequence = |receipt: &Receipt| stream.get_sequence(receipt).filter(|it| sequences.contains(it));
         for entry in entries {
             let located = self.locate_match(&[entry], |receipt| get_sequence(receipt).is_some())?;
             if let Some(located) = located.filter(|located| heights.contains(&located.chunk_header.height)) {

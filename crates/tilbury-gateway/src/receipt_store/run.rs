@@ -14,7 +14,9 @@ use tilbury_types::encode;
 use super::key::Entry;
 use super::segment::{BlockSummary, Position, Result, SYNC_INTERVAL_SIZE};
 
-const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRIDX", version: 1 };
+const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRIDX", version: 2 };
+/// It lacks the entries of windows.
+const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
 pub(super) const ENTRY_SIZE: usize = size_of::<u128>();
 const PAGE_ENTRY_COUNT: usize = 256;
 const PAGE_SIZE: usize = PAGE_ENTRY_COUNT * ENTRY_SIZE;
@@ -35,6 +37,7 @@ pub(super) struct RunSummary {
 
 pub(super) struct Run {
     pub(super) summary: RunSummary,
+    pub(super) has_windows: bool,
     file: RecordReader,
     first_page_offset: u64,
     is_damaged: AtomicBool,
@@ -44,19 +47,30 @@ pub(super) struct Run {
 
 impl Run {
     pub(super) fn open(path: &Path, maintenance_requests: SyncSender<()>) -> Result<Self> {
-        let file = RecordReader::open(path, FORMAT)?;
+        let (file, has_windows) = match RecordReader::open(path, FORMAT) {
+            Err(StorageError::UnsupportedVersion { found: 1, .. }) => (RecordReader::open(path, FORMAT_1)?, false),
+            result => (result?, true),
+        };
         let record = file.read(FIRST_RECORD_OFFSET)?;
         let (summary, first_page_offset) = (file.decode(&record)?, record.get_end_offset());
-        Ok(Self { summary, file, first_page_offset, is_damaged: AtomicBool::new(false), maintenance_requests })
+        Ok(Self {
+            summary,
+            has_windows,
+            file,
+            first_page_offset,
+            is_damaged: AtomicBool::new(false),
+            maintenance_requests,
+        })
     }
 
     /// Writes the sorted `entries` to `path` atomically. Returns `false` if they end before `summary.entry_count`.
     pub(super) fn write(
         path: &Path,
         summary: RunSummary,
+        has_windows: bool,
         mut entries: impl Iterator<Item = std::result::Result<Entry, Box<StorageError>>>,
     ) -> Result<bool> {
-        let mut file = RecordFile::create_unpublished(path, FORMAT)?;
+        let mut file = RecordFile::create_unpublished(path, if has_windows { FORMAT } else { FORMAT_1 })?;
         file.append(0, &encode(&summary))?;
         let (mut buffer, mut written_size) = (Vec::with_capacity(WRITE_PAGE_COUNT * PAGE_SIZE), 0);
         while written_size < summary.entry_count as usize * ENTRY_SIZE {
@@ -81,9 +95,26 @@ impl Run {
         file.publish().map(|()| true)
     }
 
-    /// Returns whether the read of a page has failed.
+    /// Returns whether a read has failed, so that the run must be rebuilt.
     pub(super) fn is_damaged(&self) -> bool {
         self.is_damaged.load(Ordering::Relaxed)
+    }
+
+    fn request_rebuild(&self, error: &StorageError) {
+        if !self.is_damaged.swap(true, Ordering::Relaxed) {
+            tracing::warn!(%error, "rebuilding a damaged part of the receipt index");
+            // A full channel already holds a request.
+            let _ = self.maintenance_requests.try_send(());
+        }
+    }
+
+    /// Starts the rebuild of a run without windows, and fails. Few are ever searched by window, so an upgrade keeps them.
+    pub(super) fn require_windows(&self) -> Result<()> {
+        if self.has_windows {
+            return Ok(());
+        }
+        let (path, found, expected) = (self.get_path().into(), FORMAT_1.version, FORMAT.version);
+        Err(StorageError::UnsupportedVersion { path, found, expected }).inspect_err(|error| self.request_rebuild(error))
     }
 
     pub(super) fn get_path(&self) -> &Path {
@@ -97,13 +128,7 @@ impl Run {
     /// Returns the entries of page `index`, of which there is at least one.
     fn read_page(&self, index: u64) -> Result<Vec<Entry>> {
         let record = self.file.read(self.first_page_offset + index * (RECORD_HEADER_SIZE + PAGE_SIZE as u64));
-        let record = record.inspect_err(|error| {
-            if !self.is_damaged.swap(true, Ordering::Relaxed) {
-                tracing::warn!(%error, "rebuilding a damaged part of the receipt index");
-                // A full channel already holds a request.
-                let _ = self.maintenance_requests.try_send(());
-            }
-        })?;
+        let record = record.inspect_err(|error| self.request_rebuild(error))?;
         Ok(record.payload.as_chunks().0.iter().map(|bytes| Entry(u128::from_le_bytes(*bytes))).collect())
     }
 

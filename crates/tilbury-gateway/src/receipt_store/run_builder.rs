@@ -79,7 +79,7 @@ impl RunBuilder {
         let entry_count = count_entries(memory_runs) as u64;
         let summary = RunSummary { start_position, end_position, last_block, level: 0, entry_count };
         let path = self.allocate_run_path();
-        Run::write(&path, summary, memory_runs.iter().map(|run| run.entries.iter().copied()).kmerge().map(Ok))?;
+        Run::write(&path, summary, true, memory_runs.iter().map(|run| run.entries.iter().copied()).kmerge().map(Ok))?;
         self.open_run(&path)
     }
 
@@ -101,7 +101,8 @@ impl RunBuilder {
             .kmerge_by(|first, second| first.as_ref().ok() < second.as_ref().ok())
             .take_while(|entry| entry.is_ok() && !self.is_closing.load(Ordering::Relaxed));
         let path = self.allocate_run_path();
-        Run::write(&path, summary, entries)?.then(|| self.open_run(&path)).transpose()
+        let has_windows = inputs.iter().all(|run| run.has_windows);
+        Run::write(&path, summary, has_windows, entries)?.then(|| self.open_run(&path)).transpose()
     }
 
     /// Indexes the retained blocks in `range` of the log again. Returns `None` if the index closes meanwhile.

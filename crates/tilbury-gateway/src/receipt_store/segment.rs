@@ -13,6 +13,7 @@ use itertools::Itertools;
 use tilbury_storage::{
     FIRST_RECORD_OFFSET, FileFormat, RecordReader, StorageError, get_numbered_path, ignore_not_found,
 };
+use tilbury_types::merkle::{MerkleTree, hash_root};
 use tilbury_types::{Hash, Height, Receipt};
 
 pub(super) type Result<T> = std::result::Result<T, StorageError>;
@@ -157,18 +158,39 @@ impl LogView {
     fn find_previous_block(&self, height: Height) -> Result<Option<BlockSummary>> {
         let Some((_, file)) = self.find_segment(height.previous().unwrap_or_default())? else { return Ok(None) };
         let mut previous_block = None;
-        for record in file.iterate_records(FIRST_RECORD_OFFSET) {
-            let record = record?;
-            if record.kind == BLOCK_KIND {
-                let BlockRecord { summary, .. } = file.decode(&record)?;
-                if summary.height >= height {
-                    break;
-                }
-                previous_block = Some(summary);
+        for record in iterate_block_records(&file) {
+            let summary = record?.summary;
+            if summary.height >= height {
+                break;
             }
+            previous_block = Some(summary);
         }
         Ok(previous_block)
     }
+
+    /// Returns the `receipts_root` of each block from `first_height` on. It omits the rest of a segment after a corrupt
+    /// record, which must fail only the reads of that record.
+    pub(super) fn list_receipt_roots(&self, first_height: Height) -> Result<Vec<(Height, Hash)>> {
+        let (first_number, mut roots) = (self.find_segment(first_height)?.map_or(0, |(number, _)| number), Vec::new());
+        for number in self.numbers.iter().skip_while(|number| **number < first_number) {
+            let Some(file) = self.open_segment(*number)? else { continue };
+            for record in iterate_block_records(&file).take_while(|it| !matches!(it, Err(StorageError::Corrupt { .. })))
+            {
+                let BlockRecord { summary, receipt_count, group_nodes } = record?;
+                if summary.height >= first_height {
+                    let tree = MerkleTree::new(group_nodes);
+                    let top_node = tree.get_levels().last().and_then(|level| level.first());
+                    roots.push((summary.height, hash_root(receipt_count.into(), top_node.unwrap_or(&Hash::ZERO))));
+                }
+            }
+        }
+        Ok(roots)
+    }
+}
+
+fn iterate_block_records(file: &RecordReader) -> impl Iterator<Item = Result<BlockRecord>> {
+    let records = file.iterate_records(FIRST_RECORD_OFFSET).filter_ok(|record| record.kind == BLOCK_KIND);
+    records.map(|record| file.decode(&record?))
 }
 
 /// Opens the synced records of segment `number` in `directory`, or returns `None` if it was pruned.

@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 use tilbury_api::{ExportedBlock, HeightRange};
 use tilbury_storage::{FileLock, lock_directory};
 use tilbury_types::merkle::MerkleTree;
-use tilbury_types::{Height, Receipt};
+use tilbury_types::{Hash, Height, Receipt};
 
 use super::export::Exporter;
 use super::index::{Index, IndexView};
@@ -40,7 +40,7 @@ pub struct ReceiptStore {
 
 struct PublishedLog {
     view: LogView,
-    ranges: Vec<HeightRange>,
+    ranges: Arc<[HeightRange]>,
     total_size: u64,
 }
 
@@ -57,12 +57,13 @@ impl ReceiptSource {
     pub fn create_reader(&self, max_height: Height) -> ReceiptReader {
         // The writer publishes the log first, so this order yields a log that holds every indexed location.
         let index = self.index.read().clone();
-        ReceiptReader::new(self.log.read().view.clone(), index, max_height)
+        let log = self.log.read();
+        ReceiptReader::new(log.view.clone(), index, log.ranges.clone(), max_height)
     }
 
     /// Returns the stored heights in ascending order.
     pub fn list_ranges(&self) -> Vec<HeightRange> {
-        self.log.read().ranges.clone()
+        self.log.read().ranges.to_vec()
     }
 
     /// Returns the size of the log in bytes.
@@ -98,7 +99,7 @@ impl ReceiptStore {
         let view = log.get_view();
         let range_ends = view.list_range_ends(last_block)?;
         let source = ReceiptSource {
-            log: Arc::new(RwLock::new(PublishedLog { view, ranges: Vec::new(), total_size: 0 })),
+            log: Arc::new(RwLock::new(PublishedLog { view, ranges: Arc::default(), total_size: 0 })),
             index: index.get_shared_view(),
             exporter: Arc::new(Exporter::new()),
         };
@@ -115,6 +116,12 @@ impl ReceiptStore {
     /// Returns the height and the timestamp of the last block.
     pub fn get_last_block(&self) -> Option<(Height, u64)> {
         self.range_ends.last().map(|block| (block.height, block.timestamp_ms))
+    }
+
+    /// Returns the `receipts_root` of each readable block from `first_height` on, in ascending order.
+    pub(crate) fn list_receipt_roots(&self, first_height: Height) -> Result<Vec<(Height, Hash)>> {
+        let has_blocks = self.get_last_block().is_some_and(|(height, _)| height >= first_height);
+        if has_blocks { self.log.get_view().list_receipt_roots(first_height) } else { Ok(Vec::new()) }
     }
 
     /// Appends `block` and applies the retention limits. A height that is not above the last one has no effect.

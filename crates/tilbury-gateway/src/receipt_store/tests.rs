@@ -382,16 +382,54 @@ fn index_rebuild_stops_at_a_corrupt_receipt_until_its_segment_is_deleted() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: the search of a long stream is a sample")]
-fn known_issue_stream_range_lists_a_short_range_of_a_long_stream() {
-    let (_directory, mut store, mut history) = create_store(ARCHIVE);
-    history.append_blocks(&mut store, [1]);
+/// Returns a store that has one receipt of [`LANE_STREAM`], with the number `sequence`, at height 1,030 of 1,100.
+fn create_sparse_store(sequence: u64) -> (TempDir, ReceiptStore) {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.counters.insert(LANE_STREAM, sequence - 1);
+    history.append_blocks(&mut store, (1..=1100).map(|height| usize::from(height == 1030)));
+    (directory, store)
+}
+
+/// Returns the ranges of a very long [`LANE_STREAM`] below gaps at the `missing_heights`.
+fn list_earlier_ranges(store: &ReceiptStore, missing_heights: &[u64]) -> Result<Vec<(u64, u64)>, StorageError> {
     let (recent, imported) = Default::default();
-    let mut reader = ReceiptArchive { recent, executed: store.get_source().clone(), imported }.create_reader(Height(2));
-    let gaps = [HeightRange { first_height: Height(2), last_height: Height(2) }];
-    let mut count_ranges =
-        |counter| reader.find_stream_range(&LANE_STREAM, counter, &gaps).unwrap().earlier_ranges.len();
-    assert_eq!(count_ranges(131_071), 1);
-    assert_eq!(count_ranges(1 << 60), 1, "known issue: the search of a long stream is a sample");
+    let archive = ReceiptArchive { recent, executed: store.get_source().clone(), imported };
+    let gaps = missing_heights.iter().map(|it| HeightRange { first_height: Height(*it), last_height: Height(*it) });
+    let range = archive.create_reader(Height(2000)).find_stream_range(&LANE_STREAM, 1 << 60, &Vec::from_iter(gaps))?;
+    Ok(range.earlier_ranges.iter().map(|range| (range.first_sequence, range.last_sequence)).collect())
+}
+
+#[test]
+fn stream_range_lists_a_short_range_of_a_long_stream() {
+    for sequence in [1, MIN_WINDOW_SEQUENCE - 1, MIN_WINDOW_SEQUENCE, 1 << 50] {
+        let (_directory, store) = create_sparse_store(sequence);
+        for missing_heights in [&[1101][..], &[1029, 1031, 1101]] {
+            assert_eq!(list_earlier_ranges(&store, missing_heights).unwrap(), [(sequence, sequence)]);
+        }
+    }
+}
+
+#[test]
+fn run_of_format_1_serves_look_ups_and_is_rebuilt_for_a_search_by_window() {
+    let (directory, store) = create_sparse_store(1 << 50);
+    drop(store);
+    for path in list_files(&directory.path().join("index"), "run") {
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[8] = 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    let store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
+    let mut reader = store.get_source().create_reader(Height(2000));
+    assert_eq!(reader.prove_stream(&LANE_STREAM, 1 << 50..=u64::MAX, Height(0)).unwrap().len(), 1);
+    assert!(matches!(list_earlier_ranges(&store, &[1101]), Err(StorageError::UnsupportedVersion { found: 1, .. })));
+    wait_until(|| list_earlier_ranges(&store, &[1101]).is_ok());
+    assert_eq!(list_earlier_ranges(&store, &[1101]).unwrap(), [(1 << 50, 1 << 50)]);
+}
+
+#[test]
+fn lists_the_receipt_roots_across_segments() {
+    let (_directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [5, 0, 1, 17, 1024, 1025, 3073, 0]);
+    let expected = (2..=8).map(Height).map(|height| (height, history.get_block(height).tree.compute_root()));
+    assert_eq!(store.list_receipt_roots(Height(2)).unwrap(), Vec::from_iter(expected));
 }

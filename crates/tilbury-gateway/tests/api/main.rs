@@ -3,6 +3,7 @@
 
 mod bad_input;
 mod checkpoints;
+mod forks;
 mod load_balancers;
 mod proofs;
 mod retention;

@@ -273,22 +273,3 @@ async fn import_waits_for_the_older_headers_of_its_range() {
     let stores = tilbury_storage::list_file_numbers(&importer.directory.path().join("receipts"), "imported").unwrap();
     assert_eq!(stores, [1]);
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a transaction of another fork is reported as final")]
-async fn known_issue_gateway_keeps_the_receipts_of_another_fork() {
-    let (mut chain, mut fork) = (ScriptedChain::start(), ScriptedChain::start());
-    for (side, payment_count) in [(&mut chain, 0), (&mut fork, 1)] {
-        side.produce_blocks(2, payment_count).await;
-        side.stop_gateway().await;
-    }
-    let [directory, fork_directory] = [&chain, &fork].map(|side| side.directory.path().join("receipts"));
-    std::fs::remove_dir_all(&directory).unwrap();
-    std::fs::rename(fork_directory, directory).unwrap();
-    chain.start_gateway();
-    chain.repeat_finalizations().await;
-    chain.produce_blocks(1, 0).await;
-    let path = paths::fill_path(paths::TRANSACTION, fork.finalizations[0].0[0].receipts[0].id);
-    let status: serde_json::Value = chain.get_json(&path).await;
-    assert_ne!(status["state"], "final", "known issue: a transaction of another fork is reported as final");
-}

@@ -122,7 +122,7 @@ pub(crate) struct ScriptedChain {
     pub(crate) protocol_version: u16,
     /// The configuration of the next start.
     pub(crate) config: GatewayConfig,
-    gateway: Option<Gateway>,
+    pub(crate) gateway: Option<Gateway>,
     ledger: Ledger,
     writer: ChainWriter,
     head: BlockId,
