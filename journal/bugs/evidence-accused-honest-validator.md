@@ -5,6 +5,6 @@
 - **Cause:** Each checkpoint of a conflict was submitted as false, which accuses all of its signers.
 - **Fix:** The evidence names only keys that signed both statements. Checkpoints need `--slash-checkpoint-signers`. One refused
   item no longer stops the others.
-- **Cost:** The chain still accepts such a certificate from anyone, because that rule deters retired keys. Honest validators of an
-  abandoned fork stay exposed to it.
+- **Cost:** A block can still hold such a certificate, because that rule deters retired keys.
+  [Nodes refuse most of them](fork-checkpoint-slashes-honest-signers.md).
 - **Test:** `conflicting_checkpoints_freeze_only_within_the_signers_trusting_period`.

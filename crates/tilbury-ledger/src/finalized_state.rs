@@ -171,10 +171,11 @@ impl FinalizedState {
         self.state.staking.list_active_endpoints()
     }
 
-    /// Checks that `operation` would have an effect in a child of the finalized block. Signatures are not checked.
+    /// Checks that `operation` would have an effect in a child of the finalized block, and that a node may propose it.
+    /// Signatures are not checked.
     ///
     /// # Errors
-    /// Returns the reason why it would have none.
+    /// Returns the reason to refuse it.
     pub fn check_operation(&self, operation: &Operation) -> Result<(), OperationRejection> {
         self.state.staking.check_operation(operation, self.state.get_time_ms())
     }

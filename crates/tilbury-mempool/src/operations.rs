@@ -98,7 +98,7 @@ impl OperationPool {
         if environment.config.is_validator
             && !environment.is_penalized(&peer)
             && self.unverified.get(&peer).is_none_or(|queue| queue.len() < MAX_PEER_OPERATION_COUNT)
-            && let Some(operation) = screen_operation(&environment.get_view().state, operation)
+            && is_admissible(environment, &operation)
         {
             self.unverified.entry(peer).or_default().push_back(operation);
             self.start_verification(environment);
@@ -157,7 +157,7 @@ impl OperationPool {
     pub(crate) fn broadcast_due(&mut self, environment: &mut Environment) {
         let now_us = environment.time.monotonic_us;
         for (_, operation) in self.delayed.extract_if(.., |(due_us, _)| *due_us <= now_us).collect::<Vec<_>>() {
-            if environment.get_view().state.check_operation(&operation).err().is_none_or(|it| it.is_retryable()) {
+            if is_admissible(environment, &operation) {
                 self.broadcast_operation(environment, operation);
             }
         }
@@ -212,15 +212,7 @@ fn list_subjects(operation: &Operation) -> Vec<BlsPublicKey> {
     }
 }
 
-/// Returns `operation` if it can have an effect, or the evidence against it if it signs a false checkpoint.
-fn screen_operation(state: &FinalizedState, operation: Operation) -> Option<Operation> {
-    let Err(rejection) = state.check_operation(&operation) else { return Some(operation) };
-    if matches!(operation, Operation::CheckpointSignature(_)) {
-        let signed = operation.to_signed_statements().remove(0);
-        let evidence = Operation::Evidence(Evidence::FalseCheckpoint(Box::new(signed)));
-        if state.check_operation(&evidence).is_ok() {
-            return Some(evidence);
-        }
-    }
-    rejection.is_retryable().then_some(operation)
+/// Returns whether this node would propose `operation`, now or after the chain has advanced.
+fn is_admissible(environment: &Environment, operation: &Operation) -> bool {
+    environment.get_view().state.check_operation(operation).err().is_none_or(|rejection| rejection.is_retryable())
 }

@@ -1,5 +1,6 @@
 //! Checkpoint signatures, fence nonces and slashing. The caller has verified the signatures.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tilbury_types::{
@@ -44,6 +45,12 @@ pub enum OperationRejection {
     /// The evidence shows no offense, or its offenders are already slashed or retired.
     #[error("evidence shows no offense by a key that is still slashable")]
     NoSlashableOffender,
+    /// A block would apply the evidence, but nodes do not propose it.
+    #[error(
+        "the checkpoint's signers may be honest validators of another fork: those with a seat must hold at most a third \
+         of the current set's stake, and those without one more than a third"
+    )]
+    PossibleFork,
 }
 
 impl OperationRejection {
@@ -58,13 +65,33 @@ impl OperationRejection {
 }
 
 impl Staking {
-    /// Checks that `operation` has an effect in a block with the timestamp `time_ms`.
+    /// Checks that `operation` has an effect in a block with the timestamp `time_ms`, and that a node may propose it.
     pub(crate) fn check_operation(&self, operation: &Operation, time_ms: u64) -> Result<(), OperationRejection> {
         match operation {
             Operation::CheckpointSignature(signature) => self.check_checkpoint_signature(signature, time_ms),
             Operation::FenceNonce { nonce, vote_key, .. } => self.check_fence_nonce(vote_key, nonce, time_ms),
-            Operation::Evidence(evidence) => self.find_offenders(evidence, time_ms).map(drop),
+            Operation::Evidence(evidence @ Evidence::Conflict(_)) => self.find_offenders(evidence, time_ms).map(drop),
+            Operation::Evidence(evidence @ Evidence::FalseCheckpoint(_)) => {
+                let is_forged = self.is_retired_quorum(&self.find_offenders(evidence, time_ms)?);
+                is_forged.then_some(()).ok_or(OperationRejection::PossibleFork)
+            }
         }
+    }
+
+    /// Returns whether `vote_keys` can be the quorum of a former set that has lost control of the chain.
+    ///
+    /// Honest validators sign the checkpoints of their side of a fork, so a node accuses signers only where that deters.
+    /// Dishonest keys with over a third of the seats' stake could block the evidence anyway. Fewer keys than a quorum
+    /// deceive no client, and accepting those would let anyone split a certificate into its single signatures.
+    fn is_retired_quorum(&self, vote_keys: &[BlsPublicKey]) -> bool {
+        let set = &self.validator_set;
+        let exceeds_third = |stake: u128| 3 * stake > u128::from(set.get_total_stake().0);
+        let seated_stake = set.sum_stake(BTreeSet::from_iter(vote_keys.iter().filter_map(|key| set.find_seat(key))));
+        let unseated_keys = vote_keys.iter().filter(|key| set.find_seat(key).is_none());
+        let owners = BTreeSet::from_iter(unseated_keys.map(|key| self.get_key_record(key).owner));
+        let max_weight = set.get_seats().iter().map(|seat| seat.stake).max().unwrap_or_default();
+        let weights = owners.iter().map(|owner| self.get_candidate(owner).sum_slashable_stake().min(max_weight));
+        !exceeds_third(seated_stake.0.into()) && exceeds_third(weights.map(|weight| u128::from(weight.0)).sum())
     }
 
     /// Applies `operation` in a block with the timestamp `time_ms`, and returns the slashed amount.

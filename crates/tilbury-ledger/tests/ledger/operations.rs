@@ -1,8 +1,8 @@
 //! Checkpoint signatures, fence nonces and slashing.
 
 use tilbury_ledger::OperationRejection::{
-    self, AlreadyApplied, CheckpointMismatch, InactiveKey, NoSlashableOffender, OtherTerm, TooManyFenceNonces,
-    UnknownKey,
+    self, AlreadyApplied, CheckpointMismatch, InactiveKey, NoSlashableOffender, OtherTerm, PossibleFork,
+    TooManyFenceNonces, UnknownKey,
 };
 use tilbury_ledger::fixture::derive_authority_key;
 use tilbury_types::StakingAction::{Unbond, Unjail, Withdraw};
@@ -24,7 +24,12 @@ fn build_vote(term: u64, source_height: u64, target_height: u64, hash_byte: u8) 
 
 /// Checks that `operation` is accepted once, by the pool's check and by a block.
 fn assert_applies(chain: &mut TestChain, operation: Operation) {
-    assert_eq!((operation.verify(&chain.chain_id), chain.ledger.check_operation(&operation)), (Ok(()), Ok(())));
+    assert_eq!(chain.ledger.check_operation(&operation), Ok(()));
+    assert_block_applies(chain, operation);
+}
+
+fn assert_block_applies(chain: &mut TestChain, operation: Operation) {
+    assert_eq!(operation.verify(&chain.chain_id), Ok(()));
     assert_eq!(chain.add_block(&[], &[operation.clone(), operation.clone()]).applied_operations, [operation]);
     chain.assert_supplies();
 }
@@ -119,10 +124,41 @@ fn false_checkpoint_of_a_past_or_future_term_slashes_its_signers() {
     chain.advance_to(30);
     let past_evidence =
         chain.sign_false_checkpoint(&[0, 6], Checkpoint { root_slot: Slot(1), ..chain.get_checkpoint(1) });
-    assert_applies(&mut chain, past_evidence);
     let future_evidence = chain.sign_false_checkpoint(&[3], Checkpoint { term: Term(900), ..chain.get_checkpoint(1) });
-    assert_applies(&mut chain, future_evidence);
+    for evidence in [past_evidence, future_evidence] {
+        assert_block_applies(&mut chain, evidence);
+    }
     assert_eq!(get_jailed_owners(&chain), [0, 3, 6]);
+}
+
+/// Returns a chain on which the keys 0 to 5 have equal seats, and a checkpoint of another fork.
+fn create_forked_chain() -> (TestChain, Checkpoint) {
+    let mut chain = TestChain::with_version_3_genesis();
+    chain.advance_to(30);
+    let checkpoint = Checkpoint { root_slot: Slot(1), ..chain.get_checkpoint(1) };
+    (chain, checkpoint)
+}
+
+#[test]
+fn nodes_propose_a_false_checkpoint_only_against_a_retired_quorum() {
+    let (mut chain, checkpoint) = create_forked_chain();
+    for key_indices in [&[0, 1, 2, 3, 4][..], &[0, 1, 2, 6, 7, 8], &[0], &[6], &[0, 1, 6, 7]] {
+        let evidence = chain.sign_false_checkpoint(key_indices, checkpoint);
+        assert_eq!(chain.ledger.check_operation(&evidence), Err(PossibleFork), "{key_indices:?}");
+    }
+    let [forged, extended] = [[0, 1, 6, 7, 8], [2, 3, 6, 7, 8]].map(|it| chain.sign_false_checkpoint(&it, checkpoint));
+    assert_applies(&mut chain, forged);
+    assert_eq!(get_jailed_owners(&chain), [0, 1, 6, 7, 8]);
+    // Keys that are slashed already would risk nothing by adding their signatures to honest ones.
+    assert_eq!(chain.ledger.check_operation(&extended), Err(PossibleFork));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a block can slash an honest signer of another fork")]
+fn known_issue_signing_only_the_checkpoint_of_an_abandoned_fork_is_no_offense() {
+    let (mut chain, checkpoint) = create_forked_chain();
+    chain.add_block(&[], &[chain.sign_false_checkpoint(&[0], checkpoint)]);
+    assert!(get_jailed_owners(&chain).is_empty(), "known issue: a block can slash an honest signer of another fork");
 }
 
 #[test]

@@ -169,17 +169,3 @@ fn cross_check_detects_gateways_on_different_chains() {
         (client.get_conflict(), Height(0))
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: a fork's checkpoint is evidence against all of its signers")]
-fn known_issue_signing_only_the_checkpoint_of_an_abandoned_fork_is_no_offense() {
-    let (chain, fork) = build_rival_chains(500, 630);
-    let mut client = chain.create_client();
-    client.verify_checkpoint(&chain.prove_checkpoint(Term(0), Term(3)), chain.get_time_ms()).unwrap();
-    client.verify_checkpoint(&fork.prove_checkpoint(Term(0), Term(3)), chain.get_time_ms()).unwrap_err();
-    let evidence = client.get_conflict().unwrap().to_checkpoint_evidence().pop().unwrap();
-    assert!(
-        evidence.get_offenders().is_empty(),
-        "known issue: a fork's checkpoint is evidence against all of its signers"
-    );
-}

@@ -143,3 +143,21 @@ fn evidence_of_clients_has_one_job_and_a_bounded_queue() {
     let expected = [vec![Err(SubmitError::Overloaded); 7], vec![Ok(()); 33]].concat();
     assert_eq!(Vec::from_iter(node.effects.drain(..).map(get_result)), expected);
 }
+
+#[test]
+fn checkpoint_signature_of_another_fork_is_not_proposed_as_evidence() {
+    let mut node = Node::start_validator();
+    let checkpoint = Checkpoint::from_root(Term(0), node.ledger.get_finalized_header());
+    let checkpoint = Checkpoint { root_slot: Slot(1), ..checkpoint };
+    let signed = sign_statement(0, Statement::Checkpoint(checkpoint));
+    let (vote_key, signature) = (signed.signers[0], signed.signature);
+    let evidence = Evidence::FalseCheckpoint(Box::new(signed));
+    receive_operation(
+        &mut node,
+        0,
+        &Operation::CheckpointSignature(CheckpointSignature { checkpoint, vote_key, signature }),
+    );
+    receive_operation(&mut node, 1, &Operation::Evidence(evidence.clone()));
+    node.submit_input(MempoolInput::SubmitEvidence(SubmissionId(0), evidence));
+    assert_eq!((node.sent.len(), node.select_content().1), (0, vec![]));
+}
