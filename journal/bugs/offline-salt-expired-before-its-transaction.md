@@ -14,5 +14,5 @@ version.
 **Test:** `salt_of_an_offline_transaction_outlasts_the_longest_validity`.
 
 **Wrong guesses:** The docs first said that no two valid transactions with one salt can both succeed. A model tester showed that an
-offline one still succeeds 20 minutes after an ordinary one. Keeping every salt for 7 days would take 40 GB at 3,000 transfers/s, so
-that remains: `known_issue_offline_transaction_cannot_repeat_an_ordinary_one`.
+offline one still succeeds 20 minutes after an ordinary one. That is
+[partly fixed](offline-transaction-repeats-an-ordinary-one.md).

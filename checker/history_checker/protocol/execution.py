@@ -18,6 +18,7 @@ SINGLE_USE_SALT_MARKER = 0x4F4E
 SINGLE_USE_PERIOD_S = 900
 SINGLE_USE_BUCKET_S = 300
 OFFLINE_SALT_BUCKET_S = 86_400
+MAX_SHARED_SALT_COUNT = 1_048_576
 
 
 def _round_up(value: int, multiple: int) -> int:
@@ -129,12 +130,19 @@ class TransactionExecutor:
             code = execute_request(self._staking, self._accounts, item.sender, action)
             receipt = receipt._replace(code=code)
         if salt_prefix and receipt.code == ResultCode.SUCCESS:
-            expiry_s = _round_up(now_s + SINGLE_USE_PERIOD_S, SINGLE_USE_BUCKET_S)
-            if version >= 3 and item.max_fee is not None:
-                period_s = SINGLE_USE_PERIOD_S + MAX_OFFLINE_VALIDITY_MS // 1000
-                expiry_s = _round_up(now_s + period_s, OFFLINE_SALT_BUCKET_S)
-            self._replay_buckets.setdefault(expiry_s, {})[salt_prefix] = None
+            self._replay_buckets.setdefault(self._choose_salt_expiry(item), {})[salt_prefix] = None
         return receipt
+
+    def _choose_salt_expiry(self, item: Transaction) -> int:
+        """Return the bucket of the single-use salt of a successful transaction."""
+        end_s = self._staking.timestamp_ms // 1000 + SINGLE_USE_PERIOD_S
+        long_expiry_s = _round_up(end_s + MAX_OFFLINE_VALIDITY_MS // 1000, OFFLINE_SALT_BUCKET_S)
+        is_shared = bool(self._governance.get_controls(item.sender).signer_keys)
+        has_capacity = len(self._replay_buckets.get(long_expiry_s, ())) < MAX_SHARED_SALT_COUNT
+        is_long_lived = item.max_fee is not None or (is_shared and has_capacity)
+        if self._governance.protocol_version >= 3 and is_long_lived:
+            return long_expiry_s
+        return _round_up(end_s, SINGLE_USE_BUCKET_S)
 
     def _execute_transfer(
         self, transfer: Transfer, max_fee: int | None, receipt: Receipt

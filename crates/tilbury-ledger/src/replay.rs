@@ -23,6 +23,8 @@ use crate::parallel::map_tasks;
 const SALT_BUCKET_INTERVAL_S: u64 = 300;
 /// The same for a salt that must outlast every other offline transaction with that salt.
 const LONG_SALT_BUCKET_INTERVAL_S: u64 = 86_400;
+/// Number of keys from which a bucket of those salts takes no salt of an ordinary transaction, which pays no surcharge.
+const MAX_LONG_SALT_COUNT: u32 = 1 << 20;
 /// The expiry of an offline transaction is a multiple of this many seconds, so that a week has few buckets.
 const OFFLINE_BUCKET_INTERVAL_S: u64 = 3600;
 
@@ -265,6 +267,11 @@ impl ReplayWriter<'_> {
         self.find_bucket(key).map_or_else(|| self.parent.contains(key), |index| self.buckets[index].contains(key.words))
     }
 
+    /// Returns whether the open bucket `expiry_second` takes the long-lived salt of an ordinary transaction.
+    pub(crate) fn has_salt_capacity(&self, expiry_second: u64) -> bool {
+        self.seconds.binary_search(&expiry_second).is_ok_and(|index| self.buckets[index].length < MAX_LONG_SALT_COUNT)
+    }
+
     /// Adds `key`, which the window does not contain and which [`ReplayWindow::start_block`] has counted.
     #[inline]
     pub(crate) fn insert(&mut self, key: &ReplayKey) {
@@ -285,5 +292,22 @@ impl ReplayWriter<'_> {
             buckets.entry(second).or_insert_with(|| HashedBucket::new(second)).bucket = bucket;
         }
         ReplayWindow { buckets }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bucket_takes_1048576_long_lived_salts_of_ordinary_transactions() {
+        let (window, expiry_second) = (ReplayWindow::default(), ReplayKey::get_salt_second(0, true));
+        let mut writer = window.start_block([(expiry_second, 1 << 20)].into());
+        for salt in 0..1 << 20 {
+            assert!(writer.has_salt_capacity(expiry_second));
+            writer.insert(&ReplayKey::from_salt(&Address([0; 32]), salt, expiry_second));
+        }
+        assert!(!writer.has_salt_capacity(expiry_second));
+        assert!(!writer.finish_block(0).start_block([(expiry_second, 1)].into()).has_salt_capacity(expiry_second));
     }
 }

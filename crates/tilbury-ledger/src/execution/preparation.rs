@@ -19,7 +19,7 @@ pub(super) struct PreparedEntry {
     pub(super) replay_key: ReplayKey,
     /// A copy, so that the sequential part of execution does not wait for the batches' memory.
     pub(super) plain_transfer: Option<PlainTransfer>,
-    /// The replay bucket of its salt, if that is single-use.
+    /// The replay bucket of its salt, if that is single-use, for a sender without a signer set.
     pub(super) salt_second: Option<u64>,
 }
 
@@ -60,6 +60,10 @@ pub(super) fn prepare_runs(batches: &[Arc<Batch>], time_ms: u64, version: u16) -
                 *key_counts.entry(replay_key.expiry_second).or_default() += 1;
                 if let Some(second) = salt_second {
                     *key_counts.entry(second).or_default() += 1;
+                    // Whether the sender has a signer set is known only during execution.
+                    if version >= PROTOCOL_VERSION_3 && !is_long_lived {
+                        *key_counts.entry(ReplayKey::get_salt_second(time_ms, true)).or_default() += 1;
+                    }
                 }
                 addresses.extend([sender, entry.get_recipient().unwrap_or(sender)]);
                 let (position, plain_transfer) = ([batch_index as u16, entry_index], entry.get_plain_transfer());

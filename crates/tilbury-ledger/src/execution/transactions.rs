@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tilbury_types::{
-    Action, Address, Amount, Batch, PROTOCOL_VERSION_3, PlainTransfer, ResultCode, Transaction, Transfer,
+    Action, Address, Amount, Batch, PROTOCOL_VERSION_3, PlainTransfer, ResultCode, Transaction, TransactionBody,
+    Transfer,
 };
 
 use super::preparation::{PreparedEntry, PreparedRun};
@@ -66,11 +67,20 @@ impl Executor<'_> {
     fn execute_decoded(&mut self, entry: &PreparedEntry, parties: [AccountIndex; 2]) -> Option<Outcome> {
         let transaction @ Transaction { body, .. } = &get_entry(self.batches, entry.position).to_transaction();
         self.governance.check_controls(transaction).ok()?;
-        let is_exempt =
-            matches!(body.action, Action::Staking(_)) && self.governance.state.protocol_version < PROTOCOL_VERSION_3;
-        let salt_second = entry.salt_second.filter(|_| !is_exempt);
+        let salt_second = entry.salt_second.and_then(|second| self.choose_salt_second(body, second));
         let (entry, terms) = (PreparedEntry { salt_second, ..*entry }, FeeTerms::from_body(body));
         self.charge_and_run(&entry, parties[0], terms, |it, fee| it.execute_action(&body.action, parties, fee, terms))
+    }
+
+    /// Returns the bucket of the single-use salt of `body`, for which preparation has chosen `default_second`.
+    fn choose_salt_second(&self, body: &TransactionBody, default_second: u64) -> Option<u64> {
+        if self.governance.state.protocol_version < PROTOCOL_VERSION_3 {
+            return (!matches!(body.action, Action::Staking(_))).then_some(default_second);
+        }
+        // Another signer of a shared account can hold an offline transaction of the same row.
+        let is_shared = self.governance.get_controls(&body.sender).is_some_and(|controls| controls.signers.is_some());
+        let long_second = ReplayKey::get_salt_second(self.time_ms, true);
+        Some(if is_shared && self.replay.has_salt_capacity(long_second) { long_second } else { default_second })
     }
 
     /// Charges the fee unless the transaction is skipped, and then calls `run_action`, which can raise the fee.

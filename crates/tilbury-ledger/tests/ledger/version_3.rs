@@ -1,14 +1,14 @@
 //! The rules that protocol version 3 adds, and their absence in version 2.
 
-use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_owner_key};
-use tilbury_types::GovernanceAction::{ScheduleVersion, SetFees};
+use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key, derive_owner_key};
+use tilbury_types::GovernanceAction::{ScheduleVersion, SetFees, SetSigners};
 use tilbury_types::{
-    Action, Amount, AssetFees, ResultCode, Stake, StakingAction, Term, Transaction, TransactionBody, VersionSchedule,
-    to_single_use_salt,
+    Action, Amount, AssetFees, MAX_OFFLINE_VALIDITY_MS, ResultCode, SignerSet, Stake, StakingAction, Term, Transaction,
+    TransactionBody, VersionSchedule, to_single_use_salt,
 };
 
 use crate::governance::{build_offline_body, load_snapshot};
-use crate::test_chain::{TestChain, build_transfer};
+use crate::test_chain::{TestChain, build_transfer, get_address};
 
 const SUCCESS: ResultCode = ResultCode::SUCCESS;
 const SALT_USED: ResultCode = ResultCode::SALT_USED;
@@ -101,18 +101,38 @@ fn salt_of_an_offline_transaction_outlasts_the_longest_validity() {
     }
 }
 
+/// Gives account 3 a signer set that consists of its own key.
+pub(crate) fn share_account(chain: &mut TestChain) {
+    let action = SetSigners(SignerSet::new(1, vec![get_address(3)]).unwrap());
+    let transaction = chain.sign_governance(&derive_account_key(3), PAYMENT_ASSET, action);
+    assert_eq!(chain.execute_transactions(&[transaction]), [SUCCESS]);
+}
+
+/// Executes an ordinary transfer of account 3. Returns the result of an offline one with its salt in its last second.
+pub(crate) fn repeat_ordinary_transfer(chain: &mut TestChain) -> ResultCode {
+    let (salt, time_ms) = (to_single_use_salt(1), chain.get_next_time_ms());
+    let body = build_offline_body(chain, 3, build_transfer(1, 0, 1), 500);
+    let offline = TransactionBody { salt, valid_until_ms: time_ms + MAX_OFFLINE_VALIDITY_MS, ..body };
+    let ordinary = TransactionBody { offline_max_fee: None, valid_until_ms: time_ms, ..offline.clone() };
+    assert_eq!(chain.execute_transactions(&[chain.sign_jointly(&[3], &ordinary)]), [SUCCESS]);
+    chain.next_slot += 7 * DAY_S - 1;
+    chain.execute_transactions(&[chain.sign_jointly(&[3], &offline)])[0]
+}
+
 #[test]
-#[should_panic(expected = "known issue: the salt of an ordinary transaction lasts 15 minutes")]
+fn offline_transaction_of_a_shared_account_repeats_no_ordinary_one() {
+    let chains = create_chains().into_iter().chain([TestChain::with_version_2_genesis()]);
+    for (mut chain, expected) in chains.zip([SALT_USED, SALT_USED, SUCCESS]) {
+        share_account(&mut chain);
+        assert_eq!(repeat_ordinary_transfer(&mut chain), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the salt of a plain account's ordinary transaction lasts 15 minutes")]
 fn known_issue_offline_transaction_cannot_repeat_an_ordinary_one() {
-    let mut chain = TestChain::with_version_3_genesis();
-    let offline =
-        TransactionBody { salt: to_single_use_salt(1), ..build_offline_body(&chain, 0, build_transfer(1, 0, 1), 500) };
-    let ordinary =
-        TransactionBody { offline_max_fee: None, valid_until_ms: chain.get_next_time_ms(), ..offline.clone() };
-    assert_eq!(chain.execute_transactions(&[chain.sign_jointly(&[0], &ordinary)]), [SUCCESS]);
-    chain.next_slot += DAY_S;
-    let codes = chain.execute_transactions(&[chain.sign_jointly(&[0], &offline)]);
-    assert_eq!(codes, [SALT_USED], "known issue: the salt of an ordinary transaction lasts 15 minutes");
+    let code = repeat_ordinary_transfer(&mut TestChain::with_version_3_genesis());
+    assert_eq!(code, SALT_USED, "known issue: the salt of a plain account's ordinary transaction lasts 15 minutes");
 }
 
 /// The rules of version 2 cannot change, so a chain needs the switch.

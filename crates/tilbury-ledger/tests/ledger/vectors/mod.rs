@@ -55,6 +55,8 @@ fn version_3_chain_vectors_are_unchanged() {
     let mut scenario = TestChain::with_version_3_genesis();
     version_3::bond_twice(&mut scenario);
     version_3::repeat_offline_transfer(&mut scenario);
+    version_3::share_account(&mut scenario);
+    version_3::repeat_ordinary_transfer(&mut scenario);
     version_3::change_fees(&mut scenario);
     assert_matches_file("chain-version-3.json", &chain::build_vectors(&scenario));
 }
