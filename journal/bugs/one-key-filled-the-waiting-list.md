@@ -7,13 +7,21 @@
 
 **Cause:** The list had one limit for all senders.
 
-**Fix:** A holding gets half of the room that the others leave. A dozen keys can still fill the list, since keys are free. A
-newcomer is then refused, and can submit again once it is funded. A quarter of the list is kept for accepted transactions that lose
-their funds.
+**Fix:** A holding gets half of the room that the others leave. Of the 4,096 entries, 256 are kept for senders that have an
+account, which has a price, and 768 for accepted transactions that lose their funds. One sender could fill that last part too, and
+another's transfer was then dropped. A full list now drops from the sender that has the most such transactions, and never one that was
+admitted to wait.
+
+**What remains:** A dozen keys can still fill the rest. A newcomer without an account is then refused, and is accepted as soon as its
+funding is final. Until then it differs in nothing from a free key, so any bounded list must refuse it or drop an accepted transaction.
+A smaller share per key only raises the number of keys, which cost nothing. Keeping every transaction that loses its funds is
+unbounded too: an account can spend its balance behind 100,000 accepted transfers for one fee.
 
 **Cost:** An account whose funding is not final can have 1,536 transfers waiting, not 4,096.
 
-**Test:** `keys_without_accounts_neither_exclude_nor_displace_a_waiting_sender` and
+**Test:** `keys_without_accounts_neither_exclude_nor_displace_a_waiting_sender`,
+`keys_without_accounts_leave_room_for_an_account_that_waits_for_funds`,
+`excess_of_a_sender_that_loses_its_funds_drops_no_other_transaction` and
 `known_issue_keys_without_accounts_fill_the_waiting_list`.
 
 **Wrong guesses:** The first fix evicted the newest entry of the largest holding. A second model tester then used 4,096 keys with one

@@ -12,7 +12,7 @@ use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use tilbury_types::{Action, BatchEntry, SkipReason, StakingAction, TransactionError, TransactionId};
 
-use super::waiting::WaitingTransactions;
+use super::waiting::{WaitingEntry, WaitingTransactions};
 use crate::fees::{FinalView, Holding, Quote, get_fee_holding};
 
 /// The funded transactions that pay from one holding.
@@ -81,16 +81,21 @@ impl AcceptedTransactions {
     pub(super) fn has_capacity(&self, view: &FinalView, entry: &BatchEntry) -> bool {
         let may_wait = !entry.is_offline() || self.reservations.contains_key(entry.get_id());
         // The verification job reports why the state refuses a transaction.
-        (may_wait && self.waiting.has_capacity(entry))
+        (may_wait && self.waiting.has_capacity(view, entry))
             || view.check_entry(entry).map_or(true, |quote| self.find_cost(entry, quote).is_some())
     }
 
     /// Adds `entry`, which is not accepted yet. Returns it if it is funded, and otherwise keeps it waiting.
     pub(super) fn reserve_funds(&mut self, entry: BatchEntry, quote: Option<Quote>) -> Option<BatchEntry> {
-        let Some(cost) = self.find_cost(&entry, quote) else {
-            self.waiting.push_entry(entry);
+        self.reserve_or_wait(WaitingEntry { entry, was_funded: false }, quote)
+    }
+
+    fn reserve_or_wait(&mut self, waiting: WaitingEntry, quote: Option<Quote>) -> Option<BatchEntry> {
+        let Some(cost) = self.find_cost(&waiting.entry, quote) else {
+            self.waiting.push_entry(waiting);
             return None;
         };
+        let entry = waiting.entry;
         let commitment = self.commitments.entry(get_fee_holding(&entry)).or_default();
         commitment.reserved_total += cost;
         commitment.signature_count += entry.count_signatures();
@@ -114,7 +119,8 @@ impl AcceptedTransactions {
     /// Reserves funds for the funded `entries` again, and returns those that are still funded.
     pub(super) fn renew_reservations(&mut self, view: &FinalView, entries: &[BatchEntry]) -> Vec<BatchEntry> {
         entries.iter().for_each(|entry| self.remove_entry(entry));
-        entries.iter().filter_map(|entry| self.readmit_entry(view, entry.clone())).collect()
+        let entries = entries.iter().map(|entry| WaitingEntry { entry: entry.clone(), was_funded: true });
+        entries.filter_map(|entry| self.readmit_entry(view, entry)).collect()
     }
 
     /// Removes the waiting transactions that `view` funds, and returns them.
@@ -122,13 +128,13 @@ impl AcceptedTransactions {
         self.waiting.take_entries().into_iter().filter_map(|entry| self.readmit_entry(view, entry)).collect()
     }
 
-    /// As [`Self::reserve_funds`], but forgets `entry` if it is settled or its signers are revoked. It waits for the end
+    /// As [`Self::reserve_funds`], but forgets `waiting` if it is settled or its signers are revoked. It waits for the end
     /// of a freeze or of a high fee as it does for funds.
-    fn readmit_entry(&mut self, view: &FinalView, entry: BatchEntry) -> Option<BatchEntry> {
-        match view.check_entry(&entry) {
-            _ if view.is_settled(&entry) => None,
+    fn readmit_entry(&mut self, view: &FinalView, waiting: WaitingEntry) -> Option<BatchEntry> {
+        match view.check_entry(&waiting.entry) {
+            _ if view.is_settled(&waiting.entry) => None,
             Err(TransactionError::Skipped(SkipReason::UnknownSigner(_) | SkipReason::TooFewSignatures { .. })) => None,
-            result => self.reserve_funds(entry, result.ok().flatten()),
+            result => self.reserve_or_wait(waiting, result.ok().flatten()),
         }
     }
 }

@@ -1,23 +1,41 @@
 //! The accepted transactions that cannot enter a batch yet.
 //!
 //! They pay nothing while they wait, and each finalization checks all of them, so their number has a small limit. Keys
-//! are free, so no transaction displaces another.
+//! are free, so a submission displaces nothing, and keys without an account cannot take the room of accounts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashSet;
 use tilbury_types::{BatchEntry, TransactionId};
 
 use super::accepted::hash_signers;
-use crate::fees::{Holding, get_fee_holding};
+use crate::fees::{FinalView, Holding, get_fee_holding};
 
 const MAX_WAITING_COUNT: usize = 4096;
 /// The part that new submissions can fill. The rest is for accepted transactions that lose their funds.
-const MAX_ADMITTED_COUNT: usize = 3072;
+const MAX_ADMITTED_COUNT: usize = 3328;
+/// The part of that which senders without an account can fill.
+const MAX_ACCOUNTLESS_COUNT: usize = 3072;
+
+#[derive(Debug)]
+pub(super) struct WaitingEntry {
+    pub(super) entry: BatchEntry,
+    /// Whether it has lost its funds after its acceptance.
+    pub(super) was_funded: bool,
+}
+
+#[derive(Debug, Default)]
+struct HoldingQueue {
+    entries: Vec<WaitingEntry>,
+    /// Number of `entries` with [`WaitingEntry::was_funded`].
+    defunded_count: usize,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct WaitingTransactions {
-    queues: BTreeMap<Holding, Vec<BatchEntry>>,
+    queues: BTreeMap<Holding, HoldingQueue>,
+    /// Each positive [`HoldingQueue::defunded_count`], with its holding.
+    defunded_counts: BTreeSet<(usize, Holding)>,
     copy_keys: HashSet<(TransactionId, u64)>,
 }
 
@@ -32,19 +50,39 @@ impl WaitingTransactions {
     }
 
     /// Returns whether the newly submitted `entry` may wait. A holding gets half of the room that the others leave.
-    pub(super) fn has_capacity(&self, entry: &BatchEntry) -> bool {
-        self.copy_keys.len() + self.queues.get(&get_fee_holding(entry)).map_or(0, Vec::len) < MAX_ADMITTED_COUNT
+    pub(super) fn has_capacity(&self, view: &FinalView, entry: &BatchEntry) -> bool {
+        let count = self.copy_keys.len() + self.queues.get(&get_fee_holding(entry)).map_or(0, |it| it.entries.len());
+        count < MAX_ACCOUNTLESS_COUNT
+            || (count < MAX_ADMITTED_COUNT && view.state.get_account(&entry.get_sender()).is_some())
     }
 
-    /// Adds `entry` unless the list is full.
-    pub(super) fn push_entry(&mut self, entry: BatchEntry) {
-        if self.copy_keys.len() < MAX_WAITING_COUNT && self.copy_keys.insert(compute_copy_key(&entry)) {
-            self.queues.entry(get_fee_holding(&entry)).or_default().push(entry);
+    /// Adds `waiting`. A full list drops the newest defunded transaction of the holding that has the most of those.
+    pub(super) fn push_entry(&mut self, waiting: WaitingEntry) {
+        if !self.copy_keys.insert(compute_copy_key(&waiting.entry)) {
+            return;
+        }
+        let (holding, was_funded) = (get_fee_holding(&waiting.entry), waiting.was_funded);
+        self.queues.entry(holding).or_default().entries.push(waiting);
+        if was_funded {
+            self.update_defunded_count(holding, |count| count + 1);
+        }
+        if let Some(&(_, holding)) = self.defunded_counts.last().filter(|_| self.copy_keys.len() > MAX_WAITING_COUNT) {
+            let entries = &mut self.update_defunded_count(holding, |count| count - 1).entries;
+            let dropped = entries.remove(entries.iter().rposition(|it| it.was_funded).expect("the count was positive"));
+            self.copy_keys.remove(&compute_copy_key(&dropped.entry));
         }
     }
 
+    fn update_defunded_count(&mut self, holding: Holding, update: fn(usize) -> usize) -> &mut HoldingQueue {
+        let queue = self.queues.entry(holding).or_default();
+        self.defunded_counts.remove(&(queue.defunded_count, holding));
+        queue.defunded_count = update(queue.defunded_count);
+        self.defunded_counts.extend((queue.defunded_count > 0).then_some((queue.defunded_count, holding)));
+        queue
+    }
+
     /// Removes all transactions. Those of one holding are in the order of their arrival.
-    pub(super) fn take_entries(&mut self) -> Vec<BatchEntry> {
-        std::mem::take(self).queues.into_values().flatten().collect()
+    pub(super) fn take_entries(&mut self) -> Vec<WaitingEntry> {
+        std::mem::take(self).queues.into_values().flat_map(|queue| queue.entries).collect()
     }
 }

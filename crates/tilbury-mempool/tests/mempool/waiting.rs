@@ -128,14 +128,56 @@ fn backlog_of_a_frozen_sender_enters_no_further_batch_and_is_released() {
     assert_eq!(node.mempool.get_metrics().backlog_count, 0);
 }
 
-#[test]
-#[should_panic(expected = "known issue: keys without accounts fill the waiting list")]
-fn known_issue_keys_without_accounts_fill_the_waiting_list() {
-    let mut node = Node::start_gateway();
+/// Submits as many transfers as the gateway accepts from 14 keys without accounts.
+fn submit_accountless_flood(node: &mut Node) {
     for index in 0..14 {
         let entries = build_entries(100 + index, 0..(1536 >> index) + 1);
         entries.chunks(512).for_each(|chunk| _ = node.submit_entries(chunk));
     }
+}
+
+/// Imports a block in which each of the accounts `sender_indices` spends its whole balance.
+fn spend_balances(node: &mut Node, sender_indices: &[usize]) {
+    let entries = sender_indices.iter().map(|index| sign_transfer(*index, 0, get_address(7), BALANCE - 1));
+    node.import_block(&[to_batch(&Vec::from_iter(entries))]);
+}
+
+#[test]
+fn keys_without_accounts_leave_room_for_an_account_that_waits_for_funds() {
+    let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..50));
+    spend_balances(&mut node, &[1]);
+    submit_accountless_flood(&mut node);
+    assert!(node.submit_entries(&entries).iter().all(Result::is_ok));
+    node.import_block(&[to_batch(&[sign_transfer(2, 0, get_address(1), 100)])]);
+    assert_eq!(node.take_sent_entries(), entries);
+}
+
+#[test]
+fn excess_of_a_sender_that_loses_its_funds_drops_no_other_transaction() {
+    let (mut node, waiting, later) = (Node::start_gateway(), build_entries(100, 0..900), build_entries(2, 0..50));
+    node.advance_time(2 * SLOT_MS);
+    for entries in [&waiting, &build_entries(1, 0..4500)] {
+        assert!(node.submit_entries(entries).iter().all(Result::is_ok));
+    }
+    spend_balances(&mut node, &[1]);
+    import_empty_blocks(&mut node, 12);
+    assert!(node.submit_entries(&later).iter().all(Result::is_ok));
+    spend_balances(&mut node, &[2]);
+    import_empty_blocks(&mut node, 12);
+    for (recipient_index, expected_count) in [(2, later.len()), (100, waiting.len())] {
+        node.sent.clear();
+        node.import_block(&[to_batch(&[sign_transfer(3, 0, get_address(recipient_index), 2000)])]);
+        node.advance_time(SLOT_MS);
+        assert_eq!(node.count_sent_transactions(), expected_count);
+    }
+}
+
+/// Nothing distinguishes the last sender from the others before its funding is final.
+#[test]
+#[should_panic(expected = "known issue: keys without accounts fill the waiting list")]
+fn known_issue_keys_without_accounts_fill_the_waiting_list() {
+    let mut node = Node::start_gateway();
+    submit_accountless_flood(&mut node);
     let results = node.submit_entries(&build_entries(FUNDED_COUNT, 0..1));
     assert_ne!(results, [Err(SubmitError::Overloaded)], "known issue: keys without accounts fill the waiting list");
 }
