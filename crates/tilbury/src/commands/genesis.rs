@@ -60,7 +60,7 @@ enum Action {
         /// The ceremony file.
         #[arg(long, value_name = "FILE")]
         ceremony: PathBuf,
-        /// The directory of the two files.
+        /// The directory of the two files. Those of another chain are kept as NAME.replaced-N.
         #[arg(long, value_name = "DIRECTORY")]
         output_directory: PathBuf,
         /// The operators' registration files.
@@ -113,8 +113,8 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
             let mut allocation_bytes = Vec::new();
             ceremony.initial_state.write_to(&mut allocation_bytes)?;
             std::fs::create_dir_all(&output_directory).with_context(|| output_directory.display().to_string())?;
-            write_file_atomically(&output_directory.join("allocations.bin"), &allocation_bytes)?;
-            write_file_atomically(&output_directory.join("genesis.json"), &serde_json::to_vec_pretty(&genesis)?)?;
+            write_with_backup(&output_directory.join("allocations.bin"), &allocation_bytes, output)?;
+            write_with_backup(&output_directory.join("genesis.json"), &serde_json::to_vec_pretty(&genesis)?, output)?;
             print_summary(&genesis, output)
         }
         Action::Verify { genesis, allocations: path } => {
@@ -125,6 +125,23 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         }
         Action::Export { config, height, output: path } => write_export(&config, height.map(Height), &path, output),
     }
+}
+
+/// Writes `bytes` to `path`, and keeps a copy of any other content. Another chain's nodes and proofs need that file.
+fn write_with_backup(path: &Path, bytes: &[u8], output: Output) -> anyhow::Result<()> {
+    let old_bytes =
+        path.is_file().then(|| std::fs::read(path)).transpose().with_context(|| path.display().to_string())?;
+    if let Some(old_bytes) = old_bytes.filter(|old_bytes| old_bytes != bytes) {
+        let mut backup_paths = (1u64..).map(|number| path.with_added_extension(format!("replaced-{number}")));
+        let backup_path = backup_paths.find(|path| !path.exists()).expect("a directory is finite");
+        write_file_atomically(&backup_path, &old_bytes)?;
+        output.print_warning(format!(
+            "{} is replaced; its previous content is in {}",
+            path.display(),
+            backup_path.display()
+        ));
+    }
+    Ok(write_file_atomically(path, bytes)?)
 }
 
 fn write_export(config_path: &Path, height: Option<Height>, path: &Path, output: Output) -> anyhow::Result<()> {

@@ -123,7 +123,11 @@ fn operators_start_a_new_chain_from_the_exported_state() {
     for node in network.validators.iter().chain([&network.gateway]) {
         std::fs::remove_dir_all(node.get_path("data")).unwrap();
     }
+    let old_files = ["genesis.json", "allocations.bin"].map(|name| (name, workspace.read_file(name)));
     let assembled = network.assemble_genesis();
+    for (name, bytes) in old_files {
+        assert_eq!(workspace.read_file(&format!("{name}.replaced-1")), bytes);
+    }
     assert_ne!(assembled["chain_id"], exports[0][0]["chain_id"]);
     assert_eq!(assembled["assets"][1]["supply"], "1000000.00");
     network.start_nodes();
