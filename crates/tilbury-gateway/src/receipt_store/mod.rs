@@ -5,6 +5,7 @@
 //! immutable sorted `run`s, which a background thread merges, and rebuilds from the log if they are damaged.
 //! An index entry is only a hint: the reader checks the receipt that it points to.
 
+mod complete_segments;
 mod export;
 mod index;
 mod key;

@@ -15,7 +15,7 @@ use tilbury_storage::{
 use super::key::KeyHasher;
 use super::memory_run::{MemoryRun, count_entries, is_memory_full};
 use super::run::{ENTRY_SIZE, Run, RunSummary};
-use super::segment::{Position, RecoveredBlock, Result, open_synced_segment, read_block};
+use super::segment::{Position, RecoveredBlock, Result, is_damage, open_synced_segment, read_block};
 
 const SECRET_FORMAT: FileFormat = FileFormat { magic: *b"TLBYRKEY", version: 1 };
 const RUN_EXTENSION: &str = "run";
@@ -154,11 +154,6 @@ impl RunBuilder {
 
 fn sum_entry_counts(runs: &[Arc<Run>]) -> u64 {
     runs.iter().map(|run| run.summary.entry_count).sum()
-}
-
-/// Returns whether `error` concerns the content of a file, and not the process's access to it.
-fn is_damage(error: &StorageError) -> bool {
-    matches!(error, StorageError::Corrupt { .. } | StorageError::UnsupportedVersion { .. })
 }
 
 /// Returns the secret of the key hash. If it is missing or damaged, deletes the runs and creates another.

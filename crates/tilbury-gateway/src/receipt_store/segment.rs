@@ -126,15 +126,12 @@ impl LogView {
     }
 
     /// Returns the last block of each contiguous range of stored heights, in ascending order. A range ends at a gap
-    /// that the writer recorded, or at a lost segment. `last_block` is the last that was written.
-    pub(super) fn list_range_ends(&self, last_block: Option<BlockSummary>) -> Result<Vec<BlockSummary>> {
-        let mut resumed_heights = Vec::new();
-        for (previous, &number) in self.numbers.iter().tuple_windows().filter(|(low, high)| **low + 1 != **high) {
-            let path = get_segment_path(&self.directory, previous + 1);
-            tracing::warn!(path = %path.display(), "a receipt segment is lost, so its heights count as missing");
-            let first_block = self.open_segment(number)?.map_or(Ok(None), |file| read_first_block(&file))?;
-            resumed_heights.extend(first_block.map(|block| block.height));
-        }
+    /// that the writer recorded, or before one of `resumed_heights`. `last_block` is the last that was written.
+    pub(super) fn list_range_ends(
+        &self,
+        last_block: Option<BlockSummary>,
+        resumed_heights: &[Height],
+    ) -> Result<Vec<BlockSummary>> {
         let is_active_empty = read_first_block(&self.active_file)?.is_none();
         let mut next_end = if is_active_empty { self.find_previous_block(Height(u64::MAX))? } else { last_block };
         let mut range_ends = Vec::new();
@@ -155,7 +152,7 @@ impl LogView {
     }
 
     /// Returns the highest block below `height`. It reads up to one segment.
-    fn find_previous_block(&self, height: Height) -> Result<Option<BlockSummary>> {
+    pub(super) fn find_previous_block(&self, height: Height) -> Result<Option<BlockSummary>> {
         let Some((_, file)) = self.find_segment(height.previous().unwrap_or_default())? else { return Ok(None) };
         let mut previous_block = None;
         for record in iterate_block_records(&file) {
@@ -224,4 +221,9 @@ pub(super) fn read_block(file: &RecordReader, number: u64, offset: u64) -> Resul
     }
     let placement = Placement { chunk_positions, end_position: Position::new(number, record.get_end_offset()) };
     Ok(Some(RecoveredBlock { summary, receipts, placement }))
+}
+
+/// Returns whether `error` concerns the content of a file, and not the process's access to it.
+pub(super) fn is_damage(error: &StorageError) -> bool {
+    matches!(error, StorageError::Corrupt { .. } | StorageError::UnsupportedVersion { .. })
 }

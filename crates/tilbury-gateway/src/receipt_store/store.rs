@@ -1,5 +1,6 @@
 //! The writer of a store, and the state that it shares with readers.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use tilbury_storage::{FileLock, lock_directory};
 use tilbury_types::merkle::MerkleTree;
 use tilbury_types::{Hash, Height, Receipt};
 
+use super::complete_segments::CompleteSegments;
 use super::export::Exporter;
 use super::index::{Index, IndexView};
 use super::log::{ReceiptLog, ReceiptRetention};
@@ -31,6 +33,7 @@ pub struct BlockReceipts<'a> {
 /// The writer of the receipts. A crash loses only blocks that were appended after the last [`ReceiptStore::sync`].
 pub struct ReceiptStore {
     log: ReceiptLog,
+    complete_segments: CompleteSegments,
     index: Index,
     /// The last block of each contiguous range of heights, in ascending order.
     range_ends: Vec<BlockSummary>,
@@ -97,13 +100,14 @@ impl ReceiptStore {
             if index.is_memory_full() { index.write_run() } else { Ok(()) }
         })?;
         let view = log.get_view();
-        let range_ends = view.list_range_ends(last_block)?;
+        let (complete_segments, resumed_heights) = CompleteSegments::open(&view, retention.segment_size)?;
+        let range_ends = view.list_range_ends(last_block, &resumed_heights)?;
         let source = ReceiptSource {
             log: Arc::new(RwLock::new(PublishedLog { view, ranges: Arc::default(), total_size: 0 })),
             index: index.get_shared_view(),
             exporter: Arc::new(Exporter::new()),
         };
-        let mut store = Self { log, index, range_ends, source, _lock: lock };
+        let mut store = Self { log, complete_segments, index, range_ends, source, _lock: lock };
         store.publish_log();
         Ok(store)
     }
@@ -135,7 +139,15 @@ impl ReceiptStore {
             _ => block.height,
         };
         let summary = BlockSummary { height: block.height, timestamp_ms: block.timestamp_ms, contiguous_height };
+        let Range { start, end } = self.log.get_position_range();
         let placement = self.log.append_block(summary, block.receipts, block.tree)?;
+        if placement.end_position.get_segment_number() != end.get_segment_number() {
+            self.complete_segments.add_segment(
+                end.get_segment_number(),
+                end.get_offset(),
+                start.get_segment_number(),
+            )?;
+        }
         self.range_ends.pop_if(|last| last.contiguous_height == contiguous_height);
         self.range_ends.push(summary);
         self.prune_blocks(block.timestamp_ms, 0)?;

@@ -364,6 +364,29 @@ fn lost_segment_fails_reads_and_is_a_gap_after_a_restart() {
 }
 
 #[test]
+fn older_copy_of_a_segment_leaves_a_gap() {
+    // Earlier releases stored no lengths. With them, a lowered segment size does not make the copy pass as complete.
+    for (has_lengths, segment_size) in [(true, 1), (false, ARCHIVE.segment_size)] {
+        let (directory, mut store, mut history) = create_store(ARCHIVE);
+        history.append_blocks(&mut store, [1000, 1]);
+        store.sync().unwrap();
+        let path = &list_files(directory.path(), "log")[1];
+        let copy = std::fs::read(path).unwrap();
+        history.append_blocks(&mut store, [1, 1000, 1]);
+        drop(store);
+        std::fs::write(path, copy).unwrap();
+        std::fs::remove_dir_all(directory.path().join("index")).unwrap();
+        if !has_lengths {
+            std::fs::remove_file(directory.path().join("segment-lengths")).unwrap();
+        }
+        for _ in 0..2 {
+            let store = ReceiptStore::open(directory.path(), ReceiptRetention { segment_size, ..ARCHIVE }).unwrap();
+            assert_eq!(list_ranges(&store), [(1, 2), (5, 5)]);
+        }
+    }
+}
+
+#[test]
 fn index_rebuild_stops_at_a_corrupt_receipt_until_its_segment_is_deleted() {
     let (directory, mut store, mut history) = create_store(ARCHIVE);
     history.append_blocks(&mut store, [9; 3 * MAX_MEMORY_BLOCK_COUNT]);
