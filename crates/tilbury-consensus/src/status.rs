@@ -57,7 +57,7 @@ pub struct Status {
     pub is_yielding: bool,
     /// Whether the node signs.
     pub signing: SigningStatus,
-    /// Whether an active signer has lost its connections to a quorum or its trusted state, and signs nothing meanwhile.
+    /// Whether an active signer has lost the quorum that vouched for it or its trusted state, and so signs nothing.
     pub is_suspended: bool,
     /// The first term in which a fenced node signs again. `None` until its nonce is final.
     pub fence_end_term: Option<Term>,

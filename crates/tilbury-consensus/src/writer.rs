@@ -23,6 +23,10 @@ fn get_round(state: Option<SignerState>) -> Option<RoundId> {
     state?.round_watermark.map(|watermark| RoundId { term: watermark.term, round: watermark.round })
 }
 
+fn has_open_grants(state: Option<SignerState>) -> bool {
+    state.is_some_and(|state| state.has_open_grants)
+}
+
 #[derive(Debug)]
 pub(crate) struct Writer {
     requested_id: PersistId,
@@ -32,6 +36,8 @@ pub(crate) struct Writer {
     signer_state: Option<SignerState>,
     /// The round watermark on disk, followed by those of the outstanding writes.
     round_writes: VecDeque<(PersistId, Option<RoundId>)>,
+    /// The latest write that changed `has_open_grants`.
+    grant_write_id: PersistId,
     /// Authorized statements, each with the write that it waits for, once that is requested.
     statements: VecDeque<(Option<PersistId>, Statement)>,
     /// The same for commit certificates.
@@ -48,6 +54,7 @@ impl Writer {
             record,
             signer_state,
             round_writes,
+            grant_write_id: id,
             statements,
             commits: VecDeque::new(),
         }
@@ -60,6 +67,11 @@ impl Writer {
 
     pub(crate) fn get_stored_round(&self) -> Option<RoundId> {
         self.round_writes[0].1
+    }
+
+    /// Returns whether a restart would find `has_open_grants` set, whichever of the outstanding writes complete.
+    pub(crate) fn are_open_grants_stored(&self) -> bool {
+        has_open_grants(self.signer_state) && self.grant_write_id <= self.completed_id
     }
 
     /// Holds `statement`, which the signer has authorized, until the write that [`Self::assign_writes`] selects.
@@ -100,6 +112,9 @@ impl Writer {
         let (id, previous_signer_state) = (self.allocate_id(), std::mem::replace(&mut self.signer_state, signer_state));
         if get_round(self.signer_state) != get_round(previous_signer_state) {
             self.round_writes.push_back((id, get_round(self.signer_state)));
+        }
+        if has_open_grants(self.signer_state) != has_open_grants(previous_signer_state) {
+            self.grant_write_id = id;
         }
         let state = (record != self.record).then(|| record.clone());
         self.record = record;

@@ -94,6 +94,10 @@ pub enum Domain {
     VersionSignal = 33,
     /// The `allocations_hash` of a chain that starts with protocol version 3.
     Version3Allocations = 34,
+    /// A vote key's signature of its process's request for grants.
+    GrantRequest = 35,
+    /// A vote key's signature of a grant.
+    Grant = 36,
 }
 
 /// Incremental SHA-256 whose input starts with a domain tag.

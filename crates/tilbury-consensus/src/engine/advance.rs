@@ -48,7 +48,8 @@ impl Consensus {
     fn poll_sync_and_signer(&mut self, may_sign: bool) {
         let (now_us, finalized_height) = (self.time.monotonic_us, self.tree.get_finalized().height);
         let sync_view = SyncView::new(now_us, &self.peers, &self.terms, &self.tree, &self.pending);
-        self.sync.update_caught_up(&sync_view, self.time.slot_clock_ms, self.signer.is_starting());
+        let relayed_claims = self.signer.iterate_relayed_claims(now_us);
+        self.sync.update_caught_up(&sync_view, relayed_claims, self.time.slot_clock_ms, self.signer.is_starting());
         self.effects.extend(self.sync.poll(&sync_view));
         self.witness.set_position((self.tree.get_open_term(), finalized_height), self.rounds.get_id());
         if may_sign {
@@ -59,8 +60,9 @@ impl Consensus {
             finalized_height,
             is_caught_up: self.sync.is_caught_up,
             is_trusted: !self.sync.evidence.is_untrusted,
+            are_open_grants_stored: self.writer.are_open_grants_stored(),
         };
-        self.effects.extend(self.signer.poll(now_us, view).into_iter().map(|effect| match effect {
+        self.effects.extend(self.signer.poll(self.time, view).into_iter().map(|effect| match effect {
             SignerEffect::Send { to, message } => Effect::Send { to, message: Message::Signer(message) },
             SignerEffect::SubmitOperation(operation) => Effect::SubmitOperation(operation),
         }));

@@ -149,7 +149,7 @@ impl Consensus {
             }
             Input::PeerDisconnected(peer) => {
                 self.peers.disconnect_peer(peer);
-                self.signer.disconnect_peer(peer);
+                self.signer.disconnect_peer(self.time.monotonic_us, peer);
             }
             Input::BatchesAvailable(hash) => self.tree.record_batches(&hash),
             Input::BlockExecuted { hash, child_elected_set } => {

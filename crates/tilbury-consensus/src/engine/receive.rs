@@ -57,7 +57,7 @@ impl Consensus {
             }
             Message::Block(block) => self.receive_block(peer, block),
             Message::Signer(message) => {
-                self.signer.receive_message(peer, message, &self.witness);
+                self.signer.receive_message(self.time, peer, message, &self.terms, &self.witness);
                 Ok(true)
             }
         };

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use tilbury_types::{Height, MAX_FINALITY_LAG, NetworkKey, SeatIndex};
+use tilbury_types::{BlsPublicKey, Height, MAX_FINALITY_LAG, NetworkKey, SeatIndex};
 
 use super::table::{Peer, Peers};
 use crate::blocks::BlockTree;
@@ -159,7 +159,14 @@ impl SyncTracker {
     }
 
     /// Updates [`Self::is_caught_up`], at least once per status interval. `is_starting` tells whether the signer waits.
-    pub(crate) fn update_caught_up(&mut self, view: &SyncView<'_>, slot_clock_ms: u64, is_starting: bool) {
+    /// `relayed_claims` are the final heights in recent grants.
+    pub(crate) fn update_caught_up(
+        &mut self,
+        view: &SyncView<'_>,
+        relayed_claims: impl Iterator<Item = (BlsPublicKey, Height)>,
+        slot_clock_ms: u64,
+        is_starting: bool,
+    ) {
         let pause_us = view.now_us - self.last_update_us.replace(view.now_us).unwrap_or(view.now_us);
         if pause_us > self.timeouts.get_staleness_us() {
             self.stale_claims_end_us = view.now_us + self.timeouts.get_silence_us();
@@ -173,7 +180,10 @@ impl SyncTracker {
             let stake_ahead = view.set.sum_stake(view.select_seats(|height| view.is_far_ahead(height)));
             !view.is_far_ahead(view.proven_height) && !view.set.is_third(stake_ahead)
         } else {
-            let seats = view.select_seats(|height| height <= view.finalized_height).chain(view.set.own_seat);
+            let is_reached = |height| height <= view.finalized_height;
+            let relayed_claims = relayed_claims.filter(|(_, height)| is_reached(*height));
+            let relayed_seats = relayed_claims.filter_map(|(vote_key, _)| view.set.find_seat(Some(vote_key)));
+            let seats = view.select_seats(is_reached).chain(relayed_seats).chain(view.set.own_seat);
             view.proven_height <= view.finalized_height && view.set.set.is_quorum(view.set.sum_stake(seats))
         };
         let is_caught_up = is_confirmed_by_set

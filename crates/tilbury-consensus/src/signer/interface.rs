@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{BlsSecretKey, ChainId, ChainParameters, Hash, Height, NetworkKey, Operation, ValidatorSet};
 
+use super::GrantMessage;
 use crate::{SignatureScheme, StatementSignature};
 
 /// Settings that are fixed for the life of the process.
@@ -34,6 +35,8 @@ pub struct ChainView<'a> {
     pub is_caught_up: bool,
     /// Whether the node's state is within the trusting period, and has reached the trusted block.
     pub is_trusted: bool,
+    /// Whether `has_open_grants` is set in the signer file on disk, and in all of its outstanding writes.
+    pub are_open_grants_stored: bool,
 }
 
 /// Whether a node signs.
@@ -57,12 +60,12 @@ pub enum SigningStatus {
 pub enum SignerMessage {
     /// Asks for the latest statements that the sender's own vote key signed.
     SignatureRequest {
-        /// A random value that the response repeats.
+        /// A random value that the response repeats. Its first 16 bytes identify the sender's process.
         request_id: Hash,
     },
     /// Answers [`SignerMessage::SignatureRequest`].
     SignatureResponse {
-        /// The request's ID.
+        /// The request's ID, by which the sender vouches for the process. Zero while another one can hold its grant.
         request_id: Hash,
         /// The latest statement of each kind that the sender holds of the requester's vote key.
         statements: Vec<StatementSignature>,
@@ -71,6 +74,8 @@ pub enum SignerMessage {
     },
     /// The recipient and another of the sender's peers both sign with one vote key.
     DuplicateNotice,
+    /// A message from, to or about a process that has no sessions with a quorum.
+    Grant(Box<GrantMessage>),
 }
 
 /// An action for the engine.

@@ -2,13 +2,29 @@
 //!
 //! The network layer keeps one session per network key, and never lets another process replace a responsive one. So
 //! two processes with one vote key are either two peers here, or each peer is connected to only one of them. In that
-//! case at most one of them is connected to a quorum.
+//! case a quorum vouches for at most one of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tilbury_types::{BlsPublicKey, Hash, NetworkKey, Stake, ValidatorSet};
+use tilbury_types::{BlsPublicKey, Hash, NetworkKey, SeatIndex, Stake, ValidatorSet};
 
 use super::interface::{SignerEffect, SignerMessage};
+
+/// A random value that distinguishes the processes with one vote key. It is the first half of their request IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ProcessId([u8; 16]);
+
+impl ProcessId {
+    pub(super) fn from_request_id(request_id: &Hash) -> Self {
+        Self(std::array::from_fn(|index| request_id.0[index]))
+    }
+
+    /// Returns the request ID of this process that has the second half of `suffix`.
+    pub(super) fn to_request_id(self, mut suffix: Hash) -> Hash {
+        suffix.0[..self.0.len()].copy_from_slice(&self.0);
+        suffix
+    }
+}
 
 /// A peer's answer to this node's current signature request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,9 +35,13 @@ pub(super) enum Answer {
     Duplicate,
 }
 
-#[derive(Debug)]
-pub(super) struct Process {
+#[derive(Debug, Default)]
+pub(crate) struct Process {
     pub(super) vote_key: Option<BlsPublicKey>,
+    /// The ID in its latest request.
+    pub(super) id: Option<ProcessId>,
+    /// Whether it has repeated a request ID of this process. It then gives no other one a grant during the session.
+    pub(super) is_vouching: bool,
     /// Whether its latest status says that it signs.
     pub(super) is_signing: bool,
     /// Number of unanswered requests to it, up to 2. At most one response is verified per request.
@@ -30,6 +50,11 @@ pub(super) struct Process {
 }
 
 impl Process {
+    /// Returns whether it can count the session as part of its quorum. Version 0.2.0 signs without a request.
+    pub(super) fn can_count_session(&self) -> bool {
+        self.id.is_some() || self.is_signing
+    }
+
     pub(super) fn request_signatures(&mut self, peer: NetworkKey, request_id: Hash) -> SignerEffect {
         self.due_response_count = (self.due_response_count + 1).min(2);
         SignerEffect::Send { to: peer, message: SignerMessage::SignatureRequest { request_id } }
@@ -38,23 +63,26 @@ impl Process {
 
 /// The network layer bounds the number of connections.
 #[derive(Debug, Default)]
-pub(super) struct Processes(pub(super) BTreeMap<NetworkKey, Process>);
+pub(crate) struct Processes(pub(super) BTreeMap<NetworkKey, Process>);
 
 impl Processes {
     pub(super) fn insert(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
-        self.0.insert(peer, Process { vote_key, is_signing: false, due_response_count: 0, answer: None });
+        self.0.insert(peer, Process { vote_key, ..Process::default() });
         if self.iterate_duplicates(&peer).next().is_some() {
             tracing::warn!(?vote_key, %peer, "two connected processes have one vote key");
         }
     }
 
     /// Iterates over the other processes that have the vote key of `peer`.
-    pub(super) fn iterate_duplicates<'a>(&'a self, peer: &'a NetworkKey) -> impl Iterator<Item = &'a Process> {
+    pub(super) fn iterate_duplicates<'a>(
+        &'a self,
+        peer: &'a NetworkKey,
+    ) -> impl Iterator<Item = (&'a NetworkKey, &'a Process)> {
         let vote_key = self.0.get(peer).and_then(|process| process.vote_key);
         let is_duplicate = move |(other_peer, other): &(_, &Process)| {
             vote_key.is_some() && other.vote_key == vote_key && *other_peer != peer
         };
-        self.0.iter().filter(is_duplicate).map(|(_, process)| process)
+        self.0.iter().filter(is_duplicate)
     }
 
     /// Iterates over the processes that have `vote_key`.
@@ -62,23 +90,15 @@ impl Processes {
         self.0.values().filter(move |process| process.vote_key.as_ref() == Some(vote_key))
     }
 
-    /// Returns the stake in `set` of `added_key`, and of the keys with `answer`. `None` selects all connected keys.
-    pub(super) fn sum_stake(
-        &self,
-        set: &ValidatorSet,
-        answer: Option<Answer>,
-        added_key: Option<&BlsPublicKey>,
-    ) -> Stake {
-        let answered = self.0.values().filter(|process| answer.is_none() || process.answer == answer);
-        let vote_keys: BTreeSet<_> =
-            answered.filter_map(|process| process.vote_key.as_ref()).chain(added_key).collect();
-        set.sum_stake(vote_keys.into_iter().filter_map(|vote_key| set.find_seat(vote_key)))
+    /// Iterates over the vote keys of the processes that satisfy `predicate`.
+    pub(super) fn select_keys(&self, predicate: impl Fn(&Process) -> bool) -> impl Iterator<Item = &BlsPublicKey> {
+        self.0.values().filter(move |process| predicate(process)).filter_map(|process| process.vote_key.as_ref())
     }
 
     /// Returns whether the seats that see a duplicate of this node prevent a quorum, and so include an honest one.
     pub(super) fn is_duplicate_attested(&self, set: &ValidatorSet) -> bool {
-        self.0.values().any(|process| process.answer == Some(Answer::Duplicate))
-            && !set.is_quorum(Stake(set.get_total_stake().0 - self.sum_stake(set, Some(Answer::Duplicate), None).0))
+        let seats = find_seats(set, self.select_keys(|process| process.answer == Some(Answer::Duplicate)));
+        !seats.is_empty() && !set.is_quorum(Stake(set.get_total_stake().0 - set.sum_stake(seats).0))
     }
 
     pub(super) fn forget_answers(&mut self, forgotten: Answer) {
@@ -86,4 +106,12 @@ impl Processes {
             process.answer = process.answer.filter(|answer| *answer != forgotten);
         }
     }
+}
+
+/// Returns the seats of `vote_keys` in `set`.
+pub(super) fn find_seats<'a>(
+    set: &ValidatorSet,
+    vote_keys: impl Iterator<Item = &'a BlsPublicKey>,
+) -> BTreeSet<SeatIndex> {
+    vote_keys.filter_map(|vote_key| set.find_seat(vote_key)).collect()
 }

@@ -97,6 +97,10 @@ impl SignerRule {
         self.state.fence = Some(fence);
     }
 
+    pub(super) fn set_open_grants(&mut self, has_open_grants: bool) {
+        self.state.has_open_grants = has_open_grants;
+    }
+
     /// Raises the watermarks to a `statement` that another process has signed.
     pub(super) fn raise_to(&mut self, statement: &Statement) {
         self.state.raise_to(statement);

@@ -1,6 +1,6 @@
 //! The content of the signer file. No method lowers a watermark.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{Height, Statement, Term, Vote};
 
@@ -42,6 +42,23 @@ pub struct SignerState {
     pub recovered_height: Height,
     /// The latest fence. It remains after its term has begun, and then has no effect.
     pub fence: Option<Fence>,
+    /// Whether a [`super::Grant`] of this node can be unexpired. It is encoded only if it is set.
+    #[borsh(serialize_with = "write_trailing_flag", deserialize_with = "read_trailing_flag")]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_open_grants: bool,
+}
+
+fn write_trailing_flag(is_set: &bool, writer: &mut impl io::Write) -> io::Result<()> {
+    writer.write_all(if *is_set { &[1] } else { &[] })
+}
+
+fn read_trailing_flag(reader: &mut impl io::Read) -> io::Result<bool> {
+    let mut bytes = [0];
+    match (reader.read(&mut bytes)?, bytes) {
+        (0, _) => Ok(false),
+        (_, [1]) => Ok(true),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "has_open_grants must be absent or 1")),
+    }
 }
 
 /// The position of a node that has caught up, and whose watermarks cover every own statement that its peers show.
@@ -89,6 +106,7 @@ impl SignerState {
             ),
             recovered_height: self.recovered_height.max(other.recovered_height),
             fence: self.fence.max(other.fence),
+            has_open_grants: self.has_open_grants || other.has_open_grants,
         }
     }
 

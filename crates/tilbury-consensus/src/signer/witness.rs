@@ -5,7 +5,8 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use tilbury_types::{
-    BlsPublicKey, ChainId, Evidence, Height, Operation, QuorumSignature, SignedStatement, Statement, Term, ValidatorSet,
+    BlsPublicKey, BlsSignature, ChainId, Evidence, Height, Operation, QuorumSignature, SignedStatement, Statement,
+    Term, ValidatorSet,
 };
 
 use crate::{RoundId, SignatureScheme, StatementSignature, VerificationKey};
@@ -34,10 +35,18 @@ pub(super) fn verify_signature(
     vote_key: &BlsPublicKey,
     signed: &StatementSignature,
 ) -> bool {
-    vote_key.decompress().is_ok_and(|point| {
-        let signers = [VerificationKey { vote_key, point: &point }];
-        scheme.verify(&signed.statement.to_message(chain_id), &signed.signature, &signers)
-    })
+    verify_message(scheme, vote_key, &signed.statement.to_message(chain_id), &signed.signature)
+}
+
+pub(super) fn verify_message(
+    scheme: &dyn SignatureScheme,
+    vote_key: &BlsPublicKey,
+    message: &[u8],
+    signature: &BlsSignature,
+) -> bool {
+    vote_key
+        .decompress()
+        .is_ok_and(|point| scheme.verify(message, signature, &[VerificationKey { vote_key, point: &point }]))
 }
 
 #[derive(Debug, Default)]

@@ -3,6 +3,7 @@
 mod blocks;
 mod catching_up;
 mod chain;
+mod grants;
 mod handoff;
 mod migration;
 mod node;

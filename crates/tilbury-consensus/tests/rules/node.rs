@@ -31,6 +31,8 @@ pub(crate) struct TestNode {
     served_blocks: BTreeMap<Hash, TestBlock>,
     pub(crate) invalid_blocks: BTreeSet<Hash>,
     pub(crate) silent_seats: BTreeSet<usize>,
+    /// The seats whose grants seat 1 relays.
+    pub(crate) granting_seats: Vec<usize>,
     pub(crate) edit_status: StatusEditor,
     /// The driver's answers that match this wait in `held_inputs`.
     pub(crate) is_held: fn(&Input) -> bool,
@@ -68,6 +70,7 @@ impl TestNode {
             served_blocks: BTreeMap::new(),
             invalid_blocks: BTreeSet::new(),
             silent_seats: BTreeSet::new(),
+            granting_seats: Vec::new(),
             edit_status: Box::new(|_, _| ()),
             is_held: |_| false,
             held_inputs: Vec::new(),
@@ -110,9 +113,25 @@ impl TestNode {
                     Some(answer) if (self.is_held)(&answer) => self.held_inputs.push(answer),
                     answer => inputs.extend(answer),
                 }
+                inputs.extend(self.relay_grants(&effect));
                 self.effects.push((self.get_now_ms(), effect));
             }
         }
+    }
+
+    fn relay_grants(&self, effect: &Effect) -> Vec<Input> {
+        let Effect::Send { to, message: Message::Signer(SignerMessage::Grant(message)) } = effect else {
+            return vec![];
+        };
+        let GrantMessage::Request { request, .. } = **message else { return vec![] };
+        let build_input = |seat: &usize| {
+            let (key, finalized_height) = (derive_vote_key(*seat), self.get_status().finalized.height);
+            let grant = Grant { request, grantor: key.get_public_key(), finalized_height, statements: vec![] };
+            let signature = key.sign(&grant.to_message(&GENESIS.compute_chain_id()));
+            let message = SignerMessage::Grant(Box::new(GrantMessage::ForwardedGrant(grant, signature)));
+            Input::Message { from: *to, message: Message::Signer(message) }
+        };
+        self.granting_seats.iter().filter(|_| *to == get_peer(1)).map(build_input).collect()
     }
 
     fn answer_effect(&mut self, effect: &Effect) -> Option<Input> {

@@ -152,7 +152,7 @@ fn hide_own_signatures(message: &SignerMessage) -> Option<Bytes> {
         SignerMessage::SignatureResponse { request_id, .. } => {
             SignerMessage::SignatureResponse { request_id, statements: Vec::new(), has_duplicate: false }
         }
-        SignerMessage::DuplicateNotice => return None,
+        SignerMessage::DuplicateNotice | SignerMessage::Grant(_) => return None,
     };
     Some(encode(&Message::Signer(replacement)).into())
 }

@@ -1,5 +1,7 @@
 //! Lost, old, moved and duplicated signer files.
 
+mod failed_links;
+
 use serde_json::{Value, json};
 use tilbury_storage::{FileFormat, write_atomic_file};
 use tilbury_types::{Hash, Height, Slot, Term, encode};

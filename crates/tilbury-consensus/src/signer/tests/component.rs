@@ -1,105 +1,22 @@
-use std::collections::BTreeSet;
-use std::sync::Arc;
-
+use tilbury_types::ChainParameters;
 use tilbury_types::Statement::{Lock, RoundAck, RoundProposal};
-use tilbury_types::{ChainParameters, NetworkKey, Operation};
 
+use super::network::Network;
 use super::*;
 use crate::BlsScheme;
 use crate::signer::SigningStatus::{Active, DuplicateKey, Fenced, Starting};
 use crate::signer::*;
 
-/// The seat of each process. The last process is a duplicate of the first.
-const SEAT_INDICES: [usize; 5] = [0, 1, 2, 3, 0];
+/// The process that is a duplicate of process 0.
 const DUPLICATE: usize = 4;
-const STEP_US: u64 = 50_000;
-
-/// Signers that exchange their messages without delay. No block becomes final unless a test says so.
-struct Network {
-    signers: Vec<Signer>,
-    witnesses: Vec<Witness>,
-    links: BTreeSet<(usize, usize)>,
-    set: ValidatorSet,
-    finalized_height: Height,
-    now_us: u64,
-    operations: Vec<Operation>,
-}
-
-fn to_peer(index: usize) -> NetworkKey {
-    NetworkKey([index as u8; 32])
-}
 
 impl Network {
-    /// Connects the four seats. Process 0 has loaded `state`, and all are in round 10 of term 0.
+    /// Connects four seats. Process 0 has loaded `state`.
     fn new(state: Option<SignerState>) -> Self {
-        let build_signer = |index: usize| {
-            let config = SignerConfig {
-                chain_id: CHAIN_ID,
-                parameters: ChainParameters::new(0, 4),
-                vote_key: Some(derive_vote_key(SEAT_INDICES[index])),
-                random_seed: [index as u8; 32],
-                signature_scheme: Arc::new(BlsScheme),
-            };
-            let mut signer = Signer::new(config, if index == 0 { state } else { Some(SignerState::default()) }, 0);
-            signer.enter_round(Term(0), Round(10));
-            signer
-        };
-        let mut network = Self {
-            signers: (0..SEAT_INDICES.len()).map(build_signer).collect(),
-            witnesses: SEAT_INDICES.map(|_| Witness::new(CHAIN_ID, Arc::new(BlsScheme))).into(),
-            links: BTreeSet::new(),
-            set: build_set(),
-            finalized_height: Height(5),
-            now_us: 0,
-            operations: Vec::new(),
-        };
-        (0..4).for_each(|index| network.set_links(index, index + 1..4, true));
+        let mut network = Self::connect_seats(4, std::sync::Arc::new(BlsScheme));
+        network.restart_process(0, state);
+        network.add_process(0);
         network
-    }
-
-    fn set_links(&mut self, index: usize, others: impl IntoIterator<Item = usize>, is_connected: bool) {
-        for (first, second) in others.into_iter().flat_map(|other| [(index, other), (other, index)]) {
-            if is_connected {
-                self.links.insert((first, second));
-                self.signers[first].connect_peer(to_peer(second), Some(get_vote_key(SEAT_INDICES[second])));
-            } else {
-                self.links.remove(&(first, second));
-                self.signers[first].disconnect_peer(to_peer(second));
-            }
-        }
-    }
-
-    fn run_for(&mut self, duration_ms: u64) {
-        for _ in 0..duration_ms * 1000 / STEP_US {
-            self.now_us += STEP_US;
-            for &(from, to) in &self.links {
-                let is_signing = self.signers[from].is_signing(Term(0));
-                self.signers[to].observe_status(to_peer(from), is_signing);
-            }
-            (0..self.signers.len()).for_each(|index| self.poll_signer(index));
-        }
-    }
-
-    fn poll_signer(&mut self, index: usize) {
-        let view = ChainView {
-            validator_set: &self.set,
-            finalized_height: self.finalized_height,
-            is_caught_up: true,
-            is_trusted: true,
-        };
-        for effect in self.signers[index].poll(self.now_us, view) {
-            match effect {
-                SignerEffect::Send { to, message } => {
-                    let to = usize::from(to.0[0]);
-                    self.signers[to].receive_message(to_peer(index), message, &self.witnesses[to]);
-                }
-                SignerEffect::SubmitOperation(operation) => self.operations.push(operation),
-            }
-        }
-        if self.signers[index].is_recovery_due() {
-            self.signers[index].recover(self.finalized_height, None);
-        }
-        assert!(self.signers[index].get_next_deadline_us().is_none_or(|deadline_us| deadline_us > self.now_us));
     }
 
     /// Returns the statuses of process 0 and its duplicate.
@@ -127,6 +44,7 @@ fn waits_for_a_new_final_block_and_then_raises_the_round_watermark() {
 fn wait_ends_without_a_final_block_but_not_without_a_quorum() {
     let mut network = Network::new(Some(SignerState::default()));
     network.set_links(0, [2, 3], false);
+    network.filter_grant_message = Box::new(|_, _| false);
     network.run_for(5000);
     assert_eq!([0, 1].map(|index| network.signers[index].get_status()), [Starting, Active]);
     network.set_links(0, [2], true);
@@ -198,6 +116,7 @@ fn recovery_waits_for_a_quorum_and_keeps_the_shown_statements() {
     network.witnesses[3].observe_signature(get_vote_key(0), &sign_statement(0, vote));
     network.signers[0].request_recovery(5_000_000);
     network.set_links(0, [2, 3], false);
+    network.filter_grant_message = Box::new(|_, _| false);
     network.run_for(6000);
     assert_eq!(network.signers[0].get_status(), Fenced);
     network.set_links(0, [3], true);
@@ -263,7 +182,7 @@ fn less_than_a_third_of_the_stake_cannot_stop_a_signer() {
     let mut network = Network::new(Some(SignerState::default()));
     network.run_for(3200);
     for (sender, expected) in [(1, Active), (2, DuplicateKey)] {
-        network.signers[0].receive_message(to_peer(sender), SignerMessage::DuplicateNotice, &network.witnesses[0]);
+        network.deliver_message(sender, 0, SignerMessage::DuplicateNotice);
         network.run_for(50);
         assert_eq!(network.signers[0].get_status(), expected);
     }
@@ -290,17 +209,19 @@ fn signer_without_a_connected_quorum_signs_nothing_until_a_quorum_has_answered_a
     }
 }
 
-/// To this signer, the two seats that it cannot reach could be connected to a copy of it.
 #[test]
-#[should_panic(expected = "known issue: a signer with sessions to at most half of the other seats is suspended")]
-fn known_issue_signer_stops_although_one_peer_relays_the_quorum() {
+fn duplicate_does_not_collect_confirmations_from_successive_reconnections() {
     let mut network = Network::new(Some(SignerState::default()));
     network.run_for(3200);
-    network.set_links(0, [2, 3], false);
-    network.signers[0].enter_round(Term(0), Round(11));
-    network.run_for(50);
-    let can_sign = network.signers[0].can_sign(Term(0));
-    assert!(can_sign, "known issue: a signer with sessions to at most half of the other seats is suspended");
+    for seat in 1..4 {
+        network.set_links(0, [seat], false);
+        network.set_links(DUPLICATE, [seat], true);
+        network.run_for(500);
+        assert!(!network.signers[DUPLICATE].can_sign(Term(0)), "seat {seat}");
+        network.set_links(0, [seat], true);
+        network.run_for(500);
+    }
+    assert_eq!(network.get_statuses(), [Active, DuplicateKey]);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! Unit tests of the signer, and the statements that they share.
 
 mod component;
+mod grants;
+mod network;
 mod rule;
 mod witness;
 
@@ -47,5 +49,10 @@ fn sign_statement(seat_index: usize, statement: Statement) -> StatementSignature
 
 /// Returns a set of four equal seats.
 fn build_set() -> ValidatorSet {
-    ValidatorSet::new((0..4).map(|index| Seat { vote_key: get_vote_key(index), stake: Stake(1) }).collect()).unwrap()
+    build_equal_set(4)
+}
+
+fn build_equal_set(seat_count: usize) -> ValidatorSet {
+    ValidatorSet::new((0..seat_count).map(|index| Seat { vote_key: get_vote_key(index), stake: Stake(1) }).collect())
+        .unwrap()
 }

@@ -1,20 +1,23 @@
 //! The signer of a running node.
 
+mod messages;
+mod vouching;
+
 use std::collections::BTreeSet;
 
 use tilbury_types::{
-    BlsPublicKey, BlsSignature, Domain, Hash, Height, NetworkKey, Operation, Round, RoundBlock, Statement, Term, Vote,
-    hash_value,
+    BlsPublicKey, BlsSignature, Domain, Hash, Height, NetworkKey, Operation, Round, RoundBlock, Statement, Term, Time,
+    Vote, hash_value,
 };
 
-use super::interface::{ChainView, SignerConfig, SignerEffect, SignerMessage, SigningStatus};
-use super::processes::{Answer, Processes};
+use super::grants::{Grantor, Relay, Requester};
+use super::interface::{ChainView, SignerConfig, SignerEffect, SigningStatus};
+use super::processes::{Answer, ProcessId, Processes};
 use super::rule::{SignerError, SignerRule, get_statement_term};
-use super::startup::{StartupTimeouts, StartupWait};
+use super::startup::StartupWait;
 use super::state::{Fence, Recovery, SignerState};
+use super::timeouts::SignerTimeouts;
 use super::watermark::RoundWatermark;
-use super::witness::{WITNESSED_KIND_COUNT, Witness, verify_signature};
-use crate::StatementSignature;
 
 /// A fence nonce that no final block holds yet.
 #[derive(Clone, Copy, Debug)]
@@ -25,31 +28,38 @@ struct PendingNonce {
 
 /// Decides whether the node may sign a statement, and signs it. It is the only holder of the vote key.
 ///
-/// Call [`Signer::poll`] after every input of the engine, and at [`Signer::get_next_deadline_us`].
+/// Call [`Signer::poll`] after every input of the engine, at [`Signer::get_next_deadline_us`], and once per status
+/// interval.
 pub struct Signer {
     config: SignerConfig,
     own_key: Option<BlsPublicKey>,
-    timeouts: StartupTimeouts,
+    process_id: ProcessId,
+    timeouts: SignerTimeouts,
     rule: SignerRule,
     /// The statements that this process has authorized at the current watermarks.
     authorized_statements: BTreeSet<Statement>,
     /// The node's round. The watermark follows it, except during the wait.
     round: Option<RoundWatermark>,
-    round_start_us: u64,
     /// The round watermark at the latest start of the wait, and the round that the process loaded or recovered.
     restored_rounds: [Option<RoundWatermark>; 2],
     wait: Option<StartupWait>,
     processes: Processes,
+    /// The time of the next requests to the peers that do not vouch for this process, outside a wait.
+    next_retry_us: u64,
+    requester: Requester,
+    relay: Relay,
+    grantor: Grantor,
     has_duplicate: bool,
-    /// The term for whose set the connected peers are known to be a quorum.
+    /// The term for whose set the peers that vouch for this process are known to be a quorum.
     connected_term: Option<Term>,
     is_recovery_requested: bool,
     /// Whether only the requested recovery keeps `wait` from ending.
     is_recovery_due: bool,
     pending_nonce: Option<PendingNonce>,
     random_count: u64,
-    /// The time and the open term of the latest poll.
+    /// The time, the final height and the open term of the latest poll.
     now_us: u64,
+    finalized_height: Height,
     open_term: Term,
     effects: Vec<SignerEffect>,
 }
@@ -58,18 +68,24 @@ impl Signer {
     /// Returns a signer that starts its wait. `state` is `None` if the signer file is missing or corrupt.
     pub fn new(config: SignerConfig, state: Option<SignerState>, now_us: u64) -> Self {
         let own_key = config.vote_key.as_ref().map(|key| key.get_public_key());
+        let timeouts = SignerTimeouts::new(config.parameters.slot_duration_ms);
+        let has_inherited_grants = own_key.is_some() && state.is_none_or(|state| state.has_open_grants);
         let state = own_key.map_or_else(SignerState::default, |_| state.unwrap_or_else(SignerState::new_fenced));
         let mut signer = Self {
             own_key,
-            timeouts: StartupTimeouts::new(config.parameters.slot_duration_ms),
+            process_id: ProcessId::from_request_id(&hash_value(Domain::Statement, &config.random_seed)),
+            timeouts,
             config,
             rule: SignerRule::new(state),
             authorized_statements: BTreeSet::new(),
             round: None,
-            round_start_us: now_us,
             restored_rounds: [state.round_watermark, None],
             wait: None,
             processes: Processes::default(),
+            next_retry_us: now_us,
+            requester: Requester::new(timeouts),
+            relay: Relay::new(timeouts),
+            grantor: Grantor::new(timeouts, now_us, has_inherited_grants),
             has_duplicate: false,
             connected_term: None,
             is_recovery_requested: false,
@@ -77,6 +93,7 @@ impl Signer {
             pending_nonce: None,
             random_count: 0,
             now_us,
+            finalized_height: Height(0),
             open_term: Term(0),
             effects: Vec::new(),
         };
@@ -129,7 +146,7 @@ impl Signer {
         self.is_signing(term) && !self.is_suspended()
     }
 
-    /// Returns whether the process has lost its connections to a quorum, or its trusted state, after its wait at start.
+    /// Returns whether the process has lost the quorum that vouched for it, or its trusted state, after its wait at start.
     pub fn is_suspended(&self) -> bool {
         self.wait.as_ref().is_some_and(|wait| wait.is_resumption)
     }
@@ -160,9 +177,6 @@ impl Signer {
     /// Records the node's round, starting with the one that it loaded. Authorize the previous round's lock first.
     pub fn enter_round(&mut self, term: Term, round: Round) {
         let round = RoundWatermark { term, round };
-        if self.round != Some(round) {
-            self.round_start_us = self.now_us;
-        }
         if self.round.replace(round).is_none() && self.restored_rounds[0].is_some() {
             self.restored_rounds[1] = Some(round);
         }
@@ -266,79 +280,18 @@ impl Signer {
         }
     }
 
-    /// Handles a new connection. `vote_key` is the key that `peer` has proved.
-    ///
-    /// Every new peer is asked for the key's statements, also before and after the wait: its set can be out of date.
-    pub fn connect_peer(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
-        self.processes.insert(peer, vote_key);
-        self.connected_term = None;
-        let request_id =
-            self.wait.as_ref().filter(|wait| wait.has_requested).map_or(Hash::ZERO, |wait| wait.request_id);
-        let process = self.processes.0.get_mut(&peer).filter(|_| self.own_key.is_some());
-        self.effects.extend(process.map(|process| process.request_signatures(peer, request_id)));
-    }
-
-    /// Handles the end of a connection.
-    pub fn disconnect_peer(&mut self, peer: NetworkKey) {
-        self.processes.0.remove(&peer);
-        self.connected_term = None;
-    }
-
-    /// Handles a status in which `peer` says whether it signs.
-    pub fn observe_status(&mut self, peer: NetworkKey, is_signing: bool) {
-        let Some(process) = self.processes.0.get_mut(&peer) else { return };
-        process.is_signing = is_signing;
-        if is_signing && self.processes.iterate_duplicates(&peer).any(|other| other.is_signing) {
-            self.effects.push(SignerEffect::Send { to: peer, message: SignerMessage::DuplicateNotice });
-        }
-    }
-
-    /// Handles a `message` from the connected `peer`.
-    pub fn receive_message(&mut self, peer: NetworkKey, message: SignerMessage, witness: &Witness) {
-        let Some(process) = self.processes.0.get_mut(&peer) else { return };
-        match message {
-            SignerMessage::SignatureRequest { request_id } => {
-                let Some(vote_key) = process.vote_key else { return };
-                let has_duplicate =
-                    Some(vote_key) == self.own_key || self.processes.iterate_duplicates(&peer).next().is_some();
-                let statements = witness.get_latest_signatures(&vote_key);
-                let message = SignerMessage::SignatureResponse { request_id, statements, has_duplicate };
-                self.effects.push(SignerEffect::Send { to: peer, message });
-            }
-            SignerMessage::SignatureResponse { request_id, statements, has_duplicate } => {
-                let Some(due_count) = process.due_response_count.checked_sub(1) else { return };
-                process.due_response_count = due_count;
-                let answer = if has_duplicate { Answer::Duplicate } else { Answer::Confirmed };
-                let answer = self.observe_shown_statements(&statements).then_some(answer);
-                if self.wait.as_ref().is_some_and(|wait| wait.request_id == request_id) {
-                    self.processes.0.entry(peer).and_modify(|process| process.answer = answer);
-                }
-            }
-            SignerMessage::DuplicateNotice => process.answer = Some(Answer::Duplicate),
-        }
-    }
-
-    /// Returns whether every statement that the watermarks do not cover has a valid signature.
-    fn observe_shown_statements(&mut self, statements: &[StatementSignature]) -> bool {
-        let Some(own_key) = self.own_key.filter(|_| statements.len() <= WITNESSED_KIND_COUNT) else { return false };
-        for signed in statements {
-            if !self.get_state().covers(&signed.statement) {
-                if !verify_signature(&*self.config.signature_scheme, &self.config.chain_id, &own_key, signed) {
-                    return false;
-                }
-                self.observe_own(&signed.statement);
-            }
-        }
-        true
-    }
-
-    /// Advances the wait and the fence, and returns the effects of all calls since the last poll.
-    pub fn poll(&mut self, now_us: u64, view: ChainView<'_>) -> Vec<SignerEffect> {
-        (self.now_us, self.open_term) = (now_us, self.config.parameters.get_open_term(view.finalized_height));
+    /// Advances the wait, the grants and the fence, and returns the effects of all calls since the last poll.
+    pub fn poll(&mut self, time: Time, view: ChainView<'_>) -> Vec<SignerEffect> {
+        (self.now_us, self.finalized_height) = (time.monotonic_us, view.finalized_height);
+        self.open_term = self.config.parameters.get_open_term(view.finalized_height);
         if let Some(own_key) = self.own_key {
+            self.requester.expire_grants(self.now_us);
             self.detect_duplicate(&view, &own_key);
-            self.check_connections(&view, &own_key);
-            self.advance_wait(&view, &own_key);
+            self.check_quorum(&view);
+            self.advance_wait(&view);
+            self.retry_requests();
+            self.request_grants(time, &view);
+            self.send_grants(&view);
             self.submit_nonce(&view, own_key);
         }
         std::mem::take(&mut self.effects)
@@ -355,9 +308,13 @@ impl Signer {
         hash_value(Domain::Statement, &(self.config.random_seed, self.random_count))
     }
 
+    fn generate_request_id(&mut self) -> Hash {
+        self.process_id.to_request_id(self.generate_random_hash())
+    }
+
     /// Starts the wait as after a restart, because another process may sign until it ends.
     fn start_wait(&mut self) {
-        self.wait = Some(StartupWait::new(self.timeouts, self.generate_random_hash(), self.now_us));
+        self.wait = Some(StartupWait::new(self.timeouts, self.generate_request_id(), self.now_us));
         self.rule = SignerRule::new(self.get_state());
         self.restored_rounds[0] = self.get_state().round_watermark;
         self.authorized_statements.clear();
@@ -380,37 +337,12 @@ impl Signer {
         }
     }
 
-    /// A copy with the same network key is invisible to this process, but it needs the sessions of a quorum too.
-    fn check_connections(&mut self, view: &ChainView<'_>, own_key: &BlsPublicKey) {
-        if !self.is_active() || (view.is_trusted && self.connected_term == Some(self.open_term)) {
-            return;
-        }
-        let set = view.validator_set;
-        if view.is_trusted && set.is_quorum(self.processes.sum_stake(set, None, Some(own_key))) {
-            self.connected_term = Some(self.open_term);
-        } else if !(view.is_trusted && self.is_quorum_relayed(view, own_key)) {
-            tracing::warn!(
-                view.is_trusted,
-                "signing is suspended until a quorum is connected and the state is trusted"
-            );
-            self.wait = Some(StartupWait::new_resumption(self.timeouts, self.generate_random_hash(), self.now_us));
-            self.processes.forget_answers(Answer::Confirmed);
-        }
-    }
-
-    /// Returns whether a quorum is connected through other seats, which each new round proves. Two copies have disjoint
-    /// sessions, so at most one is connected to a majority of the other seats.
-    fn is_quorum_relayed(&self, view: &ChainView<'_>, own_key: &BlsPublicKey) -> bool {
-        let set = view.validator_set;
-        let other_stake = set.get_total_stake().0 - set.sum_stake(set.find_seat(own_key)).0;
-        let connected_stake = self.processes.sum_stake(set, None, None).0;
-        connected_stake > other_stake / 2 && self.now_us < self.round_start_us + self.timeouts.relayed_round_us
-    }
-
-    fn advance_wait(&mut self, view: &ChainView<'_>, own_key: &BlsPublicKey) {
+    fn advance_wait(&mut self, view: &ChainView<'_>) {
         let Some(wait) = &mut self.wait else { return };
         wait.send_requests(self.now_us, view, &mut self.processes, &mut self.effects);
-        let is_complete = !self.has_duplicate && wait.is_complete(self.now_us, view, &self.processes, own_key);
+        let stake = self.sum_vouching_stake(view.validator_set);
+        let is_complete = !self.has_duplicate
+            && self.wait.as_ref().is_some_and(|wait| wait.is_complete(self.now_us, view, &self.processes, stake));
         self.is_recovery_due = is_complete && self.is_recovery_requested;
         if is_complete && !self.is_recovery_requested {
             self.end_wait();

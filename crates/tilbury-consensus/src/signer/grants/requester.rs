@@ -1,0 +1,108 @@
+//! Requests grants for this process, and holds them until they expire.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tilbury_types::{BlsPublicKey, BlsSignature, Hash, Height, SignerBitmap, Term, Time};
+
+use super::{Arrival, ExcludedPaths, Grant, GrantMessage, GrantRequest};
+use crate::signer::processes::Processes;
+use crate::signer::timeouts::SignerTimeouts;
+use crate::signer::{SignerConfig, SignerEffect};
+
+#[derive(Clone, Copy, Debug)]
+struct HeldGrant {
+    /// The time of its request. The lifetime counts from then, so it ends here before it ends at the grantor.
+    request_us: u64,
+    request_id: Hash,
+    finalized_height: Height,
+}
+
+#[derive(Debug)]
+pub(crate) struct Requester {
+    timeouts: SignerTimeouts,
+    /// The requests whose grants have not expired, the latest last, each with its time.
+    requests: VecDeque<(u64, GrantRequest)>,
+    request_count: u64,
+    /// The latest grant of each grantor.
+    grants: BTreeMap<BlsPublicKey, HeldGrant>,
+    /// Pairs of a relay's seated key and a grantor. Either of the two can have caused the failure.
+    excluded_paths: ExcludedPaths<(Option<BlsPublicKey>, BlsPublicKey)>,
+}
+
+impl Requester {
+    pub(crate) fn new(timeouts: SignerTimeouts) -> Self {
+        Self {
+            timeouts,
+            requests: VecDeque::new(),
+            request_count: 0,
+            grants: BTreeMap::new(),
+            excluded_paths: ExcludedPaths::new(),
+        }
+    }
+
+    /// Drops what has expired. A margin of 1% covers different rates of the two clocks.
+    pub(crate) fn expire_grants(&mut self, now_us: u64) {
+        let lifetime_us = self.timeouts.grant_lifetime_us / 100 * 99;
+        self.requests.retain(|(request_us, _)| now_us < request_us + lifetime_us);
+        self.grants.retain(|_, held| now_us < held.request_us + lifetime_us);
+    }
+
+    /// Iterates over the seats that have granted `request_id`. `None` selects all grants.
+    pub(crate) fn iterate_grantors(&self, request_id: Option<Hash>) -> impl Iterator<Item = &BlsPublicKey> {
+        let grants = self.grants.iter().filter(move |(_, held)| request_id.is_none_or(|id| id == held.request_id));
+        grants.map(|(grantor, _)| grantor)
+    }
+
+    /// Iterates over the grantors of the last two requests, each with the final height that it claims.
+    pub(crate) fn iterate_claims(&self, now_us: u64) -> impl Iterator<Item = (BlsPublicKey, Height)> {
+        let max_age_us = 2 * self.timeouts.grant_interval_us;
+        let grants = self.grants.iter().filter(move |(_, held)| now_us < held.request_us + max_age_us);
+        grants.map(|(grantor, held)| (*grantor, held.finalized_height))
+    }
+
+    pub(crate) fn is_request_due(&self, now_us: u64) -> bool {
+        self.requests.back().is_none_or(|(request_us, _)| now_us >= request_us + self.timeouts.grant_interval_us)
+    }
+
+    /// Returns a new request for each of `processes`, which forwards it to `seats` of `term`.
+    pub(crate) fn send_request(
+        &mut self,
+        time: Time,
+        request_id: Hash,
+        (term, seats): (Term, SignerBitmap),
+        config: &SignerConfig,
+        processes: &Processes,
+    ) -> Vec<SignerEffect> {
+        let secret_key = config.vote_key.as_ref().expect("only a process with a vote key requests grants");
+        let (vote_key, sequence_number) = (secret_key.get_public_key(), self.request_count);
+        let request = GrantRequest { vote_key, request_id, clock_ms: time.slot_clock_ms, sequence_number };
+        let signature = config.signature_scheme.sign(secret_key, &request.to_message(&config.chain_id));
+        self.requests.push_back((time.monotonic_us, request));
+        self.request_count += 1;
+        let message = GrantMessage::Request { request, signature, term, seats };
+        processes.0.keys().map(|peer| message.clone().into_effect(*peer)).collect()
+    }
+
+    /// Holds `grant` if it is new, its signature is valid and `check_statements` passes. Returns whether it does.
+    pub(crate) fn receive_grant(
+        &mut self,
+        arrival: &Arrival<'_>,
+        grant: &Grant,
+        signature: &BlsSignature,
+        check_statements: impl FnOnce() -> bool,
+    ) -> bool {
+        let Grant { request, grantor, finalized_height, .. } = *grant;
+        let Some(&(request_us, _)) = self.requests.iter().find(|(_, sent)| *sent == request) else { return false };
+        let verify = || {
+            arrival.verify_message(&grantor, &grant.to_message(&arrival.config.chain_id), signature)
+                && check_statements()
+        };
+        let is_accepted = arrival.terms.is_seated(Some(grantor))
+            && self.grants.get(&grantor).is_none_or(|held| held.request_us < request_us)
+            && self.excluded_paths.verify_from(arrival.time.monotonic_us, (arrival.seated_key, grantor), verify);
+        if is_accepted {
+            self.grants.insert(grantor, HeldGrant { request_us, request_id: request.request_id, finalized_height });
+        }
+        is_accepted
+    }
+}

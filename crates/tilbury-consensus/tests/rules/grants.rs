@@ -1,0 +1,64 @@
+//! The engine's part in grants. The signer's unit tests have several processes, with copies and lying seats.
+
+use tilbury_consensus::*;
+use tilbury_types::fixtures::derive_vote_key;
+use tilbury_types::*;
+
+use crate::chain::*;
+use crate::node::*;
+
+/// Returns seat 0, whose links to seats 3 to 6 have failed.
+fn start_with_failed_links(granting_seats: &[usize]) -> TestNode {
+    let mut node = TestNode::new(0);
+    node.granting_seats = granting_seats.to_vec();
+    (3..SEAT_COUNT).for_each(|seat| node.submit_input(Input::PeerDisconnected(get_peer(seat))));
+    node
+}
+
+#[test]
+fn certificates_end_no_suspension_but_the_grants_of_a_quorum_do() {
+    let mut node = start_with_failed_links(&[3]);
+    for round in 1..4 {
+        node.send_quorum(TestBlock::from_genesis().to_certificate(round));
+        node.wait_until(round * 5000);
+        assert!(node.get_status().is_suspended && node.get_status().round.round == Round(round + 1));
+    }
+    node.granting_seats.push(4);
+    for time_ms in (16_000..40_000).step_by(250) {
+        node.wait_until(time_ms);
+        assert!(!node.get_status().is_suspended, "at {time_ms} ms");
+    }
+    assert!(node.find_ack_time_ms(&TestBlock::from_genesis(), 4).is_some());
+}
+
+#[test]
+fn paused_validator_with_failed_links_is_caught_up_by_the_claims_in_grants() {
+    let mut node = start_with_failed_links(&[3, 4]);
+    node.pause_process(5000);
+    assert!(!node.get_status().is_caught_up);
+    node.wait_until(7000);
+    assert!(node.get_status().is_caught_up && !node.get_status().is_suspended);
+}
+
+#[test]
+fn grant_is_sent_only_once_the_signer_file_says_that_grants_are_open() {
+    let (mut node, key) = (start_with_failed_links(&[3, 4]), derive_vote_key(6));
+    let has_granted = |node: &TestNode| {
+        node.list_messages_to(1).iter().any(|message| match message {
+            Message::Signer(SignerMessage::Grant(message)) => matches!(**message, GrantMessage::Grant(..)),
+            _ => false,
+        })
+    };
+    node.wait_until(4000);
+    node.is_held = |input| matches!(input, Input::Persisted(_));
+    let (vote_key, clock_ms) = (key.get_public_key(), GENESIS_TIME_MS);
+    let request = GrantRequest { vote_key, request_id: Hash([1; 32]), clock_ms, sequence_number: 0 };
+    let message = GrantMessage::ForwardedRequest(request, key.sign(&request.to_message(&GENESIS.compute_chain_id())));
+    node.send_message(1, Message::Signer(SignerMessage::Grant(Box::new(message))));
+    node.wait_until(5000);
+    assert!(!has_granted(&node));
+    node.release_held_inputs();
+    assert!(has_granted(&node) && node.disk.signer_state.unwrap().has_open_grants);
+    node.wait_until(7500);
+    assert!(!node.disk.signer_state.unwrap().has_open_grants);
+}
