@@ -49,3 +49,30 @@ fn schedule_exit(exit_code: i32) {
         std::process::exit(exit_code);
     }));
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    const CHILD_VARIABLE: &str = "TILBURY_TEST_PANIC_CHILD";
+    const CHILD_TIMEOUT: Duration = Duration::from_secs(60);
+
+    /// The test runs itself as a child process, in which the panic's message exceeds the capacity of an unread pipe.
+    #[test]
+    fn panic_of_a_thread_ends_the_process_while_standard_error_is_full() {
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            let run_command = || {
+                std::thread::spawn(|| panic!("{}", "x".repeat(4 << 20)));
+                std::thread::sleep(CHILD_TIMEOUT);
+                std::process::exit(0)
+            };
+            return run_with_logging(Output { is_json: false }, run_command).unwrap();
+        }
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--nocapture", "panic_of_a_thread_ends_the_process"]).env(CHILD_VARIABLE, "1");
+        let mut child = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        assert_eq!(child.wait().unwrap().code(), Some(101));
+    }
+}

@@ -91,7 +91,14 @@ async fn run_node(config: NodeConfig, gateway_config: Option<GatewayConfig>) -> 
     }
     // With a handler, a write beyond the file size limit fails with an error that names the file.
     drop(signal(SignalKind::from_raw(tilbury_node::FILE_SIZE_SIGNAL))?);
-    let (role, mut gateway) = gateway_config.map(|it| open_gateway(&config, it)).transpose()?.unzip();
+    let mut wait_for_stop_signal = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    let node_config = config.clone();
+    let opening = tokio::task::spawn_blocking(move || gateway_config.map(|it| open_gateway(&node_config, it)));
+    let (role, mut gateway) = tokio::select! {
+        result = opening => result?.transpose()?.unzip(),
+        // A rebuild of the receipt index reads every receipt. The next start continues it, as after a crash.
+        () = wait_for_stop_signal() => return Ok(()),
+    };
     let node = tilbury_node::start_node(config, role).await?;
     let run_gateway = async {
         let Some(gateway) = &mut gateway else { return std::future::pending().await };
@@ -104,8 +111,7 @@ async fn run_node(config: NodeConfig, gateway_config: Option<GatewayConfig>) -> 
         biased;
         result = run_gateway => result.map_err(Into::into),
         error = node.wait_for_failure() => Err(error.into()),
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        () = wait_for_stop_signal() => Ok(()),
     };
     tracing::info!("shutting down");
     gateway.iter_mut().for_each(Gateway::stop_serving);

@@ -4,11 +4,12 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
 
 use sysinfo::Signal;
 
 use crate::network::Network;
-use crate::workspace::Workspace;
+use crate::workspace::{Workspace, wait_until};
 
 /// Returns the ends of a stream whose buffer is full, so that a write to the first blocks.
 fn create_full_stream() -> (UnixStream, UnixStream) {
@@ -33,6 +34,38 @@ fn node_votes_and_stops_while_its_standard_error_is_full_or_closed() {
         node.wait_for_vote();
         node.stop_process();
     }
+}
+
+#[test]
+fn failed_node_exits_with_code_1_while_its_standard_error_is_full_or_closed() {
+    let workspace = Workspace::create();
+    let node = &mut Network::prepare_ceremony(&workspace, 1, "").gateway;
+    for is_closed in [false, true] {
+        let (writer, reader) = create_full_stream();
+        let _reader = (!is_closed).then_some(reader);
+        // The genesis file does not exist.
+        node.start_with_standard_error(OwnedFd::from(writer).into());
+        assert_eq!(node.wait_for_exit(), Some(1));
+    }
+}
+
+pub(crate) fn create_pipe(path: &Path) {
+    assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+}
+
+#[test]
+fn gateway_stops_while_it_opens_its_receipt_store() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "");
+    network.assemble_genesis();
+    let (path, node) = (network.gateway.get_path("data/receipts/chain-id"), &mut network.gateway);
+    std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+    create_pipe(&path);
+    node.start_process();
+    // This returns once the node reads the pipe. That read outlasts the test, as the rebuild of a large index would.
+    let opener = std::thread::spawn(|| std::fs::File::options().write(true).open(path));
+    wait_until("the node reads the pipe", || opener.is_finished());
+    node.stop_process();
 }
 
 #[test]

@@ -190,7 +190,7 @@ impl<'a> Node<'a> {
         std::fs::remove_dir_all(self.get_path("data")).unwrap();
     }
 
-    fn wait_for_exit(&mut self) -> Option<i32> {
+    pub(crate) fn wait_for_exit(&mut self) -> Option<i32> {
         let mut process = self.process.take().unwrap();
         wait_until(&format!("{} has exited", self.name), || process.poll_success().is_some());
         process.0.wait().unwrap().code()
