@@ -74,7 +74,7 @@ impl Claim {
     }
 
     /// Returns whether this is a decision or a commit certificate.
-    pub(crate) fn is_deciding(&self) -> bool {
+    pub fn is_deciding(&self) -> bool {
         matches!(self, Self::Decision(_) | Self::Commit(_))
     }
 

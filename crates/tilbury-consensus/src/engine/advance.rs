@@ -304,7 +304,8 @@ impl Consensus {
         !plan.executable_blocks.is_empty()
     }
 
-    /// The block is written during its execution, so a later vote waits only for a small write.
+    /// The block is written during its execution, so a later vote waits only for a small write. A restored block can
+    /// be missing from the log, which ignores those that it has.
     fn execute_block(&mut self, id: BlockId) {
         let entry = self.tree.find_entry(id).expect("the plan names held blocks");
         let verify = |set: &_, quorum: Quorum| {
@@ -315,7 +316,7 @@ impl Consensus {
         match check_attestations(&self.tree, &self.terms, entry, verify) {
             Ok((lag_state, attestations)) => {
                 self.effects.push(Effect::ExecuteBlock { hash: id.hash, block: entry.block.clone() });
-                self.effects.extend((!entry.is_restored).then(|| self.writer.write_block(entry.block.clone())));
+                self.effects.push(self.writer.write_block(entry.block.clone()));
                 // The ledger has the result of a block that this node has built.
                 if entry.origin.is_some() {
                     self.execution_timer.record_start(self.time.monotonic_us, id.hash);

@@ -89,3 +89,41 @@ fn paused_node_needs_claims_that_were_not_queued_during_the_pause() {
     node.wait_until(4250);
     assert!(node.get_status().is_caught_up);
 }
+
+#[test]
+fn connected_node_without_a_seat_gets_one_slot_to_answer_a_starting_validator() {
+    for (has_silent_peer, expected) in [(false, SigningStatus::Active), (true, SigningStatus::Starting)] {
+        let mut node = load_node(Some(0));
+        node.silent_seats = (1..SEAT_COUNT).collect();
+        if has_silent_peer {
+            node.submit_input(Input::PeerConnected { peer: NetworkKey([99; 32]), vote_key: None });
+        }
+        node.wait_until(START_MS + 4000);
+        node.silent_seats.clear();
+        node.wait_until(START_MS + 4750);
+        assert_eq!(node.get_status().signing, expected);
+        node.wait_until(START_MS + 5250);
+        assert_eq!(node.get_status().signing, SigningStatus::Active);
+    }
+}
+
+#[test]
+fn sync_replaces_the_fetches_of_a_node_that_is_far_behind_until_it_has_failed() {
+    let (mut node, chain) = (TestNode::new(0), build_chain(6));
+    let is_fetching = |node: &TestNode| {
+        let mut changes = node.select_effects(|effect| match effect {
+            Effect::FetchBlock { .. } => Some(true),
+            Effect::CancelBlockFetch(_) => Some(false),
+            _ => None,
+        });
+        changes.pop().unwrap()
+    };
+    node.send_quorum(chain[6].to_attestation());
+    assert!(is_fetching(&node));
+    node.edit_status = Box::new(|_, status| status.progress.finalized_height = Height(5));
+    node.wait_until(500);
+    assert!(node.get_status().is_syncing && !is_fetching(&node));
+    node.submit_input(Input::SyncFinished { failed_peers: vec![] });
+    node.wait_until(1000);
+    assert!(node.get_status().is_syncing && is_fetching(&node));
+}

@@ -53,7 +53,7 @@ fn grant_is_sent_only_once_the_signer_file_says_that_grants_are_open() {
     node.is_held = |input| matches!(input, Input::Persisted(_));
     let (vote_key, clock_ms) = (key.get_public_key(), GENESIS_TIME_MS);
     let request = GrantRequest { vote_key, request_id: Hash([1; 32]), clock_ms, sequence_number: 0 };
-    let message = GrantMessage::ForwardedRequest(request, key.sign(&request.to_message(&GENESIS.compute_chain_id())));
+    let message = GrantMessage::ForwardedRequest(request, key.sign(&request.to_message(&CHAIN_ID)));
     node.send_message(1, Message::Signer(SignerMessage::Grant(Box::new(message))));
     node.wait_until(5000);
     assert!(!has_granted(&node));

@@ -127,7 +127,7 @@ impl TestNode {
         let build_input = |seat: &usize| {
             let (key, finalized_height) = (derive_vote_key(*seat), self.get_status().finalized.height);
             let grant = Grant { request, grantor: key.get_public_key(), finalized_height, statements: vec![] };
-            let signature = key.sign(&grant.to_message(&GENESIS.compute_chain_id()));
+            let signature = key.sign(&grant.to_message(&CHAIN_ID));
             let message = SignerMessage::Grant(Box::new(GrantMessage::ForwardedGrant(grant, signature)));
             Input::Message { from: *to, message: Message::Signer(message) }
         };

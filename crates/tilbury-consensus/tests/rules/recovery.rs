@@ -53,6 +53,16 @@ fn silent_seat_or_connected_node_prevents_a_recovery_without_the_final_block() {
 }
 
 #[test]
+fn only_seat_of_its_own_set_is_not_recovered_without_a_peer() {
+    let mut disk = build_empty_disk();
+    disk.tip.child_validator_set = ValidatorSet::new(SET.get_seats()[..1].to_vec()).unwrap().into();
+    assert_eq!(finish_recovery(start_recovery_from(disk.clone(), None)), Ok(vec![]));
+    let mut node = start_recovery_from(disk, None);
+    (1..SEAT_COUNT).for_each(|seat| node.submit_input(Input::PeerDisconnected(get_peer(seat))));
+    assert_eq!(finish_recovery(node), Err(RecoveryObstacle::NoPeer));
+}
+
+#[test]
 fn unproven_claim_prevents_a_recovery_also_after_it_has_ended() {
     let edits: [fn(&mut Progress); 3] =
         [|it| it.finalized_height.0 += 1, |it| it.decided_height.0 += 1, |it| it.round = it.round.next()];
@@ -130,6 +140,19 @@ fn restarted_node_serves_a_stored_block_that_no_quorum_of_its_own_names() {
     let mut node = TestNode::start(None, RestoredState { blocks: vec![block.0.clone()], ..build_empty_disk() }, 0);
     node.send_message(1, Message::BlockRequest(block.get_id().hash));
     assert!(node.list_messages_to(1).contains(&Message::Block(block.0)));
+}
+
+/// The block log drops a block whose parent it lacks, and the blocks of `signer import` come from another file.
+#[test]
+fn restored_block_is_written_to_the_log_before_its_child() {
+    let chain = build_chain(2);
+    let mut node = TestNode::start(None, RestoredState { blocks: vec![chain[1].0.clone()], ..build_empty_disk() }, 0);
+    node.decide_block(&chain[2]);
+    let writes = node.select_effects(|effect| match effect {
+        Effect::Persist { blocks, .. } => Some(blocks.clone()),
+        _ => None,
+    });
+    assert_eq!(writes.concat(), [chain[1].0.clone(), chain[2].0.clone()]);
 }
 
 #[test]
