@@ -4,16 +4,55 @@
 
 use std::time::Duration;
 
-use tilbury_consensus::{PeerStatus, Progress, RoundId, Timeouts};
+use tilbury_consensus::{PeerStatus, Progress, RoundId, StateRecord, Timeouts};
 use tilbury_network::Message;
 use tilbury_sync::{ChainSync, SyncConfig, SyncEffect, SyncInput};
-use tilbury_types::{Header, Outbound, Priority, Round, SignerBitmap, encode};
+use tilbury_types::{Header, Height, Outbound, Priority, Round, SignerBitmap, encode};
 use tokio::sync::mpsc;
-use tokio_util::sync::CancellationToken;
+use tokio::time::{Interval, MissedTickBehavior};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::clock::read_time;
 use crate::sync::SyncRunner;
 use crate::{NodeError, NodeHandle};
+
+fn create_status_timer(node: &NodeHandle) -> Interval {
+    let interval_us = Timeouts::new(&node.get_genesis().parameters).status_interval_us;
+    let mut timer = tokio::time::interval(Duration::from_micros(interval_us));
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    timer
+}
+
+/// Sends `message` to all peers. It expires at the next tick of the status timer.
+fn broadcast_message(node: &NodeHandle, message: &tilbury_consensus::Message) {
+    let now_us = read_time().monotonic_us;
+    let outbound = Outbound {
+        to: node.network.get_peers(),
+        priority: Priority::Consensus,
+        expiry_us: now_us + Timeouts::new(&node.get_genesis().parameters).status_interval_us,
+        payload: encode(message).into(),
+    };
+    node.network.send_messages(now_us, [(outbound, Duration::ZERO)]);
+}
+
+/// Repeats the decisions and commit certificates of `record` above `finalized_height` until the guard is dropped.
+///
+/// A client can hold such a certificate, although no `/status` shows its block to the operator of `signer recover`.
+pub(crate) fn announce_decisions(node: &NodeHandle, record: &StateRecord, finalized_height: Height) -> DropGuard {
+    let mut quorums = record.quorums.clone();
+    quorums.retain(|quorum| quorum.claim.is_deciding() && quorum.claim.get_block().height > finalized_height);
+    let (end_token, sender) = (CancellationToken::new(), node.clone());
+    let guard = end_token.clone().drop_guard();
+    node.supervisor.spawn_task(async move {
+        let mut timer = create_status_timer(&sender);
+        while end_token.run_until_cancelled(timer.tick()).await.is_some() {
+            for quorum in &quorums {
+                broadcast_message(&sender, &tilbury_consensus::Message::Quorum(quorum.clone()));
+            }
+        }
+    });
+    guard
+}
 
 pub(crate) struct LoadingServer<'a> {
     pub(crate) node: &'a NodeHandle,
@@ -44,20 +83,21 @@ impl LoadingServer<'_> {
         // It is told of no connected peer, so it downloads nothing.
         let mut sync = ChainSync::new(self.config, self.finalized, read_time());
         let (result_sender, mut results) = mpsc::unbounded_channel();
-        let interval_us = Timeouts::new(&self.config.parameters).status_interval_us;
-        let mut status_timer = tokio::time::interval(Duration::from_micros(interval_us));
-        status_timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut status_timer = create_status_timer(self.node);
         loop {
             let effects = tokio::select! {
-                _ = status_timer.tick() => vec![SyncEffect::Send(self.build_status(interval_us))],
-                Some(request) = requests.recv() => {
-                    sync.handle(read_time(), SyncInput::Received(request.peer, request.payload))
-                }
-                Some((id, result)) = results.recv() => match result {
-                    Ok(result) => sync.handle(read_time(), SyncInput::Done(id, result)),
-                    Err(error) => return tracing::warn!(%error, "cannot serve peers until the ledger is loaded"),
-                },
-            };
+                            _ = status_timer.tick() => {
+            self.send_status();
+            continue;
+            }
+                            Some(request) = requests.recv() => {
+                                sync.handle(read_time(), SyncInput::Received(request.peer, request.payload))
+                            }
+                            Some((id, result)) = results.recv() => match result {
+                                Ok(result) => sync.handle(read_time(), SyncInput::Done(id, result)),
+                                Err(error) => return tracing::warn!(%error, "cannot serve peers until the ledger is loaded"),
+                            },
+                        };
             for effect in effects {
                 match effect {
                     SyncEffect::Send(message) => {
@@ -73,7 +113,7 @@ impl LoadingServer<'_> {
         }
     }
 
-    fn build_status(&self, lifetime_us: u64) -> Outbound {
+    fn send_status(&self) {
         let (height, time) = (self.finalized.height, read_time());
         let status = PeerStatus {
             is_signing: false,
@@ -92,11 +132,6 @@ impl LoadingServer<'_> {
                 base_height: None,
             },
         };
-        Outbound {
-            to: self.node.network.get_peers(),
-            priority: Priority::Consensus,
-            expiry_us: time.monotonic_us + lifetime_us,
-            payload: encode(&tilbury_consensus::Message::Status(Box::new(status))).into(),
-        }
+        broadcast_message(self.node, &tilbury_consensus::Message::Status(Box::new(status)));
     }
 }

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use crate::driver::{Driver, Inbox, Outbox, Publisher, ReplicaClock};
 use crate::events::EventSender;
 use crate::faults::InjectedFaults;
-use crate::loading_server::LoadingServer;
+use crate::loading_server::{LoadingServer, announce_decisions};
 use crate::restore::{RestoredLedger, Restorer, may_replay_from_genesis};
 use crate::state_record::UnfinalizedChain;
 use crate::submission::{ClientRequest, Submitter};
@@ -159,6 +159,11 @@ impl Launcher {
     /// Loads the ledger, and starts the workers.
     fn build_driver(mut self) -> Result<Driver, NodeError> {
         let (node, genesis) = (self.node.clone(), self.node.view.genesis.clone());
+        let read_signer_directory = |_| UnfinalizedChain::read_signer_directory(&self.config, node.get_chain_id());
+        let (chain, signer_record) = self.signer_file.as_ref().map(read_signer_directory).transpose()?.unzip();
+        let mut chain = chain.unwrap_or_default();
+        chain.add_log(self.recovered)?;
+        let _announcement_guard = announce_decisions(&node, &chain.record, self.finalized.height);
         let sync_runner = SyncRunner::new(genesis.clone(), &self.writer, node.supervisor.runtime.clone());
         let mut restorer = Restorer { node: &node, writer: &mut self.writer, events: &self.events };
         let needs_genesis = may_replay_from_genesis(&self.sync_config, self.config.storage.snapshot_interval_blocks);
@@ -191,13 +196,9 @@ impl Launcher {
 
         let mut clock = ReplicaClock::new(self.faults.clone());
         let time = clock.read_time();
-        let read_signer_directory = |_| {
+        if self.signer_file.is_some() {
             UnfinalizedChain::remove_obsolete_import(&self.config, node.get_chain_id(), header.height)?;
-            UnfinalizedChain::read_signer_directory(&self.config, node.get_chain_id())
-        };
-        let (chain, signer_record) = self.signer_file.as_ref().map(read_signer_directory).transpose()?.unzip();
-        let mut chain = chain.unwrap_or_default();
-        chain.add_log(self.recovered)?;
+        }
         chain.retain_blocks_above(header.height);
         let UnfinalizedChain { record, blocks } = chain;
         let restored = RestoredState {

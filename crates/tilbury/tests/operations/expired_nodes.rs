@@ -2,9 +2,9 @@
 
 use tilbury_types::{BlockId, Hash};
 
-use crate::network::Network;
-use crate::node::Node;
-use crate::workspace::Workspace;
+use crate::network::{Network, SHORT_RETENTION};
+use crate::node::{Node, parse_file_number};
+use crate::workspace::{Workspace, wait_until};
 
 pub(crate) fn set_trusted_block(node: &Node, block: BlockId) {
     node.set_config(&format!("sync.trusted_block = {{ height = {}, hash = '{}' }}", block.height, block.hash));
@@ -72,4 +72,20 @@ fn chain_that_has_halted_for_a_trusting_period_continues_only_from_a_confirmed_b
     node.run_command(&format!("node --trust-block {height}:{hash}"));
     node.start_process();
     node.wait_for_blocks(4);
+}
+
+#[test]
+fn block_whose_header_is_pruned_is_not_confirmed() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "parameters.slot_duration_ms = 100");
+    network.assemble_genesis();
+    let node = &mut network.validators[0];
+    node.set_config(SHORT_RETENTION);
+    node.start_process();
+    node.wait_for_blocks(1);
+    wait_until("block 1 is pruned", || parse_file_number(&node.list_data_files("blocks", "log")[0]) > 0);
+    node.stop_process();
+    std::fs::remove_dir_all(node.get_path("data/history")).unwrap();
+    let error = node.run_failing_command(&format!("node --trust-block 1:{}", Hash::ZERO));
+    assert!(error.contains("the header at height 1 is pruned"), "{error}");
 }

@@ -1,8 +1,10 @@
 //! `signer recover`, and halts after several validators have lost their data.
 
+use sysinfo::Signal;
 use tilbury_node::{ChainWriter, TraceEvent, read_genesis_file};
 use tilbury_types::BlockId;
 
+use crate::host_conditions::create_pipe;
 use crate::network::{EPOCH_LENGTH, Network};
 use crate::node::{Node, send_request};
 use crate::workspace::{Workspace, wait_until};
@@ -81,7 +83,13 @@ fn chain_continues_after_every_validator_has_moved_or_has_kept_only_its_signer_d
         erase_state_record(&workspace, &network.gateway);
         network.start_nodes();
         network.assert_nobody_is_slashed();
+        assert!(network.validators[0].get_path("data/signer/record-import").exists());
     }
+    let node = &mut network.validators[0];
+    node.stop_process();
+    node.start_process();
+    node.wait_for_blocks(1);
+    assert!(!node.get_path("data/signer/record-import").exists());
 }
 
 /// Leaves the log of a stopped gateway as release 0.2.0 wrote it, so that only the validators can supply a certificate.
@@ -121,6 +129,40 @@ fn export_passes_over_a_damaged_snapshot() {
     assert_eq!(node.run_command("genesis export --output state.bin"), expected);
 }
 
+/// Nothing writes to the pipe, so the next load of a node without a snapshot never ends.
+fn block_ledger_load(node: &Node) {
+    create_pipe(&node.get_path("pipe"));
+    node.set_config("allocations_file = 'pipe'");
+    std::fs::remove_dir_all(node.get_path("data/snapshots")).unwrap();
+}
+
+#[test]
+fn final_block_does_not_override_the_later_certificate_of_a_loading_node() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "is_test_network = true");
+    network.assemble_genesis();
+    network.gateway.set_config("testing.trace_file = 'trace.jsonl'");
+    network.start_nodes();
+    let (validator, gateway) = (&mut network.validators[0], &mut network.gateway);
+    // Only for a moment in each round has the gateway no commit certificate above its final block.
+    let find_block = |event| if let TraceEvent::Committed { block } = event { Some(block) } else { None };
+    wait_until("the chain is paused at a committed block", || {
+        validator.send_signal(Signal::Continue);
+        gateway.wait_for_blocks(1);
+        validator.send_signal(Signal::Stop);
+        let status = gateway.wait_for_status("hears no seat", |status| !status.is_seat_reachable);
+        gateway.read_trace().filter_map(find_block).any(|block| block > status.finalized)
+    });
+    validator.wipe_disk();
+    gateway.stop_process();
+    block_ledger_load(gateway);
+    gateway.start_process();
+    let BlockId { height, hash } = gateway.fetch_status().finalized;
+    let error =
+        validator.run_failing_command(&format!("signer recover --connection-time-s 0 --final-block {height}:{hash}"));
+    assert!(error.contains("is proven final or decided"), "{error}");
+}
+
 #[test]
 fn node_that_is_loading_its_ledger_supplies_its_blocks_and_prevents_a_recovery() {
     let workspace = Workspace::create();
@@ -131,9 +173,7 @@ fn node_that_is_loading_its_ledger_supplies_its_blocks_and_prevents_a_recovery()
     let finalized = gateway.wait_for_blocks(4).finalized;
     gateway.stop_process();
     validator.wipe_disk();
-    // Nothing writes to the pipe, so the load never ends.
-    assert!(std::process::Command::new("mkfifo").arg(gateway.get_path("pipe")).status().unwrap().success());
-    gateway.set_config("allocations_file = 'pipe'");
+    block_ledger_load(gateway);
     [&mut *gateway, &mut *validator].into_iter().for_each(Node::start_process);
     validator.wait_for_status("has the gateway's blocks", |status| status.finalized >= finalized);
     validator.stop_process();
