@@ -40,7 +40,8 @@ pub enum RecoveryObstacle {
     UntrustedState,
     /// A verified quorum names a block at this height, which the node lacks.
     #[error(
-        "block {0} is proven final or decided, and no connected node has supplied it; start the nodes that hold it"
+        "block {0} is proven final or decided, and no connected node has supplied it; start the nodes that hold it, \
+         and wait until each has loaded its ledger"
     )]
     MissingBlock(Height),
     /// The node has no ledger. Only a driver reports this.

@@ -96,6 +96,7 @@ fn connected_node_without_a_seat_gets_one_slot_to_answer_a_starting_validator() 
         let mut node = load_node(Some(0));
         node.silent_seats = (1..SEAT_COUNT).collect();
         if has_silent_peer {
+            node.is_held = |input| matches!(input, Input::Message { from: NetworkKey([99, ..]), .. });
             node.submit_input(Input::PeerConnected { peer: NetworkKey([99; 32]), vote_key: None });
         }
         node.wait_until(START_MS + 4000);

@@ -173,6 +173,7 @@ fn node_that_is_loading_its_ledger_supplies_its_blocks_and_prevents_a_recovery()
     let finalized = gateway.wait_for_blocks(4).finalized;
     gateway.stop_process();
     validator.wipe_disk();
+    erase_state_record(&workspace, gateway);
     block_ledger_load(gateway);
     [&mut *gateway, &mut *validator].into_iter().for_each(Node::start_process);
     validator.wait_for_status("has the gateway's blocks", |status| status.finalized >= finalized);
