@@ -1,12 +1,16 @@
-# The C example terminal stops at a gap (open)
+# The C example waited for ever at a payment that no gateway retains
 
 **Found by.** A model tester that attacked the connectors' fixes.
 
-**Trigger.** No gateway retains the lane's next payment.
+**How it showed.** After payment 1 was pruned, the terminal never printed payment 2. It made no audit either, so its state
+would have expired.
 
-**Cause.** The example stores one sequence number and no gaps.
+**Cause.** The example stored one sequence number and no gaps.
 
-**Fix and cost.** Not attempted, for lack of time. It needs a new format of the example's state file. The example skips and
-repeats nothing.
+**Fix.** After every gateway has failed, it asks for the next retained range. It stores a gap only with a verified later
+payment, so an unverified answer moves nothing. It searches all gateways for its gaps. A state file without gaps has the
+earlier format; the earlier program refuses one with gaps as damaged.
 
-**Test.** `known_issue_c_terminal_stops_at_a_gap` in `scripts/check-c-library`, which expects the failure.
+**Cost.** 1 KB for at most 64 gaps. The search shares the only thread, so its interval doubles up to 11 minutes.
+
+**Test.** `scripts/check-c-library`: two gaps around a retained payment, which a second gateway fills after a restart.

@@ -4,7 +4,8 @@
  *   terminal import STATE_FILE CHECKPOINT_FILE
  *   terminal run STATE_FILE GATEWAY_URL...
  *
- * Only `init` creates the state file, so a lost file never makes `run` act on old payments again.
+ * Only `init` creates the state file, so a lost file never makes `run` act on old payments again. Payments that no
+ * gateway serves become a gap, and are printed when one does.
  */
 #define _DEFAULT_SOURCE
 #include <curl/curl.h>
@@ -16,37 +17,53 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/param.h>
 #include <time.h>
 #include <unistd.h>
 
 #include "tilbury_verifier.h"
 
 enum { PAYMENT_CAPACITY = 16, AUDIT_INTERVAL_MS = 10000, MAX_BLOCK_AGE_MS = 30000 };
-/* The time for one response, and after which the next gateway continues a catch-up or a backlog. */
-enum { GATEWAY_TIMEOUT_MS = 30000 };
+enum { GAP_CAPACITY = 64, MAX_SEARCH_INTERVAL_MS = 640000, HTTP_STATUS_PRUNED = 410 };
+/* The time for one response, and after which the next gateway continues a catch-up, a backlog or a search. */
+#ifndef GATEWAY_TIMEOUT_MS
+#define GATEWAY_TIMEOUT_MS 30000
+#endif
 
 static const struct timespec POLL_INTERVAL = {.tv_nsec = 250000000};
+static const char FIRST_SEQUENCE_KEY[] = "\"first_sequence\":";
 
-/* The start of the state file. The client's state follows. */
+/* The start of the state file. The array of gaps follows if there is a gap, and then the client's state. */
 typedef struct {
     char address_text[64];
     uint64_t next_sequence;
-    /* The complement of next_sequence, which detects a damaged counter. */
+    /* The complement of the sum of next_sequence and the bounds of all gaps, which detects a damaged number. */
     uint64_t sequence_check;
 } Progress;
 
+/* Unprocessed payments. An unused entry is zero. */
+typedef struct {
+    uint64_t first_sequence, last_sequence;
+} Gap;
+
 static const char *state_path;
 static Progress progress;
+static Gap gaps[GAP_CAPACITY];
 static TilburyLane lane;
 static TilburyClient *client;
 static uint8_t buffer[TILBURY_MAX_INPUT_SIZE];
 static size_t buffer_size;
+static uint64_t run_start_time_ms;
 
-static uint64_t get_time_ms(void) {
+static uint64_t read_clock_ms(clockid_t clock_id) {
     struct timespec now;
-    clock_gettime(CLOCK_REALTIME, &now);
+    clock_gettime(clock_id, &now);
     return (uint64_t)now.tv_sec * 1000 + (uint64_t)now.tv_nsec / 1000000;
 }
+
+static uint64_t get_time_ms(void) { return read_clock_ms(CLOCK_REALTIME); }
+
+static uint64_t get_uptime_ms(void) { return read_clock_ms(CLOCK_MONOTONIC); }
 
 static void check_code(TilburyCode code) {
     if (code != TILBURY_CODE_OK) errx(1, "%s", tilbury_get_error_message());
@@ -68,14 +85,26 @@ static int open_sibling(const char *suffix, int flags, char path[PATH_MAX]) {
     return descriptor;
 }
 
+static uint64_t compute_sequence_check(void) {
+    uint64_t sum = progress.next_sequence;
+    for (size_t index = 0; index < GAP_CAPACITY; index++) sum += gaps[index].first_sequence + gaps[index].last_sequence;
+    return ~sum;
+}
+
+static bool has_stored_gap(void) { return progress.sequence_check != ~progress.next_sequence; }
+
+/* Returns the offset of the client's state in the state file. */
+static size_t get_client_offset(void) { return sizeof progress + (has_stored_gap() ? sizeof gaps : 0); }
+
 /* Replaces the state file atomically, and returns once the new one survives a power loss. */
 static void save_state(void) {
     char path[PATH_MAX];
-    size_t size = sizeof progress + tilbury_get_state_size(client);
     progress.next_sequence = lane.next_sequence;
-    progress.sequence_check = ~lane.next_sequence;
+    progress.sequence_check = compute_sequence_check();
+    size_t offset = get_client_offset(), size = offset + tilbury_get_state_size(client);
     memcpy(buffer, &progress, sizeof progress);
-    check_code(tilbury_export_state(client, buffer + sizeof progress, sizeof buffer - sizeof progress));
+    memcpy(buffer + sizeof progress, gaps, offset - sizeof progress);
+    check_code(tilbury_export_state(client, buffer + offset, sizeof buffer - offset));
     int file = open_sibling(".new", O_TRUNC, path);
     if (write(file, buffer, size) != (ssize_t)size || fsync(file) || close(file) || rename(path, state_path))
         err(1, "%s", path);
@@ -83,15 +112,24 @@ static void save_state(void) {
     if (directory < 0 || fsync(directory) || close(directory)) err(1, "%s", path);
 }
 
+/* A frozen state holds the evidence. */
+static void exit_if_unusable(TilburyCode code) {
+    if (code != TILBURY_CODE_IMPORT_CHECKPOINT) return;
+    save_state();
+    check_code(code);
+}
+
 static void load_state(void) {
     read_file(state_path);
     memcpy(&progress, buffer, sizeof progress);
-    if (buffer_size < sizeof progress || progress.sequence_check != ~progress.next_sequence)
+    size_t offset = get_client_offset();
+    memcpy(gaps, buffer + sizeof progress, offset - sizeof progress);
+    if (buffer_size < offset || progress.sequence_check != compute_sequence_check())
         errx(1, "%s is damaged", state_path);
     progress.address_text[sizeof progress.address_text - 1] = '\0';
     check_code(tilbury_parse_address(progress.address_text, &lane.address));
     lane.next_sequence = progress.next_sequence;
-    check_code(tilbury_restore_client(buffer + sizeof progress, buffer_size - sizeof progress, &client));
+    check_code(tilbury_restore_client(buffer + offset, buffer_size - offset, &client));
 }
 
 static void create_state(const char *genesis_path, const char *address, const char *sequence,
@@ -118,15 +156,18 @@ static size_t append_response(const char *data, size_t item_size, size_t item_co
     return size;
 }
 
-/* Downloads url to the buffer. A failure leaves the buffer empty, which the client refuses. */
-static void fetch_url(CURL *curl, const char *url) {
+/* Downloads url to the buffer, and returns the HTTP status. A failure empties the buffer, which the client refuses. */
+static long fetch_url(CURL *curl, const char *url) {
+    long http_status = 0;
     buffer_size = 0;
     curl_easy_setopt(curl, CURLOPT_URL, url);
     CURLcode code = curl_easy_perform(curl);
+    curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &http_status);
     if (code != CURLE_OK) {
-        warnx("request failed: %s", curl_easy_strerror(code));
+        if (http_status != HTTP_STATUS_PRUNED) warnx("request failed: %s", curl_easy_strerror(code));
         buffer_size = 0;
     }
+    return http_status;
 }
 
 static TilburyStatus get_status(void) {
@@ -139,8 +180,9 @@ static TilburyStatus get_status(void) {
 static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
     TilburyCode code = TILBURY_CODE_OK;
     uint64_t start_time_ms = get_time_ms(), known_term = get_status().known_term;
+    uint64_t deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
     bool is_complete = false;
-    while (code == TILBURY_CODE_OK && !is_complete && get_time_ms() - start_time_ms < GATEWAY_TIMEOUT_MS) {
+    while (code == TILBURY_CODE_OK && !is_complete && get_uptime_ms() < deadline_ms) {
         char url[1024];
         TilburyStatus status = get_status();
         snprintf(url, sizeof url, "%s/v1/proofs/catch-up?term=%" PRIu64 "&height=%" PRIu64, gateway, status.known_term,
@@ -154,21 +196,64 @@ static TilburyCode catch_up(CURL *curl, const char *gateway, bool *is_current) {
     return code;
 }
 
-static TilburyCode process_payments(CURL *curl, const char *gateway, size_t *count) {
-    TilburyPayment payments[PAYMENT_CAPACITY];
+/* Returns the start of the first range after sequence that the gateway claims to retain, or UINT64_MAX. */
+static uint64_t fetch_retained_sequence(CURL *curl, const char *gateway, uint64_t sequence) {
+    char url[1024];
+    uint64_t lowest = UINT64_MAX;
+    snprintf(url, sizeof url, "%s/v1/stream-range?address=%s&lane=0", gateway, progress.address_text);
+    fetch_url(curl, url);
+    buffer[MIN(buffer_size, sizeof buffer - 1)] = '\0';
+    for (const char *text = (const char *)buffer; (text = strstr(text, FIRST_SEQUENCE_KEY)) != NULL; text++) {
+        uint64_t claimed = strtoull(text + strlen(FIRST_SEQUENCE_KEY), NULL, 10);
+        if (claimed > sequence) lowest = MIN(lowest, claimed);
+    }
+    return lowest;
+}
+
+/* Downloads the page of payments that starts at sequence, and returns the HTTP status. */
+static long fetch_page(CURL *curl, const char *gateway, uint64_t sequence) {
     char url[1024];
     snprintf(url, sizeof url,
              "%s/v1/proofs/receipts?address=%s&lane=0&from_sequence=%" PRIu64 "&to_sequence=%" PRIu64
              "&anchor_height=%" PRIu64,
-             gateway, progress.address_text, lane.next_sequence, lane.next_sequence + PAYMENT_CAPACITY - 1,
-             get_status().finalized.height);
-    fetch_url(curl, url);
+             gateway, progress.address_text, sequence, sequence + PAYMENT_CAPACITY - 1, get_status().finalized.height);
+    return fetch_url(curl, url);
+}
+
+static Gap *find_unused_gap(void) {
+    for (Gap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
+        if (gap->first_sequence == 0) return gap;
+    return NULL;
+}
+
+/* Processes the next payments of gap or, if that is NULL, of the lane. With may_skip, it starts after those that the
+ * gateway lacks. They become a new gap only once a later payment is verified, which proves that they exist. */
+static TilburyCode process_payments(CURL *curl, const char *gateway, Gap *gap, bool may_skip, size_t *count) {
+    TilburyPayment payments[PAYMENT_CAPACITY];
+    Gap range = gap != NULL ? *gap : (Gap){lane.next_sequence, UINT64_MAX - PAYMENT_CAPACITY};
+    Gap *new_gap = find_unused_gap();
+    TilburyLane cursor = lane;
+    cursor.next_sequence = range.first_sequence;
     *count = 0;
+    if (fetch_page(curl, gateway, cursor.next_sequence) == HTTP_STATUS_PRUNED) {
+        if (may_skip && new_gap != NULL) {
+            cursor.next_sequence = fetch_retained_sequence(curl, gateway, range.first_sequence);
+            if (cursor.next_sequence > range.last_sequence) return TILBURY_CODE_OK;
+            fetch_page(curl, gateway, cursor.next_sequence);
+        } else {
+            warnx("payment %" PRIu64 " is pruned%s", range.first_sequence, may_skip ? "; GAP_CAPACITY is reached" : "");
+        }
+    }
+    size_t capacity = (size_t)MIN(range.last_sequence - cursor.next_sequence + 1, PAYMENT_CAPACITY);
     TilburyCode code =
-        tilbury_verify_payments(client, buffer, buffer_size, get_time_ms(), &lane, payments, PAYMENT_CAPACITY, count);
+        tilbury_verify_payments(client, buffer, buffer_size, get_time_ms(), &cursor, payments, capacity, count);
+    exit_if_unusable(code);
     if (*count == 0) return code;
+    if (cursor.next_sequence > range.first_sequence) *new_gap = (Gap){range.first_sequence, cursor.next_sequence - 1};
+    range.first_sequence = cursor.next_sequence + *count;
+    if (gap == NULL) lane.next_sequence = range.first_sequence;
+    else *gap = range.first_sequence <= range.last_sequence ? range : (Gap){0, 0};
     /* A real terminal stores its release of the goods in this same write. */
-    lane.next_sequence += *count;
     save_state();
     for (size_t index = 0; index < *count; index++) {
         const TilburyPayment *payment = &payments[index];
@@ -179,22 +264,53 @@ static TilburyCode process_payments(CURL *curl, const char *gateway, size_t *cou
     return code;
 }
 
+/* Processes the payments of gaps that the gateway serves in time, and returns their number. */
+static size_t fill_gaps(CURL *curl, const char *gateway) {
+    uint64_t deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
+    size_t total_count = 0, count;
+    for (Gap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
+        while (gap->first_sequence != 0 && get_uptime_ms() < deadline_ms &&
+               process_payments(curl, gateway, gap, true, &count) == TILBURY_CODE_OK && count > 0)
+            total_count += count;
+    return total_count;
+}
+
+/* Asks every gateway for the gaps, at intervals that double without progress: a hung gateway delays new payments. */
+static void search_gaps(CURL *curl, char **gateways, int gateway_count) {
+    static uint64_t due_time_ms, interval_ms;
+    if (!has_stored_gap()) due_time_ms = interval_ms = 0;
+    if (!has_stored_gap() || get_uptime_ms() < due_time_ms) return;
+    interval_ms = MIN(MAX(2 * interval_ms, AUDIT_INTERVAL_MS), MAX_SEARCH_INTERVAL_MS);
+    for (int index = 0; index < gateway_count; index++)
+        if (fill_gaps(curl, gateways[index]) > 0) interval_ms = 0;
+    due_time_ms = get_uptime_ms() + interval_ms;
+    for (const Gap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
+        if (gap->first_sequence != 0)
+            warnx("no gateway serves payments %" PRIu64 " to %" PRIu64, gap->first_sequence, gap->last_sequence);
+}
+
 /* Renews the trusting period, and sets is_current if the gateway withholds neither blocks nor payments. */
-static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool *is_current) {
+static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool may_skip, bool *is_current) {
     char url[1024];
     uint64_t payment_count;
-    TilburyBlock block;
+    TilburyBlock block, known_block = get_status().finalized;
     size_t count = PAYMENT_CAPACITY;
     snprintf(url, sizeof url, "%s/v1/proofs/account/%s", gateway, progress.address_text);
     fetch_url(curl, url);
     TilburyCode code = tilbury_verify_lane(client, buffer, buffer_size, get_time_ms(), &lane, &payment_count, &block);
     if (code != TILBURY_CODE_OK) return code;
     save_state();
-    uint64_t start_time_ms = get_time_ms();
+    /* The proof counts the payments of earlier blocks only, and a new client has not seen those before its first. */
+    if (known_block.height > 0 && block.timestamp_ms > MAX(known_block.timestamp_ms, run_start_time_ms) &&
+        payment_count + 1 < lane.next_sequence)
+        errx(1, "the lane has only %" PRIu64 " payments: FIRST_SEQUENCE is too high, or the state is of another fork",
+             payment_count);
+    bool is_recent = block.timestamp_ms + MAX_BLOCK_AGE_MS > get_time_ms();
+    uint64_t deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
     while (code == TILBURY_CODE_OK && count == PAYMENT_CAPACITY && payment_count >= lane.next_sequence &&
-           get_time_ms() - start_time_ms < GATEWAY_TIMEOUT_MS)
-        code = process_payments(curl, gateway, &count);
-    *is_current = payment_count < lane.next_sequence && block.timestamp_ms + MAX_BLOCK_AGE_MS > start_time_ms;
+           get_uptime_ms() < deadline_ms)
+        code = process_payments(curl, gateway, NULL, may_skip, &count);
+    *is_current = payment_count < lane.next_sequence && is_recent;
     return code;
 }
 
@@ -207,25 +323,31 @@ static void run_terminal(char **gateways, int gateway_count) {
     curl_easy_setopt(curl, CURLOPT_TIMEOUT_MS, (long)GATEWAY_TIMEOUT_MS);
     curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, 1000L);
     curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, 10L);
-    uint64_t audit_time_ms = 0;
+    curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 1L);
+    curl_easy_setopt(curl, CURLOPT_MAXREDIRS, 5L);
+    run_start_time_ms = get_time_ms();
+    /* A payment is skipped only after every gateway has failed to serve it. */
+    uint64_t audit_time_ms = 0, failure_count = 0;
     for (int index = 0;; nanosleep(&POLL_INTERVAL, NULL)) {
         size_t count;
-        bool is_current = true;
-        TilburyCode code = process_payments(curl, gateways[index], &count);
-        if (code == TILBURY_CODE_OK && get_time_ms() - audit_time_ms >= AUDIT_INTERVAL_MS) {
-            code = audit_gateway(curl, gateways[index], &is_current);
-            if (code == TILBURY_CODE_OK) audit_time_ms = get_time_ms();
+        bool is_current = true, may_skip = failure_count >= (uint64_t)gateway_count;
+        uint64_t sequence = lane.next_sequence;
+        TilburyCode code = process_payments(curl, gateways[index], NULL, may_skip, &count);
+        if (code == TILBURY_CODE_OK && get_uptime_ms() >= audit_time_ms) {
+            code = audit_gateway(curl, gateways[index], may_skip, &is_current);
+            if (code == TILBURY_CODE_OK) audit_time_ms = get_uptime_ms() + AUDIT_INTERVAL_MS;
         }
         if (code == TILBURY_CODE_CATCH_UP) code = catch_up(curl, gateways[index], &is_current);
-        if (code == TILBURY_CODE_IMPORT_CHECKPOINT) {
-            save_state();
-            check_code(code);
-        }
+        exit_if_unusable(code);
         if (code != TILBURY_CODE_OK || !is_current) {
             warnx("gateway %d: %s", index,
                   code == TILBURY_CODE_OK ? "it withholds blocks or payments" : tilbury_get_error_message());
             index = (index + 1) % gateway_count;
+            failure_count++;
+        } else {
+            search_gaps(curl, gateways, gateway_count);
         }
+        if (lane.next_sequence != sequence) failure_count = 0;
     }
 }
 

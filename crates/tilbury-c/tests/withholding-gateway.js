@@ -1,21 +1,45 @@
-// Prints the URL of a proxy of the gateway in the argument. It serves no receipt, and evades audits by claiming that a
-// later set has signed each account proof. Under the path /gap, it is an honest gateway that lacks payment 2.
+// Prints the URL of a faulty proxy of the gateway in the argument, and then the path of each request. The first segment
+// of a path selects the fault; any other name selects none.
 import { Buffer } from "node:buffer";
 import { createServer } from "node:http";
+import { setTimeout as sleep } from "node:timers/promises";
 
 /** The tags of the proof and of its header proof, the header, and the tag of the certificate precede it. */
 const SIGNER_TERM_OFFSET = 1 + 1 + 348 + 1;
 const EMPTY_PAGE = Buffer.alloc(4 + 8);
+/** Two such responses exceed the `GATEWAY_TIMEOUT_MS` of scripts/check-c-library. */
+const SLOW_RESPONSE_MS = 1_100;
+const STREAM_RANGE = { first_sequence: 5, last_sequence: 5, earlier_ranges: [{ first_sequence: 3, last_sequence: 3 }] };
+
+/** @param {string} path */
+async function fetchAnswer(path) {
+  const answer = await fetch(process.argv[2] + path);
+  return { status: answer.status, body: Buffer.from(await answer.arrayBuffer()) };
+}
 
 /** @type {import("node:http").RequestListener} */
 async function answerRequest({ url }, response) {
-  if (/^\/gap\/.*from_sequence=2&/.test(url)) return response.writeHead(410).end('{"code":"pruned","message":""}');
-  if (url.startsWith("/gap/v1/stream-range")) return response.end('{"first_sequence":3,"last_sequence":3}');
-  if (url.startsWith("/v1/proofs/receipts")) return response.end(EMPTY_PAGE);
-  const answer = await fetch(process.argv[2] + url.replace(/^\/gap/, ""));
-  const body = Buffer.from(await answer.arrayBuffer());
-  if (answer.ok && url.startsWith("/v1/proofs/account")) body.writeUInt32LE(1_000_000, SIGNER_TERM_OFFSET);
-  response.writeHead(answer.status).end(body);
+  console.log(url);
+  // It serves no receipt, and evades audits by claiming that a later set has signed each account proof.
+  if (url.startsWith("/withholding/v1/proofs/receipts")) return response.end(EMPTY_PAGE);
+  if (/^\/gap\/.*from_sequence=[124]&/.test(url)) return response.writeHead(410).end('{"code":"pruned","message":""}');
+  if (url.startsWith("/gap/v1/stream-range")) return response.end(JSON.stringify(STREAM_RANGE));
+  if (url.startsWith("/trickle/")) {
+    for (; !response.destroyed; await sleep(100)) response.write(Buffer.alloc(1_000));
+    return;
+  }
+  if (url.startsWith("/slow-catch-up/v1/proofs/catch-up")) {
+    await sleep(SLOW_RESPONSE_MS);
+    const { body } = await fetchAnswer(`/v1/proofs/handoff/${Number(/term=(\d+)/.exec(url)[1]) + 1}`);
+    // A page with this handoff and no head.
+    return response.end(Buffer.from([1, 0, 0, 0, 0, ...body.subarray(1), 0]));
+  }
+  if (url.startsWith("/slow-receipts/v1/proofs/receipts")) await sleep(SLOW_RESPONSE_MS);
+  const path = url.replace(/^\/[^/]*/, "");
+  const { status, body } = await fetchAnswer(url.startsWith("/gap/") ? path.replace(/(from_sequence=3&to_sequence)=\d+/, "$1=3") : path);
+  if (status === 200 && url.startsWith("/withholding/v1/proofs/account")) body.writeUInt32LE(1_000_000, SIGNER_TERM_OFFSET);
+  response.writeHead(status).end(body);
 }
 
-const server = createServer(answerRequest).listen(0, "127.0.0.1", () => console.log(`http://127.0.0.1:${server.address().port}`));
+const server = createServer((request, response) => answerRequest(request, response).catch(() => response.destroy()));
+server.listen(0, "127.0.0.1", () => console.log(`http://127.0.0.1:${server.address().port}`));
