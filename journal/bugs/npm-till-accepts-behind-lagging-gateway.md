@@ -1,13 +1,22 @@
-# An npm till accepted a refunded payment behind a lagging gateway
+# An npm till accepted a refunded payment behind lagging gateways
 
 **Found by.** A model tester that attacked the connectors' fixes.
 
-**Trigger.** The till restarts while one gateway lags by 25 s and the other is down.
+**How it showed.** A till started while its gateways lagged by 25 s, or while one did and the other was down. It accepted a
+payment whose refund was final. In a scripted lane, a clock that was behind had the same effect with one lagging gateway
+beside a healthy one.
 
-**Cause.** The new clock took the lag for its own error once the other gateway had merely failed, so an old audit counted as
-current.
+**Cause.** An acceptance needed an audit at the estimated time of the chain. That estimate takes a steady lag for an error of
+the local clock, and a slow clock makes a lagging gateway look current.
 
-**Fix and cost.** Below the local clock, an acceptance needs an audit from every gateway. So a till with a fast clock accepts
-nothing while a gateway is down. If all gateways lag from the start, the bug remains.
+**Fix.** The audited block must follow three times: the local clock at the call plus 1 s, the estimate, and the newest block
+that any gateway proves within 3 s. The watcher also leaves a gateway that is 8 s behind a block that it has verified.
 
-**Test.** `till.test.js`: "a lagging gateway proves nothing for an acceptance".
+**Cost.** One more account proof per gateway and acceptance. A clock that is ahead delays an acceptance by as much, and
+beyond the timeout prevents it. If the clock is behind and every gateway that answers lags too, the till's inputs equal those
+of an earlier moment, so no rule can help.
+
+**Test.** `till.test.js`: "gateways that all lag from the start prove nothing" and "a clock that is behind hides no refund".
+
+**Wrong guess.** The first fix trusted the estimate once every gateway had answered, to keep a fast clock working. The two
+causes cannot be told apart, but only one of the two errors loses money.

@@ -23,8 +23,8 @@ export class ChainClock {
   /** The first of the latest stale audits that have advanced steadily, and the number of gateways left since. */
   #staleRun = null;
   #isLocalClockAhead = false;
-  /** The gateways with a stale audit since the latest current one. */
-  #staleGateways = new Set();
+  /** The sum of the wall clock's forward steps that were too small to make an audit stale, and that the chain did not make. */
+  #stepErrorMs = 0;
   /** Whether `#bestAudit` is known not to be from a stall. */
   #isCalibrated = false;
   /** It changes with a step of the wall clock, and with a suspension, in which the monotonic clock stops. */
@@ -48,12 +48,15 @@ export class ChainClock {
     if (error && this.#staleRun) this.#staleRun.failureCount += 1;
     if (!audit) return;
     const { timestampMs, arrivalTimeMs, isStale } = audit;
-    if (this.#hasStepped()) [this.#staleRun, this.#isLocalClockAhead, this.#isCalibrated] = [null, false, false];
+    const hasChainStepped = timestampMs > this.#getLowerBoundMs(arrivalTimeMs) + TOLERANCE_MS;
+    if (this.#hasStepped()) {
+      this.#stepErrorMs = isStale ? 0 : Math.max(this.#stepErrorMs + readWallOffsetMs() - this.#wallOffsetMs, 0);
+      [this.#staleRun, this.#isLocalClockAhead, this.#isCalibrated] = [null, false, false];
+    }
+    if (hasChainStepped) this.#stepErrorMs = 0;
     this.#wallOffsetMs = readWallOffsetMs();
     if (timestampMs > this.#getLowerBoundMs(arrivalTimeMs)) this.#bestAudit = audit;
-    this.#staleGateways.add(audit.gatewayUrl);
     if (!isStale) {
-      this.#staleGateways.clear();
       [this.#staleRun, this.#isLocalClockAhead, this.#isCalibrated] = [null, false, true];
     } else if (timestampMs > this.blockTimeMs) {
       const run = this.#staleRun;
@@ -69,15 +72,8 @@ export class ChainClock {
 
   estimateTimeMs() {
     const timeMs = this.#getLowerBoundMs(performance.now()) + FINALITY_DELAY_MS;
-    return this.#isLocalClockAhead && !this.#hasStepped() ? timeMs : Math.max(timeMs, Date.now());
-  }
-
-  /**
-   * Returns whether the estimate is below the local clock, although one of `gatewayUrls` has not shown its newest block.
-   * @param {(string | URL)[]} gatewayUrls
-   */
-  isProvisional(gatewayUrls) {
-    return this.#isLocalClockAhead && !gatewayUrls.every((url) => this.#staleGateways.has(url));
+    if (this.#hasStepped()) return Math.max(timeMs, Date.now());
+    return this.#isLocalClockAhead ? timeMs : Math.max(timeMs, Date.now() - this.#stepErrorMs);
   }
 
   /** Returns whether the newest audited block is recent. */

@@ -55,6 +55,23 @@ async function readErrorCode(body) {
   }
 }
 
+/**
+ * `fetch` follows the status codes 301 to 303 with a `GET` request, so this repeats the request at the final URL.
+ * @param {URL} url
+ * @param {string} body
+ * @param {{ headers: Record<string, string>, signal: AbortSignal }} options `headers` go only to the origin of `url`.
+ */
+async function postJson(url, body, { headers, signal }) {
+  const sendRequest = (targetUrl) => {
+    const credentials = targetUrl.origin === url.origin && headers;
+    return fetch(targetUrl, { method: "POST", headers: { ...credentials, "content-type": "application/json" }, body, signal });
+  };
+  const response = await sendRequest(url);
+  if (response.ok || !response.redirected) return response;
+  await response.body?.cancel();
+  return sendRequest(new URL(response.url));
+}
+
 /** Sends a `GET` request or, with `jsonBody`, a `POST` request. */
 async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT_MS } = {}) {
   const { publicUrl, headers } = splitCredentials(url);
@@ -70,8 +87,8 @@ async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT
   let response;
   try {
     restartTimer();
-    const upload = jsonBody && { method: "POST", headers: { ...headers, "content-type": "application/json" }, body: jsonBody };
-    response = await fetch(publicUrl, { headers, signal: controller.signal, ...upload });
+    const { signal } = controller;
+    response = await (jsonBody ? postJson(publicUrl, jsonBody, { headers, signal }) : fetch(publicUrl, { headers, signal }));
     const reader = response.body.getReader();
     for (let size = 0, chunk; (chunk = (await reader.read()).value); chunks.push(chunk)) {
       restartTimer();
@@ -159,11 +176,11 @@ export class LightClient {
   }
 
   catchUp(gatewayUrl) {
-    return this.#catchUpWithin(gatewayUrl, Infinity);
+    return this.#catchUpUntil(gatewayUrl, Infinity);
   }
 
-  async #catchUpWithin(gatewayUrl, timeoutMs) {
-    for (const deadline = performance.now() + timeoutMs; performance.now() < deadline; ) {
+  async #catchUpUntil(gatewayUrl, deadline) {
+    while (performance.now() < deadline) {
       const { known_term: term, finalized_height: height } = this.getStatus();
       const url = buildUrl(gatewayUrl, "/v1/proofs/catch-up", { term, height });
       const page = await fetchBytes(url, MAX_CATCH_UP_PAGE_SIZE, { timeoutMs: this.#catchUpPageTimeoutMs }).catch((error) => {
@@ -175,7 +192,7 @@ export class LightClient {
       this.#catchUpPageTimeoutMs = RESPONSE_TIMEOUT_MS;
       return this.getStatus();
     }
-    throw buildGatewayError(`the catch-up is incomplete after ${timeoutMs} ms`);
+    throw buildGatewayError(`the catch-up is incomplete after ${CATCH_UP_TIMEOUT_MS} ms`);
   }
 
   async startFromCheckpoint(gatewayUrl) {
@@ -187,7 +204,7 @@ export class LightClient {
     // Only a new client imports a file by itself, so it must not keep one that is about to expire.
     const marginMs = Math.min(CHECKPOINT_MARGIN_MS, (expiry_ms - finalized_timestamp_ms) / 10);
     const expiresSoon = () => this.getStatus().expiry_ms < Date.now() + marginMs;
-    if (expiresSoon()) await this.#catchUpWithin(gatewayUrl, CATCH_UP_TIMEOUT_MS).catch(() => {});
+    if (expiresSoon()) await this.#catchUpUntil(gatewayUrl, performance.now() + CATCH_UP_TIMEOUT_MS).catch(() => {});
     if (!expiresSoon() || this.getStatus().is_frozen) return;
     this.#callJson("restore_state", genesisState);
     throw buildGatewayError("the gateway's checkpoint is about to expire, and it proves no recent block");
@@ -307,13 +324,16 @@ export class LightClient {
         return this.#callWithState(state, method, body);
       }
     };
-    const fetchAfterCatchUp = async (error) => {
-      if (error.recovery !== "catch_up") throw error;
-      await this.#catchUpWithin(gatewayUrl, CATCH_UP_TIMEOUT_MS);
-      return fetchOnce();
+    let deadline;
+    // A term can end during each catch-up. The repetitions share one timeout, and each needs a new set.
+    const fetchAfterCatchUp = async (error, previousTerm = -1) => {
+      const { known_term: term } = this.getStatus();
+      if (error.recovery !== "catch_up" || term === previousTerm) throw error;
+      deadline ??= performance.now() + CATCH_UP_TIMEOUT_MS;
+      await this.#catchUpUntil(gatewayUrl, deadline);
+      return fetchOnce().catch((nextError) => fetchAfterCatchUp(nextError, term));
     };
-    // A term can end during a long catch-up.
-    const result = await fetchOnce().catch(fetchAfterCatchUp).catch(fetchAfterCatchUp);
+    const result = await fetchOnce().catch(fetchAfterCatchUp);
     if (!hasUnknownAsset(result)) return result;
     if (hasCurrentAssets) throw buildGatewayError("the governance proof lacks an asset of the gateway's other proof");
     await this.fetchGovernance(gatewayUrl);
@@ -329,7 +349,10 @@ export class LightClient {
     } catch (error) {
       throw buildGatewayError(error.message);
     } finally {
+      const resultingState = this.getState();
       this.#callJson("restore_state", currentState);
+      // It freezes this client and throws, if the proofs conflict with either state.
+      this.#callJson("merge_state", resultingState);
     }
   }
 

@@ -8,7 +8,7 @@ export interface TillOptions {
   genesis: string;
   address: string;
   lane: number;
-  /** The last value that `saveState` stored. */
+  /** The last value that `saveState` stored. With an older one, the till can release and accept payments again. */
   state?: object;
   /** Stores the till's state, which is plain JSON data, and the client's, atomically and durably. */
   saveState(state: object, clientState: Uint8Array): void | Promise<void>;
@@ -75,6 +75,8 @@ export class Till {
   /** Ends the search for refunds in outgoing receipts that no gateway retains. First check in your own records that they have none. */
   skipOutgoingReceipts(firstSequence: number, lastSequence: number): Promise<void>;
   listPayments(period?: Period): Payment[];
+  /** Returns the first and last sequence number of each range that no gateway has served. Lists and totals lack those payments. */
+  listGaps(): [number, number][];
   /** Returns the amounts by asset code. */
   computeTotals(period?: Period): Record<string, { released: string; parked: string; refunded: string }>;
   /** Deletes earlier payments, except unresolved parked ones, and returns their number. Nothing is released again. */

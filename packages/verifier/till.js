@@ -9,7 +9,12 @@ import { watchPayments } from "./watch.js";
 const MAX_REFERENCE_SIZE = 64;
 /** Time for which an acceptance waits for the proof that its payments are not refunded. */
 const ACCEPTANCE_TIMEOUT_MS = 15_000;
+/** Time for which an acceptance waits for each gateway's newest block. */
+const NEWEST_BLOCK_TIMEOUT_MS = 3_000;
+/** Time by which a correct local clock can be behind the chain's. */
+const CLOCK_MARGIN_MS = 1_000;
 const POLL_INTERVAL_MS = 25;
+const FROZEN_MESSAGE = "two conflicting proofs have frozen the client";
 
 export class InvoiceError extends Error {
   name = "InvoiceError";
@@ -65,6 +70,7 @@ export class Till {
       for await (const update of watchPayments(this.#client, gatewayUrls, { ...this.#lane, ...this.#state.position, isAuditDue })) {
         const { payments, position, audit, error } = update;
         const records = await this.#changeState((state) => {
+          if (this.#client.getStatus().is_frozen) throw new VerifierError({ message: FROZEN_MESSAGE, recovery: "import_checkpoint" });
           state.position = position;
           const newRecords = payments.map((receipt) => applyPayment(state, receipt));
           if (audit) applyAudit(state, audit);
@@ -116,7 +122,7 @@ export class Till {
   }
 
   #checkUnfrozen() {
-    if (this.#client.getStatus().is_frozen) throw new InvoiceError("two conflicting proofs have frozen the client");
+    if (this.#client.getStatus().is_frozen) throw new InvoiceError(FROZEN_MESSAGE);
   }
 
   #parseAmount(asset, amount) {
@@ -181,25 +187,43 @@ export class Till {
     return this.getInvoice(reference);
   }
 
-  /** Returns why a refund of one of `payments` before the monotonic `startTimeMs` could be unknown. */
-  #findMissingProof(state, payments, startTimeMs) {
-    if (this.#clock.blockTimeMs < this.#clock.estimateTimeMs() - (performance.now() - startTimeMs)) {
-      return "no gateway has proven a current block to followLane";
+  /** Returns the time of the newest block that a gateway proves before the monotonic `deadline`. */
+  async #fetchNewestTimeMs(deadline) {
+    while (!this.#gatewayUrls && performance.now() < deadline) await sleep(POLL_INTERVAL_MS);
+    let [timeMs, isComplete] = [0, false];
+    const requests = (this.#gatewayUrls ?? []).map(async (gatewayUrl) => {
+      const block = await this.#client.fetchAccount(gatewayUrl, this.#lane.address);
+      timeMs = Math.max(timeMs, block.timestamp_ms);
+    });
+    Promise.allSettled(requests).then(() => (isComplete = true));
+    while (!isComplete && performance.now() < deadline) await sleep(POLL_INTERVAL_MS);
+    return timeMs;
+  }
+
+  /** Returns why a refund of one of `payments` in a block up to `untilMs` could be unknown. */
+  #findMissingProof(state, payments, untilMs) {
+    if (this.#clock.blockTimeMs <= untilMs) {
+      return "followLane has no proof of a block after this call: its gateways fail or lag, or the local clock is ahead";
     }
-    if (this.#clock.isProvisional(this.#gatewayUrls ?? [])) return "the gateways that answer lag, or the local clock is ahead";
     const range = payments.map((payment) => findUnexaminedRange(state, payment)).find(Boolean);
     return range && `no gateway has proven the account's outgoing receipts ${range[0]} to ${range[1]}`;
   }
 
   async acceptPayments(reference, sequences = [], { timeoutMs = ACCEPTANCE_TIMEOUT_MS } = {}) {
     const startTimeMs = performance.now();
+    // An estimate below the local clock can come from gateways that all lag.
+    let untilMs = Math.max(this.#clock.estimateTimeMs(), Date.now() + CLOCK_MARGIN_MS);
     const findRefusal = (state) => {
       this.#checkUnfrozen();
-      return this.#findMissingProof(state, selectPayments(state, reference, sequences), startTimeMs);
+      return this.#findMissingProof(state, selectPayments(state, reference, sequences), untilMs);
     };
     this.#waitingAcceptanceCount += 1;
     try {
       await this.#lastChange;
+      // It throws for a refusal that no proof can lift.
+      findRefusal(this.#state);
+      // A local clock that is behind hides the lag of the followed gateway.
+      untilMs = Math.max(untilMs, await this.#fetchNewestTimeMs(startTimeMs + Math.min(timeoutMs, NEWEST_BLOCK_TIMEOUT_MS)));
       while (findRefusal(this.#state) && performance.now() < startTimeMs + timeoutMs) await sleep(POLL_INTERVAL_MS);
     } finally {
       this.#waitingAcceptanceCount -= 1;
@@ -227,6 +251,10 @@ export class Till {
     const { listedSinceMs, payments } = this.#state;
     if (sinceMs < listedSinceMs) throw new RangeError(`sinceMs ${sinceMs} is below ${listedSinceMs}, before which payments are pruned`);
     return structuredClone(payments.filter(({ timestampMs }) => timestampMs >= (sinceMs ?? 0) && timestampMs < untilMs));
+  }
+
+  listGaps() {
+    return structuredClone(this.#state.position.gaps);
   }
 
   computeTotals(period) {

@@ -23,14 +23,15 @@ export interface Update {
   /** The position after `payments`. Store it with their effect and with the client's state. */
   position: Position;
   /** A proof that every payment of a block before `timestampMs` has been yielded, or is in a gap. `arrivalTimeMs` is by `performance.now`. */
-  audit?: { gatewayUrl: string | URL; timestampMs: number; arrivalTimeMs: number; outgoingSequence: number; isStale: boolean };
+  audit?: { timestampMs: number; arrivalTimeMs: number; outgoingSequence: number; isStale: boolean };
   /** Why a gateway was left. */
   error?: VerifierError;
 }
 
 /**
  * Yields each final payment of a lane once, from the first of `gatewayUrls` that works. It throws only if the state is
- * expired or frozen, or an argument is invalid. Store the client's state then too.
+ * expired or frozen, or an argument is invalid: a `RangeError` if the lane has fewer payments than precede `fromSequence`.
+ * Store the client's state then too.
  */
 export function watchPayments(
   client: LightClient,

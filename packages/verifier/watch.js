@@ -29,6 +29,7 @@ class Watcher {
   #gaps;
   #isAuditDue;
   #gapSearch;
+  #startTimeMs = Date.now();
   /** The search for the payments of gaps that runs in the background. It gets `page` or `error` when it ends. */
   #gapTask = null;
 
@@ -90,9 +91,15 @@ class Watcher {
 
   /** Yields the payments that an account proof counts, and then the audit. The proof also renews the trusting period. */
   async *#auditGateway(gatewayUrl) {
+    const { finalized_height: knownHeight, finalized_timestamp_ms: knownTimeMs } = this.#client.getStatus();
     const { account, timestamp_ms: timestampMs } = await this.#client.fetchAccount(gatewayUrl, this.#lane.address);
-    const [ageMs, arrivalTimeMs] = [Date.now() - timestampMs, performance.now()];
+    const [ageMs, arrivalTimeMs] = [Math.max(Date.now(), knownTimeMs) - timestampMs, performance.now()];
     const counter = account.lanes.find(({ lane }) => lane === this.#lane.lane)?.incoming_sequence ?? 0;
+    // An account proof counts the payments of earlier blocks only, and a new client has not seen those of a stored position.
+    const countsAllPayments = knownHeight > 0 && timestampMs > Math.max(knownTimeMs, this.#startTimeMs);
+    if (countsAllPayments && counter + 1 < this.#fromSequence) {
+      throw new RangeError(`the lane has ${counter} payments, so fromSequence ${this.#fromSequence} is too high, or is of another fork`);
+    }
     // A page can end early at a range that the gateway lacks. The next request then gets `pruned`.
     for (let isShort = false; ; ) {
       const length = yield* this.#readPage(gatewayUrl);
@@ -104,7 +111,7 @@ class Watcher {
     }
     this.#startGapSearch();
     const isStale = ageMs > this.#maxAgeMs;
-    const audit = { gatewayUrl, timestampMs, arrivalTimeMs, outgoingSequence: account.outgoing_sequence, isStale };
+    const audit = { timestampMs, arrivalTimeMs, outgoingSequence: account.outgoing_sequence, isStale };
     // An old block still proves the lane up to its own time.
     if (isStale) throw Object.assign(buildError(`gateway's finalized block is ${ageMs} ms old`), { audit });
     yield { ...this.#buildUpdate([]), audit };
@@ -138,7 +145,8 @@ class Watcher {
   *#fillGap() {
     const { page, error } = this.#gapTask ?? {};
     if (error) throw error;
-    if (!page) return false;
+    // The next request of a frozen client throws.
+    if (!page || this.#client.getStatus().is_frozen) return false;
     [this.#gaps, this.#gapTask] = [subtractRange(this.#gaps, page.fromSequence, page.receipts.length), null];
     yield this.#buildUpdate(page.receipts);
     this.#startGapSearch();

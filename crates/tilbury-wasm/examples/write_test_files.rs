@@ -39,7 +39,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut chain = TestChain::new(parameters, Churn::Pool);
     chain.extend_to(Height(PAYMENT_HEIGHT.0 - 1));
     let mut fork = chain.clone();
-    fork.append_edited_block(Vec::new(), |header| header.body_root = Hash::ZERO);
+    fork.append_edited_block(vec![build_receipt(2, 1)?], |header| header.body_root = Hash::ZERO);
     fork.append_block(Vec::new());
     let (balances, incoming_sequences) = (vec![(AssetId(0), Amount(5))], vec![(Lane(0), 2)]);
     chain.set_account(MERCHANT, AccountRecord { balances, incoming_sequences, ..AccountRecord::default() });
@@ -61,6 +61,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let ancestry = HeaderProof::Ancestry(chain.prove_ancestry(PAYMENT_HEIGHT, PAYMENT_HEIGHT));
     let anchored_page =
         ReceiptPage { proofs: vec![chain.prove_payment(ancestry, &[0])], finalized_height: PAYMENT_HEIGHT };
+    let fork_payment = fork.prove_payment(HeaderProof::Finality(fork.prove_finality(PAYMENT_HEIGHT)), &[0]);
+    let conflicting_page = ReceiptPage { proofs: vec![anchored_page.proofs[0].clone(), fork_payment], ..anchored_page };
     let mut later_chain = chain.clone();
     later_chain.append_block(Vec::new());
     let addresses = serde_json::json!({ "merchant": MERCHANT, "operator": operator_key.get_address() });
@@ -74,6 +76,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("receipt-page", encode(&ReceiptPage { proofs: vec![payment], finalized_height: PAYMENT_HEIGHT })),
         ("receipt-page-2", encode(&second_page)),
         ("anchored-receipt-page", encode(&anchored_page)),
+        ("conflicting-receipt-page", encode(&conflicting_page)),
         ("later-proof", encode(&Proof::Finality(later_chain.prove_finality(PAYMENT_HEIGHT.next())))),
         ("failure-proof", encode(&Proof::Payment(failure.clone()))),
         ("failure-message", encode(&ServerMessage::Payment(failure))),
@@ -84,5 +87,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     ] {
         std::fs::write(output_directory.join(name), content)?;
     }
-    Ok(())
+    for term in 0..3 {
+        let steps = vec![CatchUpStep::Handoff(chain.prove_handoff(Term(term + 1)))];
+        let head = Some(chain.prove_finality(parameters.get_root_height(Term(term + 1)).next()));
+        std::fs::write(output_directory.join(format!("catch-up-page-{term}")), encode(&CatchUpPage { steps, head }))?;
+    }
+    let last_page =
+        CatchUpPlanner::new(parameters).plan_page(&chain, Term(3), &chain.prove_finality(PAYMENT_HEIGHT))?;
+    Ok(std::fs::write(output_directory.join("catch-up-page-3"), encode(&last_page))?)
 }

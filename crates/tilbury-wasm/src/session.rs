@@ -41,6 +41,7 @@ pub(crate) fn call_method(
         b"get_conflict" => return Ok(session.client.get_conflict().map(encode).unwrap_or_default()),
         b"get_status" => session.describe_status(),
         b"restore_state" => session.restore_state(input)?,
+        b"merge_state" => session.merge_state(input)?,
         b"import_checkpoint" => {
             let file = CheckpointFile::from_bytes(input).map_err(CallError::from_input)?;
             session.client.import_checkpoint(&file, now_ms).map_err(CallError::from_input)?;
@@ -82,6 +83,16 @@ impl Session {
             return Err(CallError::from_input(format_args!("state is for chain {chain_id}, expected {expected_id}")));
         }
         self.client = client;
+        Ok(self.describe_status())
+    }
+
+    /// Continues with the higher of the client and its copy in `input`. A conflict of the copy, or with it, freezes.
+    fn merge_state(&mut self, input: &[u8]) -> Result<Value, CallError> {
+        let copy = LightClient::from_bytes(input).map_err(CallError::from_input)?;
+        self.client.cross_check(&copy)?;
+        if copy.get_finalized_height() > self.client.get_finalized_height() {
+            self.client = copy;
+        }
         Ok(self.describe_status())
     }
 

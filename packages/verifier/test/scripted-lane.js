@@ -11,6 +11,7 @@ import { Till } from "@tilbury/verifier/till";
  * @property {number} [pageLength]
  * @property {number[]} [missingIncoming]
  * @property {number[]} [missingOutgoing]
+ * @property {boolean} [claimsNextReceipt] It claims to retain the receipt after any that it refuses.
  */
 
 const STEP_MS = 25;
@@ -18,17 +19,20 @@ const genesis = JSON.stringify({ assets: [{ code: "USD", decimals: 2 }] });
 
 /** @param {object} lane */
 function createClient(lane) {
+  let finalizedTimeMs = 0;
   const answer = (getResult) => async (gateway, request) => {
     await new Promise((resolve) => setTimeout(resolve, gateway.delayMs ?? STEP_MS));
     if (gateway.isDown) throw new VerifierError({ message: "gateway is down", recovery: "change_gateway" });
-    return getResult(gateway, request);
+    const result = getResult(gateway, request);
+    finalizedTimeMs = Math.max(finalizedTimeMs, ...[result].flat().map((it) => it.timestamp_ms ?? 0));
+    return result;
   };
   const readPage = (receipts, missing = [], fromSequence, pageLength = 256) => {
     if (missing.includes(fromSequence)) throw new VerifierError({ message: "pruned", recovery: "change_gateway", code: "pruned" });
     return receipts.slice(fromSequence - 1, Math.min(fromSequence + pageLength, ...missing.filter((it) => it > fromSequence)) - 1);
   };
   return {
-    getStatus: () => ({ chain_id: "c1", finalized_height: 1, is_frozen: lane.isFrozen }),
+    getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, is_frozen: lane.isFrozen }),
     getState: () => new Uint8Array(),
     startFromCheckpoint: async () => {},
     fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
@@ -41,6 +45,7 @@ function createClient(lane) {
     fetchPayments: answer((it, { fromSequence }) => readPage(lane.incoming, it.missingIncoming, fromSequence, it.pageLength)),
     fetchOutgoingReceipts: answer((it, { fromSequence }) => readPage(lane.outgoing, it.missingOutgoing, fromSequence)),
     fetchFirstRetainedSequence: answer((gateway, stream) => {
+      if (gateway.claimsNextReceipt) return stream.fromSequence + 1;
       const missing = gateway[stream.lane === undefined ? "missingOutgoing" : "missingIncoming"] ?? [];
       let sequence = stream.fromSequence ?? Math.max(1, ...missing);
       while (missing.includes(sequence)) sequence += 1;
@@ -68,13 +73,13 @@ export function createLane(context) {
   return {
     lane,
     advanceTime,
-    /** @param {Gateway[]} gateways @param {object} [state] */
-    startTill(gateways, state) {
+    /** @param {Gateway[]} gateways @param {object} [state] @param {(error: Error) => void} [onError] */
+    startTill(gateways, state, onError) {
       const saveState = (value) => void (lane.savedState = JSON.parse(JSON.stringify(value)));
       const till = new Till(createClient(lane), { genesis, address: "til1shop", lane: 0, state, saveState });
       (async (updates) => {
         while (!(await updates.next()).done);
-      })(till.followLane(gateways));
+      })(till.followLane(gateways)).catch(onError);
       return till;
     },
     /** Advances the time until `promise` has settled, and returns it. @param {Promise<unknown>} promise */

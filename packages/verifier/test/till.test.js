@@ -112,11 +112,11 @@ test("parked payments are accepted or refunded, and pruning releases nothing aga
 });
 
 /** Returns a till that has parked payment 2, an overpayment of its open invoice A. Payment 1 names no invoice. */
-async function parkOverpayment(context, gateways, clockErrorMs = 0) {
+async function parkOverpayment(context, gateways, clockErrorMs = 0, onError = undefined) {
   const fixture = createLane(context);
   fixture.lane.clockErrorMs = clockErrorMs;
   fixture.payInvoice("old", "20.00");
-  const till = fixture.startTill(gateways);
+  const till = fixture.startTill(gateways, undefined, onError);
   await till.openInvoice({ asset: "USD", amount: "10", reference: "A" });
   await fixture.advanceTime(6_000);
   fixture.payInvoice("A", "100.00");
@@ -165,12 +165,15 @@ test("a refund applies to a payment that later fills a gap, and an older missing
   assert.equal((await acceptPayment(3)).status, "paid");
 });
 
-test("a frozen till opens nothing, and never accepts the payments that it has parked", async (context) => {
-  const { lane, till, acceptPayment, advanceTime } = await parkOverpayment(context, [{}]);
+test("a frozen till opens and releases nothing, and never accepts the payments that it has parked", async (context) => {
+  const errors = [];
+  const { lane, till, payInvoice, acceptPayment, advanceTime } = await parkOverpayment(context, [{}], 0, (error) => errors.push(error.recovery));
+  payInvoice("A", "10.00");
   lane.isFrozen = true;
   await assert.rejects(acceptPayment(2), /frozen/);
   await assert.rejects(till.openInvoice({ asset: "USD", amount: "1" }), /frozen/);
   await advanceTime(6_000);
+  assert.deepEqual([errors, till.listPayments().length], [["import_checkpoint"], 2]);
   lane.isFrozen = false;
   await assert.rejects(acceptPayment(2), /abandoned fork/);
 });
@@ -179,6 +182,56 @@ test("a lagging gateway proves nothing for an acceptance while another has not a
   const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 25_000 }, { isDown: true }]);
   refundPayment(2, "100.00");
   await assert.rejects(acceptPayment(2), /may be refunded/);
+});
+
+test("gateways that all lag from the start prove nothing for an acceptance", async (context) => {
+  const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 25_000 }, { lagMs: 25_000 }]);
+  refundPayment(2, "100.00");
+  await assert.rejects(acceptPayment(2), /gateways fail or lag, or the local clock is ahead/);
+});
+
+for (const lagMs of [5_000, 30_000]) {
+  test(`a clock that is behind hides no refund from a till whose first gateway lags by ${lagMs} ms`, async (context) => {
+    const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs }, {}], -40_000);
+    refundPayment(2, "100.00");
+    await assert.rejects(acceptPayment(2), /is resolved/);
+    assert.equal((await acceptPayment(1)).status, "paid");
+  });
+}
+
+test("a till accepts with a clock that is 10 s ahead, beside a dead and a hung gateway", async (context) => {
+  const { acceptPayment } = await parkOverpayment(context, [{}, { isDown: true }, { delayMs: 5_000, isDown: true }], 10_000);
+  assert.equal((await acceptPayment(2)).status, "paid");
+});
+
+test("a till stops on a chain that has fewer payments than its state", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, errors, oldGateway] = [createLane(context), [], {}];
+  payInvoice("A", "1.00");
+  startTill([oldGateway]);
+  await advanceTime(6_000);
+  [oldGateway.isDown, lane.incoming] = [true, []];
+  startTill([{}], lane.savedState, (error) => errors.push(error));
+  await advanceTime(6_000);
+  assert.match(errors.join(), /the lane has 0 payments, so fromSequence 2 is too high/);
+});
+
+test("a gateway that understates its missing range shortens no gap", async (context) => {
+  const [{ startTill, payInvoice, advanceTime }, missingIncoming] = [createLane(context), Array.from({ length: 50 }, (_, index) => index + 1)];
+  for (let count = 0; count <= missingIncoming.length; count += 1) payInvoice("old", "1.00");
+  const till = startTill([{ missingIncoming, claimsNextReceipt: true }, { missingIncoming }]);
+  await advanceTime(2_000);
+  assert.deepEqual([till.listPayments().map(({ sequence }) => sequence), till.listGaps()], [[51], [[1, 50]]]);
+});
+
+test("a small step of the clock extends no invoice, and a short suspension shortens none", async (context) => {
+  const { lane, startTill, advanceTime } = createLane(context);
+  const till = startTill([{}]);
+  await advanceTime(1_000);
+  for (const change of [{ clockErrorMs: 4_000 }, { clockErrorMs: 0 }, { suspendedMs: 4_000 }]) {
+    Object.assign(lane, change);
+    await advanceTime(10_000);
+    assert.equal(await measureLifetime(till, lane), 60, JSON.stringify(change));
+  }
 });
 
 test("known_issue_gateways_that_all_lag_from_the_start_shorten_invoices", async (context) => {

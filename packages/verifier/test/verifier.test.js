@@ -128,6 +128,38 @@ test("verifies a page whose anchor a concurrent call has passed, and keeps the n
   assert.deepEqual([payments.length, client.getStatus().finalized_height], [1, HEAD_HEIGHT + 1]);
 });
 
+test("freezes on a conflict in a page whose anchor a concurrent call has passed", async (context) => {
+  const client = await createCurrentClient();
+  const gatewayUrl = await startGateway(context, () => {
+    client.verifyProof(readTestFile("later-proof"));
+    return readTestFile("conflicting-receipt-page");
+  });
+  await assert.rejects(client.fetchPayments(gatewayUrl, { address: merchant, lane: 0, fromSequence: 1 }), { recovery: "import_checkpoint" });
+  assert.deepEqual([client.getStatus().is_frozen, client.getStatus().finalized_height], [true, HEAD_HEIGHT + 1]);
+});
+
+test("repeats a catch-up while each yields a new set", async (context) => {
+  const terms = [];
+  const gatewayUrl = await startGateway(context, (url) => {
+    const term = url.searchParams.get("term");
+    return term && terms.push(term) ? readTestFile(`catch-up-page-${term}`) : getHonestBody(url);
+  });
+  assert.equal((await (await LightClient.create({ genesis })).fetchAccount(gatewayUrl, merchant)).height, HEAD_HEIGHT);
+  assert.deepEqual(terms, ["0", "1", "2", "3"]);
+});
+
+test("repeats a submission that is redirected, and gives another origin no credentials", async (context) => {
+  const requests = [];
+  const targetUrl = await startGateway(context, (_url, { method, headers }, response) => {
+    requests.push([method, headers["content-length"], headers.authorization]);
+    response.statusCode = method === "POST" ? 200 : 405;
+    return '{"is_accepted":true}';
+  });
+  const gatewayUrl = await startGateway(context, ({ pathname }, _request, response) => void response.writeHead(301, { location: targetUrl + pathname }));
+  await (await LightClient.create({ genesis })).submitTransaction(gatewayUrl.replace("//", "//till:secret@"), "00");
+  assert.deepEqual(requests.at(-1), ["POST", "23", undefined]);
+});
+
 test("refuses an oversized page", async (context) => {
   const gatewayUrl = await startGateway(context, () => Buffer.alloc(48 * 1024 + 1));
   await assert.rejects((await LightClient.create({ genesis })).catchUp(gatewayUrl), /exceeds 49152 bytes/);
