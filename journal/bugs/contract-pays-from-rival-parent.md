@@ -13,4 +13,5 @@ seven freezing cases, and every verifier reports `is_frozen`.
 **Cost.** A new deployment. An update rose from 223,000 to 256,000 gas, and a handoff from 407,000 to 433,000. Neither
 verifier detects a rival of an older block that the finalized header does not name; the relayer's comparison does.
 
-**Test.** `evm_verdicts_equal_the_test_vectors`.
+**Test.** `evm_verdicts_equal_the_test_vectors`. The limits of `evm_gas_stays_within_its_limits` rose with the cost. Each is at
+most as far above the measured gas as it was before: 140 to 2,950 gas.

@@ -80,6 +80,15 @@ impl BridgeState {
     }
 }
 
+/// The progress of a search for a recovery of the contract.
+#[derive(Default)]
+pub(crate) struct RecoverySearch {
+    /// The last block that was searched, or that preceded the search.
+    checked_number: Option<u64>,
+    /// Once the node has refused a request for logs, the number of blocks in the next one. Nodes limit that range.
+    max_block_count: Option<u64>,
+}
+
 /// A connection to the partner chain.
 pub struct Partner {
     provider: DynProvider,
@@ -160,20 +169,44 @@ impl Partner {
         Ok(answer.ok_or_else(|| RelayError::Partner(format!("block {block} is unknown")))?.header)
     }
 
-    /// Returns the latest block's number, and whether `contract` was recovered up to it, after `checked_number`.
+    /// Advances `search` to the latest block, and returns whether one of the new blocks has recovered `contract`.
     pub(crate) async fn find_recovery(
         &self,
         contract: Address,
-        checked_number: Option<u64>,
-    ) -> Result<(u64, bool), RelayError> {
-        let number = self.fetch_header(EvmBlockId::latest()).await?.number;
-        let checked_number = checked_number.unwrap_or(number);
-        if number <= checked_number {
-            return Ok((checked_number, false));
-        }
+        search: &mut RecoverySearch,
+    ) -> Result<bool, RelayError> {
+        let latest_number = self.fetch_header(EvmBlockId::latest()).await?.number;
+        let checked_number = search.checked_number.get_or_insert(latest_number);
         let bridge = TilburyBridge::new(contract, &self.provider);
-        let events = bridge.HeaderTrusted_filter().from_block(checked_number + 1).to_block(number).query().await;
-        Ok((number, !events.map_err(|error| self.convert_error(error))?.is_empty()))
+        while *checked_number < latest_number {
+            let block_count = (latest_number - *checked_number).min(search.max_block_count.unwrap_or(u64::MAX));
+            let filter = bridge.HeaderTrusted_filter().from_block(*checked_number + 1);
+            match filter.to_block(*checked_number + block_count).query().await {
+                Ok(events) if !events.is_empty() => return Ok(true),
+                Ok(_) => {
+                    *checked_number += block_count;
+                    search.max_block_count = search.max_block_count.and_then(|count| count.checked_mul(2));
+                }
+                Err(error) => {
+                    search.max_block_count = Some(block_count.div_ceil(2));
+                    // After a timeout, the next step continues, so that the search delays no freeze for long.
+                    if block_count == 1 || !is_answer(&error) {
+                        return Err(self.convert_error(error));
+                    }
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the expected timestamp of the next block.
+    async fn estimate_block_time_s(&self) -> u64 {
+        let Some((timestamp_s, read_time)) = self.clock_sample else {
+            return tilbury_client::get_unix_time_ms() / 1000;
+        };
+        // On an idle chain, only the pending block shows that the chain's clock has stepped forward since the sample.
+        let pending_time_s = self.fetch_header(EvmBlockId::pending()).await.map_or(0, |header| header.timestamp);
+        pending_time_s.max(timestamp_s + read_time.elapsed().as_secs())
     }
 
     /// Runs `simulate` on the latest state, at the expected time of the next block or, if that fails, of the latest.
@@ -194,11 +227,7 @@ impl Partner {
                 (_, cause) => cause,
             }
         };
-        let time_s = match self.clock_sample {
-            Some((timestamp_s, read_time)) => timestamp_s + read_time.elapsed().as_secs(),
-            None => tilbury_client::get_unix_time_ms() / 1000,
-        };
-        let overrides = BlockOverrides::default().with_time(time_s.max(latest.timestamp));
+        let overrides = BlockOverrides::default().with_time(self.estimate_block_time_s().await.max(latest.timestamp));
         let override_error = match simulate(Some(overrides)).await {
             Ok(output) => return Ok(output),
             Err(error) => convert_error(error),
@@ -268,6 +297,11 @@ impl Partner {
         }
         Ok(receipt)
     }
+}
+
+fn is_answer(error: &alloy::contract::Error) -> bool {
+    let alloy::contract::Error::TransportError(error) = error else { return false };
+    error.is_error_resp() || error.as_transport_err().is_some_and(|kind| kind.is_http_error())
 }
 
 fn is_fee_refusal(error: &TransportError) -> bool {

@@ -11,6 +11,7 @@ use tilbury_types::{BlockId, FinalityProof, Height, Proof, Term};
 
 use crate::contract::TilburyBridge::submitProofCall;
 use crate::fork::{Claim, Fork, ForkCall};
+use crate::partner::RecoverySearch;
 use crate::planner::{ATTESTATION_DISTANCE, Planner};
 use crate::views::{Source, Views};
 use crate::{BridgeState, Partner, RelayError};
@@ -44,8 +45,8 @@ pub struct Relayer {
     views: Views,
     /// The contract's finalized block, if the latest step found it frozen or expired.
     unusable_block: Option<BlockId>,
-    /// While a fork is known, the last EVM block that was searched for a recovery that no step has observed.
-    checked_number: Option<u64>,
+    /// While a fork is known, the search for a recovery that no step has observed.
+    recovery_search: RecoverySearch,
     /// For each gateway, the number of payments in its next batch. It is halved when a batch is too slow or too large.
     batch_sizes: Vec<u64>,
     step_count: usize,
@@ -60,7 +61,7 @@ impl Relayer {
             contract,
             views: Views::new(&pool),
             unusable_block: None,
-            checked_number: None,
+            recovery_search: RecoverySearch::default(),
             pool,
             batch_sizes,
             step_count: 0,
@@ -86,7 +87,7 @@ impl Relayer {
         }
         let mut sources = Vec::new();
         if self.views.fork.is_none() {
-            self.checked_number = None;
+            self.recovery_search = RecoverySearch::default();
             let trusted = match self.views.load_trusted_state(state).await {
                 Ok(trusted) => trusted,
                 Err(cause) => return self.submit_rival_block(state, &gateways[first_index], cause).await,
@@ -94,13 +95,13 @@ impl Relayer {
             sources.extend(self.views.update_sources(state, &trusted).await.into_iter().enumerate());
         }
         if let Some(fork) = self.views.fork.clone() {
-            match self.partner.find_recovery(self.contract, self.checked_number).await {
-                Ok((_, true)) => {
+            match self.partner.find_recovery(self.contract, &mut self.recovery_search).await {
+                Ok(true) => {
                     self.views = Views::new(&self.pool);
                     return Ok(None);
                 }
-                Ok((number, false)) => self.checked_number = Some(number),
-                Err(cause) => tracing::warn!(%cause, "cannot search for a recovery of the contract"),
+                Ok(false) => {}
+                Err(cause) => tracing::warn!(%cause, "cannot search for a recovery; after one, restart the relayer"),
             }
             return self.submit_fork(state, &fork).await;
         }
@@ -122,12 +123,16 @@ impl Relayer {
             }
             _ => (self.batch_sizes[index] * 2).min(MAX_BATCH_PAYMENT_COUNT),
         };
-        match result {
+        let result = match result {
             Ok(Some(_)) | Err(RelayError::NotMined { .. }) => result,
             // A lane that cannot advance must not let the contract expire.
-            _ if is_refresh_due(state, &source.head) => self.refresh_contract(&planner, &source).await,
+            _ if source.fork.get().is_none() && is_refresh_due(state, &source.head) => {
+                self.refresh_contract(&planner, &source).await
+            }
             _ => result,
-        }
+        };
+        self.views.fork = source.fork.into_inner();
+        result
     }
 
     /// Pays the next payments if a held set proves them, and otherwise relays the next set that they need.
@@ -236,5 +241,5 @@ async fn fetch_recent_proof(planner: &Planner<'_>, source: &Source) -> Result<Fi
     if now_ms > parameters.get_slot_start_ms(header.slot) + HALT_SLOT_COUNT * parameters.slot_duration_ms {
         return Ok(source.head.clone());
     }
-    source.prove_block(planner, Height(header.height.0.saturating_sub(ATTESTATION_DISTANCE).max(1))).await
+    source.prove_block(planner.state, Height(header.height.0.saturating_sub(ATTESTATION_DISTANCE).max(1))).await
 }

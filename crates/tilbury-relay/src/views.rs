@@ -1,7 +1,7 @@
 //! Each gateway's chain, verified from the contract's trusted state, and the comparison of those chains.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures_util::future::{join_all, select_ok};
 use tilbury_client::{Gateway, GatewayError, GatewayPool, get_unix_time_ms};
@@ -23,8 +23,11 @@ struct View {
 
 /// A gateway whose verified chain includes the contract's finalized block, and every lower head of another gateway.
 pub(crate) struct Source {
+    gateway: Arc<Gateway>,
     pub(crate) client: LightClient,
     pub(crate) head: FinalityProof,
+    /// A conflict between the head and a later answer of the same gateway.
+    pub(crate) fork: OnceLock<Fork>,
 }
 
 /// The views of all gateways.
@@ -50,11 +53,26 @@ async fn verify_head(planner: &Planner<'_>, client: &mut LightClient) -> Result<
     .await
 }
 
+/// Returns the fork with which `gateway` has frozen `client`. `find_claim` returns the proof of the client's own block.
+fn convert_conflict(
+    client: &LightClient,
+    gateway: &Arc<Gateway>,
+    find_claim: impl FnOnce(BlockId) -> Option<Claim>,
+) -> Option<Fork> {
+    let conflict = client.get_conflict()?;
+    let rival = Claim { gateway: gateway.clone(), proof: conflict.conflicting_proof.clone()? };
+    Some(Fork {
+        height: conflict.conflicting.header.height,
+        known: find_claim(conflict.trusted.header.compute_id()),
+        rival,
+    })
+}
+
 impl View {
     async fn update_head(&mut self, state: &BridgeState, trusted: &LightClient) -> Result<Source, RelayError> {
         let client = self.client.get_or_insert_with(|| trusted.clone());
         let head = self.head.insert(verify_head(&Planner { state, gateway: &self.gateway }, client).await?).clone();
-        Ok(Source { client: client.clone(), head })
+        Ok(Source { gateway: self.gateway.clone(), client: client.clone(), head, fork: OnceLock::new() })
     }
 
     fn get_claim(&self) -> Option<(BlockId, Option<Claim>)> {
@@ -69,27 +87,36 @@ type KnownBlocks = BTreeMap<BlockId, Option<Claim>>;
 
 impl Source {
     /// Returns the gateway's verified proof of its block at `height`. Its set can be newer than that of the head.
-    pub(crate) async fn prove_block(&self, planner: &Planner<'_>, height: Height) -> Result<FinalityProof, RelayError> {
-        let (proof, mut client) = (planner.fetch_finality(height).await?, self.client.clone());
-        if proof.get_signer_term(&planner.state.parameters) > client.get_known_term() {
-            verify_head(planner, &mut client).await?;
+    pub(crate) async fn prove_block(&self, state: &BridgeState, height: Height) -> Result<FinalityProof, RelayError> {
+        let planner = Planner { state, gateway: &self.gateway };
+        let (proof, mut client, mut head) =
+            (planner.fetch_finality(height).await?, self.client.clone(), self.head.clone());
+        if proof.get_signer_term(&state.parameters) > client.get_known_term() {
+            head = verify_head(&planner, &mut client).await.inspect_err(|_| self.record_conflict(&client, &head))?;
         }
-        client.verify_finality(&proof, get_unix_time_ms()).map_err(GatewayError::InvalidProof)?;
-        Ok(proof)
+        let result = client.verify_finality(&proof, get_unix_time_ms());
+        self.record_conflict(&client, &head);
+        Ok(result.map(|_| proof).map_err(GatewayError::InvalidProof)?)
+    }
+
+    /// Sets `fork` if `client`, which had verified `head`, is frozen.
+    fn record_conflict(&self, client: &LightClient, head: &FinalityProof) {
+        if let Some(fork) = convert_conflict(client, &self.gateway, |_| Some(self.build_claim(head.clone()))) {
+            self.fork.get_or_init(|| fork);
+        }
+    }
+
+    fn build_claim(&self, proof: FinalityProof) -> Claim {
+        Claim { gateway: self.gateway.clone(), proof: Proof::Finality(proof) }
     }
 
     /// Compares the gateway's chain with each of `blocks` that is not above its head.
-    async fn find_fork(
-        &self,
-        state: &BridgeState,
-        gateway: &Arc<Gateway>,
-        blocks: &KnownBlocks,
-    ) -> Result<Option<Fork>, RelayError> {
-        let (head_id, planner) = (self.head.get_proven_header().compute_id(), Planner { state, gateway });
+    async fn find_fork(&self, state: &BridgeState, blocks: &KnownBlocks) -> Result<Option<Fork>, RelayError> {
+        let head_id = self.head.get_proven_header().compute_id();
         let compare_block = async |(id, claim): (&BlockId, &Option<Claim>)| {
-            let proof = limit_request(async { Ok(self.prove_block(&planner, id.height).await) }).await??;
+            let proof = limit_request(async { Ok(self.prove_block(state, id.height).await) }).await??;
             let is_rival = proof.get_proven_header().compute_id() != *id;
-            let rival = Claim { gateway: gateway.clone(), proof: Proof::Finality(proof) };
+            let rival = self.build_claim(proof);
             Ok(is_rival.then(|| Fork { height: id.height, known: claim.clone(), rival }))
         };
         // An honest gateway can lack the headers of earlier terms.
@@ -132,17 +159,13 @@ impl Views {
         let sources = join_all(self.views.iter_mut().map(|view| view.update_head(state, trusted))).await;
         blocks.extend(self.views.iter().filter_map(View::get_claim));
         let check_source = async |(view, source): (&mut View, Result<Source, RelayError>)| match source {
-            Ok(source) => match source.find_fork(state, &view.gateway, &blocks).await {
+            Ok(source) => match source.find_fork(state, &blocks).await {
                 Ok(fork) => (Ok(source), fork),
-                Err(cause) => (Err(cause), None),
+                Err(cause) => (Err(cause), source.fork.into_inner()),
             },
             Err(cause @ RelayError::Gateway(GatewayError::InvalidProof(_))) => {
-                let conflict = view.client.take().and_then(|client| client.get_conflict().cloned());
-                let fork = conflict.and_then(|conflict| {
-                    let known = blocks.get(&conflict.trusted.header.compute_id()).cloned().flatten();
-                    let rival = Claim { gateway: view.gateway.clone(), proof: conflict.conflicting_proof? };
-                    Some(Fork { height: conflict.conflicting.header.height, known, rival })
-                });
+                let find_claim = |id| blocks.get(&id).cloned().flatten();
+                let fork = view.client.take().and_then(|client| convert_conflict(&client, &view.gateway, find_claim));
                 (Err(cause), fork)
             }
             Err(cause) => (Err(cause), None),

@@ -4,6 +4,7 @@ mod gas;
 mod light_client;
 mod mock_gateway;
 mod node;
+mod node_proxy;
 mod payouts;
 mod relayer;
 mod support;

@@ -10,8 +10,12 @@ use tilbury_light::CatchUpPlanner;
 use tilbury_light::test_chain::TestChain;
 use tilbury_types::*;
 
-/// Returns the body for a request, or `None` for the refusal `pruned`.
-type Handler = Box<dyn Fn(&Url) -> Option<Vec<u8>> + Send>;
+/// The status and the body of a refusal.
+type Refusal = (StatusCode, &'static str);
+type Handler = Box<dyn Fn(&Url) -> Result<Vec<u8>, Refusal> + Send>;
+
+pub(crate) const BAD_GATEWAY: Refusal = (StatusCode::BAD_GATEWAY, "");
+pub(crate) const PRUNED: Refusal = (StatusCode::GONE, r#"{"code":"pruned","message":""}"#);
 
 pub(crate) struct MockGateway {
     pub(crate) url: String,
@@ -76,18 +80,25 @@ impl LaneChain {
 impl MockGateway {
     pub(crate) async fn start_server() -> Self {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let handler = Arc::new(Mutex::<Handler>::new(Box::new(|_| None)));
+        let handler = Arc::new(Mutex::<Handler>::new(Box::new(|_| Err(BAD_GATEWAY))));
         let gateway = Self { url: format!("http://{}", listener.local_addr().unwrap()), handler: handler.clone() };
-        let router = axum::Router::new().fallback(async move |uri: Uri| {
-            handler.lock().unwrap()(&format!("http://gateway{uri}").parse().unwrap())
-                .ok_or((StatusCode::GONE, r#"{"code":"pruned","message":""}"#))
-        });
+        let router = axum::Router::new()
+            .fallback(async move |uri: Uri| handler.lock().unwrap()(&format!("http://gateway{uri}").parse().unwrap()));
         tokio::spawn(axum::serve(listener, router).into_future());
         gateway
     }
 
+    /// `handler` returns the body for a request, or `None` for [`BAD_GATEWAY`].
     pub(crate) fn set_handler(&self, handler: impl Fn(&Url) -> Option<Vec<u8>> + Send + 'static) {
-        *self.handler.lock().unwrap() = Box::new(handler);
+        self.set_refusing_handler(BAD_GATEWAY, handler);
+    }
+
+    pub(crate) fn set_refusing_handler(
+        &self,
+        refusal: Refusal,
+        handler: impl Fn(&Url) -> Option<Vec<u8>> + Send + 'static,
+    ) {
+        *self.handler.lock().unwrap() = Box::new(move |url| handler(url).ok_or(refusal));
     }
 
     /// Extends `lane` until `finalized_height` is final, and serves a copy of it.

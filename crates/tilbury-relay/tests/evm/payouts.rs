@@ -154,6 +154,23 @@ async fn evm_rate_limit_delays_a_payment_and_little_gas_does_not_park_it() {
 
 #[tokio::test]
 #[ignore = "needs anvil"]
+async fn evm_each_payout_leaves_the_window_of_the_rate_limit_at_its_own_time() {
+    let mut fixture = Fixture::create().await;
+    fixture.add_token(0, 2).await;
+    let receipts = (1..=8).map(|sequence| build_valid_payment(sequence, LIMIT / 2)).collect();
+    let first_call = fixture.append_payments(receipts, &[0]);
+    fixture.send_call(&first_call).await.unwrap();
+    let call = build_payout(&fixture.chain, fixture.chain.prove_finality(Height(1)), &Vec::from_iter(0..8));
+    // The last pause is a multiple of the window's length.
+    for (period_tenths, next_sequence) in [(6, 3), (6, 4), (6, 5), (6, 6), (160, 8)] {
+        fixture.advance_time(PERIOD_S * period_tenths / 10).await;
+        fixture.send_call(&call).await.unwrap();
+        assert_eq!(fixture.fetch_state().await.next_sequence, next_sequence);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
 async fn evm_full_batch_of_recipients_that_consume_all_gas_does_not_stop_the_lane() {
     let mut fixture = Fixture::create().await;
     let token = fixture.add_token(0, 2).await;

@@ -1,5 +1,8 @@
 //! The transactions that a relayer sends for scripted gateways.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use alloy::primitives::{Address as EvmAddress, U256};
 use alloy::providers::Provider;
 use serde_json::json;
@@ -7,11 +10,14 @@ use tilbury_api::paths;
 use tilbury_client::{GatewayPool, get_unix_time_ms};
 use tilbury_light::test_chain::{Churn, TestChain};
 use tilbury_light::{CatchUpPage, CatchUpStep};
-use tilbury_relay::contract::TilburyBridge::{BYTECODE, freezeClientCall, withdrawTokensCall};
-use tilbury_relay::{RelayError, Relayer, set_asset, trust_header};
+use tilbury_relay::contract::TilburyBridge::{
+    BYTECODE, cancelPaymentCall, freezeClientCall, redirectPaymentCall, withdrawTokensCall,
+};
+use tilbury_relay::{Partner, RelayError, Relayer, set_asset, trust_header};
 use tilbury_types::*;
 
-use crate::mock_gateway::{LaneChain, MockGateway};
+use crate::mock_gateway::{BAD_GATEWAY, LaneChain, MockGateway, PRUNED};
+use crate::node_proxy::connect_through_proxy;
 use crate::support::*;
 
 const RECIPIENT: EvmAddress = EvmAddress::repeat_byte(0xab);
@@ -26,8 +32,12 @@ struct Setup {
 }
 
 fn create_relayer(fixture: &Fixture, gateways: &[MockGateway]) -> Relayer {
+    create_relayer_with_partner(connect_partner(&fixture.node, 1), fixture, gateways)
+}
+
+fn create_relayer_with_partner(partner: Partner, fixture: &Fixture, gateways: &[MockGateway]) -> Relayer {
     let pool = GatewayPool::without_proxy(gateways.iter().map(|gateway| &gateway.url)).unwrap();
-    Relayer::new(connect_partner(&fixture.node, 1), *fixture.bridge.address(), pool)
+    Relayer::new(partner, *fixture.bridge.address(), pool)
 }
 
 async fn create_setup() -> Setup {
@@ -47,6 +57,11 @@ fn append_payment(lane: &mut LaneChain, amount: u64) {
     lane.append_receipts(vec![build_payment(lane.positions.len() as u64 + 1, 0, amount, &RECIPIENT.to_string())]);
 }
 
+fn append_block_at(chain: &mut TestChain, time_ms: u64) {
+    let slot = Slot((time_ms - chain.get_genesis().parameters.genesis_time_ms) / 750);
+    chain.append_edited_block(Vec::new(), |header| header.slot = slot);
+}
+
 /// Runs `step_count` steps, and returns the kinds of the mined transactions.
 async fn run_steps(relayer: &mut Relayer, step_count: usize) -> Vec<&'static str> {
     let mut kinds = Vec::new();
@@ -62,8 +77,7 @@ async fn run_steps(relayer: &mut Relayer, step_count: usize) -> Vec<&'static str
 async fn evm_relayer_pays_on_an_idle_partner_chain() {
     let Setup { fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
     let now_ms = get_unix_time_ms();
-    let slot = Slot((now_ms - lane.chain.get_genesis().parameters.genesis_time_ms) / 750);
-    lane.chain.append_edited_block(Vec::new(), |header| header.slot = slot);
+    append_block_at(&mut lane.chain, now_ms);
     append_payment(&mut lane, 1);
     gateways[0].serve_chain(&mut lane, 6);
     fixture.call_node("evm_setTime", json!([now_ms / 1000 - 300])).await;
@@ -300,8 +314,85 @@ async fn evm_relayer_pays_nothing_from_a_gateway_that_evades_the_comparison() {
     gateways[1].serve_chain(&mut lane.clone(), 3);
     append_payment(&mut lane, 1);
     lane.chain.extend_to(Height(9));
-    gateways[0].set_handler(move |url| lane.answer_request(url).filter(|_| url.query() != Some("height=3")));
-    assert_eq!(run_steps(&mut relayer, 2).await, [""; 0]);
+    for refusal in [BAD_GATEWAY, PRUNED] {
+        let lane = lane.clone();
+        gateways[0].set_refusing_handler(refusal, move |url| {
+            lane.answer_request(url).filter(|_| url.query() != Some("height=3"))
+        });
+        assert_eq!(run_steps(&mut relayer, 2).await, [""; 0]);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_freezes_the_contract_if_one_gateway_contradicts_its_own_head() {
+    let Setup { fixture, token, mut lane, gateways, mut relayer } = create_setup().await;
+    let mut rival_lane = lane.clone();
+    rival_lane.chain.extend_to(Height(8));
+    append_payment(&mut lane, 1);
+    gateways[0].serve_chain(&mut lane, 6);
+    gateways[1]
+        .set_handler(move |url| if url.path() == paths::CATCH_UP { &rival_lane } else { &lane }.answer_request(url));
+    assert_eq!(run_steps(&mut relayer, 2).await, ["conflict"]);
+    assert_eq!((fixture.fetch_state().await.is_frozen, fetch_balance(&token, RECIPIENT).await), (true, 0));
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_finds_a_recovery_although_its_node_limits_the_range_of_logs() {
+    let Setup { mut fixture, mut lane, gateways, .. } = create_setup().await;
+    let partner = connect_through_proxy(&fixture.node, |request| {
+        let get_number = |name: &str| request["params"][0][name].as_str().unwrap().parse::<U256>().unwrap();
+        request["method"] != "eth_getLogs" || get_number("toBlock") - get_number("fromBlock") < U256::from(5)
+    });
+    let mut relayer = create_relayer_with_partner(partner.await, &fixture, &gateways);
+    gateways[1].serve_chain(&mut lane.clone(), 3);
+    append_payment(&mut lane, 1);
+    gateways[0].serve_chain(&mut lane, 6);
+    assert_eq!(run_steps(&mut relayer, 1).await, ["conflict"]);
+    gateways[1].set_handler(|_| None);
+    fixture.call_node("anvil_mine", json!([40])).await;
+    trust_header(&mut fixture.admin, *fixture.bridge.address(), &lane.chain.create_client()).await.unwrap();
+    assert_eq!(run_steps(&mut relayer, 2).await, ["payout"]);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_simulations_follow_the_clock_of_the_chain_and_not_a_stale_latest_block() {
+    let (mut fixture, now_ms) = (Fixture::create().await, get_unix_time_ms());
+    append_block_at(&mut fixture.chain, now_ms);
+    fixture.chain.extend_to(Height(3));
+    let [first_update, second_update] = [1, 2].map(|height| {
+        fixture.build_request(&build_update(
+            &fixture.chain,
+            &Proof::Finality(fixture.chain.prove_finality(Height(height))),
+        ))
+    });
+    fixture.call_node("evm_setTime", json!([now_ms / 1000 - 500])).await;
+    fixture.call_node("evm_mine", json!([])).await;
+    let (provider, is_stale) = (fixture.admin.get_provider(), Arc::new(AtomicBool::new(false)));
+    let (stale_number, is_proxy_stale) = (provider.get_block_number().await.unwrap(), is_stale.clone());
+    let edit_request = move |request: &mut serde_json::Value| {
+        for (method, block_index) in [("eth_getBlockByNumber", 0), ("eth_estimateGas", 1)] {
+            if request["method"] == method && is_proxy_stale.load(Ordering::Relaxed) {
+                request["params"][block_index] = json!(U256::from(stale_number));
+            }
+        }
+        true
+    };
+    let mut partner = connect_through_proxy(&fixture.node, edit_request).await;
+
+    // The chain's clock is behind. That costs one failed transaction.
+    for _ in 0..3 {
+        partner.send_transaction(first_update.clone()).await.unwrap_err();
+    }
+    assert_eq!(provider.get_transaction_count(partner.get_sender()).await.unwrap(), 1);
+    fixture.call_node("evm_setTime", json!([now_ms / 1000])).await;
+    partner.send_transaction(first_update).await.expect("the relayer notices the corrected clock");
+    is_stale.store(true, Ordering::Relaxed);
+    for _ in 0..2 {
+        partner.send_transaction(second_update.clone()).await.expect("a stale block does not set its clock back");
+    }
 }
 
 #[tokio::test]
@@ -327,12 +418,16 @@ async fn evm_lane_moves_from_the_released_contract_without_a_repeated_or_skipped
     let (token, mut old_relayer) = (fixture.add_token(0, 2).await, create_relayer(&fixture, &gateways));
     lane.chain.extend_to(Height(16));
     append_payment(&mut lane, 1);
+    lane.append_receipts(vec![build_payment(2, 0, 1_000, "no address"), build_payment(3, 0, 10_000, "no address")]);
     gateways[0].serve_chain(&mut lane, 20);
     assert_eq!(run_steps(&mut old_relayer, 3).await, ["set_change", "payout"]);
+    fixture.send_as_admin(&redirectPaymentCall { sequence: 2, recipient: RECIPIENT }).await.unwrap();
 
     append_payment(&mut lane, 10);
     gateways[0].serve_chain(&mut lane, 30);
     fixture.send_as_admin(&freezeClientCall).await.unwrap();
+    let late_redirection = redirectPaymentCall { sequence: 3, recipient: RECIPIENT };
+    assert_eq!(get_error_name(fixture.send_as_admin(&late_redirection).await), "ClientFrozen");
     let (old_bridge, next_sequence) = (*fixture.bridge.address(), fixture.fetch_state().await.next_sequence);
     let mut client = lane.chain.create_client();
     client.verify_checkpoint(&lane.chain.prove_checkpoint(Term(0), Term(2)), get_unix_time_ms()).unwrap();
@@ -340,6 +435,8 @@ async fn evm_lane_moves_from_the_released_contract_without_a_repeated_or_skipped
     fixture.replace_bridge(&BYTECODE, next_sequence, &client).await;
     let new_bridge = *fixture.bridge.address();
     set_asset(&mut fixture.admin, new_bridge, (AssetId(0), 2), *token.address(), Amount(LIMIT)).await.unwrap();
+    let cancellation = fixture.build_request(&cancelPaymentCall { sequence: 3 });
+    fixture.admin.send_transaction(cancellation.to(old_bridge)).await.unwrap();
     let withdrawal = withdrawTokensCall { token: *token.address(), recipient: new_bridge, amount: U256::from(1000) };
     fixture.admin.send_transaction(fixture.build_request(&withdrawal).to(old_bridge)).await.unwrap();
 
@@ -347,5 +444,6 @@ async fn evm_lane_moves_from_the_released_contract_without_a_repeated_or_skipped
     gateways[0].serve_chain(&mut lane, 34);
     assert_eq!(run_steps(&mut create_relayer(&fixture, &gateways), 2).await, ["payout"]);
     assert_eq!(run_steps(&mut old_relayer, 2).await, [""; 0]);
-    assert_eq!(fetch_balance(&token, RECIPIENT).await, 111);
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 1_111);
+    assert_eq!(get_error_name(fixture.send_as_admin(&late_redirection).await), "NotParked");
 }

@@ -21,10 +21,14 @@ pub(crate) const LIMIT: u64 = 1_000_000;
 pub(crate) type Token = TestToken::TestTokenInstance<DynProvider>;
 
 pub(crate) fn connect_partner(node: &EvmNode, account_index: usize) -> Partner {
+    create_partner(&node.url, &node.keys[account_index])
+}
+
+pub(crate) fn create_partner(url: &str, key: &str) -> Partner {
     Partner::new(PartnerConfig {
-        url: node.url.parse().unwrap(),
+        url: url.parse().unwrap(),
         client: alloy::transports::http::reqwest::Client::builder().no_proxy().build().unwrap(),
-        signer: node.keys[account_index].parse().unwrap(),
+        signer: key.parse().unwrap(),
         max_fee_per_gas: u128::MAX,
         replacement_timeout: Duration::from_secs(120),
     })

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use alloy::primitives::Address as EvmAddress;
+use alloy::transports::http::reqwest::{Client, ClientBuilder};
 use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use tilbury_client::{read_light_client, read_small_file};
@@ -135,6 +136,10 @@ fn parse_evm_address(text: &str) -> anyhow::Result<EvmAddress> {
     Ok(if text == text.to_lowercase() { text.parse()? } else { EvmAddress::parse_checksummed(text, None)? })
 }
 
+fn create_client_builder() -> ClientBuilder {
+    Client::builder().timeout(REQUEST_TIMEOUT).connect_timeout(CONNECT_TIMEOUT)
+}
+
 impl PartnerArguments {
     fn create_partner(&self) -> anyhow::Result<Partner> {
         let (path, content) = (self.key.display(), read_small_file(&self.key)?);
@@ -143,10 +148,7 @@ impl PartnerArguments {
         let signer = String::from_utf8_lossy(&content).trim().parse();
         Ok(Partner::new(PartnerConfig {
             url: self.rpc_url.parse().context("--rpc-url is not a URL")?,
-            client: alloy::transports::http::reqwest::Client::builder()
-                .timeout(REQUEST_TIMEOUT)
-                .connect_timeout(CONNECT_TIMEOUT)
-                .build()?,
+            client: create_client_builder().build()?,
             signer: signer.map_err(|_| anyhow!("{path} does not hold a private key of 64 hexadecimal digits"))?,
             max_fee_per_gas: u128::from(self.max_fee_gwei) * WEI_PER_GWEI,
             replacement_timeout: Duration::from_millis(self.replacement_timeout_ms),
@@ -226,5 +228,27 @@ async fn run_relayer(mut relayer: Relayer, poll_interval: Duration, output: Outp
             Err(cause) => tracing::warn!(%cause, "relay step failed"),
         }
         tokio::time::sleep(poll_interval).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn rpc_client_passes_an_address_that_drops_packets() {
+        // A listener whose queue is full drops each SYN.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let listeners = [socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        let _queued_connection = TcpStream::connect(addresses[0]).await.unwrap();
+        let client = create_client_builder().no_proxy().resolve_to_addrs("node.test", &addresses).build().unwrap();
+        tokio::select! {
+            result = client.get("http://node.test").send() => panic!("the second address was not tried: {result:?}"),
+            connection = listeners[1].accept() => drop(connection.unwrap()),
+        }
     }
 }
