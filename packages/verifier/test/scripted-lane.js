@@ -49,6 +49,9 @@ function createClient(lane) {
       const missing = gateway[stream.lane === undefined ? "missingOutgoing" : "missingIncoming"] ?? [];
       let sequence = stream.fromSequence ?? Math.max(1, ...missing);
       while (missing.includes(sequence)) sequence += 1;
+      // The real method verifies an account proof that counts the earlier receipts.
+      const lastMissingReceipt = lane[stream.lane === undefined ? "outgoing" : "incoming"][sequence - 2];
+      finalizedTimeMs = Math.max(finalizedTimeMs, lastMissingReceipt?.timestamp_ms ?? 0);
       return sequence;
     }),
   };
