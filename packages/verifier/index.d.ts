@@ -4,7 +4,7 @@ export type Bytes = Uint8Array | ArrayBuffer;
 export class VerifierError extends Error {
   /** What to do next. `null` if the caller's own input is invalid. */
   recovery: "catch_up" | "request_ancestry" | "import_checkpoint" | "change_gateway" | null;
-  /** `unpaid` for a valid proof of a receipt that is no payment, `too_slow` after 15 s, `high_fee`, or the code of a gateway's refusal. */
+  /** `unpaid` for a valid proof of a receipt that is no payment, `no_answer` after 5 s, `too_slow` after 15 s, `high_fee`, or the code of a gateway's refusal. */
   code: string | null;
 }
 

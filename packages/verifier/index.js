@@ -78,10 +78,11 @@ async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT
   const controller = new AbortController();
   let timer;
   const deadlineError = new Error(`the response is incomplete after ${timeoutMs} ms`);
+  const silenceError = new Error(`no answer for ${SILENCE_TIMEOUT_MS} ms`);
   const deadlineTimer = setTimeout(() => controller.abort(deadlineError), timeoutMs);
   const restartTimer = () => {
     clearTimeout(timer);
-    timer = setTimeout(() => controller.abort(new Error(`no answer for ${SILENCE_TIMEOUT_MS} ms`)), SILENCE_TIMEOUT_MS);
+    timer = setTimeout(() => controller.abort(silenceError), SILENCE_TIMEOUT_MS);
   };
   const chunks = [];
   let response;
@@ -96,7 +97,7 @@ async function fetchBytes(url, maxSize, { jsonBody, timeoutMs = RESPONSE_TIMEOUT
       if (size > maxSize) throw new Error(`the response exceeds ${maxSize} bytes`);
     }
   } catch (error) {
-    const code = controller.signal.reason === deadlineError ? "too_slow" : null;
+    const code = new Map([[deadlineError, "too_slow"], [silenceError, "no_answer"]]).get(controller.signal.reason);
     controller.abort();
     throw buildGatewayError(`${publicUrl}: ${error.cause?.message ?? error.message}`, code);
   } finally {

@@ -9,6 +9,8 @@ const MAX_VALIDITY_MS = 240_000;
 const FEE_NOTICE_MS = 300_000;
 /** Time after a payment's expiry for which gateways are asked for a proof of its result. */
 const PROOF_TIMEOUT_MS = 60_000;
+/** Time for which a payment waits for a gateway that is temporarily unavailable, before it is signed. */
+const TERMS_TIMEOUT_MS = 60_000;
 const POLL_INTERVAL_MS = 100;
 /** Time after which the next gateway gets the payment too. */
 const RESUBMISSION_INTERVAL_MS = 2_000;
@@ -65,7 +67,7 @@ export async function signPayment(client, gatewayUrls, signer, { validityMs = DE
     throw new RangeError(`validityMs ${validityMs} is not in 1 to ${MAX_VALIDITY_MS}`);
   }
   const sender = client.formatAddress(signer.publicKey);
-  const { account, assets } = await tryGateways(client, gatewayUrls, (url) => fetchTerms(client, url, sender, validityMs));
+  const { account, assets } = await tryGateways(client, gatewayUrls, (url) => fetchTerms(client, url, sender, validityMs), TERMS_TIMEOUT_MS);
   // The 53 bits of a safe integer never have the prefix of a single-use salt.
   const salt = Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);
   const validUntilMs = Date.now() + validityMs;
@@ -102,9 +104,14 @@ async function auditPayment(client, gatewayUrl, payment, deadline) {
 /** Submits `payment` to one gateway, and polls it. The result is that of `auditPayment`. */
 async function pollGateway(client, gatewayUrl, payment, reportError) {
   await client.startFromCheckpoint(gatewayUrl);
-  // A refusal proves nothing: another gateway, or an earlier call, can have passed the payment on.
-  if (Date.now() <= payment.validUntilMs) await client.submitTransaction(gatewayUrl, payment.transaction).catch(reportError);
+  let isSubmissionDue = true;
   for (const deadline = performance.now() + RESUBMISSION_INTERVAL_MS; performance.now() < deadline; ) {
+    if (isSubmissionDue && Date.now() <= payment.validUntilMs) {
+      // A refusal proves nothing: another gateway, or an earlier call, can have passed the payment on.
+      const refusal = await client.submitTransaction(gatewayUrl, payment.transaction).catch((error) => error);
+      if (refusal) reportError(refusal);
+      isSubmissionDue = refusal?.code === "not_caught_up";
+    }
     const receipt = await client.fetchReceipt(gatewayUrl, payment.id);
     if (receipt) return receipt;
     if (Date.now() > payment.validUntilMs) return auditPayment(client, gatewayUrl, payment, deadline);

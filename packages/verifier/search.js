@@ -11,6 +11,10 @@ import { VerifierError } from "./index.js";
 /** An honest gateway's page has fewer receipts only if it has no more. */
 export const MIN_FULL_PAGE_LENGTH = 16;
 
+/** The codes of a gateway that is starting, was paused or is busy. */
+const TEMPORARY_CODES = ["no_answer", "not_caught_up", "overloaded", "rate_limited"];
+const ROUND_DELAY_MS = 500;
+
 /** @param {unknown} error */
 export const isGatewayError = (error) => error instanceof VerifierError && ![null, "import_checkpoint"].includes(error.recovery);
 
@@ -23,17 +27,24 @@ export const sleep = (delayMs) => new Promise((resolve) => setTimeout(resolve, d
  * @param {LightClient} client
  * @param {(string | URL)[]} gatewayUrls
  * @param {(gatewayUrl: string | URL) => Promise<T>} request
+ * @param {number} [timeoutMs] Time within which a round with a temporary failure is repeated.
  * @returns {Promise<T>}
  */
-export async function tryGateways(client, gatewayUrls, request) {
-  for (let index = 0, failureCount = 0; ; index += 1) {
+export async function tryGateways(client, gatewayUrls, request, timeoutMs = 0) {
+  const deadline = performance.now() + timeoutMs;
+  for (let index = 0, failureCount = 0, isTemporary = false; ; index += 1) {
     const { known_term: knownTerm } = client.getStatus();
     try {
       return await request(gatewayUrls[index % gatewayUrls.length]);
     } catch (error) {
       // A long catch-up ends its gateway's turn, and is no failure.
       failureCount = client.getStatus().known_term > knownTerm ? 0 : failureCount + 1;
-      if (!isGatewayError(error) || failureCount === gatewayUrls.length) throw error;
+      if (!isGatewayError(error)) throw error;
+      isTemporary ||= TEMPORARY_CODES.includes(error.code);
+      if (failureCount < gatewayUrls.length) continue;
+      if (!isTemporary || performance.now() >= deadline) throw error;
+      [failureCount, isTemporary] = [0, false];
+      await sleep(ROUND_DELAY_MS);
     }
   }
 }

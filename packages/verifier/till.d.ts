@@ -49,7 +49,10 @@ export interface Invoice {
   parkedPayments: Payment[];
 }
 
-/** It includes `sinceMs`, which must follow the last pruned payment, and excludes `untilMs`. By default it has every stored payment. */
+/**
+ * It includes `sinceMs` and excludes `untilMs`. Without either, it has every stored payment. Any other period must start after
+ * the last pruned payment.
+ */
 export interface Period {
   sinceMs?: number;
   untilMs?: number;

@@ -247,7 +247,7 @@ export class Till {
     });
   }
 
-  listPayments({ sinceMs, untilMs = Infinity } = {}) {
+  listPayments({ untilMs = Infinity, sinceMs = untilMs < Infinity ? 0 : undefined } = {}) {
     const { listedSinceMs, payments } = this.#state;
     if (sinceMs < listedSinceMs) throw new RangeError(`sinceMs ${sinceMs} is below ${listedSinceMs}, before which payments are pruned`);
     return structuredClone(payments.filter(({ timestampMs }) => timestampMs >= (sinceMs ?? 0) && timestampMs < untilMs));

@@ -11,11 +11,14 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { LightClient } from "@tilbury/verifier";
 import { importKeyFile, settlePayment, signPayment } from "@tilbury/verifier/pay";
+import { tryGateways } from "../search.js";
 
 const [recipient, gatewayUrl] = process.argv.slice(2);
 const client = await LightClient.create({ genesis: readFileSync("genesis.json", "utf8") });
 const signer = await importKeyFile(readFileSync("payer.key", "utf8"));
 const signDollars = (options) => signPayment(client, [gatewayUrl], signer, { recipient, asset: "USD", amount: "1", ...options });
+/** A gateway that the machine has paused refuses requests until it has caught up. */
+const waitForGateway = (request) => tryGateways(client, [gatewayUrl], request, 120_000);
 
 /** Starts a proxy of the gateway. `editPath` returns the path to request instead, or `null` to deny the request. */
 async function startProxy(context, editPath) {
@@ -29,6 +32,22 @@ async function startProxy(context, editPath) {
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close());
   return `http://127.0.0.1:${server.address().port}`;
+}
+
+/**
+ * Asserts that `proxyUrl` proves no result of `payment`, and that the last error matches `pattern`.
+ * @param {string} proxyUrl
+ * @param {object} payment
+ * @param {RegExp} pattern
+ */
+async function assertUnknown(proxyUrl, payment, pattern) {
+  const throwLastError = async () => {
+    const errors = [];
+    const { status } = await settlePayment(client, [proxyUrl], payment, { timeoutMs: 1_000, onError: (error) => errors.push(error) });
+    assert.equal(status, "unknown");
+    throw errors.at(-1);
+  };
+  await assert.rejects(waitForGateway(throwLastError), pattern);
 }
 
 test("the example pays once, although it is killed at each step of storing the payment", () => {
@@ -52,7 +71,7 @@ test("pays an asset that was added after genesis, past a gateway that denies eve
   const { amount, lane, reference } = receipt.transfer;
   assert.deepEqual([status, amount, lane, reference.text], ["paid", { asset: "EUR", value: "2.50" }, 3, "caf\u00e9"]);
   const newClient = await LightClient.create({ genesis: readFileSync("genesis.json", "utf8") });
-  const [payment] = await newClient.fetchPayments(gatewayUrl, { address: recipient, lane, fromSequence: 1 });
+  const [payment] = await waitForGateway((url) => newClient.fetchPayments(url, { address: recipient, lane, fromSequence: 1 }));
   assert.deepEqual(payment.transfer.amount, amount);
 });
 
@@ -60,21 +79,30 @@ test("a lying gateway makes no payment appear paid or expired", async (context) 
   const [paidPayment, lostPayment] = [await signDollars(), await signDollars({ validityMs: 1 })];
   const { status, receipt } = await settlePayment(client, [gatewayUrl], paidPayment);
   assert.equal(status, "paid");
-  const errors = [];
-  const options = { timeoutMs: 1_000, onError: (error) => errors.push(error.message) };
   const swappingUrl = await startProxy(context, (path) => path.replace(lostPayment.id, paidPayment.id));
-  assert.equal((await settlePayment(client, [swappingUrl], lostPayment, options)).status, "unknown");
-  assert.match(errors.at(-1), /is not the receipt of/);
+  await assertUnknown(swappingUrl, lostPayment, /is not the receipt of/);
   assert.equal((await settlePayment(client, [swappingUrl, gatewayUrl], lostPayment)).status, "expired");
 
   // The audit of a payment that has executed, as after its expiry. An account proof counts it only from the next block on.
-  while ((await client.fetchAccount(gatewayUrl, paidPayment.sender)).timestamp_ms <= receipt.timestamp_ms);
+  while ((await waitForGateway((url) => client.fetchAccount(url, paidPayment.sender))).timestamp_ms <= receipt.timestamp_ms);
   const oldPayment = { ...paidPayment, validUntilMs: lostPayment.validUntilMs };
   const denyProof = (path) => (path.startsWith("/v1/proofs/payment") ? null : path);
   assert.equal((await settlePayment(client, [await startProxy(context, denyProof)], oldPayment)).status, "paid");
   const withholdingUrl = await startProxy(context, (path) => denyProof(path.replace("from_sequence=", "from_sequence=99")));
-  assert.equal((await settlePayment(client, [withholdingUrl], oldPayment, options)).status, "unknown");
-  assert.match(errors.at(-1), /withheld receipt/);
+  await assertUnknown(withholdingUrl, oldPayment, /withheld receipt/);
+});
+
+test("signs and submits although its gateway is at first not caught up", async (context) => {
+  const [{ fetch }, requests] = [globalThis, []];
+  context.mock.method(globalThis, "fetch", (url, options) => {
+    const isFirst = !requests.includes(url.pathname) && !url.pathname.includes("/payment/");
+    requests.push(url.pathname);
+    return isFirst ? new Response('{"code":"not_caught_up"}', { status: 503 }) : fetch(url, options);
+  });
+  const payment = await signDollars();
+  // The gateway's turn does not end, so no later turn submits the payment.
+  context.mock.method(performance, "now", () => 0);
+  assert.equal((await settlePayment(client, [gatewayUrl], payment)).status, "paid");
 });
 
 test("reports a failed payment with its cause", async () => {

@@ -104,6 +104,7 @@ test("parked payments are accepted or refunded, and pruning releases nothing aga
   assert.deepEqual(till.computeTotals(), { USD: { released: "11.00", parked: "1.00", refunded: "0.50" } });
   assert.equal(await till.prunePayments(Infinity), 3);
   assert.throws(() => till.listPayments({ sinceMs: 0 }), /pruned/);
+  assert.throws(() => till.computeTotals({ untilMs: lane.timeMs }), /pruned/);
 
   const restartedTill = startTill([gateway], lane.savedState);
   payInvoice("A", "10.00");

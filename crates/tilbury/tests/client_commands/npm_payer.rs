@@ -21,5 +21,5 @@ fn npm_package_pays_and_proves_the_result() {
     command.args([script, &cluster.get_address(2).to_string(), gateway_url]).current_dir(workspace.get_path(""));
     let output = command.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
-    assert_eq!(cluster.fetch_balance(2), "1000013.50");
+    assert_eq!(cluster.fetch_balance(2), "1000014.50");
 }
