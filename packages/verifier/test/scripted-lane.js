@@ -58,7 +58,7 @@ function createClient(lane) {
 }
 
 /**
- * Replaces the clocks, and returns the chain and the functions that drive it.
+ * Replaces the clocks and the jitter, and returns the chain and the functions that drive it.
  * @param {import("node:test").TestContext} context
  */
 export function createLane(context) {
@@ -66,6 +66,8 @@ export function createLane(context) {
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(Date, "now", () => lane.timeMs + lane.clockErrorMs);
   context.mock.method(performance, "now", () => lane.timeMs - lane.suspendedMs);
+  let jitter = 0;
+  context.mock.method(Math, "random", () => (jitter = (jitter + Math.SQRT2) % 1));
   /** @param {number} durationMs */
   const advanceTime = async (durationMs) => {
     for (const endTimeMs = lane.timeMs + durationMs; lane.timeMs < endTimeMs; await setImmediate()) {

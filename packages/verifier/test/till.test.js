@@ -200,10 +200,13 @@ for (const lagMs of [5_000, 30_000]) {
   });
 }
 
-test("a till accepts with a clock that is 10 s ahead, beside a dead and a hung gateway", async (context) => {
-  const { acceptPayment } = await parkOverpayment(context, [{}, { isDown: true }, { delayMs: 5_000, isDown: true }], 10_000);
-  assert.equal((await acceptPayment(2)).status, "paid");
-});
+// Above 8 s, each audit is stale, so the till also visits the hung gateway, and waits up to 3 s after each round.
+for (const [clockErrorMs, timeoutMs] of [[5_000], [10_000, 25_000]]) {
+  test(`a till accepts with a clock that is ${clockErrorMs} ms ahead, beside a dead and a hung gateway`, async (context) => {
+    const { till, waitForResult } = await parkOverpayment(context, [{}, { isDown: true }, { delayMs: 5_000, isDown: true }], clockErrorMs);
+    assert.equal((await waitForResult(till.acceptPayments("A", [2], { timeoutMs }))).status, "paid");
+  });
+}
 
 test("a till stops on a chain that has fewer payments than its state", async (context) => {
   const [{ lane, startTill, payInvoice, advanceTime }, errors, oldGateway] = [createLane(context), [], {}];
