@@ -132,6 +132,9 @@ pub enum PaymentFileError {
     /// Two sheets of a workbook have content, so one of them would be ignored.
     #[error("the sheets {0:?} and {1:?} both have content; save a workbook with only the sheet to pay")]
     SeveralSheets(String, String),
+    /// The sheet's name has this problem as a title.
+    #[error("the sheet's name {0:?} counts as a title, and {1}")]
+    SheetName(String, RowProblem),
     /// The workbook's row with this number has a number that the spreadsheet has rounded.
     #[error("line {0} has a number with more than 15 digits, which a spreadsheet rounds; enter it as text")]
     RoundedNumber(u64),

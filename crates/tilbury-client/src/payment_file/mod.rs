@@ -85,8 +85,9 @@ pub fn read_payment_file_ignoring(
         return Err(PaymentFileError::TooLarge);
     }
     let (sheet, text);
+    let mut sheet_name = String::new();
     let table = if bytes.starts_with(workbook::WORKBOOK_PREFIX) {
-        sheet = workbook::read_workbook(&bytes)?;
+        (sheet_name, sheet) = workbook::read_workbook(&bytes)?;
         Table::from_sheet(&sheet, ignored_names)?
     } else {
         text = encoding_rs::UTF_8.decode(&bytes).0.replace("\r\n", "\n").replace('\r', "\n");
@@ -95,6 +96,7 @@ pub fn read_payment_file_ignoring(
     };
     drop(bytes);
     let mut parser = RowParser::new(&table, assets, options)?;
+    parser.check_unit(&sheet_name).map_err(|problem| PaymentFileError::SheetName(quote_cell(&sheet_name), problem))?;
     let mut rows = Vec::new();
     table.visit_rows(|kind, row| {
         let line_number = row.line_number;
@@ -143,7 +145,8 @@ fn check_unused_columns(
                 && cell.len() <= Title::MAX_SIZE
                 && row.get_cell(Column::Asset).is_none()
                 && default_asset.is_some_and(is_other_currency);
-            if !is_descriptive || is_other_address || has_other_currency || iterate_markers(cell, assets).eq([cell]) {
+            let is_marker = iterate_markers(cell, assets).eq([cell]) || cell.chars().eq([char::REPLACEMENT_CHARACTER]);
+            if !is_descriptive || is_other_address || has_other_currency || is_marker {
                 let (name, line_number, value) = (quote_cell(name), row.line_number, quote_cell(cell));
                 return Err(PaymentFileError::UnknownColumn { column_number: index + 1, name, line_number, value });
             }
@@ -187,7 +190,7 @@ impl<'a> RowParser<'a> {
             if kind == RowKind::Payment {
                 has_all_cells &= row.has_all_cells();
                 parser.uses_default_asset |= row.get_cell(Column::Asset).is_none();
-                parser.is_next_column_filled |= row.detect_amount_split() == Some(AmountSplit::Impossible);
+                parser.is_next_column_filled |= row.detect_amount_split(assets) == Some(AmountSplit::Impossible);
                 if let (Ok(asset), Some(cell)) = (parser.parse_asset(row), row.get_cell(Column::Amount))
                     && row.get_cell_type(Column::Amount).is_none()
                     && let Some(detected) = amount::detect_separator(cell, &assets[usize::from(asset.0)])
@@ -206,7 +209,9 @@ impl<'a> RowParser<'a> {
     fn parse_row(&mut self, kind: RowKind, row: &Row) -> Option<Transfer> {
         let result = match kind {
             RowKind::Title => self.check_title(row),
-            RowKind::Header => row.check_quotes(),
+            RowKind::Header => {
+                row.check_quotes().and(check_encoding("the header", row.get_cell(Column::Amount).unwrap_or_default()))
+            }
             RowKind::Total => row.check_quotes().and(row.check_cell_count()).and_then(|()| self.parse_total(row)),
             RowKind::Payment => return self.parse_payment(row),
         };
@@ -215,16 +220,29 @@ impl<'a> RowParser<'a> {
     }
 
     fn check_title(&self, row: &Row) -> Result<(), RowProblem> {
+        let is_amount = |cell: &str| {
+            let is_number =
+                |asset| !matches!(amount::parse_amount_cell(cell, asset, None), Err(AmountCellError::Malformed(_)));
+            self.assets.iter().any(is_number)
+        };
         if row.iterate_cells().any(|cell| cell.contains('\n') && contains_address(cell))
+            || (row.iterate_cells().any(|cell| cell.parse::<Address>().is_ok()) && row.iterate_cells().any(is_amount))
             || (row.get_cell(Column::Recipient).is_some_and(contains_address) && row.get_cell(Column::Amount).is_some())
         {
             return Err(RowProblem::PaymentAboveHeader);
         }
-        let text = row.iterate_cells().filter(|cell| !cell.is_empty()).collect::<Vec<_>>().join(", ");
-        if text.len() > Title::MAX_SIZE {
-            return Err(RowProblem::from_invalid_cell("title", &text, format!("exceeds {} bytes", Title::MAX_SIZE)));
+        if self.options.default_asset.is_some() && self.uses_default_asset && row.has_uncalculated_cell() {
+            return Err(RowProblem::UncalculatedCell("the title"));
         }
-        let title = Title::from_text(&text);
+        self.check_unit(&row.iterate_cells().filter(|cell| !cell.is_empty()).collect::<Vec<_>>().join(", "))
+    }
+
+    /// Refuses the title `text` if it can give the amounts another unit.
+    fn check_unit(&self, text: &str) -> Result<(), RowProblem> {
+        if text.len() > Title::MAX_SIZE {
+            return Err(RowProblem::from_invalid_cell("title", text, format!("exceeds {} bytes", Title::MAX_SIZE)));
+        }
+        let title = Title::from_text(text);
         if let Some(word) = title.find_scale() {
             return Err(RowProblem::from_invalid_cell(
                 "the title's word",
@@ -233,9 +251,7 @@ impl<'a> RowParser<'a> {
             ));
         }
         let Some(default_asset) = self.options.default_asset.filter(|_| self.uses_default_asset) else { return Ok(()) };
-        if row.has_uncalculated_cell() {
-            return Err(RowProblem::UncalculatedCell("the title"));
-        }
+        check_encoding("the title", text)?;
         let default_record = &self.assets[usize::from(default_asset.0)];
         match title.find_other_currency(self.assets, default_record) {
             Some(code) => {
@@ -296,7 +312,7 @@ impl<'a> RowParser<'a> {
                 });
             }
         }
-        let is_split = match row.detect_amount_split() {
+        let is_split = match row.detect_amount_split(self.assets) {
             Some(AmountSplit::Likely) => true,
             Some(AmountSplit::Possible) => !self.is_next_column_filled,
             Some(AmountSplit::Impossible) | None => false,
@@ -314,6 +330,15 @@ impl<'a> RowParser<'a> {
             Some(CellType::Number(_)) => Some(DecimalSeparator::Point),
             _ => self.options.decimal_separator,
         }
+    }
+}
+
+/// Refuses `text`, the cell with `name`, if it has lost a character, which can be a currency sign.
+fn check_encoding(name: &'static str, text: &str) -> Result<(), RowProblem> {
+    if text.contains(char::REPLACEMENT_CHARACTER) {
+        Err(RowProblem::from_invalid_cell(name, text, "is not UTF-8; save the file as CSV UTF-8"))
+    } else {
+        Ok(())
     }
 }
 
@@ -336,6 +361,13 @@ fn check_cell_type(row: &Row, column: Column, column_name: &'static str) -> Resu
         Some(CellType::Error) => "is the error of a formula",
         // A spreadsheet saves these as text in a CSV file.
         None if is_formula_error(cell) => "is the error of a formula",
+        None if column == Column::PartnerAddress
+            && cell.contains("E+")
+            && cell.replace(',', ".").parse::<f64>().is_ok() =>
+        {
+            "is in scientific notation, to which a spreadsheet rounds a long number; enter it as text"
+        }
+        Some(CellType::Reformatted) => "has a format that shows other text; enter that text",
         Some(CellType::Number(format))
             if matches!(column, Column::Invoice | Column::PartnerAddress) && !format.displays_exactly(cell) =>
         {

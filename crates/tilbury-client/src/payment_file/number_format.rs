@@ -7,6 +7,8 @@ pub(super) struct NumberFormat {
     pub(super) labels: Vec<String>,
     /// Whether it divides the number by 1,000, or puts text among its digits that is no thousands separator.
     pub(super) is_scaled: bool,
+    /// Whether it displays a label beside a text cell.
+    pub(super) extends_text: bool,
     /// Its digit placeholders, separators and literal text, in order.
     pattern: String,
 }
@@ -44,8 +46,20 @@ impl NumberFormat {
                 && (count_zeros(fraction_pattern)..=fraction_pattern.len()).contains(&fraction.len()))
     }
 
-    /// Parses the sections of `format_code` that can apply to a positive number.
+    /// Returns whether the format of a date displays its year and day, and no time. An unknown format does.
+    pub(super) fn displays_date(&self) -> bool {
+        let pattern = self.pattern.to_ascii_lowercase();
+        pattern.is_empty() || (pattern.contains('y') && pattern.contains('d') && !pattern.contains(':'))
+    }
+
     pub(super) fn from_code(format_code: &str) -> Self {
+        let text_section = format_code.rsplit(';').next().filter(|section| section.contains('@'));
+        let extends_text = text_section.is_some_and(|section| !Self::parse_sections(section).pattern.trim().is_empty());
+        Self { extends_text, ..Self::parse_sections(format_code) }
+    }
+
+    /// Parses the sections of `format_code` that can apply to a positive number.
+    fn parse_sections(format_code: &str) -> Self {
         let (mut characters, mut text, mut has_condition) = (format_code.chars(), String::new(), false);
         let to_literal = |it| match it {
             '0' => LITERAL_ZERO,
@@ -79,6 +93,7 @@ impl NumberFormat {
         Self {
             labels: labels.map(String::from).collect(),
             is_scaled: text.split(';').any(is_scaled_section),
+            extends_text: false,
             pattern: text,
         }
     }

@@ -1,8 +1,10 @@
 //! Finds the header of a delimited text file or a sheet, and splits the rows below it into the columns of a payment.
 
 use csv::{ReaderBuilder, StringRecord};
+use tilbury_types::AssetRecord;
 
-use super::column::{Column, is_ignored_name};
+use super::column::{Column, is_ignored_name, is_note_name};
+use super::currency::iterate_markers;
 use super::error::{MAX_TITLE_ROW_COUNT, PaymentFileError, RowProblem};
 use super::workbook::{CellType, SheetRow};
 
@@ -262,9 +264,13 @@ impl Row<'_> {
     }
 
     /// Returns the evidence that an unquoted comma has split the amount, or `None` if the next cell is empty.
-    pub(super) fn detect_amount_split(&self) -> Option<AmountSplit> {
+    pub(super) fn detect_amount_split(&self, assets: &[AssetRecord]) -> Option<AmountSplit> {
         let index = self.table.find_column(Column::Amount)?;
         let (amount, next_cell) = (self.get_cell_at(index)?, self.get_cell_at(index + 1)?);
+        // The amount's currency follows its last digits.
+        let marker = next_cell.trim_start_matches(|it: char| it.is_ascii_digit() || it.is_whitespace());
+        let has_marker = iterate_markers(marker, assets).eq([marker]);
+        let next_cell = next_cell.strip_suffix(marker).filter(|_| has_marker).map_or(next_cell, str::trim_end);
         let is_digits = |text: &str, length| text.len() == length && text.bytes().all(|byte| byte.is_ascii_digit());
         let is_unquoted_integer = matches!(self.source, RowSource::Text { delimiter: b',', .. })
             && !amount.contains('.')
@@ -282,7 +288,10 @@ impl Row<'_> {
         let is_lane = self.table.find_column(Column::Lane) == Some(index + 1);
         Some(if is_leading_group && (has_fraction || next_cell == "000") {
             AmountSplit::Likely
-        } else if (is_leading_group && is_digits(next_cell, 3)) || (is_digits(next_cell, 2) && !is_lane) {
+        } else if (is_leading_group && is_digits(next_cell, 3))
+            || (is_digits(next_cell, 2) && !is_lane)
+            || (is_digits(next_cell, 1) && (has_marker || self.table.header.get(index + 1).is_some_and(is_note_name)))
+        {
             AmountSplit::Possible
         } else {
             AmountSplit::Impossible

@@ -29,6 +29,8 @@ type Workbook<'a> = Xlsx<Cursor<&'a [u8]>>;
 pub(super) enum CellType {
     /// Its text has a decimal point, whatever the author's separator is.
     Number(Rc<NumberFormat>),
+    /// A time, a part of a date, or text to which the format adds more.
+    Reformatted,
     /// An error value, such as `#N/A`.
     Error,
     /// A formula that no spreadsheet has calculated. Its text is empty.
@@ -129,6 +131,16 @@ fn read_sheet(workbook: &mut Workbook, name: &str) -> Result<Vec<SheetRow>, Paym
                 Some(CellType::Number(formats.get(style_index).cloned().unwrap_or_default()))
             }
             DataRef::Error(_) => Some(CellType::Error),
+            DataRef::DateTime(_) | DataRef::DateTimeIso(_)
+                if formats.get(style_index).is_some_and(|it| !it.displays_date()) =>
+            {
+                Some(CellType::Reformatted)
+            }
+            DataRef::String(_) | DataRef::SharedString(_)
+                if formats.get(style_index).is_some_and(|it| it.extends_text) =>
+            {
+                Some(CellType::Reformatted)
+            }
             _ => None,
         };
         let text = format_cell(value).ok_or(PaymentFileError::RoundedNumber(u64::from(index) + 1))?;
@@ -158,8 +170,8 @@ fn read_sheet(workbook: &mut Workbook, name: &str) -> Result<Vec<SheetRow>, Paym
     Ok(rows)
 }
 
-/// Returns the rows of the only sheet of the workbook `bytes` that has content.
-pub(super) fn read_workbook(bytes: &[u8]) -> Result<Vec<SheetRow>, PaymentFileError> {
+/// Returns the name and the rows of the only sheet of the workbook `bytes` that has content.
+pub(super) fn read_workbook(bytes: &[u8]) -> Result<(String, Vec<SheetRow>), PaymentFileError> {
     let archive = zip::ZipArchive::new(Cursor::new(bytes)).map_err(XlsxError::from)?;
     if archive.decompressed_size().is_some_and(|size| size > MAX_UNPACKED_SIZE) {
         return Err(PaymentFileError::TooLarge);
@@ -173,5 +185,5 @@ pub(super) fn read_workbook(bytes: &[u8]) -> Result<Vec<SheetRow>, PaymentFileEr
             return Err(PaymentFileError::SeveralSheets(first_name, name));
         }
     }
-    Ok(filled_sheet.unwrap_or_default().1)
+    Ok(filled_sheet.unwrap_or_default())
 }

@@ -293,3 +293,38 @@ fn note_that_is_the_name_of_another_currency_is_refused() {
         assert_eq!(read_amounts(&format!("name,note,to,amount\n{cells},ADDRESS,1\n")), Ok(vec![100]), "{cells}");
     }
 }
+
+#[test]
+fn currency_sign_in_another_encoding_is_not_dropped() {
+    let read_text = |text: &str| {
+        let text = fill_addresses(text);
+        read_bytes(&encoding_rs::WINDOWS_1252.encode(&text).0, DEFAULT_OPTIONS)
+    };
+    for text in ["to,Amount (€)\nADDRESS,1", "Payroll (£)\nto,amount\nADDRESS,1", "to,amount,note\nADDRESS,1,€"] {
+        assert!(read_text(text).is_err(), "{text}");
+    }
+    assert!(read_text("name,to,amount\nJosé,ADDRESS,1").is_ok());
+}
+
+#[test]
+fn partner_address_that_a_spreadsheet_has_rounded_is_refused() {
+    for cell in ["2.54712E+11", "2,54712E+11"] {
+        assert_refused(&format!("to;amount;partner_address\nADDRESS;1;{cell}\n"), "line 2: partner_address");
+    }
+    assert_eq!(read_amounts("to,amount,partner_address\nADDRESS,1,254712345678\nADDRESS,1,12E45\n"), Ok(vec![100; 2]));
+}
+
+#[test]
+fn split_amount_is_refused_with_a_currency_or_one_decimal_place() {
+    for amount in ["1,250 USD", "12,50 $", "12,5"] {
+        assert_refused(&format!("to,amount,note\nADDRESS,{amount}\n"), "line 2: amount \"1");
+    }
+    assert_eq!(read_amounts("to,amount,reference\nADDRESS,12,5\n"), Ok(vec![1200]));
+    assert_eq!(read_amounts("to,amount,note\nADDRESS,12,250 bricks\n"), Ok(vec![1200]));
+}
+
+#[test]
+fn payment_above_the_header_is_refused_in_any_column() {
+    assert_refused("Ada,5.00,ADDRESS\nto,amount\nADDRESS,1\n", "line 1: a payment is above the header");
+    assert_eq!(read_amounts("Sender,ADDRESS,2027-01-08\nto,amount\nADDRESS,1\n"), Ok(vec![100]));
+}

@@ -146,3 +146,38 @@ fn literal_zeros_of_a_number_format_are_not_ignored() {
         assert!(!is_misread, "{format_code}");
     }
 }
+
+#[test]
+fn date_or_text_is_a_reference_only_if_its_format_shows_all_of_it_and_no_more() {
+    let date = ExcelDateTime::from_ymd(2027, 1, 1).unwrap();
+    for (format, is_date, is_accepted) in [
+        (Format::new().set_num_format("dd.mm.yyyy;@"), true, true),
+        (Format::new().set_num_format_index(14), true, true),
+        (Format::new().set_num_format_index(17), true, false),
+        (Format::new().set_num_format_index(20), true, false),
+        (Format::new().set_num_format("yyyy-mm"), true, false),
+        (Format::new().set_num_format("yyyy-mm-dd hh:mm"), true, false),
+        (Format::new().set_num_format("@"), false, true),
+        (Format::new().set_num_format(r#"_-* #,##0.00_-;\-* #,##0.00_-;_-* "-"??_-;_-@_-"#), false, true),
+        (Format::new().set_num_format(r#""INV-"@"#), false, false),
+    ] {
+        let result = read_workbook(2, |sheet, _| {
+            sheet.write(4, 2, 1).unwrap();
+            if is_date {
+                sheet.write_with_format(4, 3, &date, &format)
+            } else {
+                sheet.write_with_format(4, 3, "17", &format)
+            }
+            .unwrap();
+        });
+        assert_eq!(result.is_ok(), is_accepted, "{format:?}: {result:?}");
+    }
+}
+
+#[test]
+fn name_of_the_sheet_is_a_title() {
+    for (name, is_accepted) in [("Payroll EUR", false), ("Payroll (2)", true), ("USD", true)] {
+        let result = read_workbook(2, |sheet, _| _ = sheet.set_name(name).unwrap().write(4, 2, 1).unwrap());
+        assert_eq!(result.is_ok(), is_accepted, "{name}: {result:?}");
+    }
+}
