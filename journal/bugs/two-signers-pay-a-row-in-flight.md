@@ -18,8 +18,8 @@ schemes, and kept the one whose failure needs two runs within one validity perio
 | The other signer waits out `MAX_VALIDITY_MS` | Every batch takes five minutes, and two live runs still race. |
 | The ledger refuses equal actions | Equal rows are separate payments. |
 
-**Partial fix.** An offline transaction stays valid for days, and on one machine the two signers have different default journals. So a key
-file reads that other journal, and stops at its pending transaction.
+**Partial fix.** An offline transaction stays valid for days, and on one machine the two signers have different default journals. So each
+reads the other's, and stops at its pending transaction. A run that sees both receipts warns.
 
-**Test.** `key_file_does_not_repeat_a_pending_offline_row_of_its_machine`;
+**Test.** `signer_does_not_repeat_the_pending_row_of_another_on_its_machine`;
 `known_issue_two_kinds_of_signer_pay_a_row_in_flight`. The model's `ChangeSigner` waits in exactly this case.

@@ -3,18 +3,21 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use rayon::prelude::*;
-use tilbury_types::{Action, Transaction, TransactionId, encode};
+use tilbury_types::{Action, Reference, Transaction, TransactionId, encode};
 
 use super::identity::{BatchSigner, Recognition};
 use super::journal::{Attempt, ForeignReceipt, ReceiptSummary};
 use super::outcome::Fate;
 use super::row::{Row, get_refunded_id, get_transfer};
 
+/// Number of the latest foreign receipts that are always tested.
+const RECENT_RECEIPT_COUNT: usize = 64;
+
 /// Returns an attempt of `round` for each of `receipts` that belongs to the batch of `signer`, which has `rows`. It skips
 /// `tested_sequences`, and adds the receipts that it tests.
 ///
-/// A test costs about 1,000 hashes. So receipts that share neither a recipient nor an amount with a row are tested only
-/// if the batch is known to have run elsewhere.
+/// A test costs about 1,000 hashes. So receipts that share no recipient, amount or reference with a row are tested only if
+/// they are recent, or if the batch is known to have run elsewhere.
 pub(super) fn find_own_receipts(
     signer: &BatchSigner,
     rows: &[Row],
@@ -30,6 +33,9 @@ pub(super) fn find_own_receipts(
     let transfers = || rows.iter().filter_map(|row| get_transfer(&row.action));
     let recipients: HashSet<_> = transfers().map(|transfer| transfer.recipient).collect();
     let amounts: HashSet<_> = transfers().map(|transfer| transfer.amount).collect();
+    let references = transfers().map(|transfer| &transfer.reference).filter(|it| **it != Reference::None);
+    let references: HashSet<_> = references.map(encode).collect();
+    let first_recent_sequence = receipts[receipts.len().saturating_sub(RECENT_RECEIPT_COUNT)].summary.sequence;
     // A staking receipt does not say what its action was.
     let staking_action = rows.iter().map(|row| &row.action).find(|action| matches!(action, Action::Staking(_)));
     let has_governance_row = rows.iter().any(|row| matches!(row.action, Action::Governance(_)));
@@ -49,8 +55,11 @@ pub(super) fn find_own_receipts(
         }
     }
     let (related_groups, other_groups): (Vec<_>, Vec<_>) = groups.into_values().partition(|group| {
-        get_transfer(&group.action)
-            .is_none_or(|transfer| recipients.contains(&transfer.recipient) || amounts.contains(&transfer.amount))
+        get_transfer(&group.action).is_none_or(|transfer| {
+            recipients.contains(&transfer.recipient)
+                || amounts.contains(&transfer.amount)
+                || references.contains(&encode(&transfer.reference))
+        }) || group.receipts.values().any(|receipt| receipt.sequence >= first_recent_sequence)
     });
     let mut test_groups = |groups: &[Group]| -> Vec<_> {
         tested_sequences.extend(groups.iter().flat_map(|group| group.receipts.values().map(|it| it.sequence)));

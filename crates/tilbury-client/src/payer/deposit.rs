@@ -1,10 +1,15 @@
 //! A deposit is made once, also across a change of the issuer. The chain does not list former issuers, so only the
 //! depositor's receipts show their deposits.
 
-use tilbury_types::{AssetId, GovernanceAction};
+use std::collections::{HashMap, HashSet};
+
+use tilbury_types::{Action, AssetId, GovernanceAction, Reference, TransactionId, Transfer};
 
 use super::error::PayError;
+use super::identity::BatchSigner;
 use super::other_payments::OtherPayments;
+use super::row::{BatchName, Row};
+use super::sender::Sender;
 
 /// Says that some receipts of a depositor are pruned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,4 +39,33 @@ impl PrunedDeposits {
     pub(super) fn record_confirmation(self, others: &OtherPayments) -> Result<(), PayError> {
         Ok(others.journal.accept_asset(self.asset, self.find_hand_over(others)?)?)
     }
+}
+
+/// Returns the foreign receipts from `first_sequence` on that equal the mint of `rows`, and belong to other deposits.
+/// The transfer of a deposit has the reference that names its mint.
+pub(super) fn find_other_mints(
+    sender: &Sender,
+    others: &OtherPayments,
+    rows: &[Row],
+    first_sequence: u64,
+) -> HashSet<TransactionId> {
+    let [Row { action: mint @ Action::Governance(request), .. }] = rows else { return HashSet::new() };
+    let (mut timestamps_ms, mut ids) = (HashMap::new(), HashSet::new());
+    for receipt in &others.foreign_receipts[others.get_receipts_before(first_sequence).len()..] {
+        match receipt.to_action() {
+            Some(action) if action == *mint => {
+                _ = timestamps_ms.insert(receipt.summary.id, receipt.summary.timestamp_ms)
+            }
+            Some(Action::Transfer(Transfer { asset, amount, reference: Reference::Invoice(reference), .. }))
+                if request.action == GovernanceAction::Mint(asset, amount) =>
+            {
+                let [BatchName::Explicit(name), _] = BatchName::from_deposit(reference.as_slice()) else { continue };
+                let signer = BatchSigner::new(&sender.chain_id, &sender.signer, &name);
+                ids.extend(signer.recognize_receipts(mint, 0, timestamps_ms.clone()).iter().map(|it| it.id));
+                timestamps_ms.retain(|id, _| !ids.contains(id));
+            }
+            _ => {}
+        }
+    }
+    ids
 }

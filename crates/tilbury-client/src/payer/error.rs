@@ -59,8 +59,8 @@ pub enum PayError {
     },
     /// Another journal of the sender has a transaction for a row that can still execute.
     #[error(
-        "line {line_number} may be paid by transaction {id}, which the journal of the account's token or offline \
-         signer has sent without a result. Run that command again, or pass --allow-repeat to pay the row in addition"
+        "line {line_number} may be paid by transaction {id}, which the journal of another signer of the account \
+         has sent without a result. Run that command again, or pass --allow-repeat to pay the row in addition"
     )]
     PendingElsewhere {
         /// The row.
@@ -103,8 +103,8 @@ pub enum PayError {
     },
     /// The journal of another chain has a payment of a row.
     #[error(
-        "line {line_number} was paid by transaction {id} on another chain, whose balances this chain may continue. \
-         Remove the row, or pass --allow-repeat to pay it on this chain too"
+        "line {line_number} may have been paid, perhaps before an edit, by transaction {id} on another chain, whose \
+         balances this chain may continue. Remove the row, or pass --allow-repeat to pay it on this chain too"
     )]
     PaidOnOtherChain {
         /// The row.

@@ -23,6 +23,7 @@ mod journal;
 #[cfg(test)]
 mod model;
 mod offline;
+mod other_journals;
 mod other_payments;
 mod outcome;
 mod plan;

@@ -1,6 +1,8 @@
 //! Everything that the sender has sent outside one batch, whichever signer, name or journal sent it.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
 
 use tilbury_types::{Action, Address, GovernanceAction, ResultCode, TransactionId, Transfer, encode};
 
@@ -14,10 +16,12 @@ use crate::guard::Guard;
 pub(super) struct OtherPayment {
     pub(super) id: TransactionId,
     pub(super) action: Action,
-    /// The lowest sequence number that its receipt can have.
+    /// Its receipt's sequence number. Of an online attempt, it is the lowest possible one.
     pub(super) sequence: u64,
     /// Whether it has succeeded, or still can.
     pub(super) is_live: bool,
+    /// Its expiry, if it has no fate.
+    pub(super) pending_until_ms: Option<u64>,
     /// It is `None` for a foreign receipt.
     pub(super) batch: Option<BatchRecord>,
 }
@@ -35,6 +39,7 @@ pub(super) struct OtherPayments<'a> {
     /// The other foreign receipts.
     pub(super) failed_receipts: Vec<ForeignReceipt>,
     foreign_groups: HashMap<Vec<u8>, Vec<OtherPayment>>,
+    sequences: OnceCell<HashMap<TransactionId, u64>>,
 }
 
 impl<'a> OtherPayments<'a> {
@@ -56,11 +61,12 @@ impl<'a> OtherPayments<'a> {
                     action,
                     sequence: summary.sequence,
                     is_live: true,
+                    pending_until_ms: None,
                     batch: None,
                 });
             }
         }
-        Ok(Self { journal, batch_name, foreign_receipts, failed_receipts, foreign_groups })
+        Ok(Self { journal, batch_name, foreign_receipts, failed_receipts, foreign_groups, sequences: OnceCell::new() })
     }
 
     /// Returns the foreign receipts below `end_sequence`.
@@ -80,7 +86,8 @@ impl<'a> OtherPayments<'a> {
         row_count: usize,
     ) -> Result<bool, StorageError> {
         let Some(name) = name else { return Ok(true) };
-        let is_majority = |action_count: usize| 2 * match_count > row_count.min(action_count.max(2));
+        let min_count = if Path::new(name).is_absolute() { 1 } else { 2 };
+        let is_majority = |action_count: usize| 2 * match_count > row_count.min(action_count.max(min_count));
         Ok(Guard::SimilarBatch.is_enabled() && self.journal.count_actions(name)?.is_none_or(is_majority))
     }
 
@@ -114,13 +121,31 @@ impl<'a> OtherPayments<'a> {
     /// Returns the payments with `group_key`: the journal's attempts and then the foreign receipts, each newest first.
     pub(super) fn list_payments(&self, group_key: &[u8]) -> Result<Vec<OtherPayment>, StorageError> {
         let attempts = self.journal.list_other_attempts(Some(self.batch_name), group_key)?.into_iter();
-        let payments = attempts.map(|(batch, attempt)| OtherPayment {
-            id: attempt.id,
-            sequence: attempt.first_sequence,
-            is_live: attempt.is_live(),
-            action: attempt.transaction.body.action,
-            batch: Some(batch),
-        });
-        Ok(payments.chain(self.foreign_groups.get(group_key).into_iter().flatten().cloned()).collect())
+        let mut payments = Vec::new();
+        for (batch, attempt) in attempts {
+            payments.push(OtherPayment {
+                id: attempt.id,
+                // An offline transaction is built days before it executes.
+                sequence: if attempt.is_offline() { self.find_sequence(&attempt.id)? } else { attempt.first_sequence },
+                is_live: attempt.is_live(),
+                pending_until_ms: attempt.fate.is_none().then_some(attempt.transaction.body.valid_until_ms),
+                action: attempt.transaction.body.action,
+                batch: Some(batch),
+            });
+        }
+        payments.extend(self.foreign_groups.get(group_key).into_iter().flatten().cloned());
+        Ok(payments)
+    }
+
+    /// Returns the sequence number of the receipt `id`, or the highest possible one if it is not stored.
+    fn find_sequence(&self, id: &TransactionId) -> Result<u64, StorageError> {
+        let sequences = match self.sequences.get() {
+            Some(sequences) => sequences,
+            None => {
+                let receipts = self.journal.list_receipts(1, u64::MAX)?;
+                self.sequences.get_or_init(|| receipts.iter().map(|receipt| (receipt.id, receipt.sequence)).collect())
+            }
+        };
+        Ok(sequences.get(id).copied().unwrap_or(u64::MAX))
     }
 }

@@ -12,18 +12,18 @@
 //! | equals it | it followed the batch's first attempt |
 //! | equals it, but for one field at most | it is foreign, and the signer cannot test whether it belongs to the batch |
 //! | has its invoice, and its recipient or amount | it followed the row's first attempt, or the file is a corrected copy of its batch |
-//! | resembles it | it is on another chain or pending in another journal, and the row's batch has its name or is named by a path |
+//! | has its recipient and reference | the row pays a deposit, or pays a request and has its amount too |
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use tilbury_types::{Action, encode};
+use tilbury_types::{Action, TransactionId, encode};
 
 use super::edits::{check_edited_payments, iterate_edited_receipts};
 use super::error::PayError;
 use super::journal::BatchRecord;
 use super::other_payments::{OtherPayment, OtherPayments, encode_group_key};
 use super::plan::PayableRow;
-use super::row::{Row, get_payment_key, is_obligation_name};
+use super::row::{Row, get_payment_key, is_obligation_name, is_same_obligation};
 use crate::guard::Guard;
 
 /// What decides which payments stop a batch's rows.
@@ -35,17 +35,19 @@ pub(super) struct Comparison<'a> {
     pub(super) is_derived: bool,
     /// The lowest sequence number of an attempt that an earlier run of the batch made.
     pub(super) start_sequence: Option<u64>,
+    /// The foreign receipts that are known to be the mints of other deposits.
+    pub(super) other_mints: HashSet<TransactionId>,
     /// Whether an earlier run can have left a row unpaid of which the journal has no attempt.
     pub(super) has_unknown_rows: bool,
     /// The foreign receipts below this sequence number can belong to the batch although it has not recognized them.
     pub(super) recognizable_sequence: u64,
-    /// The time of the block before which the receipts are known.
-    pub(super) timestamp_ms: u64,
 }
 
 /// The rows that have one action, or that resemble each other.
 #[derive(Default)]
 struct RowGroup {
+    /// Number of their different actions.
+    action_count: usize,
     /// The first of them that needs a signature.
     payable_line_number: Option<u64>,
     /// The sequence number from which a payment can be the retry of one of them, and that row's line number.
@@ -67,13 +69,14 @@ impl RowGroup {
 /// What another batch has in common with a file.
 #[derive(Default)]
 struct Overlap {
-    keys: BTreeSet<Vec<u8>>,
+    /// Its different actions that resemble a row, by their resemblance.
+    actions: BTreeMap<Vec<u8>, BTreeSet<Vec<u8>>>,
     /// The first payable row that a live payment of that batch resembles, and that payment.
     repeated_row: Option<(u64, OtherPayment)>,
 }
 
 /// Returns the bytes that the actions which resemble `action` have in common.
-fn encode_resemblance(action: &Action) -> Vec<u8> {
+pub(super) fn encode_resemblance(action: &Action) -> Vec<u8> {
     get_payment_key(action).map_or_else(|| encode(action), |key| encode(&key))
 }
 
@@ -88,8 +91,10 @@ fn report_copy(line_number: u64, payment: &OtherPayment) -> PayError {
 impl Comparison<'_> {
     /// Refuses `payable_rows`, which are among the batch's `rows`, if another payment can have paid one of them.
     pub(super) fn check_rows(&self, rows: &[Row], payable_rows: &[PayableRow]) -> Result<(), PayError> {
-        let mut similar_rows: HashMap<_, _> =
-            rows.iter().map(|row| (encode_resemblance(&row.action), RowGroup::default())).collect();
+        let (mut similar_rows, mut row_actions) = (HashMap::<_, RowGroup>::new(), HashSet::new());
+        for row in rows.iter().filter(|row| row_actions.insert(encode(&row.action))) {
+            similar_rows.entry(encode_resemblance(&row.action)).or_default().action_count += 1;
+        }
         let mut equal_rows = HashMap::<_, RowGroup>::new();
         for &PayableRow { row: Row { line_number, action }, first_sequence, .. } in payable_rows {
             let unknown_sequence = self.start_sequence.filter(|_| self.has_unknown_rows);
@@ -99,8 +104,13 @@ impl Comparison<'_> {
         }
         let (mut overlaps, mut retry_error) = (BTreeMap::<Option<String>, Overlap>::new(), None);
         for group_key in rows.iter().map(|row| encode_group_key(&row.action)).collect::<BTreeSet<_>>() {
-            self.check_other_journals(&group_key, &similar_rows)?;
             for payment in self.others.list_payments(&group_key)? {
+                if let [PayableRow { row, .. }] = payable_rows
+                    && payment.is_live
+                    && is_same_obligation(self.others.batch_name, &row.action, &payment.action)
+                {
+                    return Err(PayError::EditedPayment { line_number: row.line_number, id: payment.id });
+                }
                 let key = encode_resemblance(&payment.action);
                 let Some(similar) = similar_rows.get(&key) else { continue };
                 let equal = equal_rows.get(&encode(&payment.action)).filter(|_| payment.is_live);
@@ -114,7 +124,7 @@ impl Comparison<'_> {
                     return Err(report_copy(line_number, &payment));
                 }
                 let overlap = overlaps.entry(payment.batch.as_ref().map(|batch| batch.name.clone())).or_default();
-                overlap.keys.insert(key);
+                overlap.actions.entry(key).or_default().insert(encode(&payment.action));
                 if let Some(line_number) = similar.payable_line_number.filter(|_| payment.is_live)
                     && overlap.repeated_row.as_ref().is_none_or(|(first, _)| line_number < *first)
                 {
@@ -122,9 +132,13 @@ impl Comparison<'_> {
                 }
             }
         }
-        for (batch_name, Overlap { keys, repeated_row }) in overlaps.into_iter().rev() {
+        for (batch_name, Overlap { actions, repeated_row }) in overlaps.into_iter().rev() {
             let Some((line_number, payment)) = repeated_row else { continue };
-            if self.others.is_similar_batch(batch_name.as_deref(), keys.len(), similar_rows.len())? {
+            // Many rows can share a recipient and an amount, as those to a bridge do.
+            let match_count = actions.iter().map(|(key, it)| it.len().min(similar_rows[key].action_count)).sum();
+            if self.others.is_similar_batch(batch_name.as_deref(), actions.len(), similar_rows.len())?
+                || self.others.is_similar_batch(batch_name.as_deref(), match_count, row_actions.len())?
+            {
                 return Err(report_copy(line_number, &payment));
             }
         }
@@ -136,30 +150,6 @@ impl Comparison<'_> {
             }
             _ => check_edited_payments(self.others, self.is_derived, rows, payable_rows),
         }
-    }
-
-    fn check_other_journals(
-        &self,
-        group_key: &[u8],
-        similar_rows: &HashMap<Vec<u8>, RowGroup>,
-    ) -> Result<(), PayError> {
-        for journal in &self.others.journal.other_chains {
-            for (batch, attempt) in journal.list_other_attempts(None, group_key)? {
-                if let Some(&RowGroup { payable_line_number: Some(line_number), .. }) =
-                    similar_rows.get(&encode_resemblance(attempt.get_action()))
-                    && attempt.is_live()
-                    && (self.is_derived || batch.name == self.others.batch_name)
-                {
-                    if !self.others.journal.has_same_chain(journal) {
-                        return Err(PayError::PaidOnOtherChain { line_number, id: attempt.id });
-                    }
-                    if attempt.fate.is_none() && attempt.transaction.body.valid_until_ms >= self.timestamp_ms {
-                        return Err(PayError::PendingElsewhere { line_number, id: attempt.id });
-                    }
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Returns whether the batch counts as a copy if it repeats `payment`.
@@ -174,8 +164,9 @@ impl Comparison<'_> {
     /// Returns the error if the live `payment` stops one of the `similar` or `equal` rows under any batch name.
     fn detect_retry(&self, payment: &OtherPayment, similar: &RowGroup, equal: Option<&RowGroup>) -> Option<PayError> {
         let id = payment.id;
-        let is_other_obligation =
-            equal.is_none() || payment.batch.as_ref().is_some_and(|it| is_obligation_name(&it.name));
+        let is_other_obligation = equal.is_none()
+            || self.other_mints.contains(&id)
+            || payment.batch.as_ref().is_some_and(|it| is_obligation_name(&it.name));
         if is_obligation_name(self.others.batch_name) && is_other_obligation {
             return None;
         }

@@ -5,10 +5,12 @@ use std::collections::{HashMap, HashSet};
 use tilbury_types::{Action, GovernanceAction, ReceiptDetail, ResultCode, StakingAction, encode, is_small_order_key};
 
 use super::batch::Batch;
+use super::deposit::find_other_mints;
 use super::edits::iterate_edited_receipts;
 use super::error::PayError;
 use super::history::History;
 use super::journal::{Attempt, BatchRecord};
+use super::other_journals::check_other_journals;
 use super::other_payments::OtherPayments;
 use super::outcome::Fate;
 use super::plan::{PayableRow, Plan};
@@ -70,18 +72,18 @@ impl Review<'_> {
             let earlier_attempts = (0..).zip(attempts).filter(|(index, _)| !self.signed_attempts.contains(index));
             let recognizable_sequence = if record.has_chosen_name() { recognizable_sequence } else { 0 };
             let failed_sequence = self.find_failed_row(&others, recognizable_sequence);
+            let start_sequence =
+                earlier_attempts.map(|(_, attempt)| attempt.first_sequence).chain(failed_sequence).min();
             let comparison = Comparison {
                 others: &others,
                 stopped_batches: &history.stopped_batches,
                 is_derived: self.is_derived,
-                start_sequence: earlier_attempts
-                    .map(|(_, attempt)| attempt.first_sequence)
-                    .chain(failed_sequence)
-                    .min(),
+                start_sequence,
+                other_mints: find_other_mints(self.sender, &others, self.rows, start_sequence.unwrap_or(u64::MAX)),
                 has_unknown_rows: record.is_adopted || !record.is_reported || failed_sequence.is_some(),
                 recognizable_sequence,
-                timestamp_ms: history.audit.timestamp_ms,
             };
+            check_other_journals(self, &others, history.audit.timestamp_ms, payable_rows)?;
             comparison.check_rows(self.rows, payable_rows)?;
             payable_rows.iter().try_for_each(|payable| check_hidden_execution(record, &others, payable))?;
         } else if !record.is_named && Guard::InterruptedRepeat.is_enabled() {
@@ -113,7 +115,7 @@ impl Review<'_> {
 
     /// Returns the sequence number from which on no receipt can have a salt that the signer cannot test. Only a key
     /// file that signs alone uses such salts.
-    fn find_recognizable_sequence(&self, others: &OtherPayments) -> Result<u64, PayError> {
+    pub(super) fn find_recognizable_sequence(&self, others: &OtherPayments) -> Result<u64, PayError> {
         if matches!(self.sender.signer, Signer::Key(_))
             || (others.foreign_receipts.is_empty() && others.failed_receipts.is_empty())
             || !Guard::SecretSalt.is_enabled()

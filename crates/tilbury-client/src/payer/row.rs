@@ -47,6 +47,16 @@ pub(super) fn is_obligation_name(batch_name: &str) -> bool {
     DEPOSIT_PREFIXES.into_iter().chain([REDEMPTION_PREFIX, "tilbury:til1"]).any(|prefix| batch_name.starts_with(prefix))
 }
 
+/// Returns whether `payment` settles the deposit or the payment request that the batch `batch_name` pays with `action`.
+pub(super) fn is_same_obligation(batch_name: &str, action: &Action, payment: &Action) -> bool {
+    let Some((row, payment)) = get_transfer(action).zip(get_transfer(payment)) else { return false };
+    if batch_name.starts_with(DEPOSIT_PREFIXES[1]) {
+        (row.recipient, row.asset, &row.reference) == (payment.recipient, payment.asset, &payment.reference)
+    } else {
+        is_obligation_name(batch_name) && row == payment
+    }
+}
+
 /// One transaction to execute once.
 #[derive(Clone, Debug)]
 pub(super) struct Row {

@@ -1,13 +1,16 @@
 //! `tilbury authority`: the actions of the chain's authority, other than `staking admit`.
 
 use anyhow::{anyhow, ensure};
+use tilbury_api::{ControlsView, paths};
 use tilbury_client::payment_file::parse_typed_amount;
+use tilbury_client::{QueryConfig, fetch_claim};
 use tilbury_types::{
     Action, Address, Amount, AssetFees, AssetId, AssetRecord, Genesis, GovernanceAction, GovernanceRequest,
     STAKING_ASSET, Term, VersionSchedule,
 };
 
 use super::assets::AssetList;
+use super::client_arguments::create_runtime;
 use super::sender_arguments::SenderArguments;
 use super::staking::fetch_validators;
 use crate::output::Output;
@@ -131,12 +134,21 @@ impl RequestArguments {
     fn check_removal(&self, genesis: &Genesis, owner: Address) -> anyhow::Result<()> {
         let (view, max_swap_count) =
             (fetch_validators(&self.sender.payer.chain.gateways)?, genesis.parameters.max_swap_count);
-        let seat_count = view.elected_seats.len();
+        // The seats of the candidates that are already removed can go first.
+        let (pool, runtime, mut seat_count) = (self.sender.payer.chain.gateways.create_pool()?, create_runtime()?, 0);
+        for candidate in view.candidates.iter().filter(|it| it.elected_seat.is_some()) {
+            let path = paths::fill_path(paths::ACCOUNT_CONTROLS, candidate.owner);
+            let controls: ControlsView = runtime.block_on(fetch_claim(pool.clone(), &path, QueryConfig::default()))?;
+            seat_count += usize::from(!controls.is_removed || candidate.owner == owner);
+            if seat_count == 3 {
+                break;
+            }
+        }
         ensure!(
             (seat_count >= 3 && max_swap_count > 0)
                 || !view.candidates.iter().any(|it| it.owner == owner && it.elected_seat.is_some()),
-            "the candidate would keep its seat: an election unseats nobody while the set has fewer than 3 seats or \
-             max_swap_count is 0, and they are {seat_count} and {max_swap_count}. Pass --allow-seated to record the removal"
+            "the candidate would keep its seat: an election unseats nobody while fewer than 3 seats are not removed, or \
+             while max_swap_count, which is {max_swap_count}, is 0. Pass --allow-seated to record the removal"
         );
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use tilbury_api::{ControlsView, paths};
 use tilbury_client::payer::{Journal, PayError, Payer, PayerConfig, Progress, Signer};
-use tilbury_client::{QueryConfig, fetch_claim};
+use tilbury_client::{QueryConfig, StorageError, fetch_claim};
 use tilbury_types::{Address, ChainId, Genesis};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -109,10 +109,7 @@ impl PayerArguments {
         let preferred_path =
             self.journal.clone().or_else(|| setup.journal_path.clone().filter(|path| !is_read_only(path)));
         let path = preferred_path.clone().or(fallback_path.clone()).context("this sender needs --journal")?;
-        let (path, mut other_paths) = find_journals(path, &chain_id, &sender);
-        // The account's other signers use that journal, and the chain does not stop a key file's copy of their rows.
-        let is_other_journal = |it: &PathBuf| it.exists() && it.canonicalize().ok() != path.canonicalize().ok();
-        other_paths.extend(fallback_path.filter(|it| matches!(setup.signer, Signer::Key(_)) && is_other_journal(it)));
+        let (path, other_paths) = find_journals(path, &chain_id, &sender);
         if let (None, Some(directory), false) = (preferred_path, path.parent(), setup.is_dry_run) {
             tilbury_files::create_directory(directory)
                 .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -122,7 +119,16 @@ impl PayerArguments {
             .with_context(|| format!("cannot open --journal {}", path.display()))?;
         for path in other_paths {
             (journal.attach_other_chain(&path, &sender))
-                .with_context(|| format!("cannot read {}, another journal of the sender", path.display()))?;
+                .with_context(|| format!("cannot read {}, the journal of another chain", path.display()))?;
+        }
+        for other_path in fallback_path.map_or(Vec::new(), |it| link_signer_journals(setup, &path, it)) {
+            match journal.attach_other_chain(&other_path, &sender) {
+                // Another key has replaced the linked one.
+                Err(StorageError::Mismatch { name: "sender", .. }) => {}
+                result => {
+                    result.with_context(|| format!("cannot read {}, another signer's journal", other_path.display()))?
+                }
+            }
         }
         Ok(journal)
     }
@@ -163,6 +169,30 @@ impl PayerArguments {
             None => bail!("interrupted; run the same command again, which repeats nothing that was sent"),
         }
     }
+}
+
+/// Returns the journals, on any chain, that the other kind of signer than that of `setup` has on this machine.
+///
+/// Signers other than the key file use `default_path`. They cannot know the key file's journal, `path`, so it is linked
+/// beside theirs.
+fn link_signer_journals(setup: &PayerSetup, path: &Path, default_path: PathBuf) -> Vec<PathBuf> {
+    let link_directory = default_path.with_file_name("key-journals");
+    let (link_path, path) =
+        (link_directory.join(default_path.file_name().unwrap_or_default()), path.canonicalize().ok());
+    let is_key_file = matches!(setup.signer, Signer::Key(_));
+    if let Some(path) = path.as_ref().filter(|_| is_key_file && !setup.is_dry_run && link_path.read_link().ok() != path)
+    {
+        // A key file also works without a writable state directory.
+        let _ = std::fs::remove_file(&link_path);
+        let _ = tilbury_files::create_directory(&link_directory)
+            .and_then(|()| std::os::unix::fs::symlink(path, &link_path));
+    }
+    let (chain_id, sender) = (setup.genesis.compute_chain_id(), setup.signer.get_address());
+    let (current_path, mut paths) =
+        find_journals(if is_key_file { default_path } else { link_path }, &chain_id, &sender);
+    paths.push(current_path);
+    paths.retain(|other_path| other_path.canonicalize().is_ok_and(|it| Some(it) != path));
+    paths
 }
 
 /// Returns the journal of `sender` on the chain `chain_id`, and those beside it that it has on other chains. The journal

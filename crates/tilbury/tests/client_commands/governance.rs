@@ -100,3 +100,20 @@ fn each_role_acts_only_within_its_rights() {
     let fields = json!([view["authority"], view["block_limit"], view["scheduled_version"], view["assets"][2]]);
     assert_eq!(fields, json!([holder, 50_000, 9, asset]));
 }
+
+#[test]
+fn removal_counts_only_the_seats_that_are_not_removed() {
+    let cluster = Cluster::start(100_000);
+    let (workspace, chain) = (&cluster.workspace, cluster.format_chain_arguments());
+    let [first, second, third] = [0, 1, 2].map(|index| {
+        let key = tilbury_keys::read_account_key(&workspace.get_path(&format!("devnet/keys/owner-{index}.key")));
+        format!(
+            "authority remove-candidate {chain} --key devnet/keys/authority.key --owner {}",
+            key.unwrap().get_address()
+        )
+    });
+    for command in [first, second, format!("governance {chain}")] {
+        workspace.run_command(&command);
+    }
+    assert!(workspace.run_failing_command(&third).starts_with("the candidate would keep its seat"));
+}

@@ -19,8 +19,8 @@ impl Journal {
         Ok(ChainId(database.query_row("SELECT chain_id FROM sender", [], |row| row.get(0))?))
     }
 
-    pub(in crate::payer) fn has_same_chain(&self, other: &Self) -> bool {
-        self.chain_id == other.chain_id
+    pub(in crate::payer) fn get_chain_id(&self) -> &ChainId {
+        &self.chain_id
     }
 
     /// Makes runs compare their rows with the journal of `sender` at `path`, which is only read. If it is of

@@ -2,15 +2,18 @@
 
 use std::sync::atomic::Ordering;
 
+use futures_util::FutureExt;
 use tilbury_types::{
-    Action, Amount, AssetId, Authorization, GovernanceAction, GovernanceRequest, Reference, ShortBytes, TransactionId,
+    Action, Amount, AssetId, Authorization, ChainId, GovernanceAction, GovernanceRequest, Reference, ShortBytes,
+    TransactionId,
 };
 
-use super::ledger::{Faults, Ledger};
+use super::ledger::{Connection, Faults, Ledger};
 use super::operator::{Operator, build_payroll, build_transfer, create_sender, get_key, get_recipient};
 use super::process::number_rows;
 use crate::payer::plan::Plan;
-use crate::payer::{BatchName, PayerConfig, PrunedDeposits, Signer};
+use crate::payer::run::Run;
+use crate::payer::{BatchName, PayError, PayerConfig, PrunedDeposits, Signer};
 
 /// Returns an operator each of whose signatures takes `block_count` blocks.
 fn create_slow_operator(block_count: u64) -> Operator {
@@ -206,10 +209,13 @@ fn known_issue_batch_without_a_receipt_or_journal_repeats_its_retry() {
     );
 }
 
+fn to_batch_name(name: &str) -> BatchName {
+    if name.ends_with(".csv") { BatchName::Derived(name.into()) } else { BatchName::Explicit(name.into()) }
+}
+
 /// Returns the results of `actions` as the batch `name`, without faults.
 fn pay_batch(operator: &mut Operator, name: &str, actions: &[Action]) -> Option<Vec<bool>> {
-    let name = if name.ends_with(".csv") { BatchName::Derived(name.into()) } else { BatchName::Explicit(name.into()) };
-    operator.run_payer(&name, actions, Faults::default()).unwrap()
+    operator.run_payer(&to_batch_name(name), actions, Faults::default()).unwrap()
 }
 
 /// Returns a transfer for each index of a recipient, amount and reference.
@@ -337,6 +343,97 @@ fn pruned_deposits_need_one_confirmation_after_each_hand_over() {
     for name in ["first", "second"] {
         pay_batch(&mut operator, name, &hand_over).unwrap();
         assert_eq!([false, true, false].map(|it| is_minted(&mut operator, it)), [false, true, true]);
+    }
+}
+
+#[test]
+fn extended_copy_is_refused_if_its_rows_share_a_recipient_and_an_amount() {
+    for references in [&["01"][..], &["01", "02", "03", "04"]] {
+        let mut operator = Operator::new(0);
+        let rows: Vec<_> = references.iter().map(|reference| (1, 50, *reference)).collect();
+        pay_batch(&mut operator, "/payouts.csv", &build_rows(&rows)).unwrap();
+        let rows: Vec<_> = references.iter().map(|it| (1, 50, &it[1..])).chain([(1, 30, "5"), (1, 35, "6")]).collect();
+        assert_eq!(pay_batch(&mut operator, "/copy.csv", &build_rows(&rows)), None, "{references:?}");
+    }
+}
+
+#[test]
+fn failed_row_is_not_paid_after_an_offline_file_that_was_built_earlier() {
+    let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 100, "INV-7")]));
+    let file = operator.build_signed_file(&BatchName::Explicit("offline".into()), &actions).unwrap();
+    operator.senders[0].signer = get_key().into();
+    pay_batch(&mut operator, "other", &build_rows(&[(2, 1, "")])).unwrap();
+    operator.ledger.failure_probability = 1.0;
+    assert_eq!(pay_batch(&mut operator, "invoice", &actions), Some(vec![false]));
+    (operator.ledger.failure_probability, operator.senders[0].signer) = (0.0, Signer::Offline(file));
+    assert_eq!(pay_batch(&mut operator, "offline", &actions), Some(vec![true]));
+    operator.senders[0].signer = get_key().into();
+    assert_eq!(pay_batch(&mut operator, "invoice", &actions), None);
+}
+
+#[test]
+fn edit_of_recipient_and_amount_is_refused_without_the_journal() {
+    for (reference, later_count) in [("INV-1", 100), ("", 3)] {
+        let mut operator = Operator::new(0);
+        operator.pay_with_secret_salts("order", &build_rows(&[(1, 100, reference)]));
+        operator.pay_with_secret_salts("later", &build_rows(&vec![(3, 1, ""); later_count]));
+        assert_eq!(pay_batch(&mut operator, "order", &build_rows(&[(2, 101, reference)])), None, "{reference}");
+    }
+}
+
+#[test]
+fn deposit_or_request_is_not_paid_after_a_transfer_with_its_reference() {
+    for (name, amount, is_paid) in
+        [("transfer of deposit W1", 90, false), ("tilbury:til1a", 100, false), ("tilbury:til1a", 90, true)]
+    {
+        let mut operator = Operator::new(0);
+        pay_batch(&mut operator, "manual", &build_rows(&[(1, amount, "W1")])).unwrap();
+        assert_eq!(
+            pay_batch(&mut operator, name, &build_rows(&[(1, 100, "W1")])).is_some(),
+            is_paid,
+            "{name} {amount}"
+        );
+    }
+}
+
+#[test]
+fn exported_chain_repeats_no_stopped_foreign_or_edited_payment() {
+    let mut old_operator = Operator::new(0);
+    old_operator.pay_with_secret_salts("foreign", &build_rows(&[(1, 100, "a")]));
+    pay_batch(&mut old_operator, "january", &build_rows(&[(2, 200, "b")])).unwrap();
+    let faults = Faults { is_output_lost: true, ..Faults::default() };
+    old_operator.run_payer(&BatchName::Unnamed, &build_rows(&[(3, 300, "c")]), faults).unwrap();
+    let mut operator = Operator::new(0);
+    operator.senders[0].chain_id = ChainId([8; 32]);
+    operator.senders[0].journal.other_chains.push(old_operator.senders.remove(0).journal);
+    for (name, row, is_refused) in [
+        ("foreign", (1, 100, "a"), true),
+        ("foreign", (1, 110, "a"), true),
+        ("copy.csv", (1, 100, "a"), true),
+        ("january", (2, 210, "b"), true),
+        ("retry", (3, 300, "c"), true),
+        ("february", (1, 100, "a"), false),
+        ("february", (2, 200, "b"), false),
+    ] {
+        let (rows, mut connection) =
+            (number_rows(&build_rows(&[row])), Connection::new(&mut operator.ledger, Faults::default(), None));
+        let mut run = Run::start(&operator.senders[0], &to_batch_name(name), &rows).unwrap();
+        match run.check_rows(&mut connection).now_or_never().unwrap() {
+            Err(PayError::PaidOnOtherChain { .. }) if is_refused => {}
+            result => assert!(result.is_ok() && !is_refused, "{name} {row:?}: {result:?}"),
+        }
+    }
+}
+
+#[test]
+fn foreign_mint_is_no_retry_of_a_deposit_if_it_belongs_to_another() {
+    for (other_name, is_minted) in [("mint for deposit W2", true), ("manual", false)] {
+        let (mut operator, mint) = (Operator::new(0), build_request(GovernanceAction::Mint(AssetId(0), Amount(100))));
+        let faults = Faults { loss_probability: 1.0, ..Faults::default() };
+        operator.run_payer(&to_batch_name("mint for deposit W1"), &mint, faults).unwrap();
+        operator.pay_with_secret_salts(other_name, &mint);
+        operator.pay_with_secret_salts("transfer of deposit W2", &build_rows(&[(1, 100, "W2")]));
+        assert_eq!(pay_batch(&mut operator, "mint for deposit W1", &mint).is_some(), is_minted);
     }
 }
 

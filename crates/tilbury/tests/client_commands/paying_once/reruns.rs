@@ -97,7 +97,7 @@ fn paid_row_that_is_edited_and_renamed_is_refused_until_confirmed() {
 }
 
 #[test]
-fn key_file_does_not_repeat_a_pending_offline_row_of_its_machine() {
+fn signer_does_not_repeat_the_pending_row_of_another_on_its_machine() {
     let sender = Sender::create();
     let (workspace, proxy) = (&sender.workspace, sender.start_proxy(ProxyFault::LostSubmissions));
     let payment = format!("--to {} --amount 5 --batch", sender.recipient);
@@ -108,6 +108,13 @@ fn key_file_does_not_repeat_a_pending_offline_row_of_its_machine() {
     assert!(workspace.run_failing_command(&submit).contains("no proven fate"));
     sender.assert_refused(&format!("{payment} january"), "has sent without a result");
     sender.run_transfer(&format!("{payment} february"));
+
+    let payment = format!("--to {} --amount 7 --reference a --batch march", sender.recipient);
+    workspace.run_failing_command(
+        &sender.format_transfer_through(&proxy.url, &format!("{payment} --validity-s 240 --timeout-s 1")),
+    );
+    let error = workspace.run_failing_command(&format!("{build} {payment} --unsigned march.json"));
+    assert!(error.contains("has sent without a result"), "{error}");
 }
 
 #[test]
