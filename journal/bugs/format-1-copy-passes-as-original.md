@@ -24,3 +24,4 @@ stopped at the backup. Only the modification time is later. But 0.1.0 uses a wri
 
 A backup directory whose lock file is old and was not copied again, as with `cp -u`, passes for the same reason: it equals a
 database that was moved there once and has run since. So does a fresh copy of both files within one tick of a slow clock.
+Once the original has been upgraded, [its second marker](confirmed-copy-paid-out-again.md) reveals both on that machine.

@@ -12,7 +12,10 @@
   new database met while it waited for later blocks was reported and not stored.
 - **Rejected:** Waiting until a second gateway confirms the block, which lets one dead gateway of two halt all payouts. And one
   comparison at a time: behind a hung gateway, each block would take 5 s, and the bridge would fall ever further behind.
-- **Cost:** One round trip to the slowest other gateway, and 5 s behind one that hangs.
+- **Cost:** One round trip to the slowest other gateway, and one request and signature check per gateway and block. Four bridges
+  followed one lane on loopback (4 validators, 750 ms slots, 40 payments, a debug build on a loaded machine). Against the bridge
+  without the flag, the median and maximum delays were 3 and 64 ms with two healthy gateways, 5 and 86 ms with a third that refuses
+  connections, and 5,004 and 5,025 ms with a third that hangs.
 - **Limit:** A gateway that is unreachable, or cannot prove its block within 10 s, shows no conflict in time. The comparison after
   each audit has no such deadline, and freezes the client later.
 - **Tests:** `freeze_of_a_cross_check_precedes_the_payout`, `payment_of_a_fork_below_a_confirmed_block_is_not_paid`,

@@ -118,6 +118,7 @@ impl ConsumerDatabase {
         let directory_bytes = directory.as_ref().map(|directory| directory.as_os_str().as_bytes());
         transaction.execute("UPDATE consumer SET marker_directory = ?", [directory_bytes])?;
         database.markers = Markers::locate(&transaction, path)?;
+        database.markers.compare_other_databases(&transaction)?;
         let newer_markers = previous_marker.into_iter().chain(database.markers.find_newer_marker(&transaction)?);
         let newer_marker = newer_markers.max_by(|first, second| first.progress.cmp(&second.progress));
         database.pending_skip = database.confirm_position::<H>(newer_marker, setup.first_sequence)?;

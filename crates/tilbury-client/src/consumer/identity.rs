@@ -61,12 +61,16 @@ fn read_latest_copy_time(path: &Path) -> io::Result<Option<Duration>> {
     Ok(Some(creation_time.max(lock_time) + Duration::from_millis(clock_error_ms)))
 }
 
-/// Binds `database` to the file `path`. The original of a copy can have processed later payments, and accepted any of the
-/// parked ones.
+/// Stores that another database can have processed later payments, and accepted any of the parked ones.
+pub(super) fn mark_as_copy(database: &Connection) -> rusqlite::Result<()> {
+    database.execute("UPDATE consumer SET is_confirmed = FALSE, creation_time_ms = NULL", [])?;
+    super::effects::record_unknown_acceptances(database)
+}
+
+/// Binds `database` to the file `path`.
 pub(super) fn record_identity(database: &Connection, path: &Path) -> Result<(), StorageError> {
     if Guard::FileIdentity.is_enabled() && is_copy(database, path)? {
-        database.execute("UPDATE consumer SET is_confirmed = FALSE, creation_time_ms = NULL", [])?;
-        super::effects::record_unknown_acceptances(database)?;
+        mark_as_copy(database)?;
     }
     let file_id = read_file_id(path).map_err(StorageError::from_io(path))?;
     Ok(database.execute("UPDATE consumer SET file_id = ?", [file_id]).map(drop)?)

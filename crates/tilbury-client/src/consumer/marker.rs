@@ -16,9 +16,9 @@ use rusqlite::Connection;
 use sha2::{Digest, Sha256};
 use tilbury_types::{decode, encode};
 
-use super::identity::read_file_id;
+use super::identity::{mark_as_copy, read_file_id};
 use super::ranges::{self, MISSING};
-use super::schema::{LaneId, read_lane_id};
+use super::schema::{LaneId, read_lane_id, read_role};
 use crate::database::begin_write;
 use crate::guard::Guard;
 use crate::{PositionError, StorageError};
@@ -133,6 +133,8 @@ pub(super) struct Markers {
     first: MarkerFile,
     /// It belongs to the consumer's user, so it can be inaccessible. The first one then still protects the database.
     second: Option<MarkerFile>,
+    /// The start of the name of `second`, and of the second marker of every other database with the same lane and role.
+    lane_prefix: String,
     has_reported_failure: Cell<bool>,
 }
 
@@ -143,12 +145,14 @@ impl Markers {
             database.query_row("SELECT marker_directory FROM consumer", [], |row| row.get(0))?;
         let lane_id = read_lane_id(database)?;
         let path = tilbury_files::get_lock_path(database_path).with_extension("position");
-        let name = hex::encode(&Sha256::digest(encode(&(lane_id, path.as_os_str().as_bytes())))[..16]);
+        let [lane_prefix, name] = [encode(&(lane_id, read_role(database)?)), path.as_os_str().as_bytes().to_vec()]
+            .map(|bytes| hex::encode(&Sha256::digest(bytes)[..16]));
         let second = directory.filter(|_| Guard::SecondMarker.is_enabled()).map(|directory| {
-            let path = Path::new(std::ffi::OsStr::from_bytes(&directory)).join(format!("{name}.position"));
+            let path =
+                Path::new(std::ffi::OsStr::from_bytes(&directory)).join(format!("{lane_prefix}-{name}.position"));
             MarkerFile { path, lane_id }
         });
-        Ok(Self { first: MarkerFile { path, lane_id }, second, has_reported_failure: Cell::new(false) })
+        Ok(Self { first: MarkerFile { path, lane_id }, second, lane_prefix, has_reported_failure: Cell::new(false) })
     }
 
     /// Returns the marker that is furthest ahead of `database`, which must hold its write lock.
@@ -173,6 +177,26 @@ impl Markers {
                 processed_next_sequence,
             }
         }))
+    }
+
+    /// Treats `database` as a copy if a database at another path has continued its lane, as after a trial start of a backup.
+    pub(super) fn compare_other_databases(&self, database: &Connection) -> Result<(), StorageError> {
+        let Some(second) = &self.second else { return Ok(()) };
+        let stored = Progress::read(database)?;
+        // `write_progress` reports a directory that is inaccessible.
+        for entry in second.path.parent().into_iter().flat_map(std::fs::read_dir).flatten().flatten() {
+            let file = MarkerFile { path: entry.path(), lane_id: second.lane_id };
+            if entry.file_name().as_bytes().starts_with(self.lane_prefix.as_bytes())
+                && file.path != second.path
+                && let Ok(progress) = file.read_progress()
+                && (progress.next_sequence >= stored.next_sequence || progress.settled_count > stored.settled_count)
+                && progress.is_ahead_of(&stored)
+            {
+                mark_as_copy(database)?;
+                database.execute("UPDATE consumer_effects SET revision = max(revision, ?)", [progress.revision])?;
+            }
+        }
+        Ok(())
     }
 
     /// Fails if a marker is ahead of `database`, which must hold its write lock.

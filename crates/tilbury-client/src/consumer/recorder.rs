@@ -11,6 +11,7 @@ use tilbury_types::{Height, Receipt, encode};
 use super::audit_record::AuditRecord;
 use super::chain_clock::{ChainClock, MIN_CLOCK_OFFSET_MS};
 use super::database::{ConsumerDatabase, Origin};
+use super::identity::mark_as_copy;
 use super::payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord};
 use super::ranges::{self, MISSING, Range, intersect_ranges};
 use super::refunds;
@@ -41,8 +42,11 @@ impl Start {
         if !Guard::ChainTime.is_enabled() {
             return self.unix_time_ms;
         }
-        let time_ms = get_unix_time_ms().max(clock.compute_lower_bound_ms());
-        time_ms.saturating_sub(get_monotonic_time_ms() - self.monotonic_time_ms)
+        self.subtract_elapsed_time(get_unix_time_ms().max(clock.compute_lower_bound_ms()))
+    }
+
+    fn subtract_elapsed_time(&self, now_ms: u64) -> u64 {
+        now_ms.saturating_sub(get_monotonic_time_ms() - self.monotonic_time_ms)
     }
 }
 
@@ -51,6 +55,9 @@ pub(super) struct Recorder<H> {
     handler: H,
     /// `None` once a proof has confirmed the position.
     unproven_start: Option<Start>,
+    /// The start of a new or copied database, until its first payment. If the local clock is behind, a gateway that lags can
+    /// have confirmed the position with a block from before that start.
+    undated_start: Option<Start>,
     clock: ChainClock,
     /// The payments that this process may apply. The subscription can yield others before and after them.
     window: Range,
@@ -70,7 +77,14 @@ impl<H: PaymentHandler> Recorder<H> {
             next_sequence - u64::from(database.pending_skip.is_some() && Guard::SkippedPayment.is_enabled());
         let (unix_time_ms, monotonic_time_ms) = (get_unix_time_ms(), get_monotonic_time_ms());
         let unproven_start = Some(Start { next_sequence, unix_time_ms, monotonic_time_ms, finalized_height });
-        Ok((Self { database, handler, unproven_start, clock, window: next_sequence..=u64::MAX }, first_requested))
+        let is_undated = database.pending_skip.is_none()
+            && database.read_origin()? == Origin::Unconfirmed { creation_time_ms: None };
+        let undated_start =
+            unproven_start.filter(|_| is_undated && Guard::OldPayment.is_enabled() && Guard::ChainTime.is_enabled());
+        Ok((
+            Self { database, handler, unproven_start, undated_start, clock, window: next_sequence..=u64::MAX },
+            first_requested,
+        ))
     }
 
     /// Leaves the payments after `last_sequence` to a later process.
@@ -142,10 +156,23 @@ impl<H: PaymentHandler> Recorder<H> {
     /// Returns whether the event `kind` must wait for [`Self::record_later_block`]. That is a payment that only the local
     /// clock dates after this database: in a stall, no block shows that the clock is behind.
     pub(super) fn needs_later_block(&self, kind: &EventKind) -> Result<bool, StorageError> {
-        let (Some(start), EventKind::Receipts(verified)) = (self.unproven_start, kind) else { return Ok(false) };
-        Ok(self.database.pending_skip.is_none()
-            && self.database.read_origin()? == Origin::Unconfirmed { creation_time_ms: None }
-            && verified.get_block().get_timestamp_ms() > start.estimate_time_ms(&self.clock))
+        let (Some(start), EventKind::Receipts(verified)) = (self.undated_start, kind) else { return Ok(false) };
+        let time_ms = verified.get_block().get_timestamp_ms();
+        let is_clock_behind = self.clock.compute_offset_ms() < 0 || time_ms > get_unix_time_ms() + MIN_CLOCK_OFFSET_MS;
+        Ok((is_clock_behind || self.database.read_origin()? == Origin::Unconfirmed { creation_time_ms: None })
+            && time_ms > start.estimate_time_ms(&self.clock))
+    }
+
+    /// Revokes the position, if final blocks show that the first payment in `events` precedes the start of this database.
+    fn check_first_payment(&mut self, events: &[Event]) -> Result<(), StorageError> {
+        let Some(start) = self.undated_start else { return Ok(()) };
+        let Some(EventKind::Receipts(verified)) = events.first().map(|event| &event.kind) else { return Ok(()) };
+        if verified.get_block().get_timestamp_ms() > start.subtract_elapsed_time(self.clock.compute_lower_bound_ms()) {
+            self.undated_start = None;
+            return Ok(());
+        }
+        mark_as_copy(&self.database.connection)?;
+        Err(PositionError::Unconfirmed { next_sequence: start.next_sequence }.into())
     }
 
     /// Records a block that became final after this process had started.
@@ -160,10 +187,11 @@ impl<H: PaymentHandler> Recorder<H> {
         light_client: &LightClient,
         next_sequence: u64,
     ) -> Result<Vec<PaymentRecord>, StorageError> {
+        self.clock.record_final_block(light_client.get_finalized());
+        self.check_first_payment(events)?;
         let (database, mut records) = (&self.database.connection, Vec::new());
         let transaction = begin_write(database)?;
         self.database.markers.check_database(database)?;
-        self.clock.record_final_block(light_client.get_finalized());
         let mut unproven_start = self.unproven_start;
         for event in events {
             let is_old = matches!(event.kind, EventKind::Stalled(..));

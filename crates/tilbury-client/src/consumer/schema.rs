@@ -143,7 +143,7 @@ pub(super) fn check_role<H: PaymentHandler>(database: &Connection) -> Result<(),
     check_field("role", read_role(database)?.as_str(), H::ROLE)
 }
 
-fn read_role(database: &Connection) -> rusqlite::Result<String> {
+pub(super) fn read_role(database: &Connection) -> rusqlite::Result<String> {
     database.query_row("SELECT role FROM consumer", [], |row| row.get(0))
 }
 

@@ -33,6 +33,7 @@ pub(crate) fn commit_shared_write<T>(
     transaction.execute(update, [default_marker_directory.map(|directory| directory.as_os_str().as_bytes())])?;
     let markers = Markers::locate(&transaction, path)?;
     markers.check_database(&transaction)?;
+    markers.compare_other_databases(&transaction)?;
     record_identity(&transaction, path)?;
     let result = write(&transaction)?;
     transaction.commit()?;

@@ -7,7 +7,7 @@ use tilbury_light::VerifiedAccount;
 use tilbury_types::Address;
 use tokio::time::{sleep, timeout};
 
-use super::{POLL_INTERVAL, QueryClient, QueryConfig};
+use super::{POLL_INTERVAL, QueryClient, QueryConfig, SettlementBound};
 use crate::ClientError;
 
 impl QueryClient {
@@ -37,14 +37,15 @@ impl QueryClient {
             copies.extend(has_answered.then_some((index, copy)));
         }
         self.check_usable()?;
-        let height = self.light_client.get_finalized_height();
+        // This bound must hold with a wrong clock too.
+        let bound = SettlementBound { finalized_height: self.light_client.get_finalized_height(), time_ms: u64::MAX };
         let poll_gateway = |(index, mut copy): (usize, Self)| {
             Box::pin(async move {
                 loop {
                     sleep(POLL_INTERVAL).await;
                     let (account, _) = copy.fetch_account(address).await?;
                     let block = account.get_block();
-                    if block.get_height() > height && block.get_timestamp_ms() >= min_time_ms {
+                    if bound.is_passed_by(block) && block.get_timestamp_ms() >= min_time_ms {
                         return Ok::<_, ClientError>((index, copy.light_client, account));
                     }
                 }

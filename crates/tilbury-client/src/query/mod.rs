@@ -19,9 +19,9 @@ pub(crate) use receipts::{check_sequences, format_receipts_path};
 use serde::de::DeserializeOwned;
 use tilbury_api::paths;
 use tilbury_light::{
-    CatchUpPage, LightClient, Recovery, Verified, VerifiedAccount, VerifiedGovernance, VerifiedReceipts,
+    CatchUpPage, LightClient, Recovery, Verified, VerifiedAccount, VerifiedGovernance, VerifiedHeader, VerifiedReceipts,
 };
-use tilbury_types::{Address, AssetId, Proof, TransactionId};
+use tilbury_types::{Address, AssetId, Height, Proof, TransactionId};
 use tokio::time::{Instant, sleep};
 
 use crate::error::Failure;
@@ -75,6 +75,22 @@ pub struct QueryClient {
     selector: GatewaySelector,
     config: QueryConfig,
     statistics: CatchUpStatistics,
+}
+
+/// The moment of a call, for a proof of the state with every receipt that is final then, under either finality rule.
+#[derive(Clone, Copy)]
+struct SettlementBound {
+    finalized_height: Height,
+    time_ms: u64,
+}
+
+impl SettlementBound {
+    /// A header commits to the state after its parent. A commit certificate normally exists for the child of the finalized
+    /// block, and for its grandchild only if that was proposed before the call.
+    fn is_passed_by(self, block: &VerifiedHeader) -> bool {
+        let committed_count = if block.get_timestamp_ms() > self.time_ms { 1 } else { 2 };
+        block.get_height().0 > self.finalized_height.0 + committed_count
+    }
 }
 
 /// The failures of one call.
@@ -186,18 +202,19 @@ impl QueryClient {
     }
 
     /// Returns the record of `address` with every receipt that the gateway holds as final at the time of the call. It
-    /// waits for the next final block, because a header commits to the state after its parent.
+    /// waits for two more final blocks, so that this includes receipts with only a commit certificate.
     ///
     /// # Errors
     /// As [`QueryClient::catch_up`].
     pub async fn fetch_settled_account(&mut self, address: &Address) -> Result<(VerifiedAccount, Proof), ClientError> {
+        let time_ms = get_unix_time_ms();
         self.fetch_account(address).await?;
-        let initial_height = self.light_client.get_finalized_height();
+        let bound = SettlementBound { finalized_height: self.light_client.get_finalized_height(), time_ms };
         // The loop ends, because an unchanged header becomes stale.
         loop {
             sleep(POLL_INTERVAL).await;
             let (account, proof) = self.fetch_account(address).await?;
-            if account.get_block().get_height() > initial_height {
+            if bound.is_passed_by(account.get_block()) {
                 return Ok((account, proof));
             }
         }
@@ -213,9 +230,10 @@ impl QueryClient {
             Verified::Governance(state) => client.check_timestamp(state.get_block().get_timestamp_ms()).map(|()| state),
             _ => Err(GatewayError::Malformed("the proof is not a governance proof".into())),
         };
+        let time_ms = get_unix_time_ms();
         let mut result = self.fetch_proof(paths::GOVERNANCE_PROOF, select_state).await?;
-        let initial_height = self.light_client.get_finalized_height();
-        while is_settled && result.0.get_block().get_height() <= initial_height {
+        let bound = SettlementBound { finalized_height: self.light_client.get_finalized_height(), time_ms };
+        while is_settled && !bound.is_passed_by(result.0.get_block()) {
             sleep(POLL_INTERVAL).await;
             result = self.fetch_proof(paths::GOVERNANCE_PROOF, select_state).await?;
         }

@@ -106,6 +106,20 @@ async fn proves_the_requested_account_or_its_absence() {
 }
 
 #[tokio::test]
+async fn settled_account_includes_a_receipt_that_has_only_a_commit_certificate() {
+    let (chain, address) = (MockChain::new(), get_address(0));
+    let transaction = chain.sign_transfer(build_transfer(1, ""), 60_000);
+    chain.lock().queued_transactions.push(transaction);
+    chain.append_blocks(1);
+    let gateway = MockGateway::start(&chain, Fault::BlockAfterEachAccountProof);
+    let config = QueryConfig { max_staleness: std::time::Duration::MAX, ..SINGLE_ATTEMPT };
+    let mut client = QueryClient::new(create_pool([&gateway]), chain.create_client(), config);
+    client.catch_up().await.unwrap();
+    let (account, _) = limit_time(client.fetch_settled_account(&address)).await.unwrap();
+    assert_eq!(account.get_record().unwrap().outgoing_sequence, 1);
+}
+
+#[tokio::test]
 async fn cross_check_freezes_the_stored_state_on_a_fork() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let fork = chain.create_fork();

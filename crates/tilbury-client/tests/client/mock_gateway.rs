@@ -37,6 +37,8 @@ pub(crate) enum Fault {
     RefusedFinalityProofs,
     /// Answers no request for a finality proof.
     UnansweredFinalityProofs,
+    /// Appends a block after each request for an account proof.
+    BlockAfterEachAccountProof,
     /// Reports a delivery delay of a second.
     DelayedDelivery,
     /// Sends the first receipt of a subscription's backlog, and nothing after it.
@@ -234,7 +236,9 @@ async fn serve_page(State(server): SharedServer, Query(query): Query<CatchUpQuer
 
 async fn serve_account(State(server): SharedServer, Path(address): Path<Address>) -> Vec<u8> {
     let address = if server.get_fault() == Fault::ForeignAccount { get_address(2) } else { address };
-    encode(&Proof::Account(server.chain.lock().prove_account(address)))
+    let proof = Proof::Account(server.chain.lock().prove_account(address));
+    server.chain.append_blocks(usize::from(server.get_fault() == Fault::BlockAfterEachAccountProof));
+    encode(&proof)
 }
 
 async fn serve_receipts(State(server): SharedServer, Query(query): Query<tilbury_api::ReceiptsQuery>) -> Response {

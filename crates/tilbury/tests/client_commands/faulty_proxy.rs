@@ -29,6 +29,7 @@ struct Shared {
     /// When the slow link has sent what it has accepted.
     link_idle_time: Mutex<Instant>,
     is_stopped: AtomicBool,
+    is_repaired: AtomicBool,
 }
 
 pub(crate) struct FaultyProxy {
@@ -40,9 +41,16 @@ impl FaultyProxy {
     pub(crate) fn start(gateway_url: &str, fault: ProxyFault) -> Self {
         let (listener, gateway_address) =
             (TcpListener::bind("127.0.0.1:0").unwrap(), gateway_url.replace("http://", ""));
-        let (submitting_connection_count, uploaded_size, is_stopped) = Default::default();
+        let (submitting_connection_count, uploaded_size, is_stopped, is_repaired) = Default::default();
         let link_idle_time = Mutex::new(Instant::now());
-        let shared = Arc::new(Shared { fault, submitting_connection_count, uploaded_size, link_idle_time, is_stopped });
+        let shared = Arc::new(Shared {
+            fault,
+            submitting_connection_count,
+            uploaded_size,
+            link_idle_time,
+            is_stopped,
+            is_repaired,
+        });
         let proxy = Self { url: format!("http://{}", listener.local_addr().unwrap()), shared: shared.clone() };
         std::thread::spawn(move || {
             for client in listener.incoming().flatten().take_while(|_| !shared.is_stopped.load(Ordering::SeqCst)) {
@@ -63,6 +71,10 @@ impl FaultyProxy {
 
     pub(crate) fn get_submitting_connection_count(&self) -> usize {
         self.shared.submitting_connection_count.load(Ordering::SeqCst)
+    }
+
+    pub(crate) fn end_fault(&self) {
+        self.shared.is_repaired.store(true, Ordering::SeqCst);
     }
 
     pub(crate) fn get_uploaded_size(&self) -> usize {
@@ -92,6 +104,7 @@ impl Shared {
             self.uploaded_size.fetch_add(size, Ordering::SeqCst);
             match self.fault {
                 _ if size == 0 => return Ok(()),
+                _ if self.is_repaired.load(Ordering::SeqCst) => {}
                 ProxyFault::LostSubmissions if is_submission => return Ok(()),
                 ProxyFault::LostReceipts if is_subscription || bytes.starts_with(b"GET /v1/proofs/payment") => {
                     return Ok(());

@@ -1,6 +1,7 @@
 //! Delivery of a consumer's payments to a webhook.
 
 use crate::cluster::Cluster;
+use crate::faulty_proxy::{FaultyProxy, ProxyFault};
 use crate::webhook_receiver::{WEBHOOK_SECRET, WebhookReceiver};
 use crate::workspace::{Process, wait_until};
 
@@ -39,9 +40,11 @@ fn webhook_sends_a_new_asset_in_its_own_unit_despite_a_hangup_and_a_closed_stand
     let (workspace, chain, address) = (&cluster.workspace, cluster.format_chain_arguments(), cluster.get_address(2));
     workspace.run_command(&format!("governance {chain} --export-assets old.assets"));
     workspace.write_file("secret", WEBHOOK_SECRET);
+    let proxy = FaultyProxy::start(chain.rsplit([' ', ',']).next().unwrap(), ProxyFault::LostGovernance);
     let mut command = workspace.build_command(&format!(
-        "terminal {chain} --state till.db --address {address} --assets old.assets --webhook {} --webhook-secret secret",
-        receiver.url
+        "terminal --genesis genesis.json --gateway {} --state till.db --address {address} --assets old.assets \
+         --webhook {} --webhook-secret secret",
+        proxy.url, receiver.url
     ));
     command.env("XDG_STATE_HOME", workspace.get_path("till-state")).stderr(std::io::pipe().unwrap().1);
     let mut terminal =
@@ -60,6 +63,11 @@ fn webhook_sends_a_new_asset_in_its_own_unit_despite_a_hangup_and_a_closed_stand
     workspace.run_command(&format!("authority add-asset {chain} --key devnet/keys/authority.key {asset}"));
     workspace.run_command(&format!("issuer mint {chain} --key issuer.key --asset EUR --amount 20"));
     workspace.run_command(&format!("transfer {chain} --key issuer.key --asset EUR --to {address} --amount 12.50"));
+    wait_until("the payment is parked", || workspace.read_output("till.out").iter().any(|it| it["event"] == "parked"));
+    // One request for the assets is retried for 5 s.
+    std::thread::sleep(std::time::Duration::from_secs(9));
+    assert_eq!(receiver.read_state().0, 0);
+    proxy.end_fault();
     wait_until("the payment is delivered", || {
         assert_eq!(terminal.poll_success(), None);
         !receiver.read_state().1.is_empty()

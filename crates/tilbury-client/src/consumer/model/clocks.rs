@@ -81,6 +81,30 @@ fn block_after_a_stall_dates_the_start_of_a_database_whose_clock_is_behind() {
     }
 }
 
+#[test]
+fn lagging_audit_on_a_slow_clock_does_not_make_an_old_payment_new() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let (path, old_audit) = (directory.path().join("till.db"), chain.prove_account(chain.get_finalized_height()));
+    append_payment(&mut chain);
+    let old_proof = chain.prove_payment(1).unwrap();
+    chain.advance_time(20);
+    set_clock(&chain, -30_000);
+    let mut process = Process::start(&chain, &path, None).unwrap();
+    chain.advance_time(0);
+    set_clock(&chain, -30_000);
+    let kind = process.verify_message(old_audit).unwrap();
+    process.commit_event(kind).unwrap();
+    assert!(process.recorder.is_position_proven());
+    let kind = process.verify_message(old_proof).unwrap();
+    assert!(process.recorder.needs_later_block(&kind).unwrap());
+    let audit = process.verify_message(chain.prove_account(chain.get_finalized_height())).unwrap();
+    process.recorder.record_later_block(audit.get_audit().unwrap().get_block());
+    assert!(matches!(process.commit_event(kind), Err(StorageError::Position(_))));
+    drop(process);
+    let result = deliver_first_payment(&mut Process::start(&chain, &path, None).unwrap(), &chain);
+    assert!(matches!(result, Err(StorageError::Position(_))));
+}
+
 /// Parks a payment, stops the terminal, refunds that payment, and accepts it `delay_ms` later.
 fn accept_refunded_payment(delay_ms: i64) -> Result<(), StorageError> {
     let (mut chain, directory) = (Chain::new(), super::create_directory());

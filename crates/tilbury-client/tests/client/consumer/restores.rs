@@ -278,6 +278,28 @@ async fn format_1_copy_that_overwrote_an_older_backup_repeats_nothing() {
     }
 }
 
+#[tokio::test]
+async fn database_stops_once_a_copy_at_another_path_has_continued_its_lane() {
+    for [active_name, outdated_name] in [["partner.db", "copy.db"], ["copy.db", "partner.db"]] {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let run_bridge = async |name, first_sequence| {
+            let (path, setup) = (directory.path().join(name), ConsumerSetup { first_sequence, ..build_setup(&chain) });
+            let database =
+                ConsumerDatabase::open_with_marker_directory::<Bridge>(&path, &setup, Some(directory.path()))?;
+            run_consumer(database, &chain, Bridge).await
+        };
+        run_bridge("partner.db", Some(1)).await.unwrap();
+        fs::copy(directory.path().join("partner.db"), directory.path().join("copy.db")).unwrap();
+        run_bridge("copy.db", Some(1)).await.unwrap();
+        chain.execute_transfers([build_payout(5, b"A")]);
+        let payment_time_ms = chain.lock().get_finalized_time_ms();
+        crate::wait_until(|| tilbury_client::get_unix_time_ms() > payment_time_ms).await;
+        assert_eq!(run_bridge(active_name, None).await.unwrap(), [1]);
+        assert_unconfirmed(run_bridge(outdated_name, None).await);
+        assert_eq!(run_bridge(active_name, None).await.unwrap(), [0; 0]);
+    }
+}
+
 #[track_caller]
 fn assert_unconfirmed<T: std::fmt::Debug>(result: Result<T, ClientError>) {
     let is_unconfirmed =
