@@ -248,10 +248,10 @@ pub enum PositionError {
     /// An earlier database at the same path has processed more payments.
     #[error(
         "this database was lost or restored from an older copy: {} shows payments or ended invoices that it lacks, up \
-         to payment #{}. Restore the latest copy, or pass --first-sequence {processed_next_sequence} to continue after \
-         them{}",
+         to payment #{}. Restore the latest copy, or pass --first-sequence {}{}",
         marker_path.display(),
         processed_next_sequence - 1,
+        describe_first_sequence(*processed_next_sequence, *keeps_gaps),
         describe_marked_gaps(*missing_count, *keeps_gaps)
     )]
     Outdated {
@@ -261,7 +261,8 @@ pub enum PositionError {
         processed_next_sequence: u64,
         /// Number of payments in the gaps of the earlier database.
         missing_count: u64,
-        /// Whether a start at `processed_next_sequence` keeps those gaps open.
+        /// Whether the marker holds the lane's latest progress, so that a start at `processed_next_sequence` is right, and keeps
+        /// those gaps open. Otherwise another database can have processed more.
         keeps_gaps: bool,
     },
     /// The payment before `first_sequence` did not exist when the process started.
@@ -296,6 +297,16 @@ pub enum PositionError {
     /// No gap starts at this sequence number.
     #[error("no gap starts at payment #{0}")]
     UnknownGap(u64),
+}
+
+fn describe_first_sequence(marked_sequence: u64, is_latest: bool) -> String {
+    if is_latest {
+        return format!("{marked_sequence} to continue after them");
+    }
+    format!(
+        "with the first payment that no database has processed. That marker can be outdated too, as in a backup, so take \
+         the number from your own records; it is at least {marked_sequence}"
+    )
 }
 
 fn describe_marked_gaps(missing_count: u64, keeps_gaps: bool) -> String {

@@ -3,8 +3,9 @@
 use rusqlite::Connection;
 
 use super::payment::PaymentHandler;
-use crate::StorageError;
+use super::schema::has_invoices;
 use crate::guard::Guard;
+use crate::{StorageError, Terminal};
 
 /// It divides 2^64, so a wrapping sum has the same remainder, and SQLite adds two remainders without overflow.
 const CHECKSUM_MODULUS: u64 = 1 << 62;
@@ -42,11 +43,16 @@ pub(crate) fn raise_revision(database: &Connection) -> rusqlite::Result<()> {
     database.prepare_cached("UPDATE consumer_effects SET revision = revision + 1")?.execute([]).map(drop)
 }
 
-/// Stores that another database may have accepted any payment that this one has parked.
-pub(super) fn record_unknown_acceptances(database: &Connection) -> rusqlite::Result<()> {
+/// Stores that another database may have accepted any payment that this one has parked, and returns the number of new ones.
+pub(super) fn record_unknown_acceptances(database: &Connection) -> rusqlite::Result<usize> {
     let insert = "INSERT OR IGNORE INTO unknown_acceptances SELECT sequence FROM payments \
                   WHERE parked_reason IS NOT NULL AND refund_id IS NULL AND accepted_reference IS NULL";
-    database.execute(insert, []).map(drop)
+    database.execute(insert, [])
+}
+
+/// Stores that another database may have ended any invoice that is open in this one.
+pub(super) fn record_unknown_invoices(database: &Connection) -> rusqlite::Result<()> {
+    if has_invoices(database)? { Terminal::handle_start(database, 0) } else { Ok(()) }
 }
 
 /// Returns whether another database may have accepted the parked payment `sequence`.

@@ -8,6 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use rusqlite::Connection;
 use tilbury_light::DEFAULT_MAX_CLOCK_DRIFT_MS;
 
+use super::effects::{record_unknown_acceptances, record_unknown_invoices};
 use super::schema::{read_light_client, read_version};
 use crate::StorageError;
 use crate::guard::Guard;
@@ -64,7 +65,10 @@ fn read_latest_copy_time(path: &Path) -> io::Result<Option<Duration>> {
 /// Stores that another database can have processed later payments, and accepted any of the parked ones.
 pub(super) fn mark_as_copy(database: &Connection) -> rusqlite::Result<()> {
     database.execute("UPDATE consumer SET is_confirmed = FALSE, creation_time_ms = NULL", [])?;
-    super::effects::record_unknown_acceptances(database)
+    if record_unknown_acceptances(database)? > 0 {
+        record_unknown_invoices(database)?;
+    }
+    Ok(())
 }
 
 /// Binds `database` to the file `path`.

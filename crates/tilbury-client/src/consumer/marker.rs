@@ -16,6 +16,7 @@ use rusqlite::Connection;
 use sha2::{Digest, Sha256};
 use tilbury_types::{decode, encode};
 
+use super::effects::record_unknown_invoices;
 use super::identity::{mark_as_copy, read_file_id};
 use super::ranges::{self, MISSING};
 use super::schema::{LaneId, read_lane_id, read_role};
@@ -170,7 +171,9 @@ impl Markers {
         let revision = newer_markers.iter().map(|(progress, _)| progress.revision).fold(stored.revision, u64::max);
         Ok(newer_markers.into_iter().max().map(|(progress, path)| {
             let processed_next_sequence = progress.next_sequence.max(stored.next_sequence);
-            let gaps = progress.gaps.filter(|_| progress.next_sequence == processed_next_sequence);
+            let is_latest =
+                progress.next_sequence == processed_next_sequence && self.list_further_databases(&progress).is_empty();
+            let gaps = progress.gaps.filter(|_| is_latest);
             NewerMarker {
                 path: path.clone(),
                 progress: Progress { revision, gaps, ..progress },
@@ -181,22 +184,33 @@ impl Markers {
 
     /// Treats `database` as a copy if a database at another path has continued its lane, as after a trial start of a backup.
     pub(super) fn compare_other_databases(&self, database: &Connection) -> Result<(), StorageError> {
-        let Some(second) = &self.second else { return Ok(()) };
-        let stored = Progress::read(database)?;
-        // `write_progress` reports a directory that is inaccessible.
-        for entry in second.path.parent().into_iter().flat_map(std::fs::read_dir).flatten().flatten() {
-            let file = MarkerFile { path: entry.path(), lane_id: second.lane_id };
-            if entry.file_name().as_bytes().starts_with(self.lane_prefix.as_bytes())
-                && file.path != second.path
-                && let Ok(progress) = file.read_progress()
-                && (progress.next_sequence >= stored.next_sequence || progress.settled_count > stored.settled_count)
-                && progress.is_ahead_of(&stored)
+        for progress in self.list_further_databases(&Progress::read(database)?) {
+            mark_as_copy(database)?;
+            if database.execute("UPDATE consumer_effects SET revision = ?1 WHERE revision < ?1", [progress.revision])?
+                > 0
             {
-                mark_as_copy(database)?;
-                database.execute("UPDATE consumer_effects SET revision = max(revision, ?)", [progress.revision])?;
+                record_unknown_invoices(database)?;
             }
         }
         Ok(())
+    }
+
+    /// Returns the progress of each database at another path that has continued the lane beyond `own_progress`.
+    fn list_further_databases(&self, own_progress: &Progress) -> Vec<Progress> {
+        let Some(second) = &self.second else { return Vec::new() };
+        // `write_progress` reports a directory that is inaccessible.
+        let entries = second.path.parent().into_iter().flat_map(std::fs::read_dir).flatten().flatten();
+        entries
+            .filter(|entry| {
+                entry.file_name().as_bytes().starts_with(self.lane_prefix.as_bytes()) && entry.path() != second.path
+            })
+            .filter_map(|entry| MarkerFile { path: entry.path(), lane_id: second.lane_id }.read_progress().ok())
+            // A predecessor that stopped at an earlier payment has a revision of its own.
+            .filter(|it| {
+                it.next_sequence >= own_progress.next_sequence || it.settled_count > own_progress.settled_count
+            })
+            .filter(|progress| progress.is_ahead_of(own_progress))
+            .collect()
     }
 
     /// Fails if a marker is ahead of `database`, which must hold its write lock.

@@ -101,7 +101,7 @@ fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
     Ok(())
 }
 
-fn has_invoices(database: &Connection) -> rusqlite::Result<bool> {
+pub(super) fn has_invoices(database: &Connection) -> rusqlite::Result<bool> {
     database.prepare("SELECT 1 FROM pragma_table_info('invoices') WHERE name = 'paid_by_sequence'")?.exists([])
 }
 

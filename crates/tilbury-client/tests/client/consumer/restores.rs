@@ -288,6 +288,7 @@ async fn database_stops_once_a_copy_at_another_path_has_continued_its_lane() {
                 ConsumerDatabase::open_with_marker_directory::<Bridge>(&path, &setup, Some(directory.path()))?;
             run_consumer(database, &chain, Bridge).await
         };
+        chain.append_blocks(3);
         run_bridge("partner.db", Some(1)).await.unwrap();
         fs::copy(directory.path().join("partner.db"), directory.path().join("copy.db")).unwrap();
         run_bridge("copy.db", Some(1)).await.unwrap();
@@ -297,6 +298,42 @@ async fn database_stops_once_a_copy_at_another_path_has_continued_its_lane() {
         assert_eq!(run_bridge(active_name, None).await.unwrap(), [1]);
         assert_unconfirmed(run_bridge(outdated_name, None).await);
         assert_eq!(run_bridge(active_name, None).await.unwrap(), [0; 0]);
+    }
+}
+
+#[tokio::test]
+async fn only_an_original_marker_names_the_first_sequence() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let [path, copy_path] = ["partner.db", "copy.db"].map(|name| directory.path().join(name));
+    drop(open_database::<Bridge>(&path, &chain, Some(1)).unwrap());
+    fs::copy(&path, &copy_path).unwrap();
+    chain.execute_transfers([build_payout(5, b"A")]);
+    run_consumer(open_database::<Bridge>(&path, &chain, None).unwrap(), &chain, Bridge).await.unwrap();
+    fs::copy(path.with_added_extension("position"), copy_path.with_added_extension("position")).unwrap();
+    fs::copy(&copy_path, &path).unwrap();
+    for (path, expected_text) in [(path, "--first-sequence 2 to continue"), (copy_path, "from your own records")] {
+        let error = open_database::<Bridge>(&path, &chain, None).err().unwrap().to_string();
+        assert!(error.contains(expected_text), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn copy_does_not_report_an_invoice_as_unpaid_that_its_original_can_have_settled() {
+    for parked_count in [0, 1] {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let ([path, copy_path], invoice) =
+            (["till.db", "copy.db"].map(|name| directory.path().join(name)), build_invoice("A", 5));
+        chain.execute_transfers(vec![build_transfer(6, "A"); parked_count]);
+        let database = open_database::<Terminal>(&path, &chain, Some(1)).unwrap();
+        Checkout::open(&path).unwrap().open_invoice(&invoice, None).unwrap();
+        run_consumer(database, &chain, Terminal::default()).await.unwrap();
+        fs::copy(&path, &copy_path).unwrap();
+        // The invoice expires at the next audit, unless it is unknown.
+        Connection::open(&copy_path).unwrap().execute("UPDATE invoices SET expiry_ms = 1", []).unwrap();
+        let database = open_database::<Terminal>(&copy_path, &chain, Some(parked_count as u64 + 1)).unwrap();
+        run_consumer(database, &chain, Terminal::default()).await.unwrap();
+        let status = Checkout::open(&copy_path).unwrap().read_invoice(&invoice.reference).unwrap().status;
+        assert_eq!(status, [InvoiceStatus::Expired, InvoiceStatus::Unknown][parked_count]);
     }
 }
 
