@@ -9,6 +9,7 @@ use crate::node::{GATEWAY_CONFIG, Node, send_request};
 use crate::workspace::{Workspace, wait_until};
 
 const TRUSTING_PERIOD_MS: u64 = 14_000;
+const SLOT_DURATION_MS: u64 = 250;
 const PERIODS: &str = "parameters = { trusting_period_ms = 14000, unbonding_period_ms = 21000 }";
 const STORAGE: &str = "storage = { block_retention_s = 1, snapshot_interval_blocks = 8, segment_bytes = 4096 }";
 const RECEIPT_STORAGE: &str = "gateway = { receipt_retention_s = 21, segment_bytes = 1024 }";
@@ -66,6 +67,7 @@ fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
     network.validators[..2].iter_mut().for_each(Node::kill_process);
     let expiry_ms = get_unix_time_ms() + TRUSTING_PERIOD_MS + 1000;
     wait_until("the halt has outlasted the trusting period", || get_unix_time_ms() > expiry_ms);
+    let halt_slot = network.gateway.fetch_status().finalized_slot.0;
     network.validators[..2].iter_mut().for_each(Node::start_process);
     resume_expired_chain(&mut network);
     network.validators.iter().for_each(|node| _ = node.wait_for_vote());
@@ -75,6 +77,10 @@ fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
     }
 
     // A wiped validator, by the runbook's "Expired node".
+    // The first blocks that become final were proposed before the halt, and are older than the trusting period.
+    network.gateway.wait_for_status("has a final block from after the halt", |status| {
+        status.finalized_slot.0 > halt_slot + TRUSTING_PERIOD_MS / SLOT_DURATION_MS
+    });
     let trusted_block = network.gateway.wait_for_blocks(2).finalized;
     network.validators[0].wipe_disk();
     set_trusted_block(&network.validators[0], trusted_block);
