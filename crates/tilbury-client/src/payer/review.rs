@@ -175,9 +175,9 @@ fn check_hidden_execution(record: &BatchRecord, others: &OtherPayments, payable:
     {
         return Err(PayError::SaltUsed { line_number, id: attempt.id });
     }
-    // A staking receipt does not have its action, so it can be this batch's with another amount.
+    // A staking receipt does not have its action, so it can be this batch's with another argument.
     if record.has_chosen_name()
-        && matches!(payable.row.action, Action::Staking(StakingAction::Bond(_) | StakingAction::Unbond(_)))
+        && matches!(payable.row.action, Action::Staking(ref action) if *action != StakingAction::Withdraw)
         && let Some(receipt) = others.foreign_receipts.iter().rfind(|receipt| receipt.detail == ReceiptDetail::Staking)
     {
         return Err(PayError::UnrecognizedReceipt { line_number, id: receipt.summary.id });

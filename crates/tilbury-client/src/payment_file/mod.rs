@@ -264,7 +264,10 @@ impl<'a> RowParser<'a> {
     fn parse_total(&mut self, row: &Row) -> Result<(), RowProblem> {
         let asset = row.get_cell(Column::Asset).and_then(|cell| find_asset(self.assets, cell));
         match row.get_cell(Column::Amount) {
-            Some(cell) => self.totals.add_total(row.line_number, asset, cell, self.get_separator(row)),
+            Some(cell) => {
+                let is_grand_total = row.iterate_cells().any(|cell| cell.to_lowercase().starts_with("grand total"));
+                self.totals.add_total(row.line_number, asset, cell, self.get_separator(row), is_grand_total);
+            }
             None if row.iterate_cells().any(|cell| cell.contains(char::is_numeric)) => {
                 return Err(RowProblem::MissingCell("the amount of the total"));
             }
@@ -346,6 +349,7 @@ fn check_encoding(name: &'static str, text: &str) -> Result<(), RowProblem> {
 fn is_formula_error(cell: &str) -> bool {
     let is_error_name = |name: &str| {
         ["N/A", "NV", "N/D", "N/B"].contains(&name)
+            || (name.len() > 1 && name.bytes().all(|byte| byte == b'#'))
             || (name.ends_with(['!', '?']) && !name.contains(char::is_lowercase))
     };
     cell.strip_prefix('#').is_some_and(is_error_name)

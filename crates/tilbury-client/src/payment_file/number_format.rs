@@ -22,6 +22,23 @@ fn is_placeholder(character: char) -> bool {
     matches!(character, '0' | '#' | '?')
 }
 
+/// The Windows IDs and the tags of the locales whose `$` is one of the currencies that an amount can have it for.
+const DOLLAR_LOCALES: [(&str, &str); 5] = [
+    ("USD", "409 300A 440A 500A 540A en-US es-EC es-SV es-PR es-US"),
+    ("AUD", "C09 en-AU"),
+    ("CAD", "1009 C0C en-CA fr-CA"),
+    ("COP", "240A es-CO"),
+    ("MXN", "80A es-MX"),
+];
+
+/// Returns the label for `currency`, which is `SYMBOL` or `SYMBOL-LOCALE`. The locale says which dollar the author chose.
+fn resolve_symbol(currency: &str) -> &str {
+    let Some(locale) = currency.strip_prefix("$-") else { return currency.split('-').next().unwrap_or_default() };
+    let has_locale =
+        |locales: &str| locales.split(' ').any(|it| it.eq_ignore_ascii_case(locale.trim_start_matches('0')));
+    DOLLAR_LOCALES.iter().find(|(_, locales)| has_locale(locales)).map_or("foreign$", |(code, _)| code)
+}
+
 /// Implements [`NumberFormat::is_scaled`] for one `section` of a pattern.
 fn is_scaled_section(section: &str) -> bool {
     let is_divided =
@@ -77,7 +94,7 @@ impl NumberFormat {
                     let content: String = characters.by_ref().take_while(|character| *character != ']').collect();
                     has_condition |= content.starts_with(['<', '>', '=']);
                     // A currency is written as `[$SYMBOL-LOCALE]`.
-                    text.extend(content.strip_prefix('$').and_then(|currency| currency.split('-').next()));
+                    text.extend(content.strip_prefix('$').map(resolve_symbol));
                 }
                 'E' | 'e' if characters.as_str().starts_with(['+', '-']) => text.push('^'),
                 '@' => {}

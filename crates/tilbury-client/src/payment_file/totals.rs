@@ -44,9 +44,10 @@ impl Totals {
         asset: Option<AssetId>,
         amount_cell: &str,
         separator: Option<DecimalSeparator>,
+        is_grand_total: bool,
     ) {
         self.is_section_closed = true;
-        let section_sums = self.section_sums.clone();
+        let section_sums = if is_grand_total { Sums::new() } else { self.section_sums.clone() };
         self.totals.push(Total { line_number, asset, amount_cell: amount_cell.into(), separator, section_sums });
     }
 

@@ -166,6 +166,7 @@ fn total_must_equal_the_sum_of_its_section_or_of_the_file() {
     assert_refused("to,amount,note\nADDRESS,1,\nTotal,,9\n", "line 3: the amount of the total is missing");
     assert_refused("to,amount,asset\nADDRESS,1,USD\nADDRESS,2,NGN\nTotal,3,\n", "line 4: the asset of the total is");
     let sections = "to,amount\nADDRESS,1\nADDRESS,2\nSubtotal,3\nADDRESS,4\nSubtotal,4\nGrand Total,7\n";
+    assert_refused(&sections.replace("Total,7", "Total,4"), "line 7: the total is 4.00 USD");
     assert_eq!(read_amounts(sections), Ok(vec![100, 200, 400]));
     assert_eq!(
         read_amounts("to,amount,asset\nADDRESS,1,USD\nADDRESS,2,JPY\nTotal,1,USD\nTotal,2,JPY\n"),
@@ -234,7 +235,7 @@ fn title_may_name_only_the_default_currency() {
 
 #[test]
 fn error_of_any_spreadsheet_is_no_reference() {
-    for cell in ["#ERROR!", "#SPILL!", "#NV", "#¿NOMBRE?", "Err:502"] {
+    for cell in ["#ERROR!", "#SPILL!", "#NV", "#¿NOMBRE?", "Err:502", "########"] {
         assert_refused(
             &format!("to,amount,ref\nADDRESS,1,{cell}\n"),
             &format!("line 2: reference {cell:?} is the error"),

@@ -80,6 +80,8 @@ impl std::fmt::Display for ProvenFailure {
 
 impl SenderArguments {
     pub(super) fn load_sender(&self, output: Output) -> anyhow::Result<Sender<'_>> {
+        // A script's unset variable would make every later payment a rerun of the first.
+        ensure!(self.batch.as_ref().is_none_or(|name| !name.trim().is_empty()), "--batch is empty");
         let (genesis, assets) = self.payer.chain.genesis.read_chain()?;
         Ok(Sender {
             arguments: self,

@@ -114,6 +114,7 @@ fn refund_goes_to_the_sender_of_a_proven_payment_once_and_at_most_its_amount() {
 fn small_order_recipient_and_ambiguous_amount_are_refused() {
     let sender = Sender::create();
     sender.assert_refused(&format!("--to {} --amount 5", Address([0; 32])), "is a small-order key");
+    sender.assert_refused("--to TO --amount 5 --batch=", "--batch is empty");
     sender.assert_refused("--to TO --amount 1.000", "--amount \"1.000\" is ambiguous");
 }
 

@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering;
 
 use futures_util::FutureExt;
 use tilbury_types::{
-    Action, Amount, AssetId, Authorization, ChainId, GovernanceAction, GovernanceRequest, Reference, ShortBytes,
-    TransactionId,
+    Action, Amount, AssetId, Authorization, ChainId, GovernanceAction, GovernanceRequest, Reference, ShortBytes, Stake,
+    StakingAction, TransactionId,
 };
 
 use super::ledger::{Connection, Faults, Ledger};
@@ -434,6 +434,16 @@ fn foreign_mint_is_no_retry_of_a_deposit_if_it_belongs_to_another() {
         operator.pay_with_secret_salts(other_name, &mint);
         operator.pay_with_secret_salts("transfer of deposit W2", &build_rows(&[(1, 100, "W2")]));
         assert_eq!(pay_batch(&mut operator, "mint for deposit W1", &mint).is_some(), is_minted);
+    }
+}
+
+#[test]
+fn staking_batch_does_not_execute_with_another_argument_without_the_journal() {
+    let bonds = [1, 2].map(|units| StakingAction::Bond(Stake(units)));
+    for actions in [bonds, [1, 2].map(|index| StakingAction::Admit(get_recipient(index)))] {
+        let (mut operator, [first, second]) = (Operator::new(0), actions.map(Action::Staking));
+        operator.pay_with_secret_salts("ticket", &[first]);
+        assert_eq!(pay_batch(&mut operator, "ticket", &[second]), None);
     }
 }
 
