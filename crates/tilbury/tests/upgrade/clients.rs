@@ -5,28 +5,31 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::Value;
 
-use crate::cluster::Version::Released;
+use crate::cluster::Version::{First, Released};
 use crate::cluster::{Devnet, Process, read_lines, wait_until};
 
 const ROW_COUNT: u64 = 25;
 
 #[derive(Clone, Copy, Debug)]
-enum Consumer {
+pub(crate) enum Consumer {
     Terminal,
     Bridge,
     /// The example terminal of the npm package.
     Npm,
+    /// The terminal of [`First`].
+    FirstTerminal,
 }
 
 impl Consumer {
     fn build_command(self, devnet: &Devnet, address: &str, gateway_urls: &[&str]) -> Command {
-        let build_released_command = |subcommand| {
+        let build_released_command = |version, subcommand| {
             let options = format!("--state {self:?}.db --address {address} {}", format_chain_options(gateway_urls));
-            devnet.build_command(Released, &format!("{subcommand} {options}"))
+            devnet.build_command(version, &format!("{subcommand} {options}"))
         };
         match self {
-            Self::Terminal => build_released_command("terminal --accept-any-invoice"),
-            Self::Bridge => build_released_command("bridge"),
+            Self::Terminal => build_released_command(Released, "terminal --accept-any-invoice"),
+            Self::FirstTerminal => build_released_command(First, "terminal --accept-any-invoice"),
+            Self::Bridge => build_released_command(Released, "bridge"),
             Self::Npm => {
                 let source = std::env::var("RELEASED_SOURCE").expect("scripts/check-upgrade sets RELEASED_SOURCE");
                 let mut command = Command::new("node");
@@ -41,7 +44,7 @@ impl Consumer {
     /// Returns the sequence number of the payment that the output `line` reports.
     fn parse_sequence(self, line: &str) -> Option<u64> {
         let expected_event = match self {
-            Self::Terminal => "released",
+            Self::Terminal | Self::FirstTerminal => "released",
             Self::Bridge => "paid",
             Self::Npm => return line.strip_prefix("payment ")?.split_once(':')?.0.parse().ok(),
         };
@@ -97,11 +100,21 @@ impl Drop for StopGuard<'_> {
 
 /// Runs `task` while every kind of consumer is paid. Returns its output and the number of payments.
 pub(crate) fn run_under_load<T>(devnet: &Devnet, task: impl FnOnce() -> T) -> (T, u64) {
+    run_with_consumers(devnet, &[], task)
+}
+
+/// As [`run_under_load`], and also pays `extra_consumers`.
+pub(crate) fn run_with_consumers<T>(
+    devnet: &Devnet,
+    extra_consumers: &[Consumer],
+    task: impl FnOnce() -> T,
+) -> (T, u64) {
     let (status, is_stopped) = (&devnet.read_status(), &AtomicBool::new(false));
     std::thread::scope(|scope| {
         let stop_guard = StopGuard(is_stopped);
-        let payers = [Consumer::Terminal, Consumer::Bridge, Consumer::Npm]
-            .map(|consumer| scope.spawn(move || run_payments(devnet, status, consumer, is_stopped)));
+        let consumers = [Consumer::Terminal, Consumer::Bridge, Consumer::Npm].iter().chain(extra_consumers);
+        let payers =
+            Vec::from_iter(consumers.map(|it| scope.spawn(move || run_payments(devnet, status, *it, is_stopped))));
         let output = task();
         drop(stop_guard);
         (output, payers.into_iter().map(|payer| payer.join().unwrap()).sum())

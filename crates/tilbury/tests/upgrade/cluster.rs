@@ -16,6 +16,8 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Version {
+    /// Release 0.1.0, beside a later released one.
+    First,
     Released,
     Current,
 }
@@ -23,6 +25,9 @@ pub(crate) enum Version {
 impl Version {
     pub(crate) fn build_command(self) -> Command {
         let program = match self {
+            Self::First => {
+                std::env::var("FIRST_RELEASE_BINARY").expect("scripts/check-upgrade sets FIRST_RELEASE_BINARY")
+            }
             Self::Released => std::env::var("RELEASED_BINARY").expect("scripts/check-upgrade sets RELEASED_BINARY"),
             Self::Current => std::env::var("CURRENT_BINARY").unwrap_or(env!("CARGO_BIN_EXE_tilbury").into()),
         };

@@ -2,7 +2,7 @@
 
 use sysinfo::Signal;
 
-use crate::clients::run_under_load;
+use crate::clients::{Consumer, run_with_consumers};
 use crate::cluster::Version::{Current, Released};
 use crate::cluster::{Devnet, EPOCH_LENGTH, wait_until};
 use crate::{DEFAULT_SLOT_DURATION_MS, GATEWAY_INDEX, checks, wait_for_height};
@@ -15,7 +15,7 @@ fn chain_of_version_2_switches_to_version_3_under_load() {
     let chain = format!("--genesis net/genesis.json --gateway {}", status["gateway_urls"][0].as_str().unwrap());
     let read_version = || devnet.run_command(Released, &format!("governance {chain}"))["protocol_version"].clone();
     nodes.iter_mut().for_each(|node| node.start_process(Released));
-    let ((), payment_count) = run_under_load(&devnet, || {
+    let ((), payment_count) = run_with_consumers(&devnet, &[Consumer::FirstTerminal], || {
         let mut height = EPOCH_LENGTH;
         for index in 0..nodes.len() {
             wait_until("the node follows the chain", || nodes[index].read_finalized_height(Released) >= height);
