@@ -5,7 +5,8 @@
   API 20 minutes later, the offline one paid again, also on protocol version 3. `transaction submit` compares first, and does not.
 - **Cause:** An ordinary transaction's salt lasts 15 minutes, and an offline transaction 7 days.
 - **Fix:** In version 3, the salt of an account with a signer set lasts 7 days too. Those are the accounts whose signed files pass
-  between people. A plain account gets the same by `set-signers` with its own key.
+  between people. A plain account gets the same by `set-signers` with a new key. The payer derives other salts
+  for the account's original key file, as 0.2.0 did, so no rule of the chain covers the rows that it signs alone.
 - **Cost:** Ordinary transactions pay no surcharge, so a day's bucket takes their salts only up to 1,048,576 entries, which are 12
   per second. Later ones last 15 minutes. That adds at most 9 buckets of 17 MB to a snapshot. Whoever pays a million fees can fill one.
 - **Tests:** `offline_transaction_of_a_shared_account_repeats_no_ordinary_one`,

@@ -109,6 +109,7 @@ impl Gateway {
             recent: Default::default(),
             executed: store.get_source().clone(),
             imported: Default::default(),
+            max_size: retention.max_total_size,
         });
         let imported_stores = Some(ImportedStores::open(&receipt_directory, retention, receipts.clone())?);
         let checkpoints = Arc::new(CheckpointStore::open(
@@ -126,7 +127,7 @@ impl Gateway {
         let writer_check = fork_check.clone();
         spawn_thread("receipt-writer", move || {
             tilbury_node::lower_thread_priority();
-            let result = run_writer(store, &writer_check, command_receiver, &writer_tips, &archive.recent, &parameters);
+            let result = run_writer(store, &writer_check, command_receiver, &writer_tips, &archive, &parameters);
             let _ = writer_result.try_send(result.map_err(Into::into));
         })?;
 

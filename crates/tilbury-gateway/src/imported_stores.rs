@@ -1,11 +1,9 @@
 //! The writer of the imported receipts: stores that each grow upwards, in numbered directories.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use itertools::Itertools;
 use tilbury_storage::{IoContext, StorageError, get_numbered_path, list_file_numbers};
 use tilbury_types::Height;
 
@@ -71,10 +69,10 @@ impl ImportedStores {
         if let Some((_, number)) = lower_store.filter(|(last_height, _)| last_height.next() == height) {
             return Ok(number);
         }
-        let sources = self.stores.values().map(ReceiptStore::get_source).chain([&self.archive.executed]);
-        let total_size: u64 = sources.map(|source| source.get_log_size()).sum();
         // Pruning stops about one segment below the limit. The margin keeps those blocks from being imported again.
-        if self.retention.max_total_size.is_some_and(|limit| total_size + 2 * self.retention.segment_size > limit) {
+        let required_size = self.archive.sum_log_sizes() + 2 * self.retention.segment_size;
+        let is_oldest = || self.archive.find_oldest_source().is_none_or(|(first_height, _)| height < first_height);
+        if self.retention.max_total_size.is_some_and(|limit| required_size > limit) && is_oldest() {
             return Err(ImportLimit::Size);
         }
         let unused_number = (height.0..).find(|number| !self.stores.contains_key(number));
@@ -88,20 +86,25 @@ impl ImportedStores {
         self.stores.get_mut(&number).expect("the store is open").append_block(block)
     }
 
-    /// Applies the retention limits at `timestamp_ms`. Imported blocks are deleted before executed ones.
+    /// Applies the retention limits at `timestamp_ms`. An excess remains while the executed store has older blocks.
     pub(crate) fn prune_stores(&mut self, timestamp_ms: u64) -> Result<()> {
-        let ReceiptRetention { max_age_ms, max_total_size, .. } = self.retention;
-        let (mut newer_size, mut expired_keys) = (self.archive.executed.get_log_size(), Vec::new());
-        for (key, store) in self.stores.iter_mut().sorted_by_key(|(_, store)| Reverse(store.get_last_block())) {
-            store.prune_blocks(timestamp_ms, newer_size)?;
-            newer_size += store.get_source().get_log_size();
+        let mut expired_numbers = Vec::new();
+        for (number, store) in &mut self.stores {
+            store.prune_blocks(timestamp_ms)?;
             let age_ms = store.get_last_block().map(|(_, last_ms)| timestamp_ms.saturating_sub(last_ms));
-            let is_too_old = age_ms.is_none_or(|age_ms| max_age_ms.is_some_and(|limit| age_ms > limit));
-            if is_too_old || max_total_size.is_some_and(|limit| newer_size > limit) {
-                expired_keys.push(*key);
+            if age_ms.is_none_or(|age_ms| self.retention.max_age_ms.is_some_and(|limit| age_ms > limit)) {
+                expired_numbers.push(*number);
             }
         }
-        expired_keys.into_iter().try_for_each(|key| self.remove_store(key))
+        expired_numbers.into_iter().try_for_each(|number| self.remove_store(number))?;
+        while let Some(source) = self.archive.find_excess_source()
+            && let Some((&number, store)) = self.stores.iter_mut().find(|(_, store)| source.is_source_of(store))
+        {
+            if !store.remove_oldest_segment()? {
+                self.remove_store(number)?;
+            }
+        }
+        Ok(())
     }
 
     fn remove_store(&mut self, number: u64) -> Result<()> {

@@ -17,11 +17,30 @@ pub(crate) struct ReceiptArchive {
     pub(crate) recent: RecentBlocks,
     pub(crate) executed: ReceiptSource,
     pub(crate) imported: RwLock<Vec<ReceiptSource>>,
+    /// The limit of all stores' logs together.
+    pub(crate) max_size: Option<u64>,
 }
 
 impl ReceiptArchive {
     fn list_sources(&self) -> Vec<ReceiptSource> {
         [&self.executed].into_iter().chain(&*self.imported.read()).cloned().collect()
+    }
+
+    pub(crate) fn sum_log_sizes(&self) -> u64 {
+        self.list_sources().iter().map(ReceiptSource::get_log_size).sum()
+    }
+
+    /// If the logs exceed their limit, returns the store that must shrink: the one with the oldest deletable block.
+    pub(crate) fn find_excess_source(&self) -> Option<ReceiptSource> {
+        self.max_size.filter(|limit| self.sum_log_sizes() > *limit)?;
+        self.find_oldest_source().map(|(_, source)| source)
+    }
+
+    /// Returns the lowest height that can be deleted, and its store. The executed store keeps its newest segment.
+    pub(crate) fn find_oldest_source(&self) -> Option<(Height, ReceiptSource)> {
+        let sources = self.list_sources().into_iter().skip(usize::from(!self.executed.has_sealed_segment()));
+        let starts = sources.filter_map(|source| Some((source.list_ranges().first()?.first_height, source)));
+        starts.min_by_key(|(height, _)| *height)
     }
 
     /// Returns a reader of the blocks up to `max_height`.
@@ -255,7 +274,7 @@ mod tests {
         let retention = GatewayConfig::default().get_retention(&ChainParameters::new(0, 4));
         let mut store = ReceiptStore::open(directory.path(), retention).unwrap();
         let (recent, imported) = Default::default();
-        let archive = ReceiptArchive { recent, executed: store.get_source().clone(), imported };
+        let archive = ReceiptArchive { recent, executed: store.get_source().clone(), imported, max_size: None };
         blocks.iter().for_each(|block| archive.recent.add_block(block.clone()));
         let stream = ReceiptStream::Incoming { address: derive_account_key(1).get_address(), lane: Lane(0) };
         let read_answers = || {

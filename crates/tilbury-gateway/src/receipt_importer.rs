@@ -175,6 +175,9 @@ impl ReceiptImporter {
         last_height: Height,
     ) -> Result<(), ImportError> {
         let mut incomplete_block: Option<ExportedBlock> = None;
+        if self.archive.find_excess_source().is_some() {
+            return Err(ImportLimit::Size.into());
+        }
         while *next_height <= last_height {
             self.stores.choose_store(*next_height)?;
             let (height, index) =
@@ -202,6 +205,17 @@ impl ReceiptImporter {
                     *next_height = block.height.next();
                 }
             }
+            self.wait_for_pruning().await?;
+        }
+        Ok(())
+    }
+
+    /// Prunes until the logs fit their limit. The executed store deletes its part when it gets the next block.
+    async fn wait_for_pruning(&mut self) -> Result<(), StorageError> {
+        let mut stored_height = self.tips.stored_height.subscribe();
+        self.prune_stores()?;
+        while self.archive.find_excess_source().is_some() {
+            let _ = stored_height.changed().await;
             self.prune_stores()?;
         }
         Ok(())

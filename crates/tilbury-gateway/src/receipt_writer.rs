@@ -10,8 +10,9 @@ use tokio::sync::oneshot;
 
 use crate::chain_tips::ChainTips;
 use crate::fork_check::ForkCheck;
+use crate::receipt_archive::ReceiptArchive;
 use crate::receipt_store::{BlockReceipts, ReceiptStore};
-use crate::recent_blocks::{IndexedBlock, RecentBlocks};
+use crate::recent_blocks::IndexedBlock;
 
 /// Maximum number of queued commands. A full queue delays finalization, which bounds the blocks in memory.
 pub(crate) const WRITER_QUEUE_CAPACITY: usize = 32;
@@ -30,7 +31,7 @@ pub(crate) fn run_writer(
     fork_check: &ForkCheck,
     commands: Receiver<WriterCommand>,
     tips: &ChainTips,
-    recent_blocks: &RecentBlocks,
+    archive: &ReceiptArchive,
     parameters: &ChainParameters,
 ) -> Result<(), StorageError> {
     let mut last_id = None;
@@ -46,7 +47,10 @@ pub(crate) fn run_writer(
                     tree: &block.receipt_tree,
                 })?;
                 indexed.mark_stored();
-                recent_blocks.prune_blocks();
+                archive.recent.prune_blocks();
+                while archive.find_excess_source().is_some_and(|source| source.is_source_of(&store)) {
+                    store.remove_oldest_segment()?;
+                }
                 metrics::histogram!("tilbury_gateway_store_block_seconds").record(start_time.elapsed());
             }
             WriterCommand::Complete(height) => tips.stored_height.send_modify(|stored| *stored = height.max(*stored)),

@@ -185,22 +185,28 @@ impl ReceiptLog {
         Ok(())
     }
 
-    /// Deletes the oldest sealed segments while they exceed a retention limit at `timestamp_ms`. The
-    /// `other_size` bytes of other logs count against the size limit.
-    pub(super) fn prune_segments(&mut self, timestamp_ms: u64, other_size: u64) -> Result<()> {
+    /// Deletes the oldest sealed segments while they exceed a retention limit at `timestamp_ms`.
+    pub(super) fn prune_segments(&mut self, timestamp_ms: u64) -> Result<()> {
         let oldest_timestamp_ms = self.retention.max_age_ms.map_or(0, |age_ms| timestamp_ms.saturating_sub(age_ms));
-        while let Some(&SealedSegment { number, size, .. }) = self.sealed_segments.front() {
-            let total_size = self.get_total_size() + other_size;
-            let is_too_large = self.retention.max_total_size.is_some_and(|limit| total_size > limit);
+        while !self.sealed_segments.is_empty() {
+            let is_too_large = self.retention.max_total_size.is_some_and(|limit| self.get_total_size() > limit);
             let is_too_old = self.load_first_block(1)?.is_some_and(|next| next.timestamp_ms <= oldest_timestamp_ms);
             if !(is_too_large || is_too_old) {
                 break;
             }
-            self.remove_segment(number)?;
-            self.sealed_segments.pop_front();
-            self.sealed_size -= size;
+            self.remove_oldest_segment()?;
         }
         Ok(())
+    }
+
+    /// Deletes the oldest sealed segment, and returns whether there was one.
+    pub(super) fn remove_oldest_segment(&mut self) -> Result<bool> {
+        let Some(&SealedSegment { number, size, .. }) = self.sealed_segments.front() else { return Ok(false) };
+        self.load_first_block(1)?;
+        self.remove_segment(number)?;
+        self.sealed_segments.pop_front();
+        self.sealed_size -= size;
+        Ok(true)
     }
 
     fn remove_segment(&self, number: u64) -> Result<()> {

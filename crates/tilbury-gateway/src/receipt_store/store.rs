@@ -69,6 +69,14 @@ impl ReceiptSource {
         self.log.read().ranges.to_vec()
     }
 
+    pub(crate) fn has_sealed_segment(&self) -> bool {
+        self.log.read().view.numbers.len() > 1
+    }
+
+    pub(crate) fn is_source_of(&self, store: &ReceiptStore) -> bool {
+        Arc::ptr_eq(&self.log, &store.source.log)
+    }
+
     /// Returns the size of the log in bytes.
     pub fn get_log_size(&self) -> u64 {
         self.log.read().total_size
@@ -150,7 +158,7 @@ impl ReceiptStore {
         }
         self.range_ends.pop_if(|last| last.contiguous_height == contiguous_height);
         self.range_ends.push(summary);
-        self.prune_blocks(block.timestamp_ms, 0)?;
+        self.prune_blocks(block.timestamp_ms)?;
         self.index.insert_block(summary, block.receipts, &placement);
         if self.index.is_memory_full() {
             // A run must not refer to receipts that a crash can remove.
@@ -160,13 +168,22 @@ impl ReceiptStore {
         Ok(())
     }
 
-    /// Applies the retention limits at `timestamp_ms`, as if the log were `other_size` bytes larger. It keeps the
-    /// newest segment.
+    /// Applies the retention limits at `timestamp_ms`. It keeps the newest segment.
     ///
     /// # Errors
     /// Returns [`tilbury_storage::StorageError`] if a segment cannot be deleted, or a background merge has failed.
-    pub fn prune_blocks(&mut self, timestamp_ms: u64, other_size: u64) -> Result<()> {
-        self.log.prune_segments(timestamp_ms, other_size)?;
+    pub fn prune_blocks(&mut self, timestamp_ms: u64) -> Result<()> {
+        self.log.prune_segments(timestamp_ms)?;
+        self.finish_pruning()
+    }
+
+    /// Deletes the oldest segment unless it is the only one, and returns whether it has.
+    pub(crate) fn remove_oldest_segment(&mut self) -> Result<bool> {
+        let is_removed = self.log.remove_oldest_segment()?;
+        self.finish_pruning().map(|()| is_removed)
+    }
+
+    fn finish_pruning(&mut self) -> Result<()> {
         self.publish_log();
         self.index.prune_runs(self.log.get_position_range().start);
         self.index.check_maintenance()

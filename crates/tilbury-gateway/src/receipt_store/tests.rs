@@ -416,7 +416,7 @@ fn create_sparse_store(sequence: u64) -> (TempDir, ReceiptStore) {
 /// Returns the ranges of a very long [`LANE_STREAM`] below gaps at the `missing_heights`.
 fn list_earlier_ranges(store: &ReceiptStore, missing_heights: &[u64]) -> Result<Vec<(u64, u64)>, StorageError> {
     let (recent, imported) = Default::default();
-    let archive = ReceiptArchive { recent, executed: store.get_source().clone(), imported };
+    let archive = ReceiptArchive { recent, executed: store.get_source().clone(), imported, max_size: None };
     let gaps = missing_heights.iter().map(|it| HeightRange { first_height: Height(*it), last_height: Height(*it) });
     let range = archive.create_reader(Height(2000)).find_stream_range(&LANE_STREAM, 1 << 60, &Vec::from_iter(gaps))?;
     Ok(range.earlier_ranges.iter().map(|range| (range.first_sequence, range.last_sequence)).collect())

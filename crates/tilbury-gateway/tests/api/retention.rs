@@ -171,6 +171,25 @@ async fn raised_size_limit_refills_the_pruned_start_of_an_imported_store() {
 }
 
 #[tokio::test]
+async fn full_gateway_deletes_its_oldest_receipts_for_a_newer_gap() {
+    let mut source = ScriptedChain::start();
+    source.produce_blocks(13, 20).await;
+    // Each block has a segment of its own, and about six fit.
+    let (segment_bytes, max_receipt_bytes) = (2000.try_into().unwrap(), Some(20_000));
+    let config = GatewayConfig { segment_bytes, max_receipt_bytes, ..configure_sources(&[&source.address]) };
+    let mut importer = ScriptedChain::start_with(config);
+    importer.produce_blocks(10, 20).await;
+    importer.skip_blocks(3, 20).await;
+    let pruned_height = list_missing_ranges(&importer.get_json(paths::STATUS).await)[0].1;
+    for added_count in 4..12 {
+        importer.produce_blocks(1, 20).await;
+        // The import starts after the first block, and the executed store makes room for it at the second.
+        let is_expected = |height| added_count == 4 || height == pruned_height + added_count;
+        importer.wait_for_status(|it| matches!(list_missing_ranges(it)[..], [(1, end)] if is_expected(end))).await;
+    }
+}
+
+#[tokio::test]
 async fn import_passes_the_blocks_that_its_source_cannot_read() {
     // Each segment of the source holds four blocks.
     let mut source =

@@ -1,0 +1,10 @@
+# The size limit deleted newer receipts before older ones
+
+- **Found by:** a model tester of the operator's tools.
+- **Symptom:** At `max_receipt_bytes`, a gateway deleted the imported heights 33 to 40 and kept 1 to 32. A gateway that was full
+  before an outage never imported that gap.
+- **Cause:** The importer took every executed block as newer than every imported one, which holds only for a new gateway.
+- **Fix:** Whichever store has the oldest block deletes. An import starts whenever older blocks can make room, and after each page
+  it waits until they have.
+- **Cost:** The logs can exceed the limit by one page until the next block.
+- **Test:** `full_gateway_deletes_its_oldest_receipts_for_a_newer_gap`.
