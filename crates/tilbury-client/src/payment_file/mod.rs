@@ -142,7 +142,7 @@ fn check_unused_columns(
             };
             // A person or a town can have the name of a currency, so only notes are read as titles are.
             let has_other_currency = *is_note
-                && cell.len() <= Title::MAX_SIZE
+                && cell.len() <= Title::MAX_NAME_SIZE
                 && row.get_cell(Column::Asset).is_none()
                 && default_asset.is_some_and(is_other_currency);
             let is_marker = iterate_markers(cell, assets).eq([cell]) || cell.chars().eq([char::REPLACEMENT_CHARACTER]);

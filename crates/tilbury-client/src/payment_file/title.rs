@@ -18,25 +18,29 @@ use super::currency::{is_currency_sign, iterate_currencies};
 const UNIT_SPELLINGS: &str = "dinar دينار, dirham dhs درهم, dollar dolar dolares dollari доллар долларах доллары دولار, \
     euro евро يورو, franc franken francos franchi sfr, krone kroner kronen couronnes coronas, lira lire, \
     pound sterling pfund livres libras sterline stg جنيه, real reais, riyal ريال, ruble rouble rubel руб рубли рублях, \
-    rupee roupie rupia rupien rs, shilling shilingi schilling shs, sol soles, yuan renminbi rmb";
+    rupee roupie rupia rupien rs, shilling shilingi schilling shs, sol soles, yuan renminbi rmb, \
+    złoty zlotych";
 /// The codes and units that are also words or names. They count only in upper case, or at the position of a unit.
 const HOMOGRAPHS: &str = "afghani balboa bam bob bolivar colon cop cordoba cup dobra dong dram esc florin gel guarani \
-    kgs kina kip kuna lari leone lev libras lira lire livres mad mark mop pen php real ron rub schilling sol som sos sre \
-    svc tala won";
+    kgs kina kip kuna lari lek leone lev libras lira lire livres mad mark mop pen php real ron rub schilling sol som \
+    sos sre svc tala won";
 /// Words that say nothing about a unit, besides those of descriptive columns.
-const HARMLESS_WORDS: &str = "account advance all amount and approved apr april are arrears at aug august batch bonus \
-    by code dec december draft due expense feb february fee final for from full fy gmt gross hq hr invoice is it jan \
-    january jul july jun june list mar march may net new nov november oct october of old on one only ops order out paid \
-    part pay payment payout payroll per progress rev report run salaries salary sep september tax the to top total two \
-    utc vat wage week ytd";
+const HARMLESS_WORDS: &str = "account advance all amount and ap approved apr april are arrears at aug august batch \
+    bonus bonuses bst by cash cet code commission copy cst csv dec december draft due eat edt est expense export feb \
+    february fee final for fri from full fy gmt gross hq hr invoice is ist it jan january jul july jun june list mai \
+    mar march may mon net new nov november oct october of old on one only ops order out paid part pay payment payout \
+    payroll pdt per progress pst report rev run salaries salary sat sep september sun tax the thu to top total tue \
+    two utc vat wage wat web wed week word ytd";
 /// Legal forms, which end the name of a company.
 const COMPANY_FORMS: &str = "ag bv co corp gmbh inc limited llc llp ltd plc pty pvt sa sarl";
-const PREPOSITIONS: &str = "in en em в";
+const PREPOSITIONS: &str = "em en i in w в";
 /// Words that a unit follows directly, and words that it follows after a preposition.
 const UNIT_LABELS: &str = "ccy currency denomination devise divisa moeda moneda valuta wahrung";
 const AMOUNT_LABELS: &str = "amount are betrage denominated figure importe montant paid payable price valores value";
+const BRACKETS: [char; 3] = ['(', '[', '（'];
 /// Words that multiply or divide the amounts.
-const SCALE_WORDS: &str = "000 cent centavo centime crore kobo lakh miles millier million pence tausend thousand tsd";
+const SCALE_WORDS: &str = "000 cent centavo centime crore kobo lakh miles millier million pence tausend thousand tsd \
+    x1000";
 
 /// The codes of the currencies that each normalized code, symbol and unit can mean.
 static DESIGNATIONS: LazyLock<HashMap<String, Vec<&str>>> = LazyLock::new(|| {
@@ -79,7 +83,8 @@ struct Word<'a> {
 
 impl Word<'_> {
     fn list_codes(&self) -> &'static [&'static str] {
-        let singular = self.key.strip_suffix('s').filter(|it| it.len() > 2);
+        let spanish_singular = self.key.strip_suffix("es").filter(|it| it.ends_with("al") || it.ends_with("ar"));
+        let singular = spanish_singular.or(self.key.strip_suffix('s')).filter(|it| it.len() > 2);
         DESIGNATIONS.get(&self.key).or_else(|| DESIGNATIONS.get(singular?)).map_or(&[], |codes| codes)
     }
 
@@ -131,6 +136,9 @@ impl<'a> Title<'a> {
     /// Maximum size of a title row.
     pub(super) const MAX_SIZE: usize = 4096;
 
+    /// Maximum size of a note for which [`Self::is_currency_name`] can hold.
+    pub(super) const MAX_NAME_SIZE: usize = 64;
+
     pub(super) fn from_text(text: &'a str) -> Self {
         Self(split_words(text))
     }
@@ -139,6 +147,7 @@ impl<'a> Title<'a> {
     pub(super) fn find_other_currency(&self, assets: &[AssetRecord], asset: &AssetRecord) -> Option<&'a str> {
         let is_other_currency = |index: &usize| match &self.0[*index] {
             word if word.is_designation_of(asset) => false,
+            word if word.text.strip_suffix(&asset.code).is_some_and(|rest| rest.len() > 1) => false,
             word if word.is_qualifier_of(&asset.code) => false,
             _ => {
                 self.is_known_unit(*index, assets)
@@ -163,8 +172,10 @@ impl<'a> Title<'a> {
     pub(super) fn find_scale(&self) -> Option<&'a str> {
         let is_scale = |(index, word): &(usize, &Word)| {
             let is_currency = |it: &Word| !it.list_codes().is_empty() && !it.text.contains(char::is_numeric);
-            is_listed(SCALE_WORDS, &word.key)
-                && (word.prefix.contains(['(', '[', '（'])
+            let is_listed_scale = |text: &str| is_listed(SCALE_WORDS, text);
+            (is_listed_scale(&word.key) || is_listed_scale(word.text.trim_start_matches(is_currency_sign)))
+                && (word.prefix.contains(BRACKETS)
+                    || word.text.starts_with(|it| it == 'x' || is_currency_sign(it))
                     || self.follows_word(*index, PREPOSITIONS)
                     || self.get_previous_word(*index).is_some_and(is_currency))
         };
@@ -185,7 +196,7 @@ impl<'a> Title<'a> {
 
     /// Returns whether the word at `index` is alone in brackets, or between a preposition and the end of a phrase.
     fn is_unit_position(&self, index: usize) -> bool {
-        (self.0[index].prefix.ends_with(['(', '[', '（']) || self.follows_word(index, PREPOSITIONS))
+        (self.0[index].prefix.ends_with(BRACKETS) || self.follows_word(index, PREPOSITIONS))
             && self.is_phrase_end(index)
     }
 
@@ -195,7 +206,10 @@ impl<'a> Title<'a> {
         let is_code = |asset: &AssetRecord| [*text, key].iter().any(|it| it.eq_ignore_ascii_case(&asset.code));
         let (codes, is_asset) = (word.list_codes(), assets.iter().any(is_code));
         let (is_upper_case, is_short) = (!text.contains(char::is_lowercase), key.chars().count() < 3);
-        if text.contains(is_currency_sign) || (is_asset && is_upper_case) {
+        // A code can be part of a word, as in USDT, TEUR and PayrollEUR.
+        let has_code = (key.len() == 4 || !is_upper_case) && iterate_currencies().any(|(code, _)| text.contains(code));
+        let has_sign = text.contains(is_currency_sign) || text.ends_with(['円', '元', '币', '幣']);
+        if has_sign || (has_code && !word.is_harmless()) || (is_asset && is_upper_case) {
             return true;
         }
         if codes.is_empty() && !is_asset {
@@ -206,7 +220,7 @@ impl<'a> Title<'a> {
         }
         if is_short || is_listed(HOMOGRAPHS, key) {
             let is_country = |it: &Word| codes.iter().any(|code| it.is_qualifier_of(code));
-            return (is_upper_case && !is_short)
+            return (is_upper_case && key.len() == 3)
                 || (!word.is_harmless() && self.is_unit_position(index))
                 || (!is_short && self.follows_word(index, PREPOSITIONS))
                 || self.get_previous_word(index).is_some_and(is_country)
@@ -218,16 +232,13 @@ impl<'a> Title<'a> {
 
     /// Returns whether the word at `index` is labelled as the unit, or is an abbreviation at the position of one.
     fn is_unknown_unit(&self, index: usize) -> bool {
+        let word = &self.0[index];
+        let is_bracketed = |it: &Word| it.prefix.ends_with(BRACKETS);
         let is_labelled = self.follows_word(index, UNIT_LABELS)
-            || (self.follows_word(index, PREPOSITIONS) && self.follows_word(index - 1, AMOUNT_LABELS));
-        let Word { text, key, .. } = &self.0[index];
-        // A token's code extends that of its currency, as USDT does, and so does a scale, as in TEUR.
-        let is_extended_code = key.len() == 4
-            && [text.get(..3), text.get(1..)]
-                .into_iter()
-                .flatten()
-                .any(|it| iterate_currencies().any(|(code, _)| code == it));
-        let is_abbreviation = key.chars().count() <= 3 || is_extended_code;
+            || (self.follows_word(index, "code is") && self.follows_word(index - 1, UNIT_LABELS))
+            || (self.follows_word(index, PREPOSITIONS)
+                && (self.follows_word(index - 1, AMOUNT_LABELS) || is_bracketed(&self.0[index - 1])));
+        let is_abbreviation = word.key.chars().count() <= 3;
         (is_labelled || (is_abbreviation && self.is_unit_position(index))) && !self.0[index].is_harmless()
     }
 
@@ -239,8 +250,11 @@ impl<'a> Title<'a> {
             let word = &self.0[index];
             word.is_designation_of(asset)
                 && word.list_codes().iter().any(|code| *code != asset.code)
-                && !list_neighbors(index).any(|index| self.0[index].is_qualifier_of(&asset.code))
+                && !self.get_previous_word(index).is_some_and(|it| it.is_qualifier_of(&asset.code))
         };
-        !self.0[index].is_harmless() && list_neighbors(index).any(is_ambiguous_unit)
+        // A word before the brackets of a unit is not part of its name.
+        let word = &self.0[index];
+        !word.is_harmless()
+            && list_neighbors(index).any(|it| is_ambiguous_unit(it) && (it < index || !word.suffix.ends_with(BRACKETS)))
     }
 }

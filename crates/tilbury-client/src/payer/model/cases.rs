@@ -193,6 +193,14 @@ fn slow_link_does_not_grow_the_journal_quadratically() {
     assert!(operator.ledger.reports.signing_months.len() <= 3 * actions.len());
 }
 
+/// The payer has the same inputs as in [`known_issue_batch_without_a_receipt_or_journal_repeats_its_retry`].
+#[test]
+fn equal_payroll_of_the_next_month_is_paid_without_the_journal() {
+    let (mut operator, actions) = (Operator::new(0), build_payroll("salary", u64::from));
+    operator.pay_with_secret_salts("december", &actions);
+    assert_eq!(pay_batch(&mut operator, "january", &actions), Some(vec![true; 4]));
+}
+
 #[test]
 #[should_panic(expected = "known issue: a batch without a receipt or journal repeats its retry")]
 fn known_issue_batch_without_a_receipt_or_journal_repeats_its_retry() {
