@@ -9,8 +9,7 @@ overlaps it. The operator ran `signer recover` only after the last fault, and re
 **Cause.** The limits were derived from the worst case of the rounds, and the operator was written to end a run, not to follow the
 runbook.
 
-**Fix.** A second clock stops during rounds whose first audible seat is Byzantine or impaired, and every set must finalize within
-3 s plus twice the vote delay on it. An upgrade is exempt only until a block above the highest vote of version 1 is decided. The
+**Fix.** A second clock stops during rounds whose first audible seat is Byzantine or impaired, and every set must finalize within 3 s on it. With late votes, [that fails](late-votes-prolong-honest-rounds.md). An upgrade is exempt only until a block above the highest vote of version 1 is decided. The
 operator acts once every node runs, restarts the node after the command, and a refusal with the true last block is a violation.
 The 30 s in which an accepted transfer must be final now count from the operator's last restart, because the runbook's recovery of
 five seats in turn takes longer. The test of five slow disks among 45 seats is back with its workload and its 2,000 ms.

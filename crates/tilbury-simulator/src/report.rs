@@ -61,6 +61,8 @@ macro_rules! define_report {
             pub max_upgrade_lag: u64,
             /// The longest time without a new final block on a node, while the condition of P4 held.
             pub max_stall_ms: u64,
+            /// The same, without the rounds whose first audible seat was Byzantine or impaired.
+            pub max_honest_stall_ms: u64,
             /// From the submission of a transfer to its finality at each gateway, by the direct-child rule.
             pub latency_ms: Distribution,
             /// The same for a gateway that also accepts commit certificates.
@@ -74,6 +76,7 @@ macro_rules! define_report {
                 self.max_finality_lag = self.max_finality_lag.max(other.max_finality_lag);
                 self.max_upgrade_lag = self.max_upgrade_lag.max(other.max_upgrade_lag);
                 self.max_stall_ms = self.max_stall_ms.max(other.max_stall_ms);
+                self.max_honest_stall_ms = self.max_honest_stall_ms.max(other.max_honest_stall_ms);
                 self.latency_ms.merge_values(&other.latency_ms);
                 self.commit_latency_ms.merge_values(&other.commit_latency_ms);
             }
@@ -86,6 +89,7 @@ macro_rules! define_report {
                 writeln!(formatter, "{:28}{}", "max_finality_lag", self.max_finality_lag)?;
                 writeln!(formatter, "{:28}{}", "max_upgrade_lag", self.max_upgrade_lag)?;
                 writeln!(formatter, "{:28}{}", "max_stall_ms", self.max_stall_ms)?;
+                writeln!(formatter, "{:28}{}", "max_honest_stall_ms", self.max_honest_stall_ms)?;
                 writeln!(formatter, "{:28}{}", "latency_ms", self.latency_ms)?;
                 write!(formatter, "{:28}{}", "commit_latency_ms", self.commit_latency_ms)
             }

@@ -250,6 +250,7 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
             virtual_ms: self.get_now_ms() - GENESIS_TIME_MS,
             liveness_checked_ms: self.liveness.checked_ms,
             max_stall_ms: self.liveness.max_stall_ms,
+            max_honest_stall_ms: self.liveness.max_honest_stall_ms,
             input_count: self.cluster.get_input_count(),
             transfer_count: self.workload.final_transfer_count,
             governance_count: self.workload.governor.final_count,

@@ -34,23 +34,14 @@ impl HonestClock {
     ) {
         let (now_ms, parameters, height) = (cluster.get_now_ms(), &chain.store.parameters, chain.get_tip().height);
         let highest_round = up.iter().filter_map(|node| Some(cluster.find_process(node)?.status.round)).max();
-        let proposer = highest_round
-            .filter(|id| id.term <= parameters.get_elected_term(height))
-            .and_then(|id| self.find_first_proposer(chain, id, up.union(disturbing)));
-        let is_running = proposer.is_some_and(|validator| up.contains(validator));
+        let is_running = highest_round.filter(|id| id.term <= parameters.get_elected_term(height)).is_some_and(|id| {
+            // Nodes that have seen different decisions can use different orders in one round.
+            [false, self.fallback_rounds.contains(&id)].into_iter().all(|is_fallback| {
+                find_first_proposer(chain, id, is_fallback, up.union(disturbing)).is_some_and(|it| up.contains(it))
+            })
+        });
         let (previous_ms, honest_ms) = self.readings_ms.last().copied().unwrap_or((now_ms, 0));
         self.readings_ms.push((now_ms, honest_ms + u64::from(is_running) * (now_ms - previous_ms)));
-    }
-
-    fn find_first_proposer(&self, chain: &FinalChain, id: RoundId, audible: ValidatorMask) -> Option<usize> {
-        let validators = &chain.get_set(id.term).validators;
-        let order = self
-            .fallback_rounds
-            .contains(&id)
-            .then(|| build_fallback_order(&chain.chain_id, id.term, validators.len()));
-        let to_seat = |index: SeatIndex| order.as_ref().map_or(index, |order| order[usize::from(index.0)]);
-        let seats = rank_seats(id.round, validators.len()).map(to_seat);
-        seats.map(|seat| validators[usize::from(seat.0)]).find(|validator| audible.contains(*validator))
     }
 
     /// Returns the time on this clock since the true time `start_ms`.
@@ -58,4 +49,12 @@ impl HonestClock {
         let readings_ms = &self.readings_ms[self.readings_ms.partition_point(|(true_ms, _)| *true_ms < start_ms)..];
         readings_ms.first().zip(readings_ms.last()).map_or(0, |(first, last)| last.1 - first.1)
     }
+}
+
+fn find_first_proposer(chain: &FinalChain, id: RoundId, is_fallback: bool, audible: ValidatorMask) -> Option<usize> {
+    let validators = &chain.get_set(id.term).validators;
+    let order = is_fallback.then(|| build_fallback_order(&chain.chain_id, id.term, validators.len()));
+    let to_seat = |index: SeatIndex| order.as_ref().map_or(index, |order| order[usize::from(index.0)]);
+    let seats = rank_seats(id.round, validators.len()).map(to_seat);
+    seats.map(|seat| validators[usize::from(seat.0)]).find(|validator| audible.contains(*validator))
 }

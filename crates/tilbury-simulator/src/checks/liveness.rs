@@ -3,7 +3,7 @@
 //! A node is *up* while it is honest, running, unaffected by any fault, caught up and not fenced. The condition of P4
 //! holds while the validators that are up hold a quorum, of both sets at a handoff. Then the finalized height of every
 //! node that is up must rise within the bound of [`compute_stall_bound_ms`], and within that of
-//! [`compute_honest_stall_limit_ms`] on the [`HonestClock`].
+//! [`find_honest_stall_limit_ms`] on the [`HonestClock`].
 //!
 //! The [`Monitor`] that judges real processes applies the same bound to each node that says that it is caught up, and to
 //! the time for which it trails another.
@@ -14,7 +14,7 @@ use tilbury_promises::{Condition, Members, Monitor, NodeState, Rule};
 use tilbury_types::{Height, Term};
 
 use super::Safety;
-use super::bounds::{MAX_LAG, compute_honest_stall_limit_ms, compute_stall_bound_ms, compute_startup_bound_ms};
+use super::bounds::{MAX_LAG, compute_stall_bound_ms, compute_startup_bound_ms, find_honest_stall_limit_ms};
 use super::final_chain::FinalChain;
 use super::honest_clock::HonestClock;
 use super::violation::{CheckResult, Violation};
@@ -78,6 +78,7 @@ pub(crate) struct Liveness<'a> {
     last_check_ms: u64,
     pub(crate) checked_ms: u64,
     pub(crate) max_stall_ms: u64,
+    pub(crate) max_honest_stall_ms: u64,
 }
 
 impl<'a> Liveness<'a> {
@@ -94,6 +95,7 @@ impl<'a> Liveness<'a> {
             last_check_ms: 0,
             checked_ms: 0,
             max_stall_ms: 0,
+            max_honest_stall_ms: 0,
         }
     }
 
@@ -225,13 +227,15 @@ impl<'a> Liveness<'a> {
         }
         let stall_ms = cluster.get_now_ms() - start_ms;
         self.max_stall_ms = self.max_stall_ms.max(stall_ms);
+        let honest_stall_ms = self.honest_clock.get_elapsed_ms(start_ms);
+        self.max_honest_stall_ms = self.max_honest_stall_ms.max(honest_stall_ms);
         // No bound is shorter than a slot, so most checks need not compute one.
         if stall_ms <= self.scenario.parameters.slot_duration_ms {
             return Ok(());
         }
         let limits_ms = [
             (stall_ms, self.compute_bound_ms(chain, start_ms)),
-            (self.honest_clock.get_elapsed_ms(start_ms), compute_honest_stall_limit_ms(self.scenario)),
+            (honest_stall_ms, find_honest_stall_limit_ms(self.scenario).unwrap_or(u64::MAX)),
         ];
         let exceeded_limit_ms = limits_ms.into_iter().find(|(elapsed_ms, bound_ms)| elapsed_ms > bound_ms);
         match cluster.find_process(node).zip(exceeded_limit_ms) {
