@@ -7,9 +7,9 @@ mod reader;
 mod segment;
 
 use std::collections::{HashSet, VecDeque};
-use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
@@ -73,6 +73,7 @@ pub struct BlockLog {
     reader: BlockLogReader,
     segment_size: u64,
     is_archive: bool,
+    lost_path: Option<PathBuf>,
     failure: FailureLatch,
     _lock: FileLock,
 }
@@ -81,22 +82,32 @@ fn read_metadata(path: &Path) -> Result<fs::Metadata> {
     fs::metadata(path).add_context("inspect", path)
 }
 
-/// Returns the summaries of the segments from the latest reset to segment `last_number`.
-fn read_summaries(directory: &Path, numbers: &[u64], last_number: u64) -> Result<VecDeque<SegmentSummary>> {
+/// Returns the summaries of the segments from the latest reset or lost file to segment `last_number`, and that file.
+fn read_summaries(
+    directory: &Path,
+    numbers: &[u64],
+    last_number: u64,
+) -> Result<(VecDeque<SegmentSummary>, Option<PathBuf>)> {
     let mut summaries = VecDeque::new();
     for number in (numbers.first().copied().unwrap_or(last_number)..=last_number).rev() {
-        let file = RecordReader::open(&get_segment_path(directory, number), SEGMENT_FORMAT)?;
+        let (path, index_path) = (get_segment_path(directory, number), get_index_path(directory, number));
+        for path in [&path, &index_path].into_iter().filter(|_| number != last_number) {
+            if !path.try_exists().add_context("inspect", path)? {
+                return Ok((summaries, Some(path.clone())));
+            }
+        }
+        let file = RecordReader::open(&path, SEGMENT_FORMAT)?;
         let header: SegmentHeader = file.read_value(FIRST_RECORD_OFFSET)?;
         let mut summary = SegmentSummary::new(number, &header);
         if number != last_number {
-            summary.size = file.get_length() + read_metadata(&get_index_path(directory, number))?.len();
+            summary.size = file.get_length() + read_metadata(&index_path)?.len();
         }
         summaries.push_front(summary);
         if header.is_first {
             break;
         }
     }
-    Ok(summaries)
+    Ok((summaries, None))
 }
 
 /// Removes the segments below `first_number`, oldest first, and then their indexes.
@@ -113,7 +124,8 @@ impl BlockLog {
     /// Opens or creates the log in `directory`. The first block that a new log finalizes is at height 1.
     ///
     /// A segment is sealed at the first sync after it reaches `segment_size` bytes. Opening reads the newest segment
-    /// and the first record of each other one.
+    /// and the first record of each other one. The log starts after the newest lost file, as in a copy that was made
+    /// while it was pruned. The files before that one stay until a later segment is pruned.
     ///
     /// # Errors
     /// Returns [`StorageError::Locked`], or [`StorageError::Corrupt`] if a synced record that it reads is damaged.
@@ -125,8 +137,10 @@ impl BlockLog {
         }
         let mut active = ActiveSegment::recover(directory, numbers.last().copied().unwrap_or(0))?;
         active.file.enable_direct_writes();
-        let mut sealed_segments = read_summaries(directory, &numbers, active.number)?;
-        remove_segments(directory, sealed_segments[0].number)?;
+        let (mut sealed_segments, lost_path) = read_summaries(directory, &numbers, active.number)?;
+        if lost_path.is_none() {
+            remove_segments(directory, sealed_segments[0].number)?;
+        }
         let catalog = Catalog {
             active_segment: sealed_segments.pop_back().expect("the summaries include the active segment"),
             sealed_segments,
@@ -134,8 +148,18 @@ impl BlockLog {
             active_rows: std::mem::take(&mut active.new_rows),
         };
         let reader = BlockLogReader { directory: directory.into(), chain_id, catalog: Arc::new(RwLock::new(catalog)) };
-        let log =
-            Self { active, reader, segment_size, is_archive: false, failure: FailureLatch::default(), _lock: lock };
+        let log = Self {
+            active,
+            reader,
+            segment_size,
+            is_archive: false,
+            lost_path,
+            failure: FailureLatch::default(),
+            _lock: lock,
+        };
+        if log.reader.get_retained_range().is_none() {
+            log.check_complete()?;
+        }
         let recovered = log.read_recovered()?;
         Ok((log, recovered))
     }
@@ -152,6 +176,14 @@ impl BlockLog {
             }
         }
         Ok(RecoveredLog { finalized, unfinalized_blocks, state: self.active.state.clone() })
+    }
+
+    /// Checks that the retained range does not start after a lost file.
+    ///
+    /// # Errors
+    /// Returns [`StorageError::Io`] with that file.
+    pub fn check_complete(&self) -> Result<()> {
+        self.lost_path.iter().try_for_each(|path| Err(io::ErrorKind::NotFound.into()).add_context("open", path))
     }
 
     /// Makes [`Self::reset`] refuse to delete a final block.

@@ -236,6 +236,25 @@ fn batch_that_one_block_repeats_is_stored_once() {
 }
 
 #[test]
+fn log_starts_after_a_lost_file_and_deletes_no_earlier_one() {
+    for file_name in ["000000000004.log", "000000000004.index"] {
+        let (directory, chain) = (tempdir().unwrap(), build_chain(20));
+        write_chain(&mut open_log(directory.path(), 1).0, &chain);
+        fs::remove_file(directory.path().join(file_name)).unwrap();
+        let file_names = list_file_names(directory.path());
+        let (log, recovered) = open_log(directory.path(), 1);
+        assert_retained(log.get_reader(), &chain[5..18]);
+        assert_eq!(recovered.unfinalized_blocks, chain[18..]);
+        assert!(log.check_complete().unwrap_err().to_string().contains(file_name));
+        assert_eq!(list_file_names(directory.path()), file_names);
+        drop(log);
+        // This segment has the highest final block.
+        fs::remove_file(directory.path().join("000000000017.log")).unwrap();
+        assert!(BlockLog::open(directory.path(), CHAIN_ID, 1).unwrap_err().to_string().contains("17.log"));
+    }
+}
+
+#[test]
 fn archive_is_reset_only_while_it_is_empty() {
     let (directory, chain) = (tempdir().unwrap(), build_chain(9));
     let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
