@@ -26,7 +26,7 @@ use crate::receipt_archive::ReceiptArchive;
 use crate::receipt_importer::ReceiptImporter;
 use crate::receipt_store::ReceiptStore;
 use crate::receipt_writer::{WRITER_QUEUE_CAPACITY, run_writer};
-use crate::store_identity::bind_store;
+use crate::store_identity::{check_chain, record_chain};
 use crate::{ChainNode, GatewayConfig, http};
 
 /// Maximum number of queued chain events.
@@ -65,6 +65,7 @@ pub struct Gateway {
     tips: Arc<ChainTips>,
     subscribers: Arc<SubscriberRegistry>,
     receipts: Arc<ReceiptArchive>,
+    receipt_directory: PathBuf,
     fork_check: Arc<ForkCheck>,
     checkpoints: Arc<CheckpointStore>,
     /// The importer takes them when serving starts.
@@ -103,7 +104,7 @@ impl Gateway {
         let (receipt_directory, retention) =
             (data_directory.join("receipts"), config.get_retention(&genesis.parameters));
         let store = ReceiptStore::open(&receipt_directory, retention)?;
-        bind_store(&store, &receipt_directory, &genesis)?;
+        check_chain(&store, &receipt_directory, &genesis)?;
         let fork_check = Arc::new(ForkCheck::open(&store, &receipt_directory)?);
         let receipts = Arc::new(ReceiptArchive {
             recent: Default::default(),
@@ -143,6 +144,7 @@ impl Gateway {
             tips,
             subscribers,
             receipts,
+            receipt_directory,
             fork_check,
             checkpoints,
             imported_stores,
@@ -167,6 +169,7 @@ impl Gateway {
     /// of another fork.
     pub fn serve(&mut self, node: Arc<dyn ChainNode>) -> Result<SocketAddr, GatewayError> {
         self.fork_check.compare_headers(&node.get_stores().history)?;
+        record_chain(&self.receipt_directory, &self.genesis)?;
         // The node repeats old blocks while it starts. The reported finalized height must not fall meanwhile.
         let blocks = &node.get_stores().blocks;
         if let Some(proof) = blocks.get_retained_range().map_or(Ok(None), |range| blocks.read_proof(*range.end()))? {

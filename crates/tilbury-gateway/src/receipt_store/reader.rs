@@ -234,6 +234,10 @@ impl ReceiptReader {
             let position = entry.get_chunk_position();
             let number = position.get_segment_number();
             let Some(file) = self.segment.get_or_load(number, || self.log.open_segment(number))? else { continue };
+            // An older copy has replaced the segment, and the heights beyond it count as missing.
+            if position.get_offset() >= file.get_length() {
+                continue;
+            }
             let (header, receipts) = self.chunk.get_or_load(position, || file.read_value(position.get_offset()))?;
             let receipt = receipts.get(entry.get_index_in_chunk());
             if let Some(receipt) = receipt.filter(|receipt| header.height <= self.max_height && is_match(receipt)) {

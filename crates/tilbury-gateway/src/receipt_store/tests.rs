@@ -372,16 +372,19 @@ fn older_copy_of_a_segment_leaves_a_gap() {
         store.sync().unwrap();
         let path = &list_files(directory.path(), "log")[1];
         let copy = std::fs::read(path).unwrap();
-        history.append_blocks(&mut store, [1, 1000, 1]);
+        history.append_blocks(&mut store, [1, 1000].into_iter().chain([0; MAX_MEMORY_BLOCK_COUNT]));
         drop(store);
         std::fs::write(path, copy).unwrap();
-        std::fs::remove_dir_all(directory.path().join("index")).unwrap();
         if !has_lengths {
             std::fs::remove_file(directory.path().join("segment-lengths")).unwrap();
         }
         for _ in 0..2 {
             let store = ReceiptStore::open(directory.path(), ReceiptRetention { segment_size, ..ARCHIVE }).unwrap();
-            assert_eq!(list_ranges(&store), [(1, 2), (5, 5)]);
+            assert_eq!(list_ranges(&store), [(1, 2), (5, 68)]);
+            let lost_id = history.get_block(Height(3)).receipts[0].id;
+            assert_eq!(store.get_source().create_reader(Height(99)).prove_receipt(&lost_id).unwrap(), None);
+            drop(store);
+            std::fs::remove_dir_all(directory.path().join("index")).unwrap();
         }
     }
 }

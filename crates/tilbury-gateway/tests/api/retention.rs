@@ -264,6 +264,9 @@ async fn receipts_of_another_chain_are_refused() {
     // Earlier releases wrote no such file.
     std::fs::remove_file(chain.directory.path().join("receipts/chain-id")).unwrap();
     assert_refused();
+    // Only the node can refuse this document, after the gateway has opened its store.
+    let genesis = Genesis { network_name: "other".into(), ..Genesis::clone(&chain.genesis) };
+    Gateway::open(chain.config.clone(), genesis.into(), chain.directory.path()).unwrap().shut_down().await.unwrap();
     chain.start_gateway();
 }
 
