@@ -14,6 +14,7 @@ the lost run had is unknown.
 
 **Fix.** `signPayment` repeats a round of gateways that had a temporary failure, for 60 s. `settlePayment` repeats a submission
 at each poll while the answer is `not_caught_up`. The test waits for a later block, and its own requests wait as `signPayment` does.
+With the same pauses, 12 of 12 and 38 of 38 runs then passed.
 
 **Cost.** With a silent gateway and no other, `signPayment` fails after 60 s instead of 5 s.
 

@@ -17,6 +17,7 @@ beyond the timeout prevents it. If the clock is behind and every gateway that an
 of an earlier moment, so no rule can help.
 
 **Test.** `till.test.js`: "gateways that all lag from the start prove nothing" and "a clock that is behind hides no refund".
+The remainder is `known_issue_clock_that_is_behind_hides_a_refund_from_gateways_that_all_lag`.
 
 **Wrong guess.** The first fix trusted the estimate once every gateway had answered, to keep a fast clock working. The two
 causes cannot be told apart, but only one of the two errors loses money.

@@ -238,6 +238,12 @@ test("a small step of the clock extends no invoice, and a short suspension short
   }
 });
 
+test("known_issue_clock_that_is_behind_hides_a_refund_from_gateways_that_all_lag", async (context) => {
+  const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 25_000 }], -25_000);
+  refundPayment(2, "100.00");
+  await assert.rejects(assert.rejects(acceptPayment(2)), assert.AssertionError);
+});
+
 test("known_issue_gateways_that_all_lag_from_the_start_shorten_invoices", async (context) => {
   const { lane, startTill, advanceTime } = createLane(context);
   const till = startTill([{ lagMs: 30_000 }]);
