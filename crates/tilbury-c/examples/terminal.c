@@ -53,7 +53,7 @@ static TilburyLane lane;
 static TilburyClient *client;
 static uint8_t buffer[TILBURY_MAX_INPUT_SIZE];
 static size_t buffer_size;
-static uint64_t run_start_time_ms;
+static uint64_t run_start_time_ms, search_time_ms, search_interval_ms;
 
 static uint64_t read_clock_ms(clockid_t clock_id) {
     struct timespec now;
@@ -249,7 +249,10 @@ static TilburyCode process_payments(CURL *curl, const char *gateway, Gap *gap, b
         tilbury_verify_payments(client, buffer, buffer_size, get_time_ms(), &cursor, payments, capacity, count);
     exit_if_unusable(code);
     if (*count == 0) return code;
-    if (cursor.next_sequence > range.first_sequence) *new_gap = (Gap){range.first_sequence, cursor.next_sequence - 1};
+    if (cursor.next_sequence > range.first_sequence) {
+        *new_gap = (Gap){range.first_sequence, cursor.next_sequence - 1};
+        search_time_ms = search_interval_ms = 0;
+    }
     range.first_sequence = cursor.next_sequence + *count;
     if (gap == NULL) lane.next_sequence = range.first_sequence;
     else *gap = range.first_sequence <= range.last_sequence ? range : (Gap){0, 0};
@@ -277,13 +280,11 @@ static size_t fill_gaps(CURL *curl, const char *gateway) {
 
 /* Asks every gateway for the gaps, at intervals that double without progress: a hung gateway delays new payments. */
 static void search_gaps(CURL *curl, char **gateways, int gateway_count) {
-    static uint64_t due_time_ms, interval_ms;
-    if (!has_stored_gap()) due_time_ms = interval_ms = 0;
-    if (!has_stored_gap() || get_uptime_ms() < due_time_ms) return;
-    interval_ms = MIN(MAX(2 * interval_ms, AUDIT_INTERVAL_MS), MAX_SEARCH_INTERVAL_MS);
+    if (!has_stored_gap() || get_uptime_ms() < search_time_ms) return;
+    search_interval_ms = MIN(MAX(2 * search_interval_ms, AUDIT_INTERVAL_MS), MAX_SEARCH_INTERVAL_MS);
     for (int index = 0; index < gateway_count; index++)
-        if (fill_gaps(curl, gateways[index]) > 0) interval_ms = 0;
-    due_time_ms = get_uptime_ms() + interval_ms;
+        if (fill_gaps(curl, gateways[index]) > 0) search_interval_ms = 0;
+    search_time_ms = get_uptime_ms() + search_interval_ms;
     for (const Gap *gap = gaps; gap < gaps + GAP_CAPACITY; gap++)
         if (gap->first_sequence != 0)
             warnx("no gateway serves payments %" PRIu64 " to %" PRIu64, gap->first_sequence, gap->last_sequence);
