@@ -21,7 +21,7 @@ struct View {
     head: Option<FinalityProof>,
 }
 
-/// A gateway whose verified chain includes the contract's finalized block, and every lower head of another gateway.
+/// A gateway that has proven its head, the contract's finalized block, and every lower head of another gateway.
 pub(crate) struct Source {
     gateway: Arc<Gateway>,
     pub(crate) client: LightClient,

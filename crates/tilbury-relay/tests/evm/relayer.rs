@@ -339,6 +339,23 @@ async fn evm_relayer_freezes_the_contract_if_one_gateway_contradicts_its_own_hea
 
 #[tokio::test]
 #[ignore = "needs anvil"]
+async fn evm_relayer_freezes_the_contract_although_a_gateway_answers_with_the_blocks_of_the_other_fork() {
+    let Setup { fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
+    let mut true_lane = lane.clone();
+    gateways[1].serve_chain(&mut true_lane, 3);
+    append_payment(&mut lane, 1);
+    lane.chain.extend_to(Height(9));
+    let copied_lane = true_lane.clone();
+    gateways[0]
+        .set_handler(move |url| if url.query() == Some("height=3") { &copied_lane } else { &lane }.answer_request(url));
+    run_steps(&mut relayer, 2).await;
+    gateways[1].serve_chain(&mut true_lane, 12);
+    run_steps(&mut relayer, 1).await;
+    assert!(fixture.fetch_state().await.is_frozen);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
 async fn evm_relayer_finds_a_recovery_although_its_node_limits_the_range_of_logs() {
     let Setup { mut fixture, mut lane, gateways, .. } = create_setup().await;
     let partner = connect_through_proxy(&fixture.node, |request| {
