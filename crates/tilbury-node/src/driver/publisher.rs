@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use tilbury_consensus::{SigningStatus, StatementSignature, Status};
+use tilbury_consensus::{SigningStatus, StatementSignature, Status, Timeouts};
 use tilbury_ledger::FinalizedState;
 use tilbury_network::Network;
 use tilbury_replica::{ChainUpdate, FinalBlock, Finalization, Replica};
@@ -122,7 +122,15 @@ impl Publisher {
         Some(status)
     }
 
+    /// Returns whether the disk trails consensus by the blocks of a staleness timeout: more than 3 with 750 ms slots.
+    fn is_disk_behind(&self) -> bool {
+        let parameters = &self.view.genesis.parameters;
+        let block_count = Timeouts::new(parameters).get_staleness_us().div_ceil(1000 * parameters.slot_duration_ms);
+        self.latest_status.is_some_and(|latest| latest.finalized.height.0 >= self.stored_height.0 + block_count)
+    }
+
     fn update_status(&mut self, finalized: Option<&Header>) {
+        let is_disk_behind = self.is_disk_behind();
         self.view.update_status(|published| {
             if let Some(header) = finalized {
                 let id = header.compute_id();
@@ -136,7 +144,7 @@ impl Publisher {
                 published.is_caught_up = stored.is_caught_up;
             }
             if let Some(latest) = &self.latest_status {
-                published.is_caught_up &= latest.is_caught_up;
+                published.is_caught_up &= latest.is_caught_up && !is_disk_behind;
                 published.is_fenced = is_fenced(latest);
                 published.is_quorum_reachable = latest.is_quorum_reachable;
                 published.is_seat_reachable = latest.reachable_stake.0 > 0;

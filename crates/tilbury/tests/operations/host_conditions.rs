@@ -7,8 +7,10 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 
 use sysinfo::Signal;
+use tilbury_node::{TEST_CONDITIONS_PATH, TraceEvent};
 
 use crate::network::Network;
+use crate::node::{RUNTIME, send_request};
 use crate::workspace::{Workspace, wait_until};
 
 /// Returns the ends of a stream whose buffer is full, so that a write to the first blocks.
@@ -66,6 +68,25 @@ fn gateway_stops_while_it_opens_its_receipt_store() {
     let opener = std::thread::spawn(|| std::fs::File::options().write(true).open(path));
     wait_until("the node reads the pipe", || opener.is_finished());
     node.stop_process();
+}
+
+#[test]
+fn gateway_whose_fsync_hangs_is_not_ready_once_the_chain_has_left_it_behind() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "is_test_network = true");
+    network.assemble_genesis();
+    network.gateway.set_config("testing.trace_file = 'trace.jsonl'");
+    network.start_nodes();
+    let (node, client) = (&network.gateway, reqwest::Client::builder().no_proxy().build().unwrap());
+    let request = client.put(format!("http://{}{TEST_CONDITIONS_PATH}", node.get_admin_address()));
+    let request = request.header("content-type", "application/json").body(r#"{"fsync_delay_ms":1000000}"#);
+    RUNTIME.block_on(async { request.send().await.unwrap().error_for_status().unwrap() });
+    wait_until("consensus is 16 blocks ahead of the disk", || {
+        let height = node.fetch_status().finalized.height.0 + 16;
+        node.read_trace()
+            .any(|it| matches!(it, TraceEvent::Status { finalized_height, .. } if finalized_height.0 >= height))
+    });
+    assert_eq!(send_request(&format!("{}/ready", node.get_gateway_url()), None).unwrap().0, 503);
 }
 
 #[test]
