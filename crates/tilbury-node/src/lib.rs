@@ -37,6 +37,7 @@ mod priority;
 mod restore;
 mod seat_health;
 mod signer;
+mod signer_copies;
 mod signer_recovery;
 mod start;
 mod state_record;

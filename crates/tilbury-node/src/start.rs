@@ -160,7 +160,7 @@ impl Launcher {
     fn build_driver(mut self) -> Result<Driver, NodeError> {
         let (node, genesis) = (self.node.clone(), self.node.view.genesis.clone());
         let read_signer_directory = |_| UnfinalizedChain::read_signer_directory(&self.config, node.get_chain_id());
-        let (chain, signer_record) = self.signer_file.as_ref().map(read_signer_directory).transpose()?.unzip();
+        let (chain, signer_copies) = self.signer_file.as_ref().map(read_signer_directory).transpose()?.unzip();
         let mut chain = chain.unwrap_or_default();
         chain.add_log(self.recovered)?;
         let _announcement_guard = announce_decisions(&node, &chain.record, self.finalized.height);
@@ -227,7 +227,7 @@ impl Launcher {
 
         let snapshots = SnapshotWorker::new(&self.config, &self.writer, self.events);
         let mut storage = StorageWorker::new(self.writer, self.signer_file, &self.config.storage, self.faults.clone());
-        storage.signer_record = signer_record;
+        storage.signer_copies = signer_copies;
         let threads = (LedgerWorker { ledger, trace: self.trace }, storage, snapshots);
         let (workers, job_results) = Workers::start(&node.supervisor, node.get_chain_id(), threads, sync_runner)?;
         let inbox = Inbox::new(node.get_chain_id(), job_results, self.inbound.finish_loading()?, self.client_requests);

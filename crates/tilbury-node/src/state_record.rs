@@ -7,12 +7,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tilbury_consensus::StateRecord;
-use tilbury_storage::{
-    FileFormat, RecoveredLog, SignerRecord, StorageError, StoredBlock, read_atomic_file, write_atomic_file,
-};
+use tilbury_storage::{FileFormat, RecoveredLog, StorageError, StoredBlock, read_atomic_file, write_atomic_file};
 use tilbury_types::{Batch, Block, ChainId, Height, decode, encode};
 
 use crate::signer::get_signer_directory;
+use crate::signer_copies::SignerCopies;
 use crate::{NodeConfig, NodeError};
 
 /// The payload is the result of [`UnfinalizedChain::encode`].
@@ -44,10 +43,10 @@ impl UnfinalizedChain {
     pub(crate) fn read_signer_directory(
         config: &NodeConfig,
         chain_id: ChainId,
-    ) -> Result<(Self, SignerRecord), NodeError> {
-        let (writer, record) = SignerRecord::open(&get_signer_directory(config), chain_id)?;
+    ) -> Result<(Self, SignerCopies), NodeError> {
+        let (writer, copied_chain) = SignerCopies::open(&get_signer_directory(config), chain_id)?;
         let mut chain = Self::read_import(config, chain_id)?.unwrap_or_default();
-        chain.record.add_quorums(decode_records(&record)?.quorums);
+        chain.add_chain(copied_chain);
         Ok((chain, writer))
     }
 

@@ -1,6 +1,7 @@
 //! Files that are replaced as a whole: format prefix, payload, CRC-32 of both.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 
 use crate::error::{IoContext, Result, ignore_not_found};
@@ -18,6 +19,22 @@ pub type Migration<'a> = &'a dyn Fn(&[u8]) -> std::result::Result<Vec<u8>, Strin
 /// Returns [`StorageError::DiskFull`] or [`StorageError::Io`].
 pub fn write_atomic_file(path: &Path, format: FileFormat, payload: &[u8]) -> Result<()> {
     tilbury_files::replace_file(path, &encode_file(format, payload)).add_context("write", path)
+}
+
+/// As [`write_atomic_file`], but with one fsync if the file exists. A crash can then leave it corrupt.
+///
+/// # Errors
+/// Returns [`StorageError::DiskFull`] or [`StorageError::Io`].
+pub fn overwrite_file(path: &Path, format: FileFormat, payload: &[u8]) -> Result<()> {
+    let Some(mut file) = ignore_not_found(fs::File::options().write(true).open(path).add_context("open", path))? else {
+        return write_atomic_file(path, format, payload);
+    };
+    let bytes = encode_file(format, payload);
+    file.write_all(&bytes).add_context("write", path)?;
+    if file.metadata().add_context("inspect", path)?.len() > bytes.len() as u64 {
+        file.set_len(bytes.len() as u64).add_context("truncate", path)?;
+    }
+    file.sync_data().add_context("sync", path)
 }
 
 /// Returns the content of a file that holds `payload`.

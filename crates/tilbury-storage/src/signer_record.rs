@@ -2,16 +2,13 @@
 //!
 //! Two files are overwritten in turn and in place, with one fsync. So a torn write leaves the previous record.
 
-use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
 use tilbury_types::{ChainId, encode};
 
-use crate::atomic_file::encode_file;
-use crate::error::{IoContext, Result};
-use crate::{FileFormat, StorageError, read_atomic_file, write_atomic_file};
+use crate::error::Result;
+use crate::{FileFormat, StorageError, overwrite_file, read_atomic_file, write_atomic_file};
 
 /// The payload is the chain ID, a sequence number, the record with its length, and padding.
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYSREC", version: 1 };
@@ -62,10 +59,7 @@ impl SignerRecord {
         let (path, mut payload) = (self.get_path(index), encode(&(self.chain_id, self.next_sequence, record)));
         payload.resize(payload.len().next_multiple_of(PADDING_UNIT), 0);
         if self.payload_sizes[index].take() == Some(payload.len()) {
-            let mut file = File::options().write(true).open(&path).add_context("open", &path)?;
-            file.write_all(&encode_file(FORMAT, &payload))
-                .and_then(|()| file.sync_data())
-                .add_context("write", &path)?;
+            overwrite_file(&path, FORMAT, &payload)?;
         } else {
             write_atomic_file(&path, FORMAT, &payload)?;
         }

@@ -4,19 +4,18 @@ use std::time::Instant;
 
 use crossbeam_channel::Receiver;
 use tilbury_replica::{JobResult, Storage, StorageJob, run_storage_jobs};
-use tilbury_storage::{RetentionPolicy, SignerFile, SignerRecord, StorageError, StoredBlock};
+use tilbury_storage::{RetentionPolicy, SignerFile, StorageError, StoredBlock};
 use tilbury_types::{BlockId, FinalityProof, Height};
 
 use super::ResultSender;
 use crate::faults::InjectedFaults;
+use crate::signer_copies::SignerCopies;
 use crate::{ChainWriter, NodeError, StorageSection};
 
 pub(crate) struct StorageWorker {
     pub(super) writer: ChainWriter,
     signer_file: Option<SignerFile>,
-    pub(crate) signer_record: Option<SignerRecord>,
-    /// The latest state record, until the next sync has copied it to `signer_record`.
-    uncopied_state: Option<Vec<u8>>,
+    pub(crate) signer_copies: Option<SignerCopies>,
     retention: RetentionPolicy,
     faults: InjectedFaults,
 }
@@ -33,7 +32,7 @@ impl StorageWorker {
             max_age_slots: (!section.archive).then_some(max_age_slots),
             max_total_size: (!section.archive).then_some(section.max_block_log_bytes),
         };
-        Self { writer, signer_file, signer_record: None, uncopied_state: None, retention, faults }
+        Self { writer, signer_file, signer_copies: None, retention, faults }
     }
 
     pub(super) fn run_jobs(mut self, jobs: &Receiver<StorageJob>, results: &ResultSender) -> Result<(), NodeError> {
@@ -49,29 +48,26 @@ impl StorageWorker {
 
 impl Storage for StorageWorker {
     fn append_block(&mut self, stored: &StoredBlock) -> Result<(), StorageError> {
+        self.signer_copies.iter_mut().for_each(|copies| copies.add_block(stored));
         self.writer.log.append_block(&stored.block, &stored.batches)
     }
 
     fn append_state(&mut self, state: &[u8]) -> Result<(), StorageError> {
-        self.uncopied_state = Some(state.to_vec());
+        self.signer_copies.iter_mut().for_each(|copies| copies.add_state(state));
         self.writer.log.append_state(state)
     }
 
     fn append_finalized(&mut self, ids: &[BlockId], proof: &FinalityProof) -> Result<(), StorageError> {
+        self.signer_copies.iter_mut().for_each(|copies| copies.set_finalized_height(proof.get_proven_header().height));
         self.writer.log.append_finalized(ids, proof)
     }
 
     fn sync_log(&mut self) -> Result<(), StorageError> {
         self.faults.delay_fsync();
-        let Some((record, state)) = self.signer_record.as_mut().zip(self.uncopied_state.take()) else {
-            return self.writer.log.sync();
-        };
-        // A vote waits for both fsyncs, so they overlap unless the process is at its thread limit.
-        let (log_result, copy_result) = std::thread::scope(|scope| {
-            let thread = std::thread::Builder::new().spawn_scoped(scope, || record.write_record(&state));
-            (self.writer.log.sync(), thread.map(|thread| thread.join().expect("the write does not panic")))
-        });
-        log_result.and(copy_result.unwrap_or_else(|_| record.write_record(&state)))
+        match &mut self.signer_copies {
+            Some(copies) => copies.sync_during(|| self.writer.log.sync()),
+            None => self.writer.log.sync(),
+        }
     }
 
     fn reset_log(&mut self, stored: &StoredBlock, proof: &FinalityProof) -> Result<(), StorageError> {

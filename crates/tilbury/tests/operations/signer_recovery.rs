@@ -75,9 +75,7 @@ fn chain_continues_after_every_validator_has_moved_or_has_kept_only_its_signer_d
                 std::fs::remove_dir_all(node.get_path("data")).unwrap();
                 node.run_command(&format!("signer import --input {}.export", node.name));
             } else {
-                for name in ["blocks", "history", "terms", "snapshots"] {
-                    std::fs::remove_dir_all(node.get_path("data").join(name)).unwrap();
-                }
+                keep_only_signer_directory(node);
             }
         }
         erase_state_record(&workspace, &network.gateway);
@@ -90,6 +88,33 @@ fn chain_continues_after_every_validator_has_moved_or_has_kept_only_its_signer_d
     node.start_process();
     node.wait_for_blocks(1);
     assert!(!node.get_path("data/signer/record-import").exists());
+}
+
+fn keep_only_signer_directory(node: &Node) {
+    for name in ["blocks", "history", "terms", "snapshots"] {
+        std::fs::remove_dir_all(node.get_path("data").join(name)).unwrap();
+    }
+}
+
+#[test]
+fn chain_continues_from_a_certified_block_that_only_a_lost_log_held() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "");
+    network.assemble_genesis();
+    let (validator, gateway) = (&mut network.validators[0], &mut network.gateway);
+    validator.start_process();
+    validator.wait_for_blocks(8);
+    validator.stop_process();
+    // A loading node supplies only its final blocks.
+    block_ledger_load(validator);
+    [&mut *gateway, &mut *validator].into_iter().for_each(Node::start_process);
+    let finalized = validator.fetch_status().finalized;
+    gateway.wait_for_status("has the final blocks", |status| status.finalized == finalized);
+    validator.kill_process();
+    keep_only_signer_directory(validator);
+    validator.set_config("allocations_file = '../allocations.bin'");
+    validator.start_process();
+    gateway.wait_for_blocks(4);
 }
 
 /// Leaves the log of a stopped gateway as release 0.2.0 wrote it, so that only the validators can supply a certificate.
