@@ -65,7 +65,7 @@ pub enum SignerMessage {
     },
     /// Answers [`SignerMessage::SignatureRequest`].
     SignatureResponse {
-        /// The request's ID, by which the sender vouches for the process. Zero while another one can hold its grant.
+        /// The request's ID, by which the sender vouches for the process. Zero while another one relies on it.
         request_id: Hash,
         /// The latest statement of each kind that the sender holds of the requester's vote key.
         statements: Vec<StatementSignature>,

@@ -119,6 +119,12 @@ impl SignerState {
             || (version_1_state.version_1_watermark.is_some() && self.merge(version_1_state) == *self)
     }
 
+    /// Returns the highest term that the watermarks show to have opened. A term's rounds start before it opens.
+    pub(super) fn find_open_term(&self) -> Option<Term> {
+        let round_term = self.round_watermark.and_then(|watermark| watermark.term.previous());
+        round_term.max(self.vote_watermark.map(|watermark| watermark.term))
+    }
+
     /// Raises the watermarks until they cover `statement`.
     pub fn raise_to(&mut self, statement: &Statement) {
         *self = self.merge(Self::from_statement(statement));

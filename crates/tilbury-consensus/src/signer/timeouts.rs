@@ -1,5 +1,8 @@
 //! The durations of the wait and of grants.
 
+/// The silence timeout of the network layer: a process counts a session for this long after it last heard the peer.
+pub(super) const SESSION_TIMEOUT_US: u64 = 3_000_000;
+
 /// The comments give the values for 750 ms slots.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SignerTimeouts {
@@ -9,6 +12,8 @@ pub(crate) struct SignerTimeouts {
     pub(super) response_us: u64,
     /// 200 ms between requests to a peer.
     pub(super) retry_us: u64,
+    /// 4.5 s from the latest statement of another process with the key: the sessions that it has lost have timed out.
+    pub(super) takeover_us: u64,
     /// 3 s from its request: a grant expires. The requester and the grantor must agree on this value.
     pub(super) grant_lifetime_us: u64,
     /// 750 ms between requests for grants.
@@ -25,6 +30,7 @@ impl SignerTimeouts {
             final_block_us: 4 * slot_us,
             response_us: slot_us,
             retry_us: slot_us * 4 / 15,
+            takeover_us: SESSION_TIMEOUT_US + 2 * slot_us,
             grant_lifetime_us: 4 * slot_us,
             grant_interval_us: slot_us,
             min_grant_interval_us: slot_us / 2,

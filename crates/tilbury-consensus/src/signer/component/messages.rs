@@ -36,9 +36,9 @@ impl Signer {
     }
 
     /// Handles a status in which `peer` says whether it signs.
-    pub fn observe_status(&mut self, peer: NetworkKey, is_signing: bool) {
+    pub fn observe_status(&mut self, now_us: u64, peer: NetworkKey, is_signing: bool) {
         let Some(process) = self.processes.0.get_mut(&peer) else { return };
-        process.is_signing = is_signing;
+        (process.is_signing, process.status_us) = (is_signing, Some(now_us));
         if is_signing && self.processes.iterate_duplicates(&peer).any(|(_, other)| other.is_signing) {
             self.effects.push(SignerEffect::Send { to: peer, message: SignerMessage::DuplicateNotice });
         }
@@ -58,7 +58,7 @@ impl Signer {
             SignerMessage::SignatureRequest { request_id } => {
                 let Some(vote_key) = process.vote_key else { return };
                 let process_id = *process.id.insert(ProcessId::from_request_id(&request_id));
-                let may_vouch = !self.grantor.has_conflicting_grant(time.monotonic_us, &vote_key, process_id);
+                let may_vouch = self.grantor.may_vouch(time.monotonic_us, vote_key, process_id);
                 let message = SignerMessage::SignatureResponse {
                     request_id: if may_vouch { request_id } else { Hash::ZERO },
                     statements: witness.get_latest_signatures(&vote_key),

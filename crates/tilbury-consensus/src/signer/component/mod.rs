@@ -16,7 +16,7 @@ use super::processes::{Answer, ProcessId, Processes};
 use super::rule::{SignerError, SignerRule, get_statement_term};
 use super::startup::StartupWait;
 use super::state::{Fence, Recovery, SignerState};
-use super::timeouts::SignerTimeouts;
+use super::timeouts::{SESSION_TIMEOUT_US, SignerTimeouts};
 use super::watermark::RoundWatermark;
 
 /// A fence nonce that no final block holds yet.
@@ -43,6 +43,8 @@ pub struct Signer {
     /// The round watermark at the latest start of the wait, and the round that the process loaded or recovered.
     restored_rounds: [Option<RoundWatermark>; 2],
     wait: Option<StartupWait>,
+    /// The time until which another process that has signed with the key can count sessions that this one now has.
+    takeover_end_us: Option<u64>,
     processes: Processes,
     /// The time of the next requests to the peers that do not vouch for this process, outside a wait.
     next_retry_us: u64,
@@ -81,6 +83,7 @@ impl Signer {
             round: None,
             restored_rounds: [state.round_watermark, None],
             wait: None,
+            takeover_end_us: None,
             processes: Processes::default(),
             next_retry_us: now_us,
             requester: Requester::new(timeouts),
@@ -116,12 +119,13 @@ impl Signer {
     /// Returns whether the node signs. It is fenced until the term in which its fence ends is open, although it
     /// takes part in that term's rounds earlier: the old set can need its vote to finalize the root.
     pub fn get_status(&self) -> SigningStatus {
+        // The chain of a starting node can be older than its signer file.
+        let state = self.get_state();
+        let open_term = state.find_open_term().filter(|_| !self.has_started()).unwrap_or_default().max(self.open_term);
         match self.own_key {
             None => SigningStatus::NoVoteKey,
             Some(_) if self.has_duplicate => SigningStatus::DuplicateKey,
-            Some(_) if self.get_state().fence.is_some_and(|fence| fence.forbids(self.open_term)) => {
-                SigningStatus::Fenced
-            }
+            Some(_) if state.fence.is_some_and(|fence| fence.forbids(open_term)) => SigningStatus::Fenced,
             Some(_) if !self.has_started() => SigningStatus::Starting,
             Some(_) => SigningStatus::Active,
         }
@@ -234,6 +238,7 @@ impl Signer {
             self.rule.set_fence(Fence::AwaitingNonce);
         }
         // The statement may be that of a running process.
+        self.takeover_end_us = Some(self.now_us + self.timeouts.takeover_us).filter(|_| !self.is_recovery_requested);
         if self.has_started() {
             self.start_wait();
         }
@@ -282,12 +287,13 @@ impl Signer {
 
     /// Advances the wait, the grants and the fence, and returns the effects of all calls since the last poll.
     pub fn poll(&mut self, time: Time, view: ChainView<'_>) -> Vec<SignerEffect> {
+        let was_paused = time.monotonic_us >= self.now_us + SESSION_TIMEOUT_US.max(self.timeouts.response_us);
         (self.now_us, self.finalized_height) = (time.monotonic_us, view.finalized_height);
         self.open_term = self.config.parameters.get_open_term(view.finalized_height);
         if let Some(own_key) = self.own_key {
             self.requester.expire_grants(self.now_us);
             self.detect_duplicate(&view, &own_key);
-            self.check_quorum(&view);
+            self.check_quorum(&view, was_paused);
             self.advance_wait(&view);
             self.retry_requests();
             self.request_grants(time, &view);
@@ -338,10 +344,17 @@ impl Signer {
     }
 
     fn advance_wait(&mut self, view: &ChainView<'_>) {
+        let is_takeover_over = self.takeover_end_us.take_if(|end_us| self.now_us >= *end_us).is_some();
+        let new_request_id = is_takeover_over.then(|| self.generate_request_id());
         let Some(wait) = &mut self.wait else { return };
+        if let Some(request_id) = new_request_id {
+            wait.request_id = request_id;
+            self.processes.forget_answers(Answer::Confirmed);
+        }
         wait.send_requests(self.now_us, view, &mut self.processes, &mut self.effects);
         let stake = self.sum_vouching_stake(view.validator_set);
         let is_complete = !self.has_duplicate
+            && self.takeover_end_us.is_none()
             && self.wait.as_ref().is_some_and(|wait| wait.is_complete(self.now_us, view, &self.processes, stake));
         self.is_recovery_due = is_complete && self.is_recovery_requested;
         if is_complete && !self.is_recovery_requested {

@@ -42,13 +42,15 @@ impl Signer {
         set.sum_stake(seats)
     }
 
-    /// Suspends an active process that has lost its quorum or its trusted state.
-    pub(super) fn check_quorum(&mut self, view: &ChainView<'_>) {
+    /// Suspends an active process that has lost its quorum or its trusted state. After a pause that outlasts a session,
+    /// which `was_paused` tells, the ends of its sessions can still be queued.
+    pub(super) fn check_quorum(&mut self, view: &ChainView<'_>, was_paused: bool) {
         let set = view.validator_set;
         let is_connected = self.connected_term == Some(self.open_term)
             || set.is_quorum(set.sum_stake(self.find_peer_seats(set, |process| process.is_vouching)));
         self.connected_term = is_connected.then_some(self.open_term);
-        if self.is_active() && !(view.is_trusted && (is_connected || set.is_quorum(self.sum_vouching_stake(set)))) {
+        let has_quorum = || !was_paused && (is_connected || set.is_quorum(self.sum_vouching_stake(set)));
+        if self.is_active() && !(view.is_trusted && has_quorum()) {
             tracing::warn!(
                 view.is_trusted,
                 "signing is suspended until a quorum is reachable and the state is trusted"

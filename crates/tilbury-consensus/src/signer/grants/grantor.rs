@@ -6,11 +6,14 @@ use tilbury_types::{BlsPublicKey, BlsSignature, Height, NetworkKey};
 
 use super::{Arrival, ExcludedPaths, Grant, GrantMessage, GrantRequest};
 use crate::signer::processes::{Process, ProcessId};
-use crate::signer::timeouts::SignerTimeouts;
+use crate::signer::timeouts::{SESSION_TIMEOUT_US, SignerTimeouts};
 use crate::signer::{SignerEffect, Witness};
 
-/// The silence timeout of the network layer: the longest time for which a peer counts a session that has ended here.
-const SESSION_TIMEOUT_US: u64 = 3_000_000;
+/// Time without a status after which the end of a session may not reach the peer. The network layer lets another process
+/// replace a session only after a longer silence.
+const LINK_FAILURE_SILENCE_US: u64 = 700_000;
+/// The longest time by which the two directions of a failed link carried their last messages apart.
+const LINK_FAILURE_SKEW_US: u64 = 500_000;
 /// The largest difference between this node's clock and that of a request. It limits replays of a stopped process.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
 
@@ -24,6 +27,14 @@ struct IssuedGrant {
     relays: BTreeMap<NetworkKey, bool>,
 }
 
+/// The times until which an ended session excludes other processes with its key.
+#[derive(Debug)]
+struct EndedSession {
+    grant_end_us: u64,
+    /// Zero if the link was working, as at a restart of the peer.
+    session_end_us: u64,
+}
+
 #[derive(Debug)]
 pub(crate) struct Grantor {
     timeouts: SignerTimeouts,
@@ -31,8 +42,8 @@ pub(crate) struct Grantor {
     /// The time until which a grant of this node's previous process can be open.
     inherited_end_us: u64,
     grants: BTreeMap<BlsPublicKey, IssuedGrant>,
-    /// The processes that can still count an ended session, each with the end of that time.
-    ended_sessions: BTreeMap<(BlsPublicKey, Option<ProcessId>), u64>,
+    /// The processes that can still count an ended session.
+    ended_sessions: BTreeMap<(BlsPublicKey, Option<ProcessId>), EndedSession>,
     /// Relays by their seated key. All others share one entry.
     excluded_relays: ExcludedPaths<Option<BlsPublicKey>>,
 }
@@ -61,7 +72,7 @@ impl Grantor {
     }
 
     /// Returns whether a process with `vote_key` other than `process_id` can hold a grant of this node.
-    pub(crate) fn has_conflicting_grant(&self, now_us: u64, vote_key: &BlsPublicKey, process_id: ProcessId) -> bool {
+    fn has_conflicting_grant(&self, now_us: u64, vote_key: &BlsPublicKey, process_id: ProcessId) -> bool {
         let is_conflicting = |issued: &IssuedGrant| {
             self.is_open(now_us, issued) && ProcessId::from_request_id(&issued.grant.request.request_id) != process_id
         };
@@ -69,21 +80,41 @@ impl Grantor {
     }
 
     pub(crate) fn record_session_end(&mut self, now_us: u64, process: &Process) {
-        self.ended_sessions.retain(|_, end_us| now_us < *end_us);
+        self.ended_sessions.retain(|_, ended| now_us < ended.grant_end_us);
         if let Some(vote_key) = process.vote_key.filter(|_| process.can_count_session()) {
-            self.ended_sessions.insert((vote_key, process.id), now_us + SESSION_TIMEOUT_US);
+            let failure_us = process.status_us.filter(|status_us| now_us >= status_us + LINK_FAILURE_SILENCE_US);
+            let ended = EndedSession {
+                grant_end_us: now_us + SESSION_TIMEOUT_US,
+                session_end_us: failure_us.map_or(0, |time_us| time_us + LINK_FAILURE_SKEW_US + SESSION_TIMEOUT_US),
+            };
+            self.ended_sessions.insert((vote_key, process.id), ended);
         }
+    }
+
+    /// Iterates over the ended sessions of the processes with `vote_key` other than `process_id`.
+    fn iterate_ended_sessions(
+        &self,
+        vote_key: BlsPublicKey,
+        process_id: ProcessId,
+    ) -> impl Iterator<Item = &EndedSession> {
+        let sessions = self.ended_sessions.range((vote_key, None)..).take_while(move |((key, _), _)| *key == vote_key);
+        sessions.filter(move |((_, id), _)| *id != Some(process_id)).map(|(_, ended)| ended)
+    }
+
+    /// Returns whether this node may vouch for `process_id` in its session.
+    pub(crate) fn may_vouch(&self, now_us: u64, vote_key: BlsPublicKey, process_id: ProcessId) -> bool {
+        !self.has_conflicting_grant(now_us, &vote_key, process_id)
+            && self.iterate_ended_sessions(vote_key, process_id).all(|ended| now_us >= ended.session_end_us)
     }
 
     /// Returns whether a process with `vote_key` other than `process_id` can count a session with this node, or with its
     /// previous process.
     fn has_conflicting_session(&self, arrival: &Arrival<'_>, vote_key: BlsPublicKey, process_id: ProcessId) -> bool {
         let now_us = arrival.time.monotonic_us;
-        let open_sessions = arrival.processes.iterate_with_key(&vote_key).filter(|process| process.can_count_session());
-        let ended_sessions = self.ended_sessions.range((vote_key, None)..).take_while(|((key, _), _)| *key == vote_key);
-        let ended_ids = ended_sessions.filter(|(_, end_us)| now_us < **end_us).map(|((_, id), _)| *id);
+        let mut processes = arrival.processes.iterate_with_key(&vote_key);
         now_us < self.start_us + SESSION_TIMEOUT_US
-            || open_sessions.map(|process| process.id).chain(ended_ids).any(|id| id != Some(process_id))
+            || processes.any(|process| process.can_count_session() && process.id != Some(process_id))
+            || self.iterate_ended_sessions(vote_key, process_id).any(|ended| now_us < ended.grant_end_us)
     }
 
     fn may_grant(&self, arrival: &Arrival<'_>, request: &GrantRequest) -> bool {

@@ -76,6 +76,8 @@ fn statement_that_one_peer_shows_fences_until_the_term_after_the_nonce() {
         let mut network = Network::new(Some(SignerState::default()));
         network.witnesses[3].observe_signature(get_vote_key(0), &sign_statement(0, statement));
         network.run_for(3500);
+        assert_eq!(network.signers[0].get_status(), Fenced);
+        network.run_for(1500);
         let signer = &mut network.signers[0];
         assert_eq!((signer.get_status(), signer.get_fence_end_term()), (Fenced, None));
         signer.observe_final_operation(&network.operations[0], Height(7));
@@ -222,6 +224,70 @@ fn duplicate_does_not_collect_confirmations_from_successive_reconnections() {
         network.run_for(500);
     }
     assert_eq!(network.get_statuses(), [Active, DuplicateKey]);
+}
+
+/// Process 0 signs with seats 1 and 2. Its copy with the same network key has the session of seat 3.
+fn start_with_waiting_copy() -> Network {
+    let mut network = Network::new(Some(SignerState::default()));
+    network.set_links(0, [3], false);
+    network.set_links(DUPLICATE, [3], true);
+    network.run_for(4000);
+    assert_eq!(network.get_statuses(), [Active, Starting]);
+    network
+}
+
+/// Gives the copy the session of seat 2, which process 0 counts for a further `remaining_ms`.
+fn assert_takeover_waits(mut network: Network, remaining_ms: u64) {
+    network.set_session(2, 0, false);
+    network.set_links(DUPLICATE, [2], true);
+    network.run_for(remaining_ms);
+    assert_eq!([0, DUPLICATE].map(|index| network.signers[index].can_sign(Term(1))), [true, false]);
+    network.set_session(0, 2, false);
+    network.run_for(2000);
+    assert_eq!([0, DUPLICATE].map(|index| network.signers[index].can_sign(Term(1))), [false, true]);
+}
+
+#[test]
+fn seat_vouches_for_a_copy_only_once_the_silent_session_has_timed_out_at_its_other_end() {
+    let mut network = start_with_waiting_copy();
+    network.silent_links.insert((0, 2));
+    network.run_for(800);
+    assert_takeover_waits(network, 2200);
+}
+
+#[test]
+fn copy_that_has_seen_another_process_sign_waits_until_its_sessions_have_timed_out() {
+    let mut network = start_with_waiting_copy();
+    network.signers[DUPLICATE].observe_own(&build_vote(0, 6, 1, 1));
+    network.run_for(750);
+    network.signers[DUPLICATE].observe_final_operation(&network.operations[0], Height(7));
+    assert_takeover_waits(network, 3000);
+}
+
+#[test]
+fn process_that_was_paused_signs_nothing_on_its_old_sessions() {
+    let mut network = start_with_waiting_copy();
+    network.paused_process = Some(0);
+    network.set_session(2, 0, false);
+    network.set_links(DUPLICATE, [2], true);
+    network.run_for(4000);
+    network.paused_process = None;
+    network.run_for(50);
+    assert_eq!([0, DUPLICATE].map(|index| network.signers[index].can_sign(Term(0))), [false, true]);
+}
+
+#[test]
+fn fence_that_the_watermarks_have_passed_is_not_reported_during_a_sync() {
+    for (vote_term, round_term, expected) in [(2, 3, Fenced), (3, 3, Starting), (2, 4, Starting)] {
+        let mut network = Network::new(Some(SignerState {
+            fence: Some(Fence::UntilTerm(Term(3))),
+            vote_watermark: VoteWatermark::from_statement(&build_vote(vote_term, 500, 1, 1)),
+            round_watermark: Some(build_round(round_term, 900)),
+            ..SignerState::default()
+        }));
+        network.run_for(500);
+        assert_eq!(network.signers[0].get_status(), expected);
+    }
 }
 
 #[test]

@@ -24,6 +24,9 @@ pub(super) struct Network {
     /// Every message about a grant that was sent.
     pub(super) grant_messages: Vec<GrantMessage>,
     pub(super) filter_grant_message: GrantFilter,
+    /// The pairs of a sender and a recipient between which no status arrives.
+    pub(super) silent_links: BTreeSet<(usize, usize)>,
+    pub(super) paused_process: Option<usize>,
     seat_indices: Vec<usize>,
     links: BTreeSet<(usize, usize)>,
     terms: Terms,
@@ -44,6 +47,8 @@ impl Network {
             operations: Vec::new(),
             grant_messages: Vec::new(),
             filter_grant_message: Box::new(|_, _| true),
+            silent_links: BTreeSet::new(),
+            paused_process: None,
             seat_indices: Vec::new(),
             links: BTreeSet::new(),
             terms: Terms::new(None),
@@ -116,11 +121,14 @@ impl Network {
     pub(super) fn run_for(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms / STEP_MS {
             self.now_ms += STEP_MS;
-            for &(from, to) in &self.links {
+            for &(from, to) in self.links.difference(&self.silent_links) {
                 let is_signing = self.signers[from].is_signing(Term(0));
-                self.signers[to].observe_status(to_peer(from), is_signing);
+                self.signers[to].observe_status(1000 * self.now_ms, to_peer(from), is_signing);
             }
-            (0..self.signers.len()).for_each(|index| self.poll_signer(index));
+            let paused_process = self.paused_process;
+            (0..self.signers.len())
+                .filter(|index| Some(*index) != paused_process)
+                .for_each(|index| self.poll_signer(index));
         }
     }
 
