@@ -170,7 +170,8 @@ impl Progress {
                 commit.block.height > self.committed_height && parameters.get_term(commit.block.height) == commit.term
             }
             Claim::Justification(vote) => {
-                vote.term == self.round.term && self.base_height.is_some_and(|height| vote.target.height > height)
+                let raises_base = self.base_height.is_some_and(|height| vote.target.height > height);
+                vote.term > self.round.term || (vote.term == self.round.term && raises_base)
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use tilbury_types::{
     Attestation, BlockId, CommitVote, FinalityCertificate, FinalityProof, FinalizedTip, NetworkKey, Operation,
-    SeatIndex, Statement, Term,
+    PROTOCOL_VERSION_1, SeatIndex, Statement, Term,
 };
 
 use super::Consensus;
@@ -219,6 +219,13 @@ impl Consensus {
         if let Some(quorum) = tip.proof.as_ref().and_then(|proof| Quorum::from_proof(&parameters, proof)) {
             let quorum = Verified::from_log(quorum);
             self.observe_signers(&quorum);
+            // The last version 1 votes can have this proof's target as their source, and no other record may be left.
+            if let Claim::Attestation(vote) = quorum.claim
+                && tip.header.protocol_version == PROTOCOL_VERSION_1
+            {
+                let justification = Quorum { claim: Claim::Justification(vote), signature: quorum.signature.clone() };
+                self.pending.insert(Verified::from_log(justification), None);
+            }
             if matches!(quorum.claim, Claim::Attestation(vote) if vote.get_finalized_height(&parameters) == Some(height))
             {
                 self.votes.record_attestation(height, quorum);

@@ -65,6 +65,28 @@ fn a_base_below_the_source_of_the_last_vote_is_not_acked() {
 }
 
 #[test]
+fn a_validator_without_its_log_acks_the_base_of_its_import_or_of_the_last_finality_proof() {
+    let (chain, finalized_height) = (build_old_chain(ROOT_HEIGHT + 5), ROOT_HEIGHT + 2);
+    let link = Vote { source: chain[finalized_height + 1].get_id(), ..chain[finalized_height + 3].to_vote() };
+    for (imported_link, base) in [(None, &chain[finalized_height + 1]), (Some(link), &chain[finalized_height + 3])] {
+        let source_height = base.get_id().height;
+        let version_1_watermark =
+            Some(Version1Watermark { term: Term(1), source_height, target_height: source_height.next() });
+        let disk = RestoredState {
+            state: StateRecord { quorums: Vec::from_iter(imported_link.map(Claim::Justification).map(sign_quorum)) },
+            signer_state: Some(SignerState { version_1_watermark, ..SignerState::default() }),
+            ..TestNode::build_disk(LagState::default())
+        };
+        let mut node = TestNode::start(Some(0), disk, 40 * SLOT_MS);
+        node.serve_blocks(&chain);
+        let tip = build_tip(&chain, finalized_height, build_proof(&chain, finalized_height), LagState::default());
+        node.submit_input(Input::Synced(Box::new(tip)));
+        node.send_message(1, Message::Block(base.0.clone()));
+        assert!(node.find_ack_time_ms(base, ROOT_HEIGHT as u64 + 1).is_some(), "{imported_link:?}");
+    }
+}
+
+#[test]
 fn the_attestation_of_the_base_survives_a_restart_and_reaches_peers() {
     let chain = build_old_chain(5);
     let vote = Vote { source: chain[3].get_id(), ..chain[5].to_vote() };
