@@ -196,7 +196,10 @@ impl Consensus {
             status.progress.lacks(&self.tree.parameters, claim)
                 && self.retransmitter.is_quorum_due(self.time.monotonic_us, claim)
         };
-        let quorums: Vec<Quorum> = self.iterate_record().filter(|quorum| is_due(&quorum.claim)).cloned().collect();
+        // A node that recovers its signer must learn of decided blocks, even if this node has lost them.
+        let waiting_quorums = self.iterate_waiting_record().filter(|quorum| quorum.claim.is_deciding());
+        let quorums: Vec<Quorum> =
+            self.iterate_record().chain(waiting_quorums).filter(|quorum| is_due(&quorum.claim)).cloned().collect();
         quorums.into_iter().for_each(|quorum| self.send_response(peer, Message::Quorum(quorum)));
         let (finished_round, execution_ms) = (self.rounds.get_finished_id(), self.execution_timer.get_average_ms());
         self.peers.record_status(self.time, OwnPace { finished_round, execution_ms }, peer, status)

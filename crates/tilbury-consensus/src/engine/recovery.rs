@@ -4,6 +4,7 @@
 use tilbury_types::{Height, NetworkKey, SeatIndex};
 
 use super::Consensus;
+use crate::message::PeerStatus;
 use crate::quorum::RoundId;
 use crate::recovery::{CompletedRecovery, RecoveryObstacle, RecoveryOutcome, RecoveryRequest};
 use crate::signer::{RoundWatermark, SigningStatus};
@@ -39,10 +40,12 @@ impl Consensus {
     pub(super) fn advance_recovery(&mut self) {
         let Some(mut recovery) = self.recovery.take() else { return };
         recovery.was_fenced |= self.signer.get_status() == SigningStatus::Fenced;
-        for (peer, progress) in self.peers.iterate_progress() {
+        for (peer, &PeerStatus { progress, stored_round, .. }) in self.peers.iterate_statuses() {
             recovery.finalized_claim = recovery.finalized_claim.max(Some((progress.finalized_height, peer)));
             recovery.decided_claim = recovery.decided_claim.max(Some((progress.decided_height, peer)));
-            recovery.round_claim = recovery.round_claim.max(Some((progress.round, peer)));
+            // After the loss of its log, a peer's quorums can be of a term whose set this node does not know.
+            let round = stored_round.into_iter().fold(progress.round, RoundId::max);
+            recovery.round_claim = recovery.round_claim.max(Some((round, peer)));
         }
         let outcome = self.check_recovery(&mut recovery);
         if matches!(outcome, Ok(_) | Err(RecoveryObstacle::NotFenced)) {

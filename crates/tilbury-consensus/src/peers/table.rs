@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tilbury_types::{BlsPublicKey, Height, NetworkKey, SeatIndex, SignerBitmap, Stake, Term, Time};
 
 use crate::message::PeerStatus;
-use crate::quorum::{Progress, RoundId};
+use crate::quorum::RoundId;
 use crate::status::SeatPeer;
 use crate::terms::{TermSet, Terms};
 use crate::timing::Timeouts;
@@ -108,9 +108,9 @@ impl Peers {
         self.is_recent(now_us, Some(*received_at_us)).then_some(status.progress.finalized_height)
     }
 
-    /// Iterates over the progress in the latest status of each peer.
-    pub(crate) fn iterate_progress(&self) -> impl Iterator<Item = (NetworkKey, Progress)> {
-        self.iter().filter_map(|(key, peer)| Some((key, peer.status.as_ref()?.1.progress)))
+    /// Iterates over the latest status of each peer.
+    pub(crate) fn iterate_statuses(&self) -> impl Iterator<Item = (NetworkKey, &PeerStatus)> {
+        self.iter().filter_map(|(key, peer)| Some((key, &peer.status.as_ref()?.1)))
     }
 
     /// Returns the time from which the silence of `vote_key` is measured.

@@ -64,12 +64,16 @@ fn only_seat_of_its_own_set_is_not_recovered_without_a_peer() {
 
 #[test]
 fn unproven_claim_prevents_a_recovery_also_after_it_has_ended() {
-    let edits: [fn(&mut Progress); 3] =
-        [|it| it.finalized_height.0 += 1, |it| it.decided_height.0 += 1, |it| it.round = it.round.next()];
-    for edit_progress in edits {
+    let edits: [fn(&mut PeerStatus); 4] = [
+        |it| it.progress.finalized_height.0 += 1,
+        |it| it.progress.decided_height.0 += 1,
+        |it| it.progress.round = it.progress.round.next(),
+        |it| it.stored_round = Some(it.progress.round.next()),
+    ];
+    for edit_status in edits {
         let mut node = start_recovery(false);
         let mut status = node.get_last_status().clone();
-        edit_progress(&mut status.progress);
+        edit_status(&mut status);
         node.send_message(6, Message::Status(Box::new(status)));
         assert_eq!(finish_recovery(node), Err(RecoveryObstacle::UnprovenClaim(get_peer(6))));
     }
@@ -153,6 +157,14 @@ fn restored_block_is_written_to_the_log_before_its_child() {
         _ => None,
     });
     assert_eq!(writes.concat(), [chain[1].0.clone(), chain[2].0.clone()]);
+}
+
+#[test]
+fn node_shows_a_restored_decision_whose_block_it_has_lost() {
+    let decision = build_chain(2)[2].to_decision(2);
+    let state = StateRecord { quorums: vec![decision.clone()] };
+    let node = TestNode::start(Some(0), RestoredState { state, ..TestNode::build_disk(LagState::NEW_CHAIN) }, 0);
+    assert!(node.list_messages_to(1).contains(&Message::Quorum(decision)));
 }
 
 #[test]
