@@ -75,7 +75,10 @@ pub(crate) async fn start_with_recovery(
     let signer_locked_at_us = crate::clock::get_monotonic_us();
     let (mut writer, recovered) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
     if config.storage.archive {
+        writer.log.check_complete()?;
         writer.log.mark_as_archive();
+    } else if let Err(error) = writer.log.check_complete() {
+        tracing::warn!(%error, "the block log starts after a lost file");
     }
     let (events, replay_window_ms) = gateway.map(|role| (role.events, role.receipt_retention_ms)).unzip();
     let sync_config = build_sync_config(&config, &genesis, &writer.stores, replay_window_ms.unwrap_or(0))?;
