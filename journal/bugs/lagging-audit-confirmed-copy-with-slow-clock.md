@@ -10,5 +10,6 @@
   payment first [waits for four more](slow-clock-in-stall-repeated-payment.md).
 - **Cost:** About 3 s for the first payment of a new database whose clock is over 1 s behind.
 - **Limit:** If every gateway keeps a lag that equals the clock's error, the inputs are those of a correct start at an earlier time.
-  A restart between the lagging audit and the payment loses the monotonic time of the first start.
+- **Wrong guess:** The first fix kept the start in memory, and a tester defeated it with a restart. The database now stores the
+  start's local time, since even a slow clock measures the elapsed time.
 - **Test:** `lagging_audit_on_a_slow_clock_does_not_make_an_old_payment_new`.

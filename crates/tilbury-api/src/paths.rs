@@ -43,6 +43,8 @@ pub const SUBSCRIPTION: &str = "/v1/subscribe";
 pub const FINALITY_PROOF: &str = "/v1/proofs/finality";
 /// `GET`: binary `Proof::Handoff` for the set of `term`.
 pub const HANDOFF_PROOF: &str = "/v1/proofs/handoff/{term}";
+/// `GET` with an [`crate::AnchorQuery`]: binary `AncestryProof`.
+pub const ANCESTRY_PROOF: &str = "/v1/proofs/ancestry/{height}";
 /// `GET` with a [`crate::CatchUpQuery`]: binary `tilbury_light::CatchUpPage`.
 pub const CATCH_UP: &str = "/v1/proofs/catch-up";
 /// `GET` with an [`crate::AnchorQuery`]: binary `Proof::Payment` for the receipt of transaction `id`.

@@ -118,10 +118,16 @@ impl ConsumerDatabase {
         let directory_bytes = directory.as_ref().map(|directory| directory.as_os_str().as_bytes());
         transaction.execute("UPDATE consumer SET marker_directory = ?", [directory_bytes])?;
         database.markers = Markers::locate(&transaction, path)?;
+        if setup.first_sequence.is_none() && previous_marker.is_none() && database.read_origin()? == Origin::Confirmed {
+            database.markers.check_other_databases(&transaction)?;
+        }
         database.markers.compare_other_databases(&transaction)?;
         let newer_markers = previous_marker.into_iter().chain(database.markers.find_newer_marker(&transaction)?);
         let newer_marker = newer_markers.max_by(|first, second| first.progress.cmp(&second.progress));
         database.pending_skip = database.confirm_position::<H>(newer_marker, setup.first_sequence)?;
+        if setup.first_sequence.is_some() {
+            database.write_undated_start(None)?;
+        }
         let pending_first_sequence = database.pending_skip.as_ref().map_or(0, |range| range.end() + 1);
         transaction.execute("UPDATE consumer SET pending_first_sequence = ?", [pending_first_sequence])?;
         H::handle_start(&transaction, ranges::read_first_unprocessed_sequence(&transaction)?)?;
@@ -235,6 +241,14 @@ impl ConsumerDatabase {
     pub(super) fn record_creation_time(&self, time_ms: u64) -> rusqlite::Result<()> {
         let update = "UPDATE consumer SET creation_time_ms = ? WHERE creation_time_ms IS NULL";
         self.connection.execute(update, [time_ms]).map(drop)
+    }
+
+    pub(super) fn read_undated_start(&self) -> rusqlite::Result<Option<u64>> {
+        self.connection.query_row("SELECT undated_start_time_ms FROM consumer", [], |row| row.get(0))
+    }
+
+    pub(super) fn write_undated_start(&self, time_ms: Option<u64>) -> rusqlite::Result<()> {
+        self.connection.execute("UPDATE consumer SET undated_start_time_ms = ?", [time_ms]).map(drop)
     }
 
     pub(super) fn mark_confirmed(&self) -> rusqlite::Result<()> {

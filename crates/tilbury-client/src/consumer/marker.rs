@@ -184,7 +184,7 @@ impl Markers {
 
     /// Treats `database` as a copy if a database at another path has continued its lane, as after a trial start of a backup.
     pub(super) fn compare_other_databases(&self, database: &Connection) -> Result<(), StorageError> {
-        for progress in self.list_further_databases(&Progress::read(database)?) {
+        for (progress, _) in self.list_further_databases(&Progress::read(database)?) {
             mark_as_copy(database)?;
             if database.execute("UPDATE consumer_effects SET revision = ?1 WHERE revision < ?1", [progress.revision])?
                 > 0
@@ -195,8 +195,21 @@ impl Markers {
         Ok(())
     }
 
-    /// Returns the progress of each database at another path that has continued the lane beyond `own_progress`.
-    fn list_further_databases(&self, own_progress: &Progress) -> Vec<Progress> {
+    /// Fails if a database at another path has processed the next payment of `database`.
+    pub(super) fn check_other_databases(&self, database: &Connection) -> Result<(), StorageError> {
+        let stored = Progress::read(database)?;
+        match self.list_further_databases(&stored).into_iter().max() {
+            Some((progress, path)) if progress.next_sequence > stored.next_sequence => {
+                let processed_next_sequence = progress.next_sequence;
+                Err(NewerMarker { path, progress: Progress { gaps: None, ..progress }, processed_next_sequence }
+                    .into_error())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns the progress and the marker of each database at another path that has continued the lane beyond `own_progress`.
+    fn list_further_databases(&self, own_progress: &Progress) -> Vec<(Progress, PathBuf)> {
         let Some(second) = &self.second else { return Vec::new() };
         // `write_progress` reports a directory that is inaccessible.
         let entries = second.path.parent().into_iter().flat_map(std::fs::read_dir).flatten().flatten();
@@ -204,12 +217,14 @@ impl Markers {
             .filter(|entry| {
                 entry.file_name().as_bytes().starts_with(self.lane_prefix.as_bytes()) && entry.path() != second.path
             })
-            .filter_map(|entry| MarkerFile { path: entry.path(), lane_id: second.lane_id }.read_progress().ok())
+            .filter_map(|entry| {
+                MarkerFile { path: entry.path(), lane_id: second.lane_id }.read_progress().ok().zip(Some(entry.path()))
+            })
             // A predecessor that stopped at an earlier payment has a revision of its own.
-            .filter(|it| {
+            .filter(|(it, _)| {
                 it.next_sequence >= own_progress.next_sequence || it.settled_count > own_progress.settled_count
             })
-            .filter(|progress| progress.is_ahead_of(own_progress))
+            .filter(|(progress, _)| progress.is_ahead_of(own_progress))
             .collect()
     }
 

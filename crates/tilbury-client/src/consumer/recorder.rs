@@ -46,7 +46,7 @@ impl Start {
     }
 
     fn subtract_elapsed_time(&self, now_ms: u64) -> u64 {
-        now_ms.saturating_sub(get_monotonic_time_ms() - self.monotonic_time_ms)
+        now_ms.saturating_sub(get_monotonic_time_ms().wrapping_sub(self.monotonic_time_ms))
     }
 }
 
@@ -77,10 +77,20 @@ impl<H: PaymentHandler> Recorder<H> {
             next_sequence - u64::from(database.pending_skip.is_some() && Guard::SkippedPayment.is_enabled());
         let (unix_time_ms, monotonic_time_ms) = (get_unix_time_ms(), get_monotonic_time_ms());
         let unproven_start = Some(Start { next_sequence, unix_time_ms, monotonic_time_ms, finalized_height });
-        let is_undated = database.pending_skip.is_none()
-            && database.read_origin()? == Origin::Unconfirmed { creation_time_ms: None };
-        let undated_start =
-            unproven_start.filter(|_| is_undated && Guard::OldPayment.is_enabled() && Guard::ChainTime.is_enabled());
+        if database.pending_skip.is_none()
+            && database.read_origin()? == (Origin::Unconfirmed { creation_time_ms: None })
+        {
+            database.write_undated_start(Some(unix_time_ms))?;
+        }
+        // Across a restart, only the local clock measures the elapsed time.
+        let to_start = |time_ms| {
+            let monotonic_time_ms = monotonic_time_ms.wrapping_sub(unix_time_ms.saturating_sub(time_ms));
+            Start { next_sequence, unix_time_ms: time_ms, monotonic_time_ms, finalized_height }
+        };
+        let undated_start = database
+            .read_undated_start()?
+            .map(to_start)
+            .filter(|_| Guard::OldPayment.is_enabled() && Guard::ChainTime.is_enabled());
         Ok((
             Self { database, handler, unproven_start, undated_start, clock, window: next_sequence..=u64::MAX },
             first_requested,
@@ -169,7 +179,7 @@ impl<H: PaymentHandler> Recorder<H> {
         let Some(EventKind::Receipts(verified)) = events.first().map(|event| &event.kind) else { return Ok(()) };
         if verified.get_block().get_timestamp_ms() > start.subtract_elapsed_time(self.clock.compute_lower_bound_ms()) {
             self.undated_start = None;
-            return Ok(());
+            return Ok(self.database.write_undated_start(None)?);
         }
         mark_as_copy(&self.database.connection)?;
         Err(PositionError::Unconfirmed { next_sequence: start.next_sequence }.into())

@@ -72,6 +72,7 @@ fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
 }
 
 /// `pending_first_sequence` is the operator's first sequence number until a proof confirms it, and otherwise zero.
+/// `undated_start_time_ms` is the local time of the first start of a new or copied database, until its first payment.
 /// `gateway_urls` has a line for each gateway of the latest start, without credentials. The
 /// modules `effects`, `operator_keys` and `refunds` describe the tables.
 fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
@@ -80,6 +81,7 @@ fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
         ALTER TABLE consumer ADD COLUMN gateway_urls TEXT NOT NULL DEFAULT '';
         ALTER TABLE consumer ADD COLUMN pending_first_sequence INTEGER NOT NULL DEFAULT 0;
         ALTER TABLE consumer ADD COLUMN requested_audit_time_ms INTEGER NOT NULL DEFAULT 0;
+        ALTER TABLE consumer ADD COLUMN undated_start_time_ms INTEGER;
         CREATE TABLE consumer_effects (revision INTEGER NOT NULL, checksum INTEGER) STRICT;
         INSERT INTO consumer_effects VALUES (0, NULL);
         CREATE TABLE unknown_acceptances (sequence INTEGER PRIMARY KEY) STRICT;

@@ -18,7 +18,7 @@ pub(crate) fn can_start_from_checkpoint(light_client: &LightClient) -> bool {
 }
 
 /// Returns a client of the chain of `light_client` that trusts `header`, with the validator set from `gateway`.
-async fn fetch_trusted_state(
+pub(super) async fn fetch_trusted_state(
     gateway: &Gateway,
     light_client: &LightClient,
     header: Header,

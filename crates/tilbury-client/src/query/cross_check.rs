@@ -7,16 +7,19 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tilbury_api::{ApiError, ErrorCode, paths};
 use tilbury_light::{LightClient, VerifiedClaim, VerifyError};
-use tilbury_types::{Height, Proof};
-use tokio::time::{Instant, sleep};
+use tilbury_types::{HeaderProof, Height, Proof};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::checkpoint::fetch_trusted_state;
 use super::{POLL_INTERVAL, QueryClient, QueryConfig};
 use crate::error::Failure;
-use crate::gateway::is_ahead;
+use crate::gateway::{create_backoff, is_ahead};
 use crate::{ClientError, Gateway, GatewayError, GatewayPool, get_unix_time_ms, limit_response_time};
 
 /// Maximum number of blocks that a subscription or a search compares at the same time.
 pub(crate) const MAX_CROSS_CHECK_COUNT: usize = 32;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 /// Why a gateway has not confirmed a block.
 enum ComparisonError {
@@ -50,11 +53,25 @@ impl QueryClient {
         claim: &VerifiedClaim,
         is_selected: impl Fn(usize) -> bool,
     ) -> Result<Vec<(String, GatewayError)>, ClientError> {
+        self.run_comparisons(claim, is_selected, false).await
+    }
+
+    async fn run_comparisons(
+        &mut self,
+        claim: &VerifiedClaim,
+        is_selected: impl Fn(usize) -> bool,
+        is_confirmation: bool,
+    ) -> Result<Vec<(String, GatewayError)>, ClientError> {
         let (client, mut failures) = (&self.create_comparison(), Vec::new());
-        let gateways = client.pool.get_gateways().iter().enumerate().filter(|(index, _)| is_selected(*index));
-        let mut comparisons: FuturesUnordered<_> = gateways
-            .map(|(index, gateway)| client.compare_gateway(gateway, claim).map(move |it| (index, it)))
-            .collect();
+        let compare_gateway = |index| async move {
+            let gateway = client.pool.get_gateway(index);
+            match is_confirmation {
+                true => (index, client.confirm_at_gateway(gateway, claim).await),
+                false => (index, client.compare_gateway(gateway, claim).await),
+            }
+        };
+        let mut comparisons: FuturesUnordered<_> =
+            (0..client.pool.get_gateways().len()).filter(|index| is_selected(*index)).map(compare_gateway).collect();
         while let Some((index, result)) = comparisons.next().await {
             match result {
                 Ok(()) => {}
@@ -70,12 +87,9 @@ impl QueryClient {
     }
 
     /// Compares `claim` with every gateway except `source_index`, which has proven it, before the caller acts on
-    /// it. Returns the state, which a conflict has frozen. No gateway can delay the result beyond two response timeouts:
-    /// one for its block to become final, and one for the comparison of a lower block.
+    /// it. Returns the state, which a conflict has frozen. See [`Comparison::confirm_at_gateway`] for its duration.
     pub(crate) async fn confirm_claim(mut self, claim: VerifiedClaim, source_index: Option<usize>) -> LightClient {
-        let timeout = self.config.response_timeout.saturating_mul(2);
-        let _ =
-            tokio::time::timeout(timeout, self.cross_check_claim(&claim, |index| Some(index) != source_index)).await;
+        let _ = self.run_comparisons(&claim, |index| Some(index) != source_index, true).await;
         self.light_client
     }
 
@@ -98,37 +112,110 @@ struct Comparison {
 }
 
 impl Comparison {
-    /// Compares `claim` with the block of `gateway`, for which it waits if the gateway is about to finalize it.
+    /// Compares `claim` with the chain of `gateway` once.
     async fn compare_gateway(&self, gateway: &Gateway, claim: &VerifiedClaim) -> ComparisonResult<()> {
-        let (height, deadline) = (claim.get_header().height, Instant::now() + self.config.response_timeout);
+        match self.fetch_highest_claim(gateway, claim).await? {
+            (_, None) => Ok(()),
+            (lower_claim, Some(error)) => {
+                self.compare_lower_claim(gateway, claim, &lower_claim).await.and(Err(error.into()))
+            }
+        }
+    }
+
+    /// As [`Self::compare_gateway`], but `gateway` has only two response timeouts for its block: one for `claim` to become
+    /// final there, and one for a lower block. A lower block that it proves must be an ancestor of `claim`. The gateway of a
+    /// longer fork can withhold the proof of the opposite, so the call waits for a proof, or until `gateway` has caught up.
+    async fn confirm_at_gateway(&self, gateway: &Gateway, claim: &VerifiedClaim) -> ComparisonResult<()> {
+        let (limit, mut delays) =
+            (self.config.response_timeout.saturating_mul(2), create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
         loop {
+            let result = timeout(limit, self.fetch_highest_claim(gateway, claim)).await;
+            let (lower_claim, Some(_)) = result.map_err(|_| GatewayError::Timeout(limit))?? else { return Ok(()) };
+            if timeout(limit, self.compare_lower_claim(gateway, claim, &lower_claim)).await.unwrap_or(Ok(false))? {
+                return Ok(());
+            }
+            let (height, lower_height) = (claim.get_header().height, lower_claim.get_header().height);
+            tracing::warn!(%gateway, %height, %lower_height, "waiting: no gateway proves that this one's lower block is an ancestor");
+            sleep(delays.next().unwrap_or_default()).await;
+        }
+    }
+
+    /// Returns the block of `gateway` at the height of `claim`, for which it waits if the gateway is about to finalize it, or
+    /// else its lower finalized block and its refusal. The two headers do not contradict each other.
+    async fn fetch_highest_claim(
+        &self,
+        gateway: &Gateway,
+        claim: &VerifiedClaim,
+    ) -> ComparisonResult<(VerifiedClaim, Option<GatewayError>)> {
+        let (height, deadline) = (claim.get_header().height, Instant::now() + self.config.response_timeout);
+        let (other_claim, refusal) = loop {
             let error = match self.fetch_claim(gateway, height).await {
                 Err(ComparisonError::Unproven(
                     error @ GatewayError::Refused(ApiError { code: ErrorCode::NotFinal, .. }),
                 )) => error,
-                result => return self.compare_claims(claim, &result?),
+                result => break (result?, None),
             };
             let status = limit_response_time(self.config.response_timeout, gateway.fetch_status()).await?;
             if is_ahead(height, status.finalized_height) || deadline <= Instant::now() {
-                let lower_claim = self.fetch_claim(gateway, status.finalized_height.min(height)).await?;
-                self.compare_lower_claim(gateway, &lower_claim).await?;
-                return self.compare_claims(claim, &lower_claim).and(Err(error.into()));
+                let other_claim = self.fetch_claim(gateway, status.finalized_height.min(height)).await?;
+                break (other_claim, (status.finalized_height < height).then_some(error));
             }
             sleep(POLL_INTERVAL).await;
-        }
+        };
+        self.compare_claims(claim, &other_claim).map(|()| (other_claim, refusal))
     }
 
-    /// Compares `claim` of `gateway` with the block of each other gateway at its height.
-    async fn compare_lower_claim(&self, gateway: &Gateway, claim: &VerifiedClaim) -> ComparisonResult<()> {
-        let mut requests: FuturesUnordered<_> =
-            self.list_other_gateways(gateway).map(|other| self.fetch_claim(other, claim.get_header().height)).collect();
-        while let Some(result) = requests.next().await {
+    /// Compares `lower_claim` of `gateway` with the blocks of the other gateways at its height, and returns whether one
+    /// proves that it is an ancestor of `claim`.
+    async fn compare_lower_claim(
+        &self,
+        gateway: &Gateway,
+        claim: &VerifiedClaim,
+        lower_claim: &VerifiedClaim,
+    ) -> ComparisonResult<bool> {
+        let (height, mut requests) = (lower_claim.get_header().height, FuturesUnordered::new());
+        for other in self.list_other_gateways(gateway) {
+            requests.push(async move {
+                match self.fetch_ancestor_claim(other, claim, height).await {
+                    Some(ancestor) => (Ok(ancestor), true),
+                    None => (self.fetch_claim(other, height).await, false),
+                }
+            });
+        }
+        while let Some((result, is_ancestor)) = requests.next().await {
             match result {
                 Err(ComparisonError::Unproven(_)) => {}
-                result => self.compare_claims(&result?, claim)?,
+                result => self.compare_claims(&result?, lower_claim)?,
+            }
+            if is_ancestor {
+                return Ok(true);
             }
         }
-        Ok(())
+        Ok(false)
+    }
+
+    /// Returns the ancestor of `claim` at `height`, if `gateway` proves it.
+    async fn fetch_ancestor_claim(
+        &self,
+        gateway: &Gateway,
+        claim: &VerifiedClaim,
+        height: Height,
+    ) -> Option<VerifiedClaim> {
+        let (header, mut verifier) = (claim.get_header(), self.light_client.clone());
+        let path = format!("{}?anchor_height={}", paths::fill_path(paths::ANCESTRY_PROOF, height), header.height);
+        let proof = limit_response_time(self.config.response_timeout, gateway.fetch_binary(&path)).await.ok()?;
+        if verifier.get_finalized().get_header() != header {
+            verifier = limit_response_time(
+                self.config.response_timeout,
+                fetch_trusted_state(gateway, &verifier, header.clone()),
+            )
+            .await
+            .ok()?;
+        }
+        // An ancestry path has no signature, so it does not expire.
+        let time_ms = verifier.get_finalized().get_timestamp_ms();
+        let ancestor = verifier.verify_header(&HeaderProof::Ancestry(proof), time_ms).ok()?;
+        (ancestor.get_height() == height).then(|| verifier.create_claim(&ancestor))
     }
 
     fn compare_claims(&self, first: &VerifiedClaim, second: &VerifiedClaim) -> ComparisonResult<()> {

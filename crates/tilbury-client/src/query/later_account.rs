@@ -59,7 +59,8 @@ impl QueryClient {
         let (index, light_client, account) = result?.0;
         let claim = light_client.create_claim(account.get_block());
         let confirmation = self.clone_without_store().confirm_claim(claim, Some(index));
-        self.adopt_light_client(&confirmation.await)?;
+        let Ok(copy) = timeout(block_timeout + response_timeout, confirmation).await else { return Ok(None) };
+        self.adopt_light_client(&copy)?;
         self.adopt_light_client(&light_client)?;
         self.select_gateway(index);
         self.check_usable().map(|()| Some(account))

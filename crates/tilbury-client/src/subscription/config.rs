@@ -34,7 +34,8 @@ pub struct SubscriptionConfig {
     /// is not detected until a later receipt shows the gap.
     pub audit_interval: Option<Duration>,
     /// Whether each receipt and audit waits until every other gateway has been asked for its block. A conflict then freezes
-    /// the state first. A gateway that proves no block delays them by at most twice `response_timeout`.
+    /// the state first. A gateway that proves no block delays them by at most twice `response_timeout`. One that
+    /// proves a lower block delays them until another proves that block to be an ancestor.
     pub is_cross_checked: bool,
     /// Whether the stream continues after receipts that no reachable gateway retains, with an [`crate::EventKind::Gap`].
     /// Set it if you record that event, as [`crate::Consumer`] does. Otherwise the stream waits for such a gateway.

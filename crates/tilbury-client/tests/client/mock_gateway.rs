@@ -33,7 +33,7 @@ pub(crate) enum Fault {
     Silent,
     /// Holds messages and the answers to submissions until the fault changes.
     Paused,
-    /// Refuses each request for a finality proof.
+    /// Refuses each request for a finality or ancestry proof.
     RefusedFinalityProofs,
     /// Answers no request for a finality proof.
     UnansweredFinalityProofs,
@@ -126,6 +126,7 @@ impl MockGateway {
             .route(paths::RECEIPT_PROOFS, get(serve_receipts))
             .route(paths::STREAM_RANGE, get(serve_stream_range))
             .route(paths::FINALITY_PROOF, get(serve_finality))
+            .route(paths::ANCESTRY_PROOF, get(serve_ancestry))
             .route(paths::VALIDATOR_SET, get(serve_validator_set))
             .route(paths::SUBSCRIPTION, get(accept_subscription))
             .with_state(server.clone());
@@ -286,6 +287,18 @@ async fn serve_finality(State(server): SharedServer, Query(query): Query<Finalit
         state.prove_block(height)
     };
     encode(&Proof::Finality(proof)).into_response()
+}
+
+async fn serve_ancestry(
+    State(server): SharedServer,
+    Path(height): Path<Height>,
+    Query(query): Query<tilbury_api::AnchorQuery>,
+) -> Response {
+    let (state, anchor_height) = (server.chain.lock(), query.anchor_height.unwrap());
+    if server.get_fault() == Fault::RefusedFinalityProofs || anchor_height > state.get_finalized_height() {
+        return axum::http::StatusCode::NOT_FOUND.into_response();
+    }
+    encode(&state.blocks.prove_ancestry(height, anchor_height)).into_response()
 }
 
 async fn serve_validator_set(

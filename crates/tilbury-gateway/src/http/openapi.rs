@@ -37,6 +37,7 @@ use super::{chain, governance, proofs, retention, submission, subscription, tran
         transactions::look_up_transactions,
         subscription::open_subscription,
         proofs::get_finality_proof,
+        proofs::get_ancestry_proof,
         proofs::get_handoff_proof,
         proofs::get_catch_up_page,
         proofs::get_payment_proof,

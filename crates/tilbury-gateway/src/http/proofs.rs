@@ -5,7 +5,7 @@ use axum::response::IntoResponse;
 use tilbury_api::{
     AnchorQuery, CatchUpQuery, ErrorCode, FinalityQuery, ReceiptPage, ReceiptStream, ReceiptsQuery, paths,
 };
-use tilbury_types::{AccountProof, Address, HeaderProof, Proof, Term, TransactionId};
+use tilbury_types::{AccountProof, Address, HeaderProof, Height, Proof, Term, TransactionId};
 
 use super::request::{Path, Query};
 use super::response::{Binary, BinaryBody, CACHEABLE};
@@ -40,6 +40,31 @@ pub(super) async fn get_finality_proof(
         }
     };
     Ok(Binary::encode(&Proof::Finality(proof)))
+}
+
+/// Proves that a block is an ancestor of the block at `anchor_height`, by default the finalized one.
+#[utoipa::path(get, path = paths::ANCESTRY_PROOF, tag = "proofs", params(("height" = u64, Path), AnchorQuery),
+    responses((status = 200, description = "Borsh `AncestryProof`", body = BinaryBody, content_type = "application/octet-stream")))]
+pub(super) async fn get_ancestry_proof(
+    State(state): SharedState,
+    Path(height): Path<Height>,
+    Query(query): Query<AnchorQuery>,
+) -> Result<Binary> {
+    let finalized_height = state.prover.tips.get_finalized_tip().header.height;
+    let anchor_height = query.anchor_height.unwrap_or(finalized_height);
+    if height > finalized_height {
+        return Err(Failure::new(
+            ErrorCode::NotFinal,
+            format!("height {height} is above finalized_height {finalized_height}"),
+        ));
+    }
+    if height > anchor_height {
+        return Err(Failure::new(
+            ErrorCode::MalformedRequest,
+            format!("height {height} is above anchor_height {anchor_height}"),
+        ));
+    }
+    Ok(Binary::encode(&*state.prover.prove_ancestry(height, anchor_height).await?))
 }
 
 /// Proves the validator set of a term with the signatures of the previous set.

@@ -20,7 +20,8 @@ use super::{chain, governance, openapi, proofs, retention, status_page, submissi
 use crate::failure::{Failure, Result};
 
 /// The routes whose handler parses the query, and refuses unknown parameters itself.
-const QUERY_PATHS: [&str; 7] = [
+const QUERY_PATHS: [&str; 8] = [
+    paths::ANCESTRY_PROOF,
     paths::CATCH_UP,
     paths::FINALITY_PROOF,
     paths::PAYMENT_PROOF,
@@ -60,6 +61,7 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::SEATS, get(chain::get_seats))
         .route(paths::GENESIS, get(chain::get_genesis))
         .route(paths::OPENAPI, get(openapi::get_document))
+        .route(paths::ANCESTRY_PROOF, get(proofs::get_ancestry_proof))
         // A set change is valid at any age, and a client checks the timestamp of a page's head.
         .route(paths::HANDOFF_PROOF, get(proofs::get_handoff_proof))
         .route(paths::VALIDATOR_SET, get(chain::get_validator_set))

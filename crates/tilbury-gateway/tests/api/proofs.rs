@@ -38,6 +38,10 @@ async fn handoffs_lead_from_genesis_to_a_proof_of_every_height() {
         let Proof::Finality(proof) = chain.get_binary(&path).await else { panic!() };
         assert_eq!(client.verify_finality(&proof, NOW_MS).unwrap().get_height(), height);
     }
+    let proof = tilbury_types::HeaderProof::Ancestry(chain.get_binary("/v1/proofs/ancestry/3?anchor_height=20").await);
+    assert_eq!(client.verify_header(&proof, NOW_MS).unwrap().get_height(), Height(3));
+    assert_eq!(chain.get_error_code("/v1/proofs/ancestry/21").await, ErrorCode::NotFinal);
+    assert_eq!(chain.get_error_code("/v1/proofs/ancestry/3?anchor_height=2").await, ErrorCode::MalformedRequest);
     assert_eq!(chain.get_error_code("/v1/proofs/finality?height=21").await, ErrorCode::NotFinal);
     assert_eq!(chain.get_error_code("/v1/proofs/handoff/3").await, ErrorCode::NotFinal);
     assert_eq!(chain.get_error_code("/v1/proofs/handoff/0").await, ErrorCode::NotFound);

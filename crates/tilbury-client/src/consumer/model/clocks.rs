@@ -83,6 +83,10 @@ fn block_after_a_stall_dates_the_start_of_a_database_whose_clock_is_behind() {
 
 #[test]
 fn lagging_audit_on_a_slow_clock_does_not_make_an_old_payment_new() {
+    [false, true].into_iter().for_each(check_payment_after_lagging_audit);
+}
+
+fn check_payment_after_lagging_audit(is_restarted: bool) {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (path, old_audit) = (directory.path().join("till.db"), chain.prove_account(chain.get_finalized_height()));
     append_payment(&mut chain);
@@ -95,6 +99,10 @@ fn lagging_audit_on_a_slow_clock_does_not_make_an_old_payment_new() {
     let kind = process.verify_message(old_audit).unwrap();
     process.commit_event(kind).unwrap();
     assert!(process.recorder.is_position_proven());
+    if is_restarted {
+        drop(process);
+        process = Process::start(&chain, &path, None).unwrap();
+    }
     let kind = process.verify_message(old_proof).unwrap();
     assert!(process.recorder.needs_later_block(&kind).unwrap());
     let audit = process.verify_message(chain.prove_account(chain.get_finalized_height())).unwrap();

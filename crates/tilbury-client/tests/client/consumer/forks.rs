@@ -162,6 +162,33 @@ async fn payment_that_a_fork_puts_in_a_gap_is_not_paid() {
 }
 
 #[tokio::test]
+async fn payout_of_a_longer_fork_waits_while_its_gateway_withholds_the_comparison() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
+    fork.execute_transfers([build_payout(1000, b"B")]);
+    fork.append_blocks(6);
+    chain.append_blocks(3);
+    let gateways = [MockGateway::start(&fork, Fault::RefusedFinalityProofs), MockGateway::start(&chain, Fault::Silent)];
+    let extend_chain = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        chain.append_blocks(6);
+    };
+    tokio::join!(assert_bridge_freezes(&path, &chain, &gateways), extend_chain);
+}
+
+#[tokio::test]
+async fn gateway_that_is_only_behind_stops_no_payout() {
+    for block_count in [6, 50] {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let gateways = [&chain, &chain.create_fork()].map(|chain| MockGateway::start(chain, Fault::None));
+        chain.append_blocks(block_count);
+        chain.execute_transfers([build_payout(1, b"A")]);
+        let mut bridge = open_consumer(&directory.path().join("partner.db"), &chain, create_pool(&gateways), Bridge);
+        assert_eq!(process_until_audit(&mut bridge).await.unwrap().len(), 1);
+    }
+}
+
+#[tokio::test]
 async fn gateway_that_answers_no_cross_check_stops_no_payout() {
     let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
     let faults = [Fault::None, Fault::UnansweredFinalityProofs, Fault::RefusedFinalityProofs];

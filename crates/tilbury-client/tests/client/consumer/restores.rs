@@ -296,7 +296,8 @@ async fn database_stops_once_a_copy_at_another_path_has_continued_its_lane() {
         let payment_time_ms = chain.lock().get_finalized_time_ms();
         crate::wait_until(|| tilbury_client::get_unix_time_ms() > payment_time_ms).await;
         assert_eq!(run_bridge(active_name, None).await.unwrap(), [1]);
-        assert_unconfirmed(run_bridge(outdated_name, None).await);
+        let error = run_bridge(outdated_name, None).await.unwrap_err().to_string();
+        assert!(error.contains("it is at least 2"), "{error}");
         assert_eq!(run_bridge(active_name, None).await.unwrap(), [0; 0]);
     }
 }
@@ -335,6 +336,25 @@ async fn copy_does_not_report_an_invoice_as_unpaid_that_its_original_can_have_se
         let status = Checkout::open(&copy_path).unwrap().read_invoice(&invoice.reference).unwrap().status;
         assert_eq!(status, [InvoiceStatus::Expired, InvoiceStatus::Unknown][parked_count]);
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a copy on another machine expires a cancelled invoice")]
+async fn known_issue_copy_keeps_the_outcome_of_a_cancelled_invoice() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let ([path, copy_path], invoice) =
+        (["till.db", "copy.db"].map(|name| directory.path().join(name)), build_invoice("A", 5));
+    chain.append_blocks(3);
+    drop(open_database::<Terminal>(&path, &chain, Some(1)).unwrap());
+    Checkout::open(&path).unwrap().open_invoice(&invoice, None).unwrap();
+    Connection::open(&path).unwrap().execute("UPDATE invoices SET expiry_ms = 1", []).unwrap();
+    fs::copy(&path, &copy_path).unwrap();
+    Checkout::open(&path).unwrap().cancel_invoice(&invoice.reference).unwrap();
+    run_consumer(open_database::<Terminal>(&copy_path, &chain, Some(1)).unwrap(), &chain, Terminal::default())
+        .await
+        .unwrap();
+    let status = Checkout::open(&copy_path).unwrap().read_invoice(&invoice.reference).unwrap().status;
+    assert!(status != InvoiceStatus::Expired, "known issue: a copy on another machine expires a cancelled invoice");
 }
 
 #[track_caller]
