@@ -10,6 +10,11 @@ ignored the next payments. A till would have let their invoices expire.
 **Fix.** Both stop if a block counts fewer. That block must follow their start and every block that they have verified,
 because an account proof omits the payments of its own block.
 
-**Cost.** None. Payments that reach the position before the second audit stay undetected.
+**Cost.** Payments that reach the position within the first audits stay undetected. A new client whose clock is behind stops
+wrongly if all its gateways lag, and its message names that cause.
 
-**Test.** `till.test.js`: "a till stops on a chain that has fewer payments"; `scripts/check-c-library`.
+**Test.** `till.test.js`: "a till stops on a chain that has fewer payments" and "a lagging gateway does not stop a new client";
+`scripts/check-c-library`.
+
+**Wrong guess.** The first fix stopped on one gateway's word. A model tester ended both programs with a slow clock and a lagging
+first gateway. They now ask every other gateway first.

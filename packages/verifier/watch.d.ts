@@ -30,7 +30,7 @@ export interface Update {
 
 /**
  * Yields each final payment of a lane once, from the first of `gatewayUrls` that works. It throws only if the state is
- * expired or frozen, or an argument is invalid: a `RangeError` if the lane has fewer payments than precede `fromSequence`.
+ * expired or frozen, or an argument is invalid: a `RangeError` if gateways prove fewer payments than precede `fromSequence`.
  * Store the client's state then too.
  */
 export function watchPayments(

@@ -30,6 +30,9 @@ class Watcher {
   #isAuditDue;
   #gapSearch;
   #startTimeMs = Date.now();
+  #isPositionProven = false;
+  /** The gateways that have counted fewer payments than precede the position. */
+  #refutingUrls = new Set();
   /** The search for the payments of gaps that runs in the background. It gets `page` or `error` when it ends. */
   #gapTask = null;
 
@@ -96,10 +99,7 @@ class Watcher {
     const [ageMs, arrivalTimeMs] = [Math.max(Date.now(), knownTimeMs) - timestampMs, performance.now()];
     const counter = account.lanes.find(({ lane }) => lane === this.#lane.lane)?.incoming_sequence ?? 0;
     // An account proof counts the payments of earlier blocks only, and a new client has not seen those of a stored position.
-    const countsAllPayments = knownHeight > 0 && timestampMs > Math.max(knownTimeMs, this.#startTimeMs);
-    if (countsAllPayments && counter + 1 < this.#fromSequence) {
-      throw new RangeError(`the lane has ${counter} payments, so fromSequence ${this.#fromSequence} is too high, or is of another fork`);
-    }
+    this.#checkPosition(gatewayUrl, counter, knownHeight > 0 && timestampMs > Math.max(knownTimeMs, this.#startTimeMs));
     // A page can end early at a range that the gateway lacks. The next request then gets `pruned`.
     for (let isShort = false; ; ) {
       const length = yield* this.#readPage(gatewayUrl);
@@ -115,6 +115,21 @@ class Watcher {
     // An old block still proves the lane up to its own time.
     if (isStale) throw Object.assign(buildError(`gateway's finalized block is ${ageMs} ms old`), { audit });
     yield { ...this.#buildUpdate([]), audit };
+  }
+
+  /**
+   * Leaves a gateway whose `counter` is below the position. If no other has proven the position by its next turn, it stops.
+   * @param {string | URL} gatewayUrl
+   * @param {number} counter
+   * @param {boolean} isNewBlock Whether the audited block follows the start, and every block that the client had verified.
+   */
+  #checkPosition(gatewayUrl, counter, isNewBlock) {
+    this.#isPositionProven ||= counter + 1 >= this.#fromSequence;
+    if (this.#isPositionProven || !isNewBlock) return;
+    const causes = `fromSequence ${this.#fromSequence} is too high or of another fork, or the gateways lag and the local clock is behind`;
+    if (this.#refutingUrls.has(gatewayUrl)) throw new RangeError(`gateways prove only ${counter} payments: ${causes}`);
+    this.#refutingUrls.add(gatewayUrl);
+    throw buildError(`gateway proves only ${counter} payments before fromSequence ${this.#fromSequence}`);
   }
 
   /** Moves to the lowest payment that one of `prunedUrls` serves, or else past all that they prove to exist. */

@@ -46,7 +46,7 @@ typedef struct {
     uint64_t first_sequence, last_sequence;
 } Gap;
 
-static const char *state_path;
+static const char *state_path, *refuting_gateway;
 static Progress progress;
 static Gap gaps[GAP_CAPACITY];
 static TilburyLane lane;
@@ -290,6 +290,21 @@ static void search_gaps(CURL *curl, char **gateways, int gateway_count) {
             warnx("no gateway serves payments %" PRIu64 " to %" PRIu64, gap->first_sequence, gap->last_sequence);
 }
 
+/* Sets refuting_gateway if a new block counts too few payments, and exits if no gateway counts enough by its next turn.
+ */
+static void check_position(const char *gateway, uint64_t payment_count, bool is_new_block) {
+    static bool is_proven;
+    is_proven = is_proven || payment_count + 1 >= lane.next_sequence;
+    if (is_proven) refuting_gateway = NULL;
+    if (is_proven || !is_new_block) return;
+    if (refuting_gateway == gateway)
+        errx(1,
+             "gateways prove only %" PRIu64 " payments: FIRST_SEQUENCE is too high, the state is of another fork, or "
+             "the gateways lag and the clock is behind",
+             payment_count);
+    if (refuting_gateway == NULL) refuting_gateway = gateway;
+}
+
 /* Renews the trusting period, and sets is_current if the gateway withholds neither blocks nor payments. */
 static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool may_skip, bool *is_current) {
     char url[1024];
@@ -302,16 +317,14 @@ static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool may_skip,
     if (code != TILBURY_CODE_OK) return code;
     save_state();
     /* The proof counts the payments of earlier blocks only, and a new client has not seen those before its first. */
-    if (known_block.height > 0 && block.timestamp_ms > MAX(known_block.timestamp_ms, run_start_time_ms) &&
-        payment_count + 1 < lane.next_sequence)
-        errx(1, "the lane has only %" PRIu64 " payments: FIRST_SEQUENCE is too high, or the state is of another fork",
-             payment_count);
+    check_position(gateway, payment_count,
+                   known_block.height > 0 && block.timestamp_ms > MAX(known_block.timestamp_ms, run_start_time_ms));
     bool is_recent = block.timestamp_ms + MAX_BLOCK_AGE_MS > get_time_ms();
     uint64_t deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
     while (code == TILBURY_CODE_OK && count == PAYMENT_CAPACITY && payment_count >= lane.next_sequence &&
            get_uptime_ms() < deadline_ms)
         code = process_payments(curl, gateway, NULL, may_skip, &count);
-    *is_current = payment_count < lane.next_sequence && is_recent;
+    *is_current = payment_count < lane.next_sequence && is_recent && refuting_gateway == NULL;
     return code;
 }
 
@@ -336,7 +349,8 @@ static void run_terminal(char **gateways, int gateway_count) {
         TilburyCode code = process_payments(curl, gateways[index], NULL, may_skip, &count);
         if (code == TILBURY_CODE_OK && get_uptime_ms() >= audit_time_ms) {
             code = audit_gateway(curl, gateways[index], may_skip, &is_current);
-            if (code == TILBURY_CODE_OK) audit_time_ms = get_uptime_ms() + AUDIT_INTERVAL_MS;
+            if (code == TILBURY_CODE_OK && refuting_gateway == NULL)
+                audit_time_ms = get_uptime_ms() + AUDIT_INTERVAL_MS;
         }
         if (code == TILBURY_CODE_CATCH_UP) code = catch_up(curl, gateways[index], &is_current);
         exit_if_unusable(code);

@@ -60,13 +60,14 @@ function createClient(lane) {
 /**
  * Replaces the clocks and the jitter, and returns the chain and the functions that drive it.
  * @param {import("node:test").TestContext} context
+ * @param {number} [jitterSeed]
  */
-export function createLane(context) {
+export function createLane(context, jitterSeed = 0) {
   const lane = { timeMs: 1_800_000_000_000, clockErrorMs: 0, suspendedMs: 0, incoming: [], outgoing: [] };
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(Date, "now", () => lane.timeMs + lane.clockErrorMs);
   context.mock.method(performance, "now", () => lane.timeMs - lane.suspendedMs);
-  let jitter = 0;
+  let jitter = jitterSeed * Math.PI;
   context.mock.method(Math, "random", () => (jitter = (jitter + Math.SQRT2) % 1));
   /** @param {number} durationMs */
   const advanceTime = async (durationMs) => {

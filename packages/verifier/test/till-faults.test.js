@@ -15,7 +15,7 @@ async function runSeed(context, seed) {
   let drawCount = 0;
   const choose = (values) => values[createHash("sha256").update(`${seed}/${drawCount++}`).digest().readUInt32LE() % values.length];
   const chooseSequences = (receipts) => receipts.map((_, index) => index + 1).filter(() => choose([true, false]));
-  const { lane, startTill, payInvoice, refundPayment, advanceTime, waitForResult } = createLane(context);
+  const { lane, startTill, payInvoice, refundPayment, advanceTime, waitForResult } = createLane(context, seed);
   const [gateways, references, refundedSequences] = [[{}, {}], [], new Set()];
   const till = startTill(gateways);
   const openInvoice = async () => {

@@ -216,7 +216,18 @@ test("a till stops on a chain that has fewer payments than its state", async (co
   [oldGateway.isDown, lane.incoming] = [true, []];
   startTill([{}], lane.savedState, (error) => errors.push(error));
   await advanceTime(6_000);
-  assert.match(errors.join(), /the lane has 0 payments, so fromSequence 2 is too high/);
+  assert.match(errors.join(), /only 0 payments: fromSequence 2 is too high/);
+});
+
+test("a lagging gateway does not stop a new client with a stored position and a clock that is behind", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, errors] = [createLane(context), []];
+  payInvoice("A", "1.00");
+  startTill([{}]);
+  await advanceTime(1_000);
+  lane.clockErrorMs = -30_000;
+  startTill([{ lagMs: 20_000 }, {}], lane.savedState, (error) => errors.push(error));
+  await advanceTime(30_000);
+  assert.deepEqual(errors, []);
 });
 
 test("a gateway that understates its missing range shortens no gap", async (context) => {
