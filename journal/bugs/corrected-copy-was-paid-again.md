@@ -21,3 +21,8 @@ user's statement that the rows are new.
 `failed_row_is_not_paid_after_its_correction`, and the model's scenario `EditAndSaveAs` with the guard `EditedPayment`.
 
 **Wrong guesses.** We had recorded this as not fixable. That holds only for rows without a reference.
+
+**A model tester of the fix found more.** Corrected amounts and rewritten references each had their own majority, so a copy with
+half of each passed. They are now added: `copy_with_two_kinds_of_correction_is_refused`. And an expired row without the journal
+had no first attempt to compare with; both comparisons now share that rule:
+`expired_row_is_not_paid_after_its_correction_without_the_journal`.

@@ -21,3 +21,6 @@ refunds of one payment, if the two versions send them at the same moment.
 
 **Wrong guesses.** The first draft restored the old recognition too, in which a key file never tests a token's salt. Every
 directed test passed. Seed 129 of the model paid twice.
+
+**Still open.** That race of an issuer's refunds: `known_issue_two_versions_of_an_issuer_refund_at_once`. In 0.2.0 a refund and
+a redemption have different salts, so the new refund cannot share one with both. We kept the case that ends with the upgrade.

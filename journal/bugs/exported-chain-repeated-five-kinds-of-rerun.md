@@ -15,3 +15,6 @@ stopped batches and foreign receipts. A key file links its journal in the state 
 
 **Test.** `exported_chain_repeats_no_stopped_foreign_or_edited_payment`,
 `signer_does_not_repeat_the_pending_row_of_another_on_its_machine`.
+
+**A model tester of the fix found more.** We had repeated the mistake with a larger subset of the rules: a retried row, a
+corrected copy and a manual deposit were paid again. The old journal now goes through `Comparison` itself.

@@ -29,3 +29,7 @@ chosen to be confusable. The rules were then adjusted to them, and now miss 4 an
 
 **Rejected fixes.** Refusing every unknown word refuses every company's name. Refusing every word in brackets refuses
 `(Engineering)`. Matching all codes without exceptions refuses `all departments` and `Prepared by Bob`.
+
+**A model tester of the fix found more.** The exemption for a company's name covered its whole phrase, so `Payroll in euros for
+Acme Ltd` was paid, which the old lists had refused. It now needs capitalized words and no earlier preposition. `Thousands of US
+dollars` and `dollars of Canada` passed too.

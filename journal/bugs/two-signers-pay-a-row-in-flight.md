@@ -23,3 +23,7 @@ reads the other's, and stops at its pending transaction. A run that sees both re
 
 **Test.** `signer_does_not_repeat_the_pending_row_of_another_on_its_machine`;
 `known_issue_two_kinds_of_signer_pay_a_row_in_flight`. The model's `ChangeSigner` waits in exactly this case.
+
+**A model tester of the fix found more.** On one machine, a refund without a name and an edited row still passed the other
+signer's pending transaction. Any pending attempt of the batch, or for the same original, now stops the run:
+`pending_attempt_of_another_signer_stops_a_second_refund_and_an_edit`.

@@ -9,8 +9,8 @@ use tilbury_types::{Amount, Reference, Transfer, encode};
 
 use super::error::PayError;
 use super::journal::{ForeignReceipt, ReceiptSummary};
-use super::other_payments::OtherPayments;
 use super::plan::PayableRow;
+use super::repeats::Comparison;
 use super::row::{Row, get_payment_key, get_transfer, is_obligation_name};
 use crate::guard::Guard;
 
@@ -54,16 +54,17 @@ pub(super) fn iterate_edited_receipts(
     })
 }
 
-/// Refuses `payable_rows`, which are among `rows`, for `others` with their invoice and another amount or recipient:
+/// Refuses `payable_rows`, which are among `rows`, for payments with their invoice and another amount or recipient:
 /// one that followed a row's first attempt, or, if the batch `is_derived`, those that make its file a corrected copy.
+/// `resemblances` has, for each batch, the number of rows that it resembles.
 pub(super) fn check_edited_payments(
-    others: &OtherPayments,
-    is_derived: bool,
+    comparison @ &Comparison { others, is_derived, .. }: &Comparison,
     rows: &[Row],
     payable_rows: &[PayableRow],
+    resemblances: &BTreeMap<Option<String>, usize>,
 ) -> Result<(), PayError> {
     let mut edited_rows = HashMap::<_, &PayableRow>::new();
-    for payable in payable_rows.iter().filter(|it| is_derived || it.first_sequence.is_some()) {
+    for payable in payable_rows.iter().filter(|it| is_derived || comparison.get_retry_sequence(it).is_some()) {
         let transfer = get_transfer(&payable.row.action).filter(|it| matches!(it.reference, Reference::Invoice(_)));
         for key in transfer.into_iter().flat_map(list_edit_keys) {
             let entry = edited_rows.entry(key).or_insert(payable);
@@ -85,7 +86,9 @@ pub(super) fn check_edited_payments(
         for payment in others.list_payments(&recipient.0)? {
             let Some(payable) = get_transfer(&payment.action).and_then(find_row) else { continue };
             let (line_number, id) = (payable.row.line_number, payment.id);
-            if payment.is_live && payable.first_sequence.is_some_and(|sequence| payment.sequence >= sequence) {
+            if payment.is_live
+                && comparison.get_retry_sequence(payable).is_some_and(|sequence| payment.sequence >= sequence)
+            {
                 return Err(PayError::EditedPayment { line_number, id });
             }
             let live_id = overlaps.entry(payment.batch.map(|it| it.name)).or_default().entry(line_number).or_default();
@@ -95,7 +98,11 @@ pub(super) fn check_edited_payments(
     let row_count = rows.iter().map(|row| encode(&row.action)).collect::<HashSet<_>>().len();
     for (batch_name, ids) in overlaps.into_iter().filter(|_| is_derived) {
         if let Some((line_number, id)) = ids.iter().find_map(|(line_number, id)| Some((*line_number, (*id)?)))
-            && others.is_similar_batch(batch_name.as_deref(), ids.len(), row_count)?
+            && others.is_similar_batch(
+                batch_name.as_deref(),
+                ids.len() + resemblances.get(&batch_name).unwrap_or(&0),
+                row_count,
+            )?
         {
             return Err(PayError::EditedPayment { line_number, id });
         }

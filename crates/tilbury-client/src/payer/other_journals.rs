@@ -11,8 +11,12 @@ use super::identity::BatchSigner;
 use super::journal::Journal;
 use super::other_payments::{OtherPayments, encode_group_key};
 use super::plan::{PayableRow, Plan};
-use super::repeats::encode_resemblance;
+use super::repeats::{Comparison, encode_resemblance};
 use super::review::Review;
+use super::row::{Row, get_redeemed_id, get_refunded_id, is_same_obligation};
+
+/// The first payable row of each resemblance.
+type RowMap<'a> = HashMap<Vec<u8>, &'a Row>;
 
 /// Refuses `payable_rows` of the batch that `others` excludes if another journal can have paid one. The receipts before
 /// `timestamp_ms` are known.
@@ -24,56 +28,94 @@ pub(super) fn check_other_journals(
 ) -> Result<(), PayError> {
     for journal in &others.journal.other_chains {
         let rows = payable_rows.iter().rev().map(|payable| payable.row);
-        let line_numbers: HashMap<_, _> =
-            rows.clone().map(|it| (encode_resemblance(&it.action), it.line_number)).collect();
-        let is_same_chain = *journal.get_chain_id() == review.sender.chain_id;
-        if !is_same_chain {
-            check_former_batch(review, journal, others.batch_name, &line_numbers)?;
+        let rows: RowMap = rows.map(|row| (encode_resemblance(&row.action), row)).collect();
+        if *journal.get_chain_id() == review.sender.chain_id {
+            check_pending_attempts(review, (journal, others.batch_name), timestamp_ms, payable_rows, &rows)?;
+        } else {
+            check_former_payments(review, journal, others, &rows)?;
+            check_former_batch(review, journal, others.batch_name, &rows)?;
         }
-        let payments = OtherPayments::load(journal, "", (!is_same_chain).then_some(1))?;
-        let recognizable_sequence = review.find_recognizable_sequence(&payments)?;
-        for group_key in rows.map(|row| encode_group_key(&row.action)).collect::<BTreeSet<_>>() {
-            for payment in payments.list_payments(&group_key)?.into_iter().filter(|payment| payment.is_live) {
-                let (key, id) = (encode_resemblance(&payment.action), payment.id);
-                let Some(&line_number) = line_numbers.get(&key) else { continue };
-                let is_rerun =
-                    review.is_derived || payment.batch.as_ref().is_some_and(|it| it.name == others.batch_name);
-                if is_same_chain {
-                    if is_rerun && payment.pending_until_ms >= Some(timestamp_ms) {
-                        return Err(PayError::PendingElsewhere { line_number, id });
-                    }
-                    continue;
-                }
-                let can_be_rerun = payment.batch.map_or(payment.sequence < recognizable_sequence, |it| !it.is_reported);
-                // Such a payment on this chain has needed the confirmation, which the old journal cannot keep.
-                let is_confirmed = || {
-                    others.list_payments(&group_key).map(|it| it.iter().any(|it| encode_resemblance(&it.action) == key))
-                };
-                if is_rerun || (can_be_rerun && !is_confirmed()?) {
-                    return Err(PayError::PaidOnOtherChain { line_number, id });
-                }
+    }
+    Ok(())
+}
+
+/// Refuses `payable_rows` of the batch `name` while an attempt in `journal` can still pay one, perhaps before an edit.
+fn check_pending_attempts(
+    review: &Review,
+    (journal, name): (&Journal, &str),
+    timestamp_ms: u64,
+    payable_rows: &[PayableRow],
+    rows: &RowMap,
+) -> Result<(), PayError> {
+    let get_original_id = |name: &str, action: &_| get_refunded_id(action).or_else(|| get_redeemed_id(name, action));
+    let originals: HashMap<_, _> =
+        payable_rows.iter().filter_map(|it| Some((get_original_id(name, &it.row.action)?, it.row))).collect();
+    for other_name in journal.list_pending_batches()? {
+        for attempt in journal.load_attempts(&other_name)? {
+            let action = attempt.get_action();
+            let is_same_batch = |row: &&Row| other_name == name || is_same_obligation(name, &row.action, action);
+            let row = (payable_rows.first().map(|payable| payable.row).filter(is_same_batch))
+                .or_else(|| rows.get(&encode_resemblance(action)).copied().filter(|_| review.is_derived))
+                .or_else(|| originals.get(&get_original_id(&other_name, action)?).copied());
+            if let Some(&Row { line_number, .. }) = row
+                && attempt.fate.is_none()
+                && attempt.transaction.body.valid_until_ms >= timestamp_ms
+            {
+                return Err(PayError::PendingElsewhere { line_number, id: attempt.id });
             }
         }
     }
     Ok(())
 }
 
-/// Refuses a row that the batch `name` has paid on the chain of `journal`, perhaps before an edit. `line_numbers` has the
-/// payable rows by their resemblance.
-fn check_former_batch(
+/// Refuses one of `rows` that a payment on the chain of `journal` resembles, if the run can be a rerun of that payment.
+fn check_former_payments(
     review: &Review,
     journal: &Journal,
-    name: &str,
-    line_numbers: &HashMap<Vec<u8>, u64>,
+    others: &OtherPayments,
+    rows: &RowMap,
 ) -> Result<(), PayError> {
+    let payments = OtherPayments::load(journal, others.batch_name, Some(1))?;
+    let recognizable_sequence = review.find_recognizable_sequence(&payments)?;
+    for group_key in rows.values().map(|row| encode_group_key(&row.action)).collect::<BTreeSet<_>>() {
+        // Such a payment on this chain has needed the confirmation, which the old journal cannot keep.
+        let confirmed_keys: HashSet<_> =
+            others.list_payments(&group_key)?.iter().map(|it| encode_resemblance(&it.action)).collect();
+        for payment in payments.list_payments(&group_key)?.into_iter().filter(|payment| payment.is_live) {
+            let key = encode_resemblance(&payment.action);
+            let can_be_rerun = payment.batch.map_or(payment.sequence < recognizable_sequence, |it| !it.is_reported);
+            if let Some(row) = rows.get(&key)
+                && (review.is_derived || (can_be_rerun && !confirmed_keys.contains(&key)))
+            {
+                return Err(PayError::PaidOnOtherChain { line_number: row.line_number, id: payment.id });
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Refuses one of `rows` that the batch `name` has paid on the chain of `journal`, or that a run there would refuse.
+fn check_former_batch(review: &Review, journal: &Journal, name: &str, rows: &RowMap) -> Result<(), PayError> {
     let signer = BatchSigner::new(journal.get_chain_id(), &review.sender.signer, name);
     let (mut attempts, receipts) = (journal.load_attempts(name)?, journal.list_foreign_receipts(1)?);
     attempts.extend(find_own_receipts(&signer, review.rows, &receipts, u64::MAX, &mut HashSet::new()));
     let plan = Plan::new(review.rows, &attempts);
     let mut unpaid_rows = plan.list_payable_rows(review.rows, &attempts);
-    unpaid_rows.retain(|payable| line_numbers.contains_key(&encode_resemblance(&payable.row.action)));
+    unpaid_rows.retain(|payable| rows.contains_key(&encode_resemblance(&payable.row.action)));
     let repetition = (attempts.iter().filter(|attempt| attempt.is_live()))
-        .find_map(|attempt| Some((*line_numbers.get(&encode_resemblance(attempt.get_action()))?, attempt.id)))
-        .or_else(|| plan.find_edit(&unpaid_rows, &attempts).map(|(attempt, row)| (row.line_number, attempt.id)));
-    repetition.map_or(Ok(()), |(line_number, id)| Err(PayError::PaidOnOtherChain { line_number, id }))
+        .find_map(|attempt| Some((attempt, *rows.get(&encode_resemblance(attempt.get_action()))?)))
+        .or_else(|| plan.find_edit(&unpaid_rows, &attempts));
+    if let Some((attempt, row)) = repetition {
+        return Err(PayError::PaidOnOtherChain { line_number: row.line_number, id: attempt.id });
+    }
+    let comparison = Comparison {
+        others: &OtherPayments::load(journal, name, Some(1))?,
+        stopped_batches: &[],
+        is_derived: review.is_derived,
+        start_sequence: attempts.iter().map(|attempt| attempt.first_sequence).min(),
+        other_mints: HashSet::new(),
+        has_unknown_rows: true,
+        recognizable_sequence: 0,
+    };
+    comparison.check_rows(review.rows, &unpaid_rows)
 }

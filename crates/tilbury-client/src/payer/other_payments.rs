@@ -20,8 +20,6 @@ pub(super) struct OtherPayment {
     pub(super) sequence: u64,
     /// Whether it has succeeded, or still can.
     pub(super) is_live: bool,
-    /// Its expiry, if it has no fate.
-    pub(super) pending_until_ms: Option<u64>,
     /// It is `None` for a foreign receipt.
     pub(super) batch: Option<BatchRecord>,
 }
@@ -61,7 +59,7 @@ impl<'a> OtherPayments<'a> {
                     action,
                     sequence: summary.sequence,
                     is_live: true,
-                    pending_until_ms: None,
+
                     batch: None,
                 });
             }
@@ -128,7 +126,6 @@ impl<'a> OtherPayments<'a> {
                 // An offline transaction is built days before it executes.
                 sequence: if attempt.is_offline() { self.find_sequence(&attempt.id)? } else { attempt.first_sequence },
                 is_live: attempt.is_live(),
-                pending_until_ms: attempt.fate.is_none().then_some(attempt.transaction.body.valid_until_ms),
                 action: attempt.transaction.body.action,
                 batch: Some(batch),
             });

@@ -96,9 +96,8 @@ impl Comparison<'_> {
             similar_rows.entry(encode_resemblance(&row.action)).or_default().action_count += 1;
         }
         let mut equal_rows = HashMap::<_, RowGroup>::new();
-        for &PayableRow { row: Row { line_number, action }, first_sequence, .. } in payable_rows {
-            let unknown_sequence = self.start_sequence.filter(|_| self.has_unknown_rows);
-            let retry_sequence = first_sequence.into_iter().chain(unknown_sequence).min();
+        for payable @ PayableRow { row: Row { line_number, action }, .. } in payable_rows {
+            let retry_sequence = self.get_retry_sequence(payable);
             similar_rows.entry(encode_resemblance(action)).or_default().add_payable_row(*line_number, retry_sequence);
             equal_rows.entry(encode(action)).or_default().add_payable_row(*line_number, self.start_sequence);
         }
@@ -132,10 +131,12 @@ impl Comparison<'_> {
                 }
             }
         }
+        let mut resemblances = BTreeMap::new();
         for (batch_name, Overlap { actions, repeated_row }) in overlaps.into_iter().rev() {
-            let Some((line_number, payment)) = repeated_row else { continue };
             // Many rows can share a recipient and an amount, as those to a bridge do.
             let match_count = actions.iter().map(|(key, it)| it.len().min(similar_rows[key].action_count)).sum();
+            resemblances.insert(batch_name.clone(), match_count);
+            let Some((line_number, payment)) = repeated_row else { continue };
             if self.others.is_similar_batch(batch_name.as_deref(), actions.len(), similar_rows.len())?
                 || self.others.is_similar_batch(batch_name.as_deref(), match_count, row_actions.len())?
             {
@@ -148,8 +149,13 @@ impl Comparison<'_> {
             Some((line_number, receipt)) if Guard::EditedReceipt.is_enabled() => {
                 Err(PayError::UnrecognizedReceipt { line_number, id: receipt.id })
             }
-            _ => check_edited_payments(self.others, self.is_derived, rows, payable_rows),
+            _ => check_edited_payments(self, rows, payable_rows, &resemblances),
         }
+    }
+
+    /// Returns the sequence number from which a payment can be a retry of `payable`.
+    pub(super) fn get_retry_sequence(&self, payable: &PayableRow) -> Option<u64> {
+        payable.first_sequence.into_iter().chain(self.start_sequence.filter(|_| self.has_unknown_rows)).min()
     }
 
     /// Returns whether the batch counts as a copy if it repeats `payment`.

@@ -366,7 +366,7 @@ fn check_cell_type(row: &Row, column: Column, column_name: &'static str) -> Resu
         // A spreadsheet saves these as text in a CSV file.
         None if is_formula_error(cell) => "is the error of a formula",
         None if column == Column::PartnerAddress
-            && cell.contains("E+")
+            && cell.to_ascii_uppercase().contains("E+")
             && cell.replace(',', ".").parse::<f64>().is_ok() =>
         {
             "is in scientific notation, to which a spreadsheet rounds a long number; enter it as text"

@@ -39,7 +39,7 @@ const UNIT_LABELS: &str = "ccy currency denomination devise divisa moeda moneda 
 const AMOUNT_LABELS: &str = "amount are betrage denominated figure importe montant paid payable price valores value";
 const BRACKETS: [char; 3] = ['(', '[', '（'];
 /// Words that multiply or divide the amounts.
-const SCALE_WORDS: &str = "000 cent centavo centime crore kobo lakh miles millier million pence tausend thousand tsd \
+const SCALE_WORDS: &str = "000 cent centavo centime crore kobo lakh millier million pence tausend thousand tsd \
     x1000";
 
 /// The codes of the currencies that each normalized code, symbol and unit can mean.
@@ -177,6 +177,9 @@ impl<'a> Title<'a> {
                 && (word.prefix.contains(BRACKETS)
                     || word.text.starts_with(|it| it == 'x' || is_currency_sign(it))
                     || self.follows_word(*index, PREPOSITIONS)
+                    || (self.follows_word(*index, "1") && self.follows_word(index - 1, PREPOSITIONS))
+                    || (word.key.ends_with('s')
+                        && self.get_previous_word(*index).is_none_or(|it| !it.text.contains(char::is_numeric)))
                     || self.get_previous_word(*index).is_some_and(is_currency))
         };
         self.0.iter().enumerate().find(is_scale).map(|(_, word)| word.text)
@@ -227,7 +230,13 @@ impl<'a> Title<'a> {
                 || iterate_currencies().any(|(_, symbol)| symbol == text.trim_end_matches('.') && symbol.len() > 1);
         }
         let last_index = (index..self.0.len()).find(|index| self.is_phrase_end(*index)).unwrap_or(index);
-        (is_upper_case && key.len() == 3) || !is_listed(COMPANY_FORMS, &self.0[last_index].key)
+        let is_company_name = is_listed(COMPANY_FORMS, &self.0[last_index].key)
+            && self.0[index..last_index]
+                .iter()
+                .all(|it| it.text.starts_with(char::is_uppercase) && !is_listed("by for of to", &it.key))
+            && !self.0[..index].iter().any(|it| is_listed(PREPOSITIONS, &it.key))
+            && !key.ends_with('s');
+        (is_upper_case && key.len() == 3) || !is_company_name
     }
 
     /// Returns whether the word at `index` is labelled as the unit, or is an abbreviation at the position of one.
@@ -254,6 +263,9 @@ impl<'a> Title<'a> {
         };
         // A word before the brackets of a unit is not part of its name.
         let word = &self.0[index];
+        if self.follows_word(index, "de of") && index >= 2 && is_ambiguous_unit(index - 2) {
+            return !word.is_harmless();
+        }
         !word.is_harmless()
             && list_neighbors(index).any(|it| is_ambiguous_unit(it) && (it < index || !word.suffix.ends_with(BRACKETS)))
     }

@@ -249,6 +249,7 @@ fn title_with_any_spelling_of_another_currency_is_refused() {
     let known_titles = "(Kes)|(Eur)|(gbp)|- Euros|Kshs|K.Sh.|ghs 2027|_eur2027|Cedis|Dirhams|in Złoty|(ALL)|RON|Yen|\
         Brazilian real|in won for March|Schweizer Franken|в рублях|Rs.|(Ft)|\nCurrency,Mad";
     let unknown_titles = "in Canadian dollars|Aussie dollars|en dollars canadiens|Dollars (Canada)|NZ $|(NIS)|in BTC|\
+        in euros for Acme Ltd|in Naira For Acme Ltd|in dollars of Canada|\
         (USDT)|PayrollEUR|USDC run|単位：円|en quetzales|(in Bitcoin)|Currency code: quid|\
         Canadian dollar statement|(人民币)|\nWährung: Taler|\nAll amounts in quid|\nCurrency,Bitcoin";
     for title in known_titles.split('|').chain(unknown_titles.split('|')) {
@@ -285,6 +286,9 @@ fn title_that_scales_the_amounts_is_refused() {
     for title in [
         "Amounts in thousands",
         "Payroll (000s)",
+        "Thousands of US dollars",
+        "in 1,000 USD",
+        "in U.S. cents",
         "Payroll $000",
         "Amounts x1000",
         "USD '000",
@@ -319,7 +323,7 @@ fn currency_sign_in_another_encoding_is_not_dropped() {
 
 #[test]
 fn partner_address_that_a_spreadsheet_has_rounded_is_refused() {
-    for cell in ["2.54712E+11", "2,54712E+11"] {
+    for cell in ["2.54712E+11", "2,54712e+11"] {
         assert_refused(&format!("to;amount;partner_address\nADDRESS;1;{cell}\n"), "line 2: partner_address");
     }
     assert_eq!(read_amounts("to,amount,partner_address\nADDRESS,1,254712345678\nADDRESS,1,12E45\n"), Ok(vec![100; 2]));

@@ -121,10 +121,12 @@ impl PayerArguments {
             (journal.attach_other_chain(&path, &sender))
                 .with_context(|| format!("cannot read {}, the journal of another chain", path.display()))?;
         }
-        for other_path in fallback_path.map_or(Vec::new(), |it| link_signer_journals(setup, &path, it)) {
+        for other_path in
+            fallback_path.map_or(Vec::new(), |it| link_signer_journals(setup, (&path, self.journal.is_some()), it))
+        {
             match journal.attach_other_chain(&other_path, &sender) {
-                // Another key has replaced the linked one.
-                Err(StorageError::Mismatch { name: "sender", .. }) => {}
+                // Another key has replaced the linked one, or the journal is just being created.
+                Err(StorageError::Mismatch { name: "sender", .. } | StorageError::Corrupt("it has no tables")) => {}
                 result => {
                     result.with_context(|| format!("cannot read {}, another signer's journal", other_path.display()))?
                 }
@@ -174,14 +176,14 @@ impl PayerArguments {
 /// Returns the journals, on any chain, that the other kind of signer than that of `setup` has on this machine.
 ///
 /// Signers other than the key file use `default_path`. They cannot know the key file's journal, `path`, so it is linked
-/// beside theirs.
-fn link_signer_journals(setup: &PayerSetup, path: &Path, default_path: PathBuf) -> Vec<PathBuf> {
+/// beside theirs. One that `is_explicit` replaces no link.
+fn link_signer_journals(setup: &PayerSetup, (path, is_explicit): (&Path, bool), default_path: PathBuf) -> Vec<PathBuf> {
     let link_directory = default_path.with_file_name("key-journals");
     let (link_path, path) =
         (link_directory.join(default_path.file_name().unwrap_or_default()), path.canonicalize().ok());
     let is_key_file = matches!(setup.signer, Signer::Key(_));
-    if let Some(path) = path.as_ref().filter(|_| is_key_file && !setup.is_dry_run && link_path.read_link().ok() != path)
-    {
+    let is_linked = is_key_file && !(setup.is_dry_run || (is_explicit && link_path.exists()));
+    if let Some(path) = path.as_ref().filter(|_| is_linked && link_path.read_link().ok() != path) {
         // A key file also works without a writable state directory.
         let _ = std::fs::remove_file(&link_path);
         let _ = tilbury_files::create_directory(&link_directory)

@@ -139,6 +139,12 @@ impl Journal {
         Ok(self.database.prepare_cached(query)?.exists([name])?)
     }
 
+    /// Returns the names of the batches that have an attempt without a fate.
+    pub(super) fn list_pending_batches(&self) -> Result<Vec<String>, StorageError> {
+        let query = "SELECT name FROM batches WHERE id IN (SELECT batch_id FROM attempts WHERE height IS NULL)";
+        Ok(self.database.prepare(query)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    }
+
     pub(super) fn load_attempts(&self, batch_name: &str) -> Result<Vec<Attempt>, StorageError> {
         let query = format!(
             "SELECT {ATTEMPT_COLUMNS} FROM batches JOIN attempts ON id = batch_id WHERE name = ? ORDER BY attempt_index"

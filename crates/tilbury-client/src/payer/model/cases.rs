@@ -409,6 +409,10 @@ fn exported_chain_repeats_no_stopped_foreign_or_edited_payment() {
     let mut old_operator = Operator::new(0);
     old_operator.pay_with_secret_salts("foreign", &build_rows(&[(1, 100, "a")]));
     pay_batch(&mut old_operator, "january", &build_rows(&[(2, 200, "b")])).unwrap();
+    old_operator.ledger.failure_probability = 1.0;
+    pay_batch(&mut old_operator, "failed", &build_rows(&[(4, 400, "d")])).unwrap();
+    old_operator.ledger.failure_probability = 0.0;
+    pay_batch(&mut old_operator, "manual", &build_rows(&[(4, 400, "d")])).unwrap();
     let faults = Faults { is_output_lost: true, ..Faults::default() };
     old_operator.run_payer(&BatchName::Unnamed, &build_rows(&[(3, 300, "c")]), faults).unwrap();
     let mut operator = Operator::new(0);
@@ -420,6 +424,9 @@ fn exported_chain_repeats_no_stopped_foreign_or_edited_payment() {
         ("copy.csv", (1, 100, "a"), true),
         ("january", (2, 210, "b"), true),
         ("retry", (3, 300, "c"), true),
+        ("failed", (4, 400, "d"), true),
+        ("copy.csv", (2, 210, "b"), true),
+        ("transfer of deposit d", (4, 400, "d"), true),
         ("february", (1, 100, "a"), false),
         ("february", (2, 200, "b"), false),
     ] {
@@ -427,7 +434,9 @@ fn exported_chain_repeats_no_stopped_foreign_or_edited_payment() {
             (number_rows(&build_rows(&[row])), Connection::new(&mut operator.ledger, Faults::default(), None));
         let mut run = Run::start(&operator.senders[0], &to_batch_name(name), &rows).unwrap();
         match run.check_rows(&mut connection).now_or_never().unwrap() {
-            Err(PayError::PaidOnOtherChain { .. }) if is_refused => {}
+            Err(
+                PayError::PaidOnOtherChain { .. } | PayError::PaidElsewhere { .. } | PayError::EditedPayment { .. },
+            ) if is_refused => {}
             result => assert!(result.is_ok() && !is_refused, "{name} {row:?}: {result:?}"),
         }
     }
@@ -453,6 +462,46 @@ fn staking_batch_does_not_execute_with_another_argument_without_the_journal() {
         operator.pay_with_secret_salts("ticket", &[first]);
         assert_eq!(pay_batch(&mut operator, "ticket", &[second]), None);
     }
+}
+
+#[test]
+fn copy_with_two_kinds_of_correction_is_refused() {
+    let mut operator = Operator::new(0);
+    pay_batch(&mut operator, "a.csv", &build_rows(&[(1, 1, "a"), (2, 2, "b"), (3, 3, "c"), (4, 4, "d")])).unwrap();
+    let copy = build_rows(&[(1, 11, "a"), (2, 12, "b"), (3, 3, "C"), (4, 4, "D")]);
+    assert_eq!(pay_batch(&mut operator, "b.csv", &copy), None);
+}
+
+#[test]
+fn expired_row_is_not_paid_after_its_correction_without_the_journal() {
+    let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 50, "INV-1"), (2, 100, "INV-2")]));
+    operator.pay_with_secret_salts("january", &actions[..1]);
+    operator.pay_with_secret_salts("correction", &build_rows(&[(2, 90, "INV-2")]));
+    assert_eq!(pay_batch(&mut operator, "january", &actions), None);
+}
+
+#[test]
+fn pending_attempt_of_another_signer_stops_a_second_refund_and_an_edit() {
+    let (mut token_operator, mut operator) = (create_slow_operator(0), Operator::new(0));
+    let (refund, faults) = ([token_operator.receive_payment()], Faults { update_limit: Some(0), ..Faults::default() });
+    token_operator.run_payer(&BatchName::Unnamed, &refund, faults).unwrap();
+    token_operator.run_payer(&to_batch_name("january"), &build_rows(&[(1, 100, "")]), faults).unwrap();
+    operator.senders[0].journal.other_chains.push(token_operator.senders.remove(0).journal);
+    operator.receive_payment();
+    assert_eq!(pay_batch(&mut operator, "refund", &refund), None);
+    assert_eq!(pay_batch(&mut operator, "january", &build_rows(&[(1, 90, "")])), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the refund of an issuer lacks the salt of version 0.2.0")]
+fn known_issue_two_versions_of_an_issuer_refund_at_once() {
+    // Version 0.2.0 gives an issuer's refund the salt of any other sender's.
+    let [salt, expected] = [create_issuer(), Operator::new(0)].map(|mut operator| {
+        let refund = operator.receive_payment();
+        pay_batch(&mut operator, "refund", &[refund]).unwrap();
+        operator.ledger.receipts[0].1
+    });
+    assert_eq!(salt, expected, "known issue: the refund of an issuer lacks the salt of version 0.2.0");
 }
 
 /// Runs a batch with the key file while a token, with another journal, has its rows in flight.
