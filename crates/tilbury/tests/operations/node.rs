@@ -130,7 +130,12 @@ impl<'a> Node<'a> {
 
     /// Starts the process with an empty log and trace.
     pub(crate) fn start_process(&mut self) {
-        self.spawn_process(self.workspace.build_command(&self.format_command("node")), None);
+        self.start_command("node");
+    }
+
+    /// Starts `command` as this node's process.
+    pub(crate) fn start_command(&mut self, command: &str) {
+        self.spawn_process(self.workspace.build_command(&self.format_command(command)), None);
     }
 
     /// Starts a process whose logs go to `standard_error`.

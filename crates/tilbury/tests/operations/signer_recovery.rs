@@ -244,6 +244,7 @@ fn recovery_fails_if_no_peer_has_a_snapshot() {
     let node = &mut network.validators[0];
     node.wipe_disk();
     node.remove_config_key("allocations_file");
-    let error = node.run_failing_command("signer recover --connection-time-s 0");
+    node.start_command("signer recover --connection-time-s 0");
+    let error = node.wait_for_failure();
     assert!(error.starts_with("no connected node has supplied a snapshot"), "{error}");
 }

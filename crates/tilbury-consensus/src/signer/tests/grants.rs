@@ -239,13 +239,26 @@ fn two_copies_never_both_sign_under_random_link_failures_and_restarts() {
 }
 
 #[test]
-fn replayed_grants_end_no_suspension() {
+fn replayed_grants_neither_delay_nor_end_a_suspension() {
     let mut network = start_with_one_relay();
+    let mut grants = network.grant_messages.clone();
+    grants.retain(|message| matches!(message, GrantMessage::ForwardedGrant(..)));
     network.set_links(1, [2], false);
-    network.run_for(3000);
-    for message in network.grant_messages.clone() {
-        network.deliver_message(1, 0, SignerMessage::Grant(Box::new(message)));
-        network.assert_during(STEP_MS, |network| !network.can_sign(0));
+    for elapsed_ms in (500..6000).step_by(500) {
+        grants.iter().for_each(|grant| network.deliver_message(1, 0, SignerMessage::Grant(Box::new(grant.clone()))));
+        network.run_for(500);
+        assert!(elapsed_ms < 3000 || !network.can_sign(0), "after {elapsed_ms} ms");
+    }
+}
+
+#[test]
+fn session_counts_only_once_the_seat_has_vouched_in_it() {
+    for (delay_ms, can_sign) in [(1000, false), (3500, true)] {
+        let mut network = Network::start_seats(4, Arc::default());
+        network.restart_process(1, None);
+        network.run_for(delay_ms);
+        network.set_links(3, 0..3, false);
+        network.assert_during(1000, |network| network.can_sign(0) == can_sign);
     }
 }
 
