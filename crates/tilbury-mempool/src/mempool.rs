@@ -183,7 +183,10 @@ impl Mempool {
             Gossip::Probe(id) => environment.send_message(vec![peer], &Gossip::ProbeReply(id)),
             Gossip::ProbeReply(id) => {
                 probes.record_reply(environment, peer, id);
-                origin.record_delivery_delay(environment.time.monotonic_us, probes.get_confirmed_delay_us());
+                // A stall's backlog delays the replies of busy validators too, and a recovery has its own limits.
+                if !capacity.is_recovering() {
+                    origin.record_delivery_delay(environment.time.monotonic_us, probes.get_confirmed_delay_us());
+                }
             }
             Gossip::Capacity(transaction_count) => capacity.record_report(&environment.peers, peer, transaction_count),
             Gossip::OriginReport(reported) => forwarder.record_report(environment, &peer, reported),

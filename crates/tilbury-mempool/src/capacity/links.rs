@@ -11,7 +11,7 @@ const MIN_LATE_BLOCK_COUNT: u32 = 2;
 /// Percentage of the recent blocks' size to which a late block lowers the limit.
 const DECREASE_PERCENT: usize = 90;
 /// Percentage by which a timely block raises the limit.
-const INCREASE_PERCENT: usize = 4;
+const INCREASE_PERCENT: usize = 10;
 /// Size of a block that idle connections deliver in time.
 const INITIAL_WINDOW_COUNT: usize = 32_768;
 /// Maximum factor by which a block exceeds the recent ones.
@@ -81,6 +81,6 @@ mod tests {
             links.limit
         };
         assert_eq!([(3000, 900), (3000, 900), (197_750, 250), (100_000, 900)].map(&mut record_block), [usize::MAX; 4]);
-        assert_eq!([(100_000, 900), (100_000, 900), (100_000, 0)].map(&mut record_block), [90_000, 81_000, 84_240]);
+        assert_eq!([(100_000, 900), (100_000, 900), (100_000, 0)].map(&mut record_block), [90_000, 81_000, 89_100]);
     }
 }

@@ -6,7 +6,7 @@
 //! Under a high load every echo takes long, and second copies would only add to it. So "late" is relative to the usual
 //! time of an echo, and a batch goes to the relay that should finish it first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
@@ -18,7 +18,7 @@ use crate::gossip::Gossip;
 
 /// Time by which a relay may be expected to take longer than the best one.
 const TOLERANCE_US: u64 = 20_000;
-/// Lowest time beyond the round trip within which the echo must arrive.
+/// Lowest time beyond the round trip within which the echo must arrive. Each busy relay adds as much again.
 const MIN_ECHO_TIMEOUT_US: u64 = 100_000;
 /// Multiple of the usual time of an echo at which one is late.
 const ECHO_TIMEOUT_FACTOR: u64 = 4;
@@ -53,6 +53,8 @@ pub(super) struct Relays {
     awaited: Vec<AwaitedEcho>,
     /// The relays whose last echo was late, each with the time of its next probe.
     excluded: BTreeMap<NetworkKey, u64>,
+    /// Those of `excluded` whose echo has arrived after all. They are busy, and second copies would load them further.
+    busy: BTreeSet<NetworkKey>,
     /// The smoothed time that an echo takes beyond the round trip.
     usual_delay_us: u64,
     full_upload_end_us: u64,
@@ -71,7 +73,8 @@ impl Relays {
     }
 
     fn get_timeout_us(&self) -> u64 {
-        (ECHO_TIMEOUT_FACTOR * self.usual_delay_us).clamp(MIN_ECHO_TIMEOUT_US, MAX_ECHO_DELAY_US)
+        let min_timeout_us = MIN_ECHO_TIMEOUT_US * (1 + self.busy.len() as u64);
+        (ECHO_TIMEOUT_FACTOR * self.usual_delay_us).max(min_timeout_us).min(MAX_ECHO_DELAY_US)
     }
 
     pub(super) fn get_next_deadline_us(&self) -> Option<u64> {
@@ -94,6 +97,7 @@ impl Relays {
     pub(super) fn send_batch(&mut self, environment: &mut Environment, batch: &Arc<Batch>) {
         let now_us = environment.time.monotonic_us;
         self.excluded.retain(|relay, _| environment.find_peer(relay).is_some());
+        self.busy.retain(|relay| self.excluded.contains_key(relay));
         self.send_through_relay(environment, batch, true);
         if let Some((&relay, probe_us)) = self.excluded.iter_mut().find(|(_, probe_us)| **probe_us <= now_us) {
             *probe_us = now_us + PROBE_INTERVAL_US;
@@ -141,6 +145,9 @@ impl Relays {
         self.usual_delay_us = (self.usual_delay_us * (SMOOTHING_DIVISOR - 1) + sample_us) / SMOOTHING_DIVISOR;
         if delay_us <= self.get_timeout_us() {
             self.excluded.remove(peer);
+            self.busy.remove(peer);
+        } else {
+            self.busy.insert(*peer);
         }
     }
 

@@ -1,8 +1,8 @@
 //! Pacing and admission, in virtual time. A run ends only when every accepted transfer is final.
 
-use tilbury_simulator::{Burst, Report, Scenario};
+use tilbury_simulator::{Burst, Fault, FaultKind, Report, Scenario};
 
-use crate::{assert_p99_within, build_small_scenario, run_passing_scenario};
+use crate::{assert_p99_within, build_height_trigger, build_small_scenario, run_passing_scenario};
 
 const OVERLOAD_MS: u64 = 15_000;
 const USUAL_RATE: u64 = 1875;
@@ -56,8 +56,8 @@ fn relays_with_nearly_full_uploads_send_no_second_copies() {
 }
 
 /// The run itself checks P4, and that every accepted transfer becomes final.
-fn overload_narrow_links() -> Report {
-    let mut scenario = build_small_scenario("narrow-links");
+fn overload_narrow_links(seed: u64) -> Report {
+    let mut scenario = Scenario { seed, ..build_small_scenario("narrow-links") };
     scenario.set_rate(16_000);
     (scenario.timing.link_mbit_per_second, scenario.clients.empty_region_count) = (30, 0);
     run_passing_scenario(&scenario)
@@ -65,16 +65,31 @@ fn overload_narrow_links() -> Report {
 
 #[test]
 fn excess_over_the_links_capacity_is_refused() {
-    let report = overload_narrow_links();
-    assert!(report.refused_count > 0, "{report}");
-    assert_p99_within(&report, 5500);
+    for report in [0, 4].map(overload_narrow_links) {
+        assert!(report.refused_count > 0, "{report}");
+        assert_p99_within(&report, 5500);
+    }
 }
 
-/// 15 relays with 30 Mbit/s can send about 14,000 transfers/s to 24 recipients.
+#[test]
+fn validators_that_are_slow_after_a_stall_do_not_count_as_full_links() {
+    let mut scenario = Scenario { handoff_count: 2, ..build_small_scenario("narrow-links") };
+    scenario.set_rate(3000);
+    (scenario.timing.link_mbit_per_second, scenario.clients.empty_region_count) = (1000, 0);
+    let (trigger, nodes) = (build_height_trigger(8), scenario.list_nodes());
+    scenario.faults = vec![
+        Fault { trigger, delay_ms: 0, duration_ms: Some(10_000), nodes: (5..11).collect(), kind: FaultKind::Pause },
+        Fault { trigger, delay_ms: 10_000, duration_ms: Some(8000), nodes, kind: FaultKind::DelayMessages(200) },
+    ];
+    let report = run_passing_scenario(&scenario);
+    assert!(report.refused_count < report.transfer_count / 100, "{report}");
+}
+
+/// 15 relays with 30 Mbit/s can send about 14,000 transfers/s to 24 recipients. The run covers the first 18 s.
 #[test]
 #[should_panic(expected = "known issue: overloaded links carry less than two thirds of their capacity")]
 fn known_issue_overloaded_links_carry_most_of_their_capacity() {
-    let report = overload_narrow_links();
+    let report = overload_narrow_links(0);
     let transfers_per_second = report.transfer_count * 1000 / report.virtual_ms;
     assert!(transfers_per_second >= 9300, "known issue: overloaded links carry less than two thirds of their capacity");
 }
