@@ -6,17 +6,21 @@
 - **Cause:** The rule assumes that an honest key signs only this chain's checkpoints, which a fork refutes.
 - **Fix:** The rule of block validity stays, because it is the only penalty for retired keys that forge a checkpoint. Gateways and
   validators now accept, keep and propose such evidence only against a retired quorum:
-  - Its slashable signers with a seat hold at most a third of the stake. More could block the evidence if they were dishonest, so it
-    would work only against honest ones. A forger must leave its seat 21 days before it can withdraw, and can be accused then.
-  - Those without a seat hold more than a third. Every quorum that meets the first condition does, and fewer keys deceive no client.
+  - Its unslashed signers with a seat hold at most a third of the stake. More could block the evidence if they were dishonest, so it
+    would work only against honest ones. Forgers can be accused once enough have left their seats.
+  - Those without a seat exceed a third of the current set's stake or seats. The state has no former sets, so this only estimates a
+    quorum. Fewer keys than one deceive no client.
 
   Validators no longer make evidence of single signatures. Two checkpoints of one term by one key remain a `Conflict`.
 - **Cost:** A false checkpoint costs nothing while over a third of the seats' stake has signed it, or if too few keys have. Once a
-  third is slashed for it, the other signers can be too few to accuse.
+  third is slashed for it, the other signers can be too few to accuse. Forgers escape if they withdraw while others keep over a
+  third of the seats, or if a few of them were a quorum of much smaller stakes.
 - **What remains:** A dishonest proposer, or one of an earlier release, can put the evidence in its own block. Refusing that block is
   a new rule of validity. Nodes also accept the evidence once enough honest signers have lost their seats. No rule can do
   better from the signatures alone, since honest keys on a fork and forgers sign the same bytes.
 - **Tests:** `nodes_propose_a_false_checkpoint_only_against_a_retired_quorum`,
   `checkpoint_signature_of_another_fork_is_not_proposed_as_evidence` and
   `known_issue_signing_only_the_checkpoint_of_an_abandoned_fork_is_no_offense`.
-- **Wrong guess:** Refusing only large certificates seemed enough. The abandoned blocks hold each signature singly.
+- **Wrong guesses:** Refusing only large certificates seemed enough. The abandoned blocks hold each signature singly.
+  The lower bound first counted only slashable stake. A model tester then had a whole retired quorum go free after the stakes had
+  tripled: `nodes_propose_a_false_checkpoint_of_a_former_set_with_small_stakes`.

@@ -48,7 +48,7 @@ pub enum OperationRejection {
     /// A block would apply the evidence, but nodes do not propose it.
     #[error(
         "the checkpoint's signers may be honest validators of another fork: those with a seat must hold at most a third \
-         of the current set's stake, and those without one more than a third"
+         of the current set's stake, and those without one more than a third of its stake or of its seats"
     )]
     PossibleFork,
 }
@@ -71,19 +71,21 @@ impl Staking {
             Operation::CheckpointSignature(signature) => self.check_checkpoint_signature(signature, time_ms),
             Operation::FenceNonce { nonce, vote_key, .. } => self.check_fence_nonce(vote_key, nonce, time_ms),
             Operation::Evidence(evidence @ Evidence::Conflict(_)) => self.find_offenders(evidence, time_ms).map(drop),
-            Operation::Evidence(evidence @ Evidence::FalseCheckpoint(_)) => {
-                let is_forged = self.is_retired_quorum(&self.find_offenders(evidence, time_ms)?);
-                is_forged.then_some(()).ok_or(OperationRejection::PossibleFork)
+            Operation::Evidence(evidence @ Evidence::FalseCheckpoint(signed)) => {
+                self.find_offenders(evidence, time_ms)?;
+                self.is_retired_quorum(&signed.signers).then_some(()).ok_or(OperationRejection::PossibleFork)
             }
         }
     }
 
-    /// Returns whether `vote_keys` can be the quorum of a former set that has lost control of the chain.
+    /// Returns whether the registered `signers` can be the quorum of a former set that has lost control of the chain.
     ///
     /// Honest validators sign the checkpoints of their side of a fork, so a node accuses signers only where that deters.
     /// Dishonest keys with over a third of the seats' stake could block the evidence anyway. Fewer keys than a quorum
     /// deceive no client, and accepting those would let anyone split a certificate into its single signatures.
-    fn is_retired_quorum(&self, vote_keys: &[BlsPublicKey]) -> bool {
+    fn is_retired_quorum(&self, signers: &[BlsPublicKey]) -> bool {
+        // Slashed keys would risk nothing by joining honest ones. Withdrawn ones count, or forgers could leave in groups.
+        let vote_keys = Vec::from_iter(signers.iter().filter(|key| !self.get_key_record(key).is_slashed));
         let set = &self.validator_set;
         let exceeds_third = |stake: u128| 3 * stake > u128::from(set.get_total_stake().0);
         let seated_stake = set.sum_stake(BTreeSet::from_iter(vote_keys.iter().filter_map(|key| set.find_seat(key))));
@@ -91,7 +93,10 @@ impl Staking {
         let owners = BTreeSet::from_iter(unseated_keys.map(|key| self.get_key_record(key).owner));
         let max_weight = set.get_seats().iter().map(|seat| seat.stake).max().unwrap_or_default();
         let weights = owners.iter().map(|owner| self.get_candidate(owner).sum_slashable_stake().min(max_weight));
-        !exceeds_third(seated_stake.0.into()) && exceeds_third(weights.map(|weight| u128::from(weight.0)).sum())
+        // The former set can have had much smaller stakes.
+        let is_large =
+            3 * owners.len() > set.get_seats().len() || exceeds_third(weights.map(|it| u128::from(it.0)).sum());
+        is_large && !exceeds_third(seated_stake.0.into())
     }
 
     /// Applies `operation` in a block with the timestamp `time_ms`, and returns the slashed amount.

@@ -154,6 +154,15 @@ fn nodes_propose_a_false_checkpoint_only_against_a_retired_quorum() {
 }
 
 #[test]
+fn nodes_propose_a_false_checkpoint_of_a_former_set_with_small_stakes() {
+    let mut builder = describe_network(4, 3);
+    builder.stakes[..4].fill(Stake(100_000_000));
+    let mut chain = TestChain::from_builder(&builder);
+    let evidence = chain.sign_false_checkpoint(&[4, 5, 6], Checkpoint { term: Term(9), ..chain.get_checkpoint(0) });
+    assert_applies(&mut chain, evidence);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a block can slash an honest signer of another fork")]
 fn known_issue_signing_only_the_checkpoint_of_an_abandoned_fork_is_no_offense() {
     let (mut chain, checkpoint) = create_forked_chain();
