@@ -24,3 +24,7 @@ the background when a search by window needs it, and that search fails meanwhile
 
 **Wrong guesses:** The first fix sampled the buckets of a long stream, and so could omit a short range. We had assumed that an exact
 answer needs the extra entry for every stream, and a rebuild of every index at the upgrade.
+The second fix searched the windows first, and treated a file of format 1 as damaged. A model tester then got errors from an intact
+store of 0.2.0, and stopped a gateway with one request, because the rebuild reached a corrupt receipt. Now the sample comes first, and
+such a rebuild keeps the old file: `run_of_format_1_answers_a_search_that_its_buckets_decide` and
+`corrupt_receipt_below_a_run_of_format_1_does_not_stop_the_store`.

@@ -197,8 +197,9 @@ impl ArchiveReader {
 
     /// Returns the sequence number of any receipt of `stream` in the blocks `heights`. All are below `end_sequence`.
     ///
-    /// The index is a hash table of buckets, and a miss does not show on which side the receipts are. So this reads
-    /// every window of `heights`, and every bucket below [`MIN_WINDOW_SEQUENCE`]. A random order finds a long range early.
+    /// The index is a hash table of buckets, and a miss does not show on which side the receipts are. A sample
+    /// finds a long range, also in runs without windows. After it, this reads every bucket below
+    /// [`MIN_WINDOW_SEQUENCE`], and every window of `heights`.
     fn probe_stream(
         &mut self,
         stream: &ReceiptStream,
@@ -208,13 +209,26 @@ impl ArchiveReader {
         if heights.is_empty() {
             return Ok(None);
         }
-        if end_sequence > MIN_WINDOW_SEQUENCE
-            && let Some(sequence) = self.find_first(|reader| reader.search_windows(stream, heights))?
-        {
-            return Ok(Some(sequence));
+        let found = self.sample_buckets(stream, end_sequence, heights)?;
+        if found.is_some() || end_sequence <= MIN_WINDOW_SEQUENCE {
+            return Ok(found);
         }
-        let bucket_count = end_sequence.min(MIN_WINDOW_SEQUENCE).div_ceil(BUCKET_SIZE) as usize;
-        let buckets = rand::seq::index::sample(&mut rand::rng(), bucket_count, bucket_count);
+        match self.sample_buckets(stream, MIN_WINDOW_SEQUENCE, heights)? {
+            None => self.find_first(|reader| reader.search_windows(stream, heights)),
+            found => Ok(found),
+        }
+    }
+
+    /// Reads random buckets below `end_sequence`, which are all of them up to [`MIN_WINDOW_SEQUENCE`].
+    fn sample_buckets(
+        &mut self,
+        stream: &ReceiptStream,
+        end_sequence: u64,
+        heights: &RangeInclusive<Height>,
+    ) -> Result<Option<u64>> {
+        let [bucket_count, sample_count] =
+            [end_sequence, end_sequence.min(MIN_WINDOW_SEQUENCE)].map(|end| end.div_ceil(BUCKET_SIZE) as usize);
+        let buckets = rand::seq::index::sample(&mut rand::rng(), bucket_count, sample_count);
         let probe_bucket = |bucket: usize| {
             let start = bucket as u64 * BUCKET_SIZE;
             self.find_first(|reader| reader.find_sequence(stream, start..=start + BUCKET_SIZE - 1, heights)).transpose()

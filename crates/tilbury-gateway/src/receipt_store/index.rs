@@ -165,6 +165,15 @@ impl SharedIndex {
                 (0..pruned_count, Some(Vec::new()))
             } else if let Some((index, run)) = runs.iter().find_position(|run| run.is_damaged()) {
                 (index..index + 1, self.builder.rebuild_runs(run.summary.start_position..run.summary.end_position)?)
+            } else if let Some((index, run)) = runs.iter().find_position(|run| run.take_window_request()) {
+                match self.builder.rebuild_runs(run.summary.start_position..run.summary.end_position) {
+                    // The run still serves all other reads.
+                    Err(error @ StorageError::Corrupt { .. }) => {
+                        tracing::error!(%error, "cannot add windows to the receipt index, so searches by height fail");
+                        continue;
+                    }
+                    result => (index..index + 1, result?),
+                }
             } else if let Some((index, inputs)) = runs.windows(MERGE_RUN_COUNT).find_position(can_merge) {
                 (index..index + MERGE_RUN_COUNT, self.builder.merge_runs(inputs)?.map(|run| vec![run]))
             } else {

@@ -41,6 +41,8 @@ pub(super) struct Run {
     file: RecordReader,
     first_page_offset: u64,
     is_damaged: AtomicBool,
+    needs_windows: AtomicBool,
+    is_window_request_taken: AtomicBool,
     /// Wakes the thread that rebuilds damaged runs.
     maintenance_requests: SyncSender<()>,
 }
@@ -53,12 +55,15 @@ impl Run {
         };
         let record = file.read(FIRST_RECORD_OFFSET)?;
         let (summary, first_page_offset) = (file.decode(&record)?, record.get_end_offset());
+        let [is_damaged, needs_windows, is_window_request_taken] = Default::default();
         Ok(Self {
             summary,
             has_windows,
             file,
             first_page_offset,
-            is_damaged: AtomicBool::new(false),
+            is_damaged,
+            needs_windows,
+            is_window_request_taken,
             maintenance_requests,
         })
     }
@@ -95,17 +100,23 @@ impl Run {
         file.publish().map(|()| true)
     }
 
-    /// Returns whether a read has failed, so that the run must be rebuilt.
+    /// Returns whether the read of a page has failed.
     pub(super) fn is_damaged(&self) -> bool {
         self.is_damaged.load(Ordering::Relaxed)
     }
 
-    fn request_rebuild(&self, error: &StorageError) {
-        if !self.is_damaged.swap(true, Ordering::Relaxed) {
+    /// Sets `cause`, which is one of this run's flags, and wakes the thread that rebuilds it.
+    fn request_rebuild(&self, cause: &AtomicBool, error: &StorageError) {
+        if !cause.swap(true, Ordering::Relaxed) {
             tracing::warn!(%error, "rebuilding a damaged part of the receipt index");
             // A full channel already holds a request.
             let _ = self.maintenance_requests.try_send(());
         }
+    }
+
+    /// Returns `true` once if a search has needed the windows that this run lacks.
+    pub(super) fn take_window_request(&self) -> bool {
+        self.needs_windows.load(Ordering::Relaxed) && !self.is_window_request_taken.swap(true, Ordering::Relaxed)
     }
 
     /// Starts the rebuild of a run without windows, and fails. Few are ever searched by window, so an upgrade keeps them.
@@ -114,7 +125,8 @@ impl Run {
             return Ok(());
         }
         let (path, found, expected) = (self.get_path().into(), FORMAT_1.version, FORMAT.version);
-        Err(StorageError::UnsupportedVersion { path, found, expected }).inspect_err(|error| self.request_rebuild(error))
+        Err(StorageError::UnsupportedVersion { path, found, expected })
+            .inspect_err(|error| self.request_rebuild(&self.needs_windows, error))
     }
 
     pub(super) fn get_path(&self) -> &Path {
@@ -128,7 +140,7 @@ impl Run {
     /// Returns the entries of page `index`, of which there is at least one.
     fn read_page(&self, index: u64) -> Result<Vec<Entry>> {
         let record = self.file.read(self.first_page_offset + index * (RECORD_HEADER_SIZE + PAGE_SIZE as u64));
-        let record = record.inspect_err(|error| self.request_rebuild(error))?;
+        let record = record.inspect_err(|error| self.request_rebuild(&self.is_damaged, error))?;
         Ok(record.payload.as_chunks().0.iter().map(|bytes| Entry(u128::from_le_bytes(*bytes))).collect())
     }
 

@@ -435,16 +435,40 @@ fn stream_range_lists_a_short_range_of_a_long_stream() {
     }
 }
 
-#[test]
-fn run_of_format_1_serves_look_ups_and_is_rebuilt_for_a_search_by_window() {
-    let (directory, store) = create_sparse_store(1 << 50);
+fn reopen_as_format_1(directory: &TempDir, store: ReceiptStore) -> ReceiptStore {
     drop(store);
     for path in list_files(&directory.path().join("index"), "run") {
         let mut bytes = std::fs::read(&path).unwrap();
         bytes[8] = 1;
         std::fs::write(path, bytes).unwrap();
     }
-    let store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
+    ReceiptStore::open(directory.path(), ARCHIVE).unwrap()
+}
+
+#[test]
+fn run_of_format_1_answers_a_search_that_its_buckets_decide() {
+    let (directory, store) = create_sparse_store(5);
+    assert_eq!(list_earlier_ranges(&reopen_as_format_1(&directory, store), &[1101]).unwrap(), [(5, 5)]);
+}
+
+#[test]
+fn corrupt_receipt_below_a_run_of_format_1_does_not_stop_the_store() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.counters.insert(LANE_STREAM, 1 << 50);
+    history.append_blocks(&mut store, [1; 2 * MAX_MEMORY_BLOCK_COUNT]);
+    flip_bit(&list_files(directory.path(), "log")[0], |size| size / 4);
+    let mut store = reopen_as_format_1(&directory, store);
+    let search_windows = |heights| store.get_source().create_reader(Height(999)).search_windows(&LANE_STREAM, &heights);
+    assert!(search_windows(Height(1)..=Height(64)).is_err());
+    // The second run is rebuilt after the attempt at the first.
+    wait_until(|| search_windows(Height(65)..=Height(128)).is_ok());
+    history.append_blocks(&mut store, [1]);
+}
+
+#[test]
+fn run_of_format_1_serves_look_ups_and_is_rebuilt_for_a_search_by_window() {
+    let (directory, store) = create_sparse_store(1 << 50);
+    let store = reopen_as_format_1(&directory, store);
     let mut reader = store.get_source().create_reader(Height(2000));
     assert_eq!(reader.prove_stream(&LANE_STREAM, 1 << 50..=u64::MAX, Height(0)).unwrap().len(), 1);
     assert!(matches!(list_earlier_ranges(&store, &[1101]), Err(StorageError::UnsupportedVersion { found: 1, .. })));
