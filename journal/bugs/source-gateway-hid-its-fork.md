@@ -10,9 +10,12 @@
   gateway's own answers, so the source cannot use it up. A gateway that merely lags still stops nothing: an honest source proves
   the ancestry at once.
 - **Cost:** If the other gateways are of 0.2.0, one that lags delays payouts by its lag.
-- **Limit:** A fork that elects its own sets, and then withholds its old headers from a restarted client, leaves that client with no
-  set that verifies the honest gateway. That looks like a gateway with invalid proofs, which must not halt payouts.
+- **A second cause:** The same tester let the fork elect its own sets, and restarted the bridge. The state from before the fork was
+  only in memory, and the fork's gateway withheld the old headers, so the honest gateway's proofs looked invalid. The database now
+  stores the latest state that all gateways have confirmed, once per term, or else its oldest usable one.
+- **Limit:** If that state has expired, or the database has never held a state from before the fork, nothing verifies the honest
+  gateway. That looks like a gateway with invalid proofs, which must not halt payouts.
 - **Wrong guess:** The first design saw this case, and took it for one that no client can detect. It cannot be detected, but the
   client can refuse to pay.
 - **Tests:** `payout_of_a_longer_fork_waits_while_its_gateway_withholds_the_comparison`,
-  `gateway_that_is_only_behind_stops_no_payout`.
+  `restarted_bridge_verifies_a_chain_with_other_sets_without_the_gateway_of_its_fork`, `gateway_that_is_only_behind_stops_no_payout`.

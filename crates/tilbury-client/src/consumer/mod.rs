@@ -36,17 +36,19 @@ pub(crate) use refunds::{is_refund_of, read_next_outgoing_sequence, read_refund_
 pub(crate) use schema::{
     open_any_database, open_shared_database, read_lane_id, read_light_client, read_stored_client, read_version,
 };
+use schema::{read_confirmed_client, write_confirmed_client};
 pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges};
 use search::{Finding, search_receipts, wait_for_later_block};
 pub(crate) use shared_writer::{ConsumerState, commit_shared_write};
 use tilbury_api::ReceiptStream;
 use tilbury_light::VerifiedHeader;
+use tilbury_types::Term;
 use tokio::time::{Instant, sleep_until};
 
 use crate::gateway::GatewayPool;
 use crate::storage::StateStore;
 use crate::subscription::{Event, EventKind, Subscription, SubscriptionConfig};
-use crate::{ClientError, PositionError, QueryClient, StorageError};
+use crate::{ClientError, PositionError, QueryClient, StorageError, get_unix_time_ms};
 
 /// Maximum number of events in one commit. An event has at most 64 payments.
 const MAX_GROUP_EVENT_COUNT: usize = 64;
@@ -63,6 +65,8 @@ type DelayedEvent = (Event, QueryClient, Result<Option<VerifiedHeader>, ClientEr
 pub struct Consumer<H> {
     recorder: Recorder<H>,
     subscription: Subscription,
+    /// The term of the stored copy of the subscription's confirmed state.
+    confirmed_term: Term,
     stream: ReceiptStream,
     gap_search: Option<BoxFuture<'static, Finding>>,
     refund_search: Option<BoxFuture<'static, Finding>>,
@@ -91,10 +95,17 @@ impl<H: PaymentHandler> Consumer<H> {
         database.connection.execute("UPDATE consumer SET gateway_urls = ?", [urls.join("\n")])?;
         let (recorder, next_sequence) = Recorder::new(database, handler)?;
         let config = SubscriptionConfig { skips_gaps: true, ..config };
-        let subscription = Subscription::new(pool, light_client, stream, next_sequence, config);
+        let mut subscription = Subscription::new(pool, light_client, stream, next_sequence, config);
+        match read_confirmed_client(&recorder.database.connection)? {
+            Some(client) if client.check_usable(get_unix_time_ms()).is_ok() => {
+                subscription.set_confirmed_client(client)
+            }
+            _ => write_confirmed_client(&recorder.database.connection, Some(subscription.get_confirmed_client()))?,
+        }
         let (deferred_error, next_demand_time) = (None, Instant::now());
         let mut consumer = Self {
             recorder,
+            confirmed_term: subscription.get_confirmed_client().get_term(),
             subscription,
             stream,
             delayed_event: None,
@@ -256,6 +267,11 @@ impl<H: PaymentHandler> Consumer<H> {
     }
 
     fn commit_events(&mut self, events: &[Event]) -> Result<Vec<PaymentRecord>, StorageError> {
+        let confirmed_client = self.subscription.get_confirmed_client();
+        if confirmed_client.get_term() != self.confirmed_term {
+            write_confirmed_client(&self.recorder.database.connection, Some(confirmed_client))?;
+            self.confirmed_term = confirmed_client.get_term();
+        }
         self.recorder.commit_events(events, self.subscription.get_light_client(), self.subscription.get_next_sequence())
     }
 

@@ -73,6 +73,7 @@ fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
 
 /// `pending_first_sequence` is the operator's first sequence number until a proof confirms it, and otherwise zero.
 /// `undated_start_time_ms` is the local time of the first start of a new or copied database, until its first payment.
+/// `confirmed_light_client` is the latest trusted state that all gateways have confirmed, or else the oldest usable one.
 /// `gateway_urls` has a line for each gateway of the latest start, without credentials. The
 /// modules `effects`, `operator_keys` and `refunds` describe the tables.
 fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
@@ -82,6 +83,7 @@ fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
         ALTER TABLE consumer ADD COLUMN pending_first_sequence INTEGER NOT NULL DEFAULT 0;
         ALTER TABLE consumer ADD COLUMN requested_audit_time_ms INTEGER NOT NULL DEFAULT 0;
         ALTER TABLE consumer ADD COLUMN undated_start_time_ms INTEGER;
+        ALTER TABLE consumer ADD COLUMN confirmed_light_client BLOB;
         CREATE TABLE consumer_effects (revision INTEGER NOT NULL, checksum INTEGER) STRICT;
         INSERT INTO consumer_effects VALUES (0, NULL);
         CREATE TABLE unknown_acceptances (sequence INTEGER PRIMARY KEY) STRICT;
@@ -130,6 +132,21 @@ pub(super) fn write_light_client(database: &Connection, light_client: &LightClie
 pub(crate) fn read_light_client(database: &Connection) -> Result<LightClient, StorageError> {
     let bytes: Vec<u8> = database.query_row("SELECT light_client FROM consumer", [], |row| row.get(0))?;
     Ok(LightClient::from_bytes(&bytes)?)
+}
+
+pub(super) fn write_confirmed_client(
+    database: &Connection,
+    light_client: Option<&LightClient>,
+) -> rusqlite::Result<()> {
+    database
+        .execute("UPDATE consumer SET confirmed_light_client = ?", [light_client.map(LightClient::to_bytes)])
+        .map(drop)
+}
+
+pub(super) fn read_confirmed_client(database: &Connection) -> Result<Option<LightClient>, StorageError> {
+    let bytes: Option<Vec<u8>> =
+        database.query_row("SELECT confirmed_light_client FROM consumer", [], |row| row.get(0))?;
+    Ok(bytes.as_deref().map(LightClient::from_bytes).transpose()?)
 }
 
 /// As [`open_shared_database`], for any application.

@@ -11,7 +11,7 @@ use super::effects::record_unknown_acceptances;
 use super::identity::{is_copy, record_identity};
 use super::marker::Markers;
 use super::operator_keys::{find_replaced_key, record_replaced_key};
-use super::schema::{FORMAT, read_light_client, read_version, write_light_client};
+use super::schema::{FORMAT, read_light_client, read_version, write_confirmed_client, write_light_client};
 use crate::StorageError;
 use crate::database::{Database, begin_write};
 use crate::storage::{StateStore, try_lock_file};
@@ -72,6 +72,7 @@ impl StateStore for ConsumerState {
             let transaction = begin_write(&self.database)?;
             record_identity(&transaction, &self.path)?;
             if is_recovered {
+                write_confirmed_client(&transaction, None)?;
                 record_unknown_acceptances(&transaction)?;
             }
             replaced_key.map_or(Ok(()), |key| record_replaced_key(&transaction, key))?;

@@ -27,6 +27,8 @@ impl QueryClient {
             return Ok(());
         };
         let headers = [&conflict.trusted, &conflict.conflicting].map(|claim| claim.header.clone());
+        // A forged checkpoint names a set of the forger's choice, which must not displace the evidence of that forgery.
+        let needs_common_set = !conflict.to_checkpoint_evidence().is_empty();
         let mut verifiers = Vec::new();
         for header in &headers {
             verifiers.extend(self.fetch_state_at(header).await.ok());
@@ -39,7 +41,11 @@ impl QueryClient {
             for (gateway, result) in std::mem::take(&mut gateways).into_iter().zip(results) {
                 match result {
                     Ok(Proof::Finality(proof)) => {
-                        claims.extend(verifiers.iter().find_map(|it| it.verify_claim(&proof, get_unix_time_ms()).ok()));
+                        claims.extend(
+                            verifiers.iter().enumerate().find_map(|(index, it)| {
+                                Some((index, it.verify_claim(&proof, get_unix_time_ms()).ok()?))
+                            }),
+                        );
                     }
                     Err(error) if error.is_missing_item() => {}
                     _ => continue,
@@ -47,8 +53,10 @@ impl QueryClient {
                 gateways.push(gateway);
             }
             for (first, second) in claims.iter().flat_map(|first| claims.iter().map(move |second| (first, second))) {
-                // The state is frozen already.
-                let _ = self.light_client.cross_check_claims(first, second);
+                if first.0 == second.0 || !needs_common_set {
+                    // The state is frozen already.
+                    let _ = self.light_client.cross_check_claims(&first.1, &second.1);
+                }
             }
             if has_evidence(&self.light_client) || gateways.len() < 2 {
                 break;

@@ -105,6 +105,16 @@ impl Subscription {
         self.confirmations.as_ref().and_then(ConfirmationQueue::get_next_sequence).unwrap_or(self.cursor.next_sequence)
     }
 
+    /// Returns the state from which a cross-check verifies a gateway whose fork has elected other sets.
+    pub(crate) fn get_confirmed_client(&self) -> &LightClient {
+        &self.confirmed_client
+    }
+
+    /// Continues with the result of [`Self::get_confirmed_client`] in an earlier process.
+    pub(crate) fn set_confirmed_client(&mut self, light_client: LightClient) {
+        *self.confirmed_client = light_client;
+    }
+
     /// Returns whether receipts wait for a comparison with the other gateways.
     pub(crate) fn is_cross_checked(&self) -> bool {
         self.confirmations.is_some()
@@ -180,7 +190,7 @@ impl Subscription {
                 let claim = client.get_light_client().get_finalized_claim();
                 let failures = client.cross_check_claim(&claim, is_selected).await.unwrap_or_default();
                 failures.iter().for_each(|(gateway, error)| tracing::warn!(%gateway, %error, "cross-check failed"));
-                (client.get_light_client().clone(), failures.is_empty())
+                (client.get_light_client().clone(), is_periodic && failures.is_empty())
             };
             self.cross_check = Some(compare_gateways.boxed());
         }

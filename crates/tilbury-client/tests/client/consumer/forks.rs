@@ -177,6 +177,19 @@ async fn payout_of_a_longer_fork_waits_while_its_gateway_withholds_the_compariso
 }
 
 #[tokio::test]
+async fn restarted_bridge_verifies_a_chain_with_other_sets_without_the_gateway_of_its_fork() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
+    fork.lock().blocks.set_next_members((100..104).map(|index| (index, Stake(1000))).collect());
+    fork.append_blocks(25);
+    chain.append_blocks(35);
+    let gateways = [MockGateway::start(&fork, Fault::RefusedFinalityProofs), MockGateway::start(&chain, Fault::Silent)];
+    process_until_audit(&mut open_consumer(&path, &chain, create_pool(&gateways[..1]), Bridge)).await.unwrap();
+    fork.execute_transfers([build_payout(1000, b"B")]);
+    assert_bridge_freezes(&path, &chain, &gateways).await;
+}
+
+#[tokio::test]
 async fn gateway_that_is_only_behind_stops_no_payout() {
     for block_count in [6, 50] {
         let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
