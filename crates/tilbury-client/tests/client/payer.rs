@@ -242,3 +242,15 @@ async fn audit_of_a_stale_block_proves_that_a_transfer_never_executed() {
         () = append_late_blocks => {}
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a row of an abandoned fork is reported as paid")]
+async fn known_issue_journal_of_a_fork_reports_an_unpaid_row_as_paid() {
+    let sender = Sender::start();
+    let continuing_chain = sender.chain.create_fork();
+    sender.pay_amounts(&[1]).await.unwrap();
+    *sender.chain.lock() = continuing_chain.lock().clone();
+    let is_reported_paid = sender.pay_amounts(&[1]).await.is_ok_and(|results| results[0].get_status() == "paid");
+    let is_paid = sender.chain.list_paid_amounts() == [1];
+    assert!(is_paid || !is_reported_paid, "known issue: a row of an abandoned fork is reported as paid");
+}
