@@ -40,6 +40,8 @@ pub(crate) struct Environment {
     /// The highest slot that has begun of any block that was pinned.
     pub(crate) newest_block_slot: Slot,
     pub(crate) is_caught_up: bool,
+    /// It is false while a snapshot loads. Every sender would then seem to have no funds.
+    pub(crate) has_accounts: bool,
     pub(crate) random: Xoshiro256PlusPlus,
     pub(crate) metrics: MempoolMetrics,
     pub(crate) effects: Vec<MempoolEffect>,
@@ -57,6 +59,7 @@ impl Environment {
             next_proposers: Vec::new(),
             newest_block_slot: state.get_header().slot,
             is_caught_up: false,
+            has_accounts: true,
             random: Xoshiro256PlusPlus::seed_from_u64(config.random_seed),
             metrics: MempoolMetrics::default(),
             effects: Vec::new(),
@@ -81,11 +84,13 @@ impl Environment {
 
     pub(crate) fn set_finalized_state(&mut self, state: FinalizedState) {
         self.last_finalization_us = self.is_caught_up.then_some(self.time.monotonic_us);
+        self.has_accounts = true;
         self.views.truncate(EARLIER_VIEW_DISTANCE);
         self.views.push_front(FinalView { genesis: self.config.genesis.clone(), state });
     }
 
     pub(crate) fn release_accounts(&mut self) {
+        self.has_accounts = false;
         self.views.iter_mut().for_each(|view| view.state.release_accounts());
     }
 

@@ -100,8 +100,8 @@ impl Origin {
     pub(crate) fn get_next_deadline_us(&self, environment: &Environment) -> Option<u64> {
         let flush_us = (!self.queue.is_empty()).then_some(self.next_flush_us);
         [
-            flush_us,
-            self.unsettled.get_settlement_deadline_us(),
+            flush_us.filter(|_| environment.has_accounts),
+            self.unsettled.get_settlement_deadline_us().filter(|_| environment.has_accounts),
             self.submissions.get_next_deadline_us(environment),
             self.unsettled.relays.get_next_deadline_us(),
         ]
@@ -144,7 +144,7 @@ impl Origin {
         let mut free_count = max_backlog_count.saturating_sub(self.count_backlog(environment, pool));
         let mut unverified = Vec::new();
         let screen_entry = |entry: BatchEntry| {
-            if !environment.is_caught_up {
+            if !environment.is_caught_up || !environment.has_accounts {
                 return Some(Err(SubmitError::NotCaughtUp));
             }
             let (view, max_sibling_count) = (environment.get_view(), SENDER_SHARE_FACTOR * free_count);
@@ -210,7 +210,7 @@ impl Origin {
         self.submissions.start_due_jobs(environment);
         self.unsettled.relays.handle_timeouts(environment);
         let (now_us, now_ms) = (environment.time.monotonic_us, environment.time.slot_clock_ms);
-        if self.queue.is_empty() || now_us < self.next_flush_us {
+        if !environment.has_accounts || self.queue.is_empty() || now_us < self.next_flush_us {
             return;
         }
         self.next_flush_us = now_us + 1000 * self.schedule.compute_interval_ms(now_ms, find_departure_ms(environment));
@@ -246,7 +246,7 @@ impl Origin {
 
     /// Forgets what is now settled, queues what is now funded, and repeats what was lost.
     fn settle_due(&mut self, environment: &mut Environment, pool: &mut BatchPool, capacity: &Capacity) {
-        if !self.unsettled.settle_batches(environment, &mut self.accepted) {
+        if !environment.has_accounts || !self.unsettled.settle_batches(environment, &mut self.accepted) {
             return;
         }
         self.unsettled.repeat_batches(environment, pool, &mut self.accepted);

@@ -1,7 +1,9 @@
 //! Accepted transactions that a block skips, or would skip.
 
+use std::collections::HashSet;
+
 use tilbury_ledger::fixture::{PAYMENT_ASSET, derive_account_key, derive_authority_key};
-use tilbury_mempool::SubmitError;
+use tilbury_mempool::{MempoolInput, SubmitError};
 use tilbury_types::{
     Action, Amount, BatchEntry, Ed25519SecretKey, GovernanceAction, GovernanceRequest, PROTOCOL_VERSION_2, SignerSet,
     Transaction, TransactionBody,
@@ -126,6 +128,25 @@ fn backlog_of_a_frozen_sender_enters_no_further_batch_and_is_released() {
     assert_eq!(node.mempool.get_metrics().backlog_count, backlog_count);
     import_empty_blocks(&mut node, 10);
     assert_eq!(node.mempool.get_metrics().backlog_count, 0);
+}
+
+#[test]
+fn backlog_of_a_funded_sender_outlasts_the_load_of_a_snapshot() {
+    let mut node = Node::start_gateway();
+    node.advance_time(2 * SLOT_MS);
+    for entries in build_entries(1, 0..7000).chunks(100) {
+        assert!(node.submit_entries(entries).iter().all(Result::is_ok));
+    }
+    node.submit_input(MempoolInput::ReleaseAccounts);
+    node.advance_time(60_000);
+    let mut sent_ids = HashSet::new();
+    for _ in 0..30 {
+        let entries = node.take_sent_entries();
+        sent_ids.extend(entries.iter().map(|entry| *entry.get_id()));
+        node.import_block(&[]);
+        entries.chunks(BLOCK_LIMIT / 2).for_each(|chunk| node.import_block(&[to_batch(chunk)]));
+    }
+    assert_eq!(sent_ids.len(), 7000);
 }
 
 /// Submits as many transfers as the gateway accepts from 14 keys without accounts.
