@@ -16,3 +16,5 @@
 - **Tests:** `gateway_refuses_the_receipts_of_another_fork`,
   `receipts_above_the_nodes_height_are_served_only_after_its_headers_confirm_them` and
   `receipt_below_a_snapshot_is_not_reported_as_final_without_a_header`.
+- **Wrong guess:** An empty store seemed to need no comparison. A model tester noticed that its imported stores do:
+  `imported_receipts_of_another_fork_are_refused_without_executed_ones`.

@@ -37,15 +37,18 @@ pub(crate) struct ForkCheck {
 }
 
 impl ForkCheck {
-    /// Reads the expected values of `store`, which is open in `directory`.
-    pub(crate) fn open(store: &ReceiptStore, directory: &Path) -> Result<Self, StorageError> {
+    /// Reads the expected values of `store`, which is open in `directory`. They also cover the imported blocks.
+    pub(crate) fn open(store: &ReceiptStore, directory: &Path, has_imports: bool) -> Result<Self, StorageError> {
         let (path, ranges) = (directory.join(FILE_NAME), store.get_source().list_ranges());
         let mut unconfirmed: Vec<(Height, ExpectedHash)> = Vec::new();
-        if let Some((first, last)) = ranges.first().zip(ranges.last()) {
-            if let Some(bytes) = read_atomic_file(&path, FORMAT)? {
-                unconfirmed = decode(&bytes).map_err(|cause| StorageError::new_corrupt(&path, 0, cause))?;
-                unconfirmed.retain(|(height, _)| *height >= first.first_height);
-            }
+        let first_height = if has_imports { Some(Height(1)) } else { ranges.first().map(|range| range.first_height) };
+        if let Some(first_height) = first_height
+            && let Some(bytes) = read_atomic_file(&path, FORMAT)?
+        {
+            unconfirmed = decode(&bytes).map_err(|cause| StorageError::new_corrupt(&path, 0, cause))?;
+            unconfirmed.retain(|(height, _)| *height >= first_height);
+        }
+        if let Some(last) = ranges.last() {
             let recorded_height = unconfirmed.iter().map(|(height, _)| *height).max().unwrap_or_default();
             let start_height = recorded_height.max(Height(last.last_height.0.saturating_sub(MAX_ROOT_COUNT))).next();
             let roots = store.list_receipt_roots(start_height)?;

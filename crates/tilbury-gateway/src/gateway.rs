@@ -105,7 +105,6 @@ impl Gateway {
             (data_directory.join("receipts"), config.get_retention(&genesis.parameters));
         let store = ReceiptStore::open(&receipt_directory, retention)?;
         check_chain(&store, &receipt_directory, &genesis)?;
-        let fork_check = Arc::new(ForkCheck::open(&store, &receipt_directory)?);
         let receipts = Arc::new(ReceiptArchive {
             recent: Default::default(),
             executed: store.get_source().clone(),
@@ -113,6 +112,8 @@ impl Gateway {
             max_size: retention.max_total_size,
         });
         let imported_stores = Some(ImportedStores::open(&receipt_directory, retention, receipts.clone())?);
+        let has_imports = !receipts.imported.read().is_empty();
+        let fork_check = Arc::new(ForkCheck::open(&store, &receipt_directory, has_imports)?);
         let checkpoints = Arc::new(CheckpointStore::open(
             &data_directory.join("checkpoints"),
             genesis.compute_chain_id(),

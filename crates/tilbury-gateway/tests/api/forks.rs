@@ -32,6 +32,13 @@ async fn look_up_payment(chain: &ScriptedChain, source: &ScriptedChain) -> Resul
     send_request(chain.build_binary_post(paths::TRANSACTION_LOOKUP, encode(&request))).await.map_err(|it| it.code)
 }
 
+async fn assert_fork_is_refused(chain: &ScriptedChain, case: &str) {
+    let mut gateway = Gateway::open(chain.config.clone(), chain.genesis.clone(), chain.directory.path()).unwrap();
+    let result = gateway.serve(chain.node.clone());
+    assert!(matches!(result, Err(GatewayError::ForkedReceipts(..))), "{case}: {result:?}");
+    gateway.shut_down().await.unwrap();
+}
+
 #[tokio::test]
 async fn gateway_refuses_the_receipts_of_another_fork() {
     // After block 64, only a recorded block ID distinguishes the two sides.
@@ -44,10 +51,7 @@ async fn gateway_refuses_the_receipts_of_another_fork() {
         if ending == "earlier release" {
             std::fs::remove_file(chain.directory.path().join("receipts/block-hashes")).unwrap();
         }
-        let mut gateway = Gateway::open(chain.config.clone(), chain.genesis.clone(), chain.directory.path()).unwrap();
-        let result = gateway.serve(chain.node.clone());
-        assert!(matches!(result, Err(GatewayError::ForkedReceipts(..))), "{block_count}, {ending}: {result:?}");
-        gateway.shut_down().await.unwrap();
+        assert_fork_is_refused(&chain, &format!("{block_count}, {ending}")).await;
     }
 }
 
@@ -88,4 +92,15 @@ async fn receipt_below_a_snapshot_is_not_reported_as_final_without_a_header() {
         assert_eq!(look_up_payment(&chain, &fork).await, Err(ErrorCode::Pruned));
         chain.restart_gateway().await;
     }
+}
+
+#[tokio::test]
+async fn imported_receipts_of_another_fork_are_refused_without_executed_ones() {
+    let (mut chain, mut fork) = (start_side(0, 3).await, start_side(1, 3).await);
+    fork.stop_gateway().await;
+    copy_receipts(&fork, &mut chain).await;
+    let get_path = |name| chain.directory.path().join("receipts").join(name);
+    std::fs::create_dir(get_path("000000000001.imported")).unwrap();
+    std::fs::rename(get_path("000000000000.log"), get_path("000000000001.imported/000000000000.log")).unwrap();
+    assert_fork_is_refused(&chain, "imported").await;
 }
