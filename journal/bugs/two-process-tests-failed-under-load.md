@@ -18,3 +18,8 @@
 - **Wrong guess:** An earlier failure, of the first terminal, came from a checkpoint that had expired during a slow transfer, and
   was fixed by publishing another. That looked like the only cause. The test still cannot pass if the machine stalls the chain for
   its whole trusting period of 14 s.
+
+## A test of the SDK
+
+`catch_up_leaves_a_gateway_whose_pages_are_short_and_slow` counted all requests to the slow gateway. Under load the second gateway
+can exceed the short timeout too, and the client then rightly returns. The test now counts the requests before the failover.

@@ -113,8 +113,15 @@ async fn page_shrinks_until_the_link_carries_it() {
 async fn catch_up_leaves_a_gateway_whose_pages_are_short_and_slow() {
     let (chain, gateway) = start_paid_chain(1, Fault::None);
     let (url, request_count) = start_counting_proxy(&gateway, paths::CATCH_UP, SHORT_TIMEOUT * 3 / 5).await;
-    create_query_client(&chain, &[url, gateway.get_url()]).catch_up().await.unwrap();
-    assert!(request_count.load(Ordering::SeqCst) <= 2, "{request_count:?} of the 4 pages");
+    // On a loaded machine the second gateway is slow too, and the client rightly returns to the first.
+    let (count_sender, failover_counts) = std::sync::mpsc::channel();
+    let select_action = move |_: &str| {
+        let _ = count_sender.send(request_count.load(Ordering::SeqCst));
+        ProxyAction::Forward
+    };
+    create_query_client(&chain, &[url, start_proxy(&gateway, select_action).await]).catch_up().await.unwrap();
+    let request_count = failover_counts.try_recv().expect("the second gateway got no request");
+    assert!(request_count <= 2, "{request_count} of the 4 pages");
 }
 
 #[tokio::test]
