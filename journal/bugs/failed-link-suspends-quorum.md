@@ -33,3 +33,6 @@ upgraded validator.
 - Answering through only the first relay lets the fastest liar drop every grant. Verifying grants at the relay costs 225 pairings
   per slot for two regions of 15 seats, in each direction.
 - The random test first gave 4 seats one liar, and two copies signed. The copied key is itself the one fault that 4 seats tolerate.
+- Requests were first ordered by their clock alone, so a backward step blocked a process's grants. A model tester saw that in the
+  code (`backward_clock_step_interrupts_no_grant`).
+- If only a gateway connects two halves, grants flow, but the chain halts with every node `ready`. Version 0.2.0 does the same.

@@ -119,9 +119,12 @@ impl Grantor {
 
     fn may_grant(&self, arrival: &Arrival<'_>, request: &GrantRequest) -> bool {
         let (now_us, process_id) = (arrival.time.monotonic_us, ProcessId::from_request_id(&request.request_id));
-        let is_successor = |previous: &IssuedGrant| {
-            request.clock_ms > previous.grant.request.clock_ms
-                && now_us >= previous.issue_us + self.timeouts.min_grant_interval_us
+        let is_successor = |IssuedGrant { grant: Grant { request: previous, .. }, issue_us, .. }: &IssuedGrant| {
+            let is_later = match ProcessId::from_request_id(&previous.request_id) == process_id {
+                true => request.sequence_number > previous.sequence_number,
+                false => request.clock_ms > previous.clock_ms,
+            };
+            is_later && now_us >= issue_us + self.timeouts.min_grant_interval_us
         };
         arrival.terms.is_seated(Some(request.vote_key))
             && request.clock_ms.abs_diff(arrival.time.slot_clock_ms) <= MAX_CLOCK_DIFFERENCE_MS

@@ -15,9 +15,9 @@ pub struct GrantRequest {
     pub vote_key: BlsPublicKey,
     /// As in [`SignerMessage::SignatureRequest`].
     pub request_id: Hash,
-    /// The slot clock of the process. It tells a new request from a replay.
+    /// The slot clock of the process. It orders the requests of different processes, and limits replays.
     pub clock_ms: u64,
-    /// The number of earlier requests of the process. No two are equal, even if its clock steps back.
+    /// The number of earlier requests of the process. It orders them, even if the clock steps back.
     pub sequence_number: u64,
 }
 

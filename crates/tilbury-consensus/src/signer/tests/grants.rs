@@ -105,6 +105,14 @@ fn signer_continues_while_one_peer_relays_the_quorum() {
 }
 
 #[test]
+fn backward_clock_step_interrupts_no_grant() {
+    let mut network = start_with_one_relay();
+    network.run_for(20_000);
+    network.clock_step_ms = 20_000;
+    network.assert_during(5000, |network| network.can_sign(0));
+}
+
+#[test]
 fn repaired_link_replaces_the_grants_without_a_suspension() {
     let mut network = start_with_one_relay();
     network.set_links(0, [2], true);

@@ -27,6 +27,8 @@ pub(super) struct Network {
     /// The pairs of a sender and a recipient between which no status arrives.
     pub(super) silent_links: BTreeSet<(usize, usize)>,
     pub(super) paused_process: Option<usize>,
+    /// The time by which the slot clocks have stepped back.
+    pub(super) clock_step_ms: u64,
     seat_indices: Vec<usize>,
     links: BTreeSet<(usize, usize)>,
     terms: Terms,
@@ -49,6 +51,7 @@ impl Network {
             filter_grant_message: Box::new(|_, _| true),
             silent_links: BTreeSet::new(),
             paused_process: None,
+            clock_step_ms: 0,
             seat_indices: Vec::new(),
             links: BTreeSet::new(),
             terms: Terms::new(None),
@@ -115,7 +118,7 @@ impl Network {
     }
 
     fn get_time(&self) -> Time {
-        Time { monotonic_us: 1000 * self.now_ms, slot_clock_ms: self.now_ms }
+        Time { monotonic_us: 1000 * self.now_ms, slot_clock_ms: self.now_ms - self.clock_step_ms }
     }
 
     pub(super) fn run_for(&mut self, duration_ms: u64) {
