@@ -1,15 +1,19 @@
-//! Shares the driver's time, so that peers without a seat starve nothing, however many of them send.
+//! Shares the driver's time, so that peers starve nothing, however many of them send.
 //!
-//! The events of *reserved* peers (seeds, seats and candidates) come first. The other lanes share the remaining time
-//! equally, and the peers of a lane take turns.
+//! The events of *reserved* peers (seeds, seats and candidates) come first, up to a share of the time for each. The other
+//! lanes share the remaining time equally, and the peers of a lane take turns.
 
 use std::collections::{HashMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tilbury_types::NetworkKey;
 
 /// Longest time that one input costs its lane. More may be a pause of the process.
 const MAX_COST: Duration = Duration::from_millis(20);
+
+/// A reserved peer's events come first for at most this fraction of the time, after a burst of [`PRIORITY_BURST`].
+const PRIORITY_SHARE_DIVISOR: u32 = 40;
+const PRIORITY_BURST: Duration = Duration::from_millis(50);
 
 /// The lanes of peers have the index `kind`, or `kind + 2` for a reserved peer's gossip and sync.
 const PEER_LANE_COUNT: usize = 5;
@@ -56,7 +60,11 @@ impl<T> RoundRobinQueue<T> {
 
 /// Each peer's receive permits bound its inputs here.
 pub(super) struct Scheduler<T> {
-    reserved_events: VecDeque<T>,
+    /// The events that are in no lane yet, each with its sender and whether that is reserved.
+    new_events: VecDeque<(NetworkKey, bool, T)>,
+    /// The time at which each reserved peer's share has covered the cost of its events.
+    priority_end_times: HashMap<NetworkKey, Instant>,
+    selected_reserved_peer: Option<NetworkKey>,
     lanes: [RoundRobinQueue<T>; PEER_LANE_COUNT],
     /// The time that each lane has used. An idle lane saves none for later.
     used_times: [Duration; PEER_LANE_COUNT + 1],
@@ -66,24 +74,34 @@ pub(super) struct Scheduler<T> {
 impl<T> Scheduler<T> {
     pub(super) fn new() -> Self {
         let lanes = std::array::from_fn(|_| RoundRobinQueue { queues: HashMap::new(), order: VecDeque::new() });
-        Self { reserved_events: VecDeque::new(), lanes, used_times: Default::default(), selected_lane: None }
+        Self {
+            new_events: VecDeque::new(),
+            priority_end_times: HashMap::new(),
+            selected_reserved_peer: None,
+            lanes,
+            used_times: Default::default(),
+            selected_lane: None,
+        }
     }
 
     pub(super) fn push_input(&mut self, peer: NetworkKey, is_reserved: bool, kind: InputKind, input: T) {
         match kind {
-            // A peer that has just become reserved keeps the order of its events.
-            InputKind::Event if is_reserved && !self.lanes[EVENT_LANE].queues.contains_key(&peer) => {
-                self.reserved_events.push_back(input);
-            }
-            InputKind::Event => self.lanes[EVENT_LANE].push_input(peer, input),
+            InputKind::Event => self.new_events.push_back((peer, is_reserved, input)),
             _ => self.lanes[kind as usize + 2 * usize::from(is_reserved)].push_input(peer, input),
         }
     }
 
     /// Returns the next input. The caller reports its cost to [`Self::record_cost`].
     pub(super) fn select_input(&mut self, has_client_request: bool) -> Option<Selection<T>> {
-        if let Some(event) = self.reserved_events.pop_front() {
-            return Some(Selection::Peer(event));
+        let max_end_time = Instant::now() + PRIORITY_BURST * PRIORITY_SHARE_DIVISOR;
+        while let Some((peer, is_reserved, event)) = self.new_events.pop_front() {
+            let has_share = is_reserved && self.priority_end_times.get(&peer).is_none_or(|time| *time <= max_end_time);
+            // A peer's events keep their order.
+            if has_share && !self.lanes[EVENT_LANE].queues.contains_key(&peer) {
+                self.selected_reserved_peer = Some(peer);
+                return Some(Selection::Peer(event));
+            }
+            self.lanes[EVENT_LANE].push_input(peer, event);
         }
         let is_ready = |index: &usize| self.lanes.get(*index).map_or(has_client_request, |lane| !lane.order.is_empty());
         let index = (0..=CLIENT_LANE).filter(is_ready).min_by_key(|index| self.used_times[*index])?;
@@ -96,6 +114,14 @@ impl<T> Scheduler<T> {
     }
 
     pub(super) fn record_cost(&mut self, cost: Duration) {
+        if let Some(peer) = self.selected_reserved_peer.take() {
+            let now = Instant::now();
+            if !self.priority_end_times.contains_key(&peer) {
+                self.priority_end_times.retain(|_, end_time| *end_time > now);
+            }
+            let end_time = self.priority_end_times.entry(peer).or_insert(now);
+            *end_time = now.max(*end_time) + cost.min(MAX_COST) * PRIORITY_SHARE_DIVISOR;
+        }
         if let Some(index) = self.selected_lane.take() {
             self.used_times[index] += cost.min(MAX_COST);
         }

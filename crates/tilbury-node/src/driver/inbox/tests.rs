@@ -85,3 +85,19 @@ fn events_of_a_peer_keep_their_order_and_precede_its_other_inputs() {
     }
     assert_eq!(scheduler.select_input(false), None);
 }
+
+#[test]
+fn flood_of_one_seat_delays_other_seats_batches_and_clients_only_by_its_burst() {
+    let mut scheduler = Scheduler::new();
+    (0..10_000).for_each(|_| scheduler.push_input(NetworkKey([0; 32]), true, InputKind::Event, "flood"));
+    scheduler.push_input(NetworkKey([1; 32]), true, InputKind::Event, "vote");
+    scheduler.push_input(NetworkKey([1; 32]), true, InputKind::Gossip, "batch");
+    let selections = [(); 1000].map(|()| {
+        let selection = scheduler.select_input(true).unwrap();
+        scheduler.record_cost(Duration::from_millis(10));
+        selection
+    });
+    for expected in [Selection::Peer("vote"), Selection::Peer("batch"), Selection::Client] {
+        assert!(selections.contains(&expected), "{expected:?}");
+    }
+}
