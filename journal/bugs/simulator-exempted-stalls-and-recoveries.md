@@ -11,7 +11,7 @@ runbook.
 
 **Fix.** A second clock stops during rounds whose first audible seat is Byzantine or impaired, and every set must finalize within 3 s on it. With late votes, [that fails](late-votes-prolong-honest-rounds.md). An upgrade is exempt only until a block above the highest vote of version 1 is decided. The
 operator acts once every node runs, restarts the node after the command, and a refusal with the true last block is a violation.
-The 30 s in which an accepted transfer must be final now count from the operator's last restart, because the runbook's recovery of
+The 30 s in which an accepted transfer must be final now count from the last successful recovery, because the runbook's recovery of
 five seats in turn takes longer. The test of five slow disks among 45 seats is back with its workload and its 2,000 ms.
 
 **Cost.** None in the product. With execution times of 30 to 60 ms and 50 transfers/s, one run of that slow-disk test had a p99 of
@@ -23,3 +23,4 @@ which is a known issue.
 
 **Wrong guesses.** Removing the upgrade's exemption altogether passed 1,000 seeds, and failed at seed 3030, whose votes of version
 1 were nine blocks above the final block.
+Seed 201029 showed that the upgrade's term can have only the derived bound, because its validators do not vote early.

@@ -26,6 +26,7 @@ struct Attempt {
     start_ms: u64,
     is_after_faults: bool,
     final_block: Option<BlockId>,
+    is_completed: bool,
 }
 
 pub(crate) struct Operator {
@@ -36,8 +37,8 @@ pub(crate) struct Operator {
     attempts: BTreeMap<usize, Attempt>,
     /// Whether an attempt has failed although no fault was in progress.
     needs_final_block: bool,
-    /// When the last attempt ended. Until then, no quorum was available.
-    pub(crate) last_attempt_end_ms: u64,
+    /// When the last fence was ended. Until then, no quorum was available.
+    pub(crate) last_recovery_ms: u64,
 }
 
 impl Operator {
@@ -49,8 +50,16 @@ impl Operator {
             max_attempt_count,
             attempts: BTreeMap::new(),
             needs_final_block: false,
-            last_attempt_end_ms: 0,
+            last_recovery_ms: 0,
         }
+    }
+
+    /// Returns whether the running `signer recover` of `node` has ended its fence since the last call.
+    pub(crate) fn take_completion(&mut self, cluster: &Cluster<'_>, node: usize) -> bool {
+        self.attempts.get_mut(&node).is_some_and(|attempt| {
+            let outcome = cluster.find_process(node).and_then(|it| it.replica.get_engine().get_recovery_outcome());
+            matches!(outcome, Some(Ok(_))) && !std::mem::replace(&mut attempt.is_completed, true)
+        })
     }
 
     /// Restarts each node whose `signer recover` has ended.
@@ -59,7 +68,9 @@ impl Operator {
             let Some(process) = cluster.find_process(node).filter(|it| it.id == attempt.process) else { continue };
             let stored_state = cluster.get_machines()[node].hardware.disk.read_signer_state();
             match process.replica.get_engine().get_recovery_outcome() {
-                Some(Ok(_)) if stored_state.is_some_and(|state| state.fence.is_none()) => {}
+                Some(Ok(_)) if stored_state.is_some_and(|state| state.fence.is_none()) => {
+                    self.last_recovery_ms = cluster.get_now_ms();
+                }
                 Some(Err(RecoveryObstacle::NotFenced)) => {}
                 _ if cluster.get_now_ms() < attempt.start_ms + RECOVERY_TIMEOUT_MS => {
                     self.attempts.insert(node, attempt);
@@ -70,7 +81,6 @@ impl Operator {
                 }
                 _ => self.needs_final_block = attempt.is_after_faults,
             }
-            self.last_attempt_end_ms = cluster.get_now_ms();
             cluster.restart_process(node, None);
         }
         Ok(())
@@ -80,7 +90,7 @@ impl Operator {
     pub(crate) fn recover_fenced_signers(
         &mut self,
         cluster: &mut Cluster<'_>,
-        safety: &mut Safety,
+        safety: &Safety,
         faulty: &FaultyValidators,
         is_after_faults: bool,
     ) -> Vec<usize> {
@@ -102,10 +112,10 @@ impl Operator {
         fenced_nodes.retain(|node| !self.attempts.contains_key(node) && !cluster.get_faults().is_paused(*node));
         fenced_nodes.truncate(self.max_attempt_count - self.attempts.len());
         for &node in &fenced_nodes {
-            safety.statements.forget_history(node);
             let process = cluster
                 .restart_process(node, Some(RecoveryRequest { connection_time_us: CONNECTION_TIME_US, final_block }));
-            self.attempts.insert(node, Attempt { process, start_ms, is_after_faults, final_block });
+            self.attempts
+                .insert(node, Attempt { process, start_ms, is_after_faults, final_block, is_completed: false });
         }
         fenced_nodes
     }

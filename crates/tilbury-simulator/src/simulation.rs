@@ -146,14 +146,13 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
         self.workload.submit_staking_transactions(&mut self.cluster, tip.height);
         self.operator.finish_attempts(&mut self.cluster)?;
         let is_settled = self.faults.get_next_time_us().is_none();
-        for node in self.operator.recover_fenced_signers(&mut self.cluster, &mut self.safety, &self.faulty, is_settled)
-        {
+        for node in self.operator.recover_fenced_signers(&mut self.cluster, &self.safety, &self.faulty, is_settled) {
             self.logger.log_event(self.cluster.get_now_us(), format_args!("n{node} is recovered by its operator"));
             self.report.operator_recovery_count += 1;
         }
         let final_block_ms =
             self.scenario.parameters.get_slot_start_ms(self.safety.chain.store.get_header(&tip.hash).slot);
-        let repair_ms = self.liveness.get_last_fault_ms().max(self.operator.last_attempt_end_ms);
+        let repair_ms = self.liveness.get_last_fault_ms().max(self.operator.last_recovery_ms);
         self.workload.check_settlement(repair_ms, final_block_ms)
     }
 
@@ -161,6 +160,9 @@ impl<'scenario, 'log> Simulation<'scenario, 'log> {
         self.logger.log_observation(&self.cluster, node, &observation);
         let (now_us, validator) = (self.cluster.get_now_us(), self.cluster.get_machines()[node].validator);
         let is_honest = self.faulty.is_honest(validator);
+        if self.operator.take_completion(&self.cluster, node) {
+            self.safety.statements.forget_history(node);
+        }
         match observation {
             Observation::Sent(outbound, send_us) => {
                 self.route_message(&SentMessage::decode(&self.safety.chain.chain_id, node, outbound, send_us))?;

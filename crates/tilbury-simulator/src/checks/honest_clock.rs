@@ -25,6 +25,8 @@ impl HonestClock {
     }
 
     /// Counts the time since the previous call, if the first audible seat of the highest round is `up`.
+    ///
+    /// It never counts a transition term, whose validators vote only for decided blocks.
     pub(super) fn advance_time(
         &mut self,
         cluster: &Cluster<'_>,
@@ -40,6 +42,7 @@ impl HonestClock {
                 find_first_proposer(chain, id, is_fallback, up.union(disturbing)).is_some_and(|it| up.contains(it))
             })
         });
+        let is_running = is_running && !chain.is_transition_term(parameters.get_open_term(height));
         let (previous_ms, honest_ms) = self.readings_ms.last().copied().unwrap_or((now_ms, 0));
         self.readings_ms.push((now_ms, honest_ms + u64::from(is_running) * (now_ms - previous_ms)));
     }
