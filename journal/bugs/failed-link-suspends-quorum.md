@@ -9,7 +9,7 @@ a signer needs a connected quorum. With 4 seats, one down and one link cut, it w
 certificates and passes them on. What excludes a copy is not that a session is direct, but that an honest seat supports one process
 per key at a time.
 
-**Fix.** A process whose sessions are no quorum asks the missing seats, through every peer, for a signed
+**Fix.** A process whose sessions are no quorum asks the missing seats, through a few other seats, for a signed
 [grant](../../docs/consensus.md#one-process-per-key) that lasts 3 s. Sessions and grants exclude each other per key, so a session
 now counts only once the peer has answered in it. The process ID is the first half of the existing request ID, so a healthy network
 sends nothing that 0.2.0 cannot decode. A seat that sees a second process also withdraws its answer to the one that waits, which
@@ -35,4 +35,4 @@ upgraded validator.
 - The random test first gave 4 seats one liar, and two copies signed. The copied key is itself the one fault that 4 seats tolerate.
 - Requests were first ordered by their clock alone, so a backward step blocked a process's grants. A model tester saw that in the
   code (`backward_clock_step_interrupts_no_grant`).
-- If only a gateway connects two halves, grants flow, but the chain halts with every node `ready`. Version 0.2.0 does the same.
+- Gateways first relayed too. If only a gateway connects two halves, the chain halts anyway, as under 0.2.0, and every node said `ready`.

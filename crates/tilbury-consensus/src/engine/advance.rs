@@ -60,6 +60,7 @@ impl Consensus {
             finalized_height,
             is_caught_up: self.sync.is_caught_up,
             is_trusted: !self.sync.evidence.is_untrusted,
+            is_seated: self.terms.is_seated(self.signer.get_vote_key()),
             are_open_grants_stored: self.writer.are_open_grants_stored(),
         };
         self.effects.extend(self.signer.poll(self.time, view).into_iter().map(|effect| match effect {

@@ -35,6 +35,8 @@ pub struct ChainView<'a> {
     pub is_caught_up: bool,
     /// Whether the node's state is within the trusting period, and has reached the trusted block.
     pub is_trusted: bool,
+    /// Whether the vote key has a seat in any known set. Other keys get no grants.
+    pub is_seated: bool,
     /// Whether `has_open_grants` is set in the signer file on disk, and in all of its outstanding writes.
     pub are_open_grants_stored: bool,
 }

@@ -18,7 +18,10 @@ pub(super) struct StartupWait {
     pub(super) request_id: Hash,
     /// The time of the next requests. The first ones are sent earlier after a new final block.
     next_request_us: u64,
-    first_request_us: Option<u64>,
+    pub(super) has_requested: bool,
+    /// The highest sum of the seats with a session and the seats that have confirmed, and the time of its last rise.
+    max_session_count: Option<usize>,
+    progress_us: Option<u64>,
     /// Whether the process has already ended a whole wait, and only repeats the requests.
     pub(super) is_resumption: bool,
     /// The time and the final height at which the node was first caught up.
@@ -32,7 +35,9 @@ impl StartupWait {
             timeouts,
             request_id,
             next_request_us,
-            first_request_us: None,
+            has_requested: false,
+            max_session_count: None,
+            progress_us: None,
             is_resumption: false,
             first_contact: None,
         }
@@ -50,13 +55,15 @@ impl StartupWait {
         self.next_request_us = self.next_request_us.max(earliest_us);
     }
 
-    pub(super) fn has_requested(&self) -> bool {
-        self.first_request_us.is_some()
-    }
-
-    /// Returns whether the peers have had the time to answer the first requests.
-    pub(super) fn is_response_overdue(&self, now_us: u64) -> bool {
-        self.first_request_us.is_some_and(|request_us| now_us >= request_us + self.timeouts.response_us)
+    /// Records `session_count`, as in `max_session_count`. Returns whether it has stopped rising, which takes longer if
+    /// the connected seats are a quorum. The loss of that quorum counts at once, and reconnections raise it no further.
+    pub(super) fn has_stalled(&mut self, now_us: u64, session_count: usize, is_quorum: bool) -> bool {
+        let duration_us = if is_quorum { self.timeouts.final_block_us } else { self.timeouts.response_us };
+        if self.max_session_count.map_or(is_quorum || !self.is_resumption, |max_count| session_count > max_count) {
+            self.progress_us = Some(now_us);
+        }
+        self.max_session_count = self.max_session_count.max(Some(session_count));
+        self.progress_us.is_none_or(|progress_us| now_us >= progress_us + duration_us)
     }
 
     fn has_new_final_block(&self, view: &ChainView<'_>) -> bool {
@@ -72,11 +79,10 @@ impl StartupWait {
         effects: &mut Vec<SignerEffect>,
     ) {
         self.first_contact = self.first_contact.or(view.is_caught_up.then_some((now_us, view.finalized_height)));
-        if now_us < self.next_request_us && (self.has_requested() || !self.has_new_final_block(view)) {
+        if now_us < self.next_request_us && (self.has_requested || !self.has_new_final_block(view)) {
             return;
         }
-        self.next_request_us = now_us + self.timeouts.retry_us;
-        self.first_request_us.get_or_insert(now_us);
+        (self.next_request_us, self.has_requested) = (now_us + self.timeouts.retry_us, true);
         for (peer, process) in &mut processes.0 {
             if process.answer != Some(Answer::Confirmed) {
                 effects.push(process.request_signatures(*peer, self.request_id));
@@ -90,7 +96,7 @@ impl StartupWait {
         if self.is_resumption {
             return view.is_trusted && set.is_quorum(stake);
         }
-        let Some((contact_us, _)) = self.first_contact.filter(|_| self.has_requested() && view.is_caught_up) else {
+        let Some((contact_us, _)) = self.first_contact.filter(|_| self.has_requested && view.is_caught_up) else {
             return false;
         };
         let has_waited = self.has_new_final_block(view) || now_us >= contact_us + self.timeouts.response_us;

@@ -18,7 +18,7 @@ impl Signer {
 
     /// Returns the ID for a request. That of the wait is used only once the wait's own requests have begun.
     pub(super) fn get_request_id(&self) -> Hash {
-        let wait = self.wait.as_ref().filter(|wait| wait.has_requested());
+        let wait = self.wait.as_ref().filter(|wait| wait.has_requested);
         wait.map_or(self.process_id.to_request_id(Hash::ZERO), |wait| wait.request_id)
     }
 
@@ -74,22 +74,37 @@ impl Signer {
         }
     }
 
-    /// Requests grants if the sessions are no quorum, or if too few of them confirm the request of the wait.
+    /// Returns whether the sessions will not become a quorum by themselves. Grants cost three pairings per pair of seats,
+    /// which would delay the sessions' answers after a restart of all nodes.
+    fn needs_grants(&mut self, set: &ValidatorSet) -> bool {
+        if self.wait.as_ref().is_none_or(|wait| !wait.has_requested) {
+            return self.wait.is_none() && self.connected_term.is_none();
+        }
+        let connected_seats = self.find_peer_seats(set, |_| true);
+        let session_count = connected_seats.len() + self.find_session_seats(set).len();
+        let is_connected = set.is_quorum(set.sum_stake(connected_seats));
+        self.wait.as_mut().is_some_and(|wait| wait.has_stalled(self.now_us, session_count, is_connected))
+    }
+
     pub(super) fn request_grants(&mut self, time: Time, view: &ChainView<'_>) {
-        let (set, is_connected) = (view.validator_set, self.connected_term.is_some());
-        let is_needed = match &self.wait {
-            Some(wait) => wait.has_requested() && (!is_connected || wait.is_response_overdue(self.now_us)),
-            None => !is_connected,
-        };
-        if !(is_needed && view.is_trusted && !self.has_duplicate && self.requester.is_request_due(self.now_us)) {
+        let set = view.validator_set;
+        let may_request = view.is_seated && view.is_trusted && !self.has_duplicate;
+        if !(may_request && self.needs_grants(set) && self.requester.is_request_due(self.now_us)) {
             return;
         }
-        let (session_seats, seat_count) = (self.find_session_seats(set), set.get_seats().len());
-        if !set.is_quorum(set.sum_stake(session_seats.iter().copied())) {
-            let other_seats = (0..).map(SeatIndex).take(seat_count).filter(|seat| !session_seats.contains(seat));
+        let (mut seats, seat_count) = (self.find_session_seats(set), set.get_seats().len());
+        if !set.is_quorum(set.sum_stake(seats.iter().copied())) {
+            let vouching_seats = self.find_peer_seats(set, |process| process.is_vouching);
+            let other_seats = (0..).map(SeatIndex).take(seat_count).filter(|seat| !vouching_seats.contains(seat));
             let grantors = (self.open_term, SignerBitmap::from_signers(seat_count, other_seats));
+            seats.extend(find_seats(set, self.requester.iterate_latest_grantors()));
+            // Rounds end only if a seat hears a quorum, so no other relay would help.
+            let is_seat = |process: &Process| process.vote_key.is_some_and(|key| set.find_seat(&key).is_some());
+            let peers =
+                self.processes.0.iter().filter(|(_, process)| is_seat(process)).map(|(peer, _)| *peer).collect();
+            let relays = self.requester.select_relays(peers, self.process_id, !set.is_quorum(set.sum_stake(seats)));
             let request_id = self.get_request_id();
-            self.effects.extend(self.requester.send_request(time, request_id, grantors, &self.config, &self.processes));
+            self.effects.extend(self.requester.send_request(time, request_id, grantors, &self.config, relays));
         }
     }
 

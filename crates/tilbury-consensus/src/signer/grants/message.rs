@@ -51,7 +51,7 @@ impl Grant {
 /// The four hops of a grant. Variants are kind tags: append new ones and never reorder them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum GrantMessage {
-    /// From the requester to each of its peers.
+    /// From the requester to a few seats that it has sessions with.
     Request {
         /// The request.
         request: GrantRequest,

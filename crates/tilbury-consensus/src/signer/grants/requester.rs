@@ -1,16 +1,23 @@
 //! Requests grants for this process, and holds them until they expire.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tilbury_types::{BlsPublicKey, BlsSignature, Hash, Height, SignerBitmap, Term, Time};
+use tilbury_types::{
+    BlsPublicKey, BlsSignature, Domain, Hash, Height, NetworkKey, SignerBitmap, Term, Time, hash_value,
+};
 
 use super::{Arrival, ExcludedPaths, Grant, GrantMessage, GrantRequest};
-use crate::signer::processes::Processes;
+use crate::signer::processes::ProcessId;
 use crate::signer::timeouts::SignerTimeouts;
 use crate::signer::{SignerConfig, SignerEffect};
 
+/// Number of further relays that a request tries if the previous one has given no quorum.
+const NEW_RELAY_COUNT: usize = 3;
+
 #[derive(Clone, Copy, Debug)]
 struct HeldGrant {
+    /// The peer that delivered it first.
+    relay: NetworkKey,
     /// The time of its request. The lifetime counts from then, so it ends here before it ends at the grantor.
     request_us: u64,
     request_id: Hash,
@@ -23,6 +30,8 @@ pub(crate) struct Requester {
     /// The requests whose grants have not expired, the latest last, each with its time.
     requests: VecDeque<(u64, GrantRequest)>,
     request_count: u64,
+    /// Number of relays that requests have tried in turn.
+    tried_relay_count: usize,
     /// The latest grant of each grantor.
     grants: BTreeMap<BlsPublicKey, HeldGrant>,
     /// Pairs of a relay's seated key and a grantor. Either of the two can have caused the failure.
@@ -35,6 +44,7 @@ impl Requester {
             timeouts,
             requests: VecDeque::new(),
             request_count: 0,
+            tried_relay_count: 0,
             grants: BTreeMap::new(),
             excluded_paths: ExcludedPaths::new(),
         }
@@ -64,14 +74,39 @@ impl Requester {
         self.requests.back().is_none_or(|(request_us, _)| now_us >= request_us + self.timeouts.grant_interval_us)
     }
 
-    /// Returns a new request for each of `processes`, which forwards it to `seats` of `term`.
+    /// Iterates over the seats that have granted the latest request.
+    pub(crate) fn iterate_latest_grantors(&self) -> impl Iterator<Item = &BlsPublicKey> {
+        let latest_us = self.requests.back().map(|(request_us, _)| *request_us);
+        self.grants.iter().filter(move |(_, held)| Some(held.request_us) == latest_us).map(|(grantor, _)| grantor)
+    }
+
+    /// Returns those of `peers` that have delivered the held grants. If `needs_more`, it adds the next ones in
+    /// an order of `process_id`.
+    pub(crate) fn select_relays(
+        &mut self,
+        mut peers: Vec<NetworkKey>,
+        process_id: ProcessId,
+        needs_more: bool,
+    ) -> BTreeSet<NetworkKey> {
+        let mut relays: BTreeSet<_> = self.grants.values().map(|held| held.relay).collect();
+        relays.retain(|relay| peers.contains(relay));
+        if needs_more && !peers.is_empty() {
+            let seed = process_id.to_request_id(Hash::ZERO);
+            peers.sort_by_cached_key(|peer| hash_value(Domain::GrantRequest, &(seed, peer)));
+            relays.extend((0..NEW_RELAY_COUNT).map(|offset| peers[(self.tried_relay_count + offset) % peers.len()]));
+            self.tried_relay_count += NEW_RELAY_COUNT;
+        }
+        relays
+    }
+
+    /// Returns a new request for each of `relays`, which forwards it to `seats` of `term`.
     pub(crate) fn send_request(
         &mut self,
         time: Time,
         request_id: Hash,
         (term, seats): (Term, SignerBitmap),
         config: &SignerConfig,
-        processes: &Processes,
+        relays: BTreeSet<NetworkKey>,
     ) -> Vec<SignerEffect> {
         let secret_key = config.vote_key.as_ref().expect("only a process with a vote key requests grants");
         let (vote_key, sequence_number) = (secret_key.get_public_key(), self.request_count);
@@ -80,7 +115,7 @@ impl Requester {
         self.requests.push_back((time.monotonic_us, request));
         self.request_count += 1;
         let message = GrantMessage::Request { request, signature, term, seats };
-        processes.0.keys().map(|peer| message.clone().into_effect(*peer)).collect()
+        relays.into_iter().map(|relay| message.clone().into_effect(relay)).collect()
     }
 
     /// Holds `grant` if it is new, its signature is valid and `check_statements` passes. Returns whether it does.
@@ -101,7 +136,10 @@ impl Requester {
             && self.grants.get(&grantor).is_none_or(|held| held.request_us < request_us)
             && self.excluded_paths.verify_from(arrival.time.monotonic_us, (arrival.seated_key, grantor), verify);
         if is_accepted {
-            self.grants.insert(grantor, HeldGrant { request_us, request_id: request.request_id, finalized_height });
+            self.grants.insert(
+                grantor,
+                HeldGrant { relay: arrival.peer, request_us, request_id: request.request_id, finalized_height },
+            );
         }
         is_accepted
     }

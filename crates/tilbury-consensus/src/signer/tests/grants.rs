@@ -96,6 +96,32 @@ fn connected_quorum_uses_no_grants() {
 }
 
 #[test]
+fn restart_of_45_seats_and_15_standbys_uses_no_grants_while_their_sessions_arrive() {
+    let mut network = Network::connect_seats(45, Arc::<HashScheme>::default());
+    network.set_region_links(0..45, 0..45, false);
+    (45..60).for_each(|key_index| _ = network.add_process(key_index));
+    for distance in 1..=30 {
+        (0..60).for_each(|index| network.set_links(index, [(index + distance) % 60], true));
+        network.run_for(400);
+    }
+    assert!((0..60).all(|index| network.can_sign(index)));
+    assert_eq!(network.grant_messages.len(), 0);
+}
+
+#[test]
+fn failed_link_between_two_regions_costs_few_messages_and_verifications_per_pair_of_seats() {
+    let scheme = Arc::new(HashScheme::default());
+    let mut network = Network::start_seats(45, scheme.clone());
+    network.set_region_links(0..15, 15..30, false);
+    // The fifth request at the latest reaches the third region.
+    network.run_for(3500);
+    network.assert_during(4000, |network| (0..45).all(|index| network.can_sign(index)));
+    // Each of 30 seats has sent 10 requests for 15 grants, through at most 3 relays.
+    assert!(network.grant_messages.len() <= 30 * 10 * 3 * (1 + 3 * 15), "{}", network.grant_messages.len());
+    assert!(scheme.verification_count.load(Ordering::Relaxed) <= 30 * 10 * (3 + 2 * 15));
+}
+
+#[test]
 fn signer_continues_while_one_peer_relays_the_quorum() {
     let mut network = start_with_one_relay();
     network.assert_during(70_000, |network| (0..3).all(|index| network.can_sign(index)));
@@ -130,7 +156,8 @@ fn two_regions_without_a_link_resume_after_a_pause_of_the_third() {
     network.run_for(15_000);
     assert!(network.signers.iter().all(Signer::is_suspended));
     network.set_region_links(0..30, 30..45, true);
-    network.run_for(1100);
+    // Ten requests try all 29 peers.
+    network.run_for(8500);
     network.assert_during(4000, |network| (0..45).all(|index| network.can_sign(index)));
 }
 
@@ -290,7 +317,7 @@ fn replayed_requests_of_a_stopped_process_do_not_block_its_successor() {
 fn relay_that_forges_signatures_causes_few_verifications_and_hides_no_other_relay() {
     for is_request_forged in [false, true] {
         let scheme = Arc::new(HashScheme::default());
-        let mut network = Network::start_seats(4, scheme.clone());
+        let mut network = Network::start_seats(5, scheme.clone());
         network.filter_grant_message = Box::new(move |sender, message| {
             match (sender, is_request_forged, message) {
                 (1, true, GrantMessage::ForwardedRequest(_, signature))
@@ -299,7 +326,8 @@ fn relay_that_forges_signatures_causes_few_verifications_and_hides_no_other_rela
             }
             true
         });
-        network.set_links(3, 0..3, false);
+        network.set_region_links(3..5, 0..3, false);
+        network.set_links(3, [4], false);
         network.set_links(0, [2], false);
         network.assert_during(2000, |network| !network.can_sign(0));
         assert_eq!(network.read_signer_file(2).has_open_grants, !is_request_forged);
@@ -308,9 +336,8 @@ fn relay_that_forges_signatures_causes_few_verifications_and_hides_no_other_rela
             network.deliver_message(1, recipient, SignerMessage::Grant(Box::new(message.clone())));
         }
         assert_eq!(scheme.verification_count.load(Ordering::Relaxed), verification_count);
-        let unseated_relay = network.add_process(4);
-        network.set_links(unseated_relay, [0, 2], true);
-        network.run_for(1100);
+        network.set_links(3, [0, 2], true);
+        network.run_for(1500);
         assert!(network.can_sign(0));
     }
 }

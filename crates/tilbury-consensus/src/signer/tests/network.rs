@@ -146,6 +146,7 @@ impl Network {
             finalized_height: self.finalized_height,
             is_caught_up: true,
             is_trusted: true,
+            is_seated: self.terms.is_seated(self.signers[index].get_vote_key()),
             are_open_grants_stored: self.signers[index].get_state().has_open_grants,
         };
         let time = self.get_time();
