@@ -263,6 +263,17 @@ test("known_issue_gateways_that_all_lag_from_the_start_shorten_invoices", async 
   assert.throws(() => assert.equal(lifetimeS, 60), assert.AssertionError);
 });
 
+test("known_issue_gateways_that_all_lag_stop_a_new_client_whose_clock_is_behind", async (context) => {
+  const [{ lane, startTill, payInvoice, advanceTime }, errors] = [createLane(context), []];
+  payInvoice("A", "1.00");
+  startTill([{}]);
+  await advanceTime(1_000);
+  lane.clockErrorMs = -30_000;
+  startTill([{ lagMs: 20_000 }, { lagMs: 20_000 }], lane.savedState, (error) => errors.push(error));
+  await advanceTime(30_000);
+  assert.throws(() => assert.doesNotMatch(errors.join(), /fromSequence 2 is too high/), assert.AssertionError);
+});
+
 test("an unresolved parked payment stays listed after later ones are pruned", async (context) => {
   const { till, acceptPayment } = await parkOverpayment(context, [{}]);
   await acceptPayment(2);

@@ -186,6 +186,7 @@ impl<H: PaymentHandler> Consumer<H> {
                 }
                 result = self.subscription.receive_event(), if !is_delaying => match result {
                     Ok(event) if self.recorder.needs_later_block(&event.kind)? => self.delay_event(event),
+                    Ok(event) if self.recorder.refutes_position(&event.kind) => self.delay_audit(event),
                     result => return self.commit_group(result),
                 },
             }
@@ -197,6 +198,18 @@ impl<H: PaymentHandler> Consumer<H> {
         self.delayed_event = Some(Box::pin(async {
             let result = wait_for_later_block(&mut client).await;
             (event, client, result)
+        }));
+    }
+
+    /// Holds the audit `event` until the highest finalized block of all gateways has dated the start of this process. By a
+    /// local clock that is behind, a lagging gateway's block from before that start appears to follow it.
+    fn delay_audit(&mut self, event: Event) {
+        let (mut client, address) = (self.subscription.create_query_client(), self.stream.get_address());
+        self.delayed_event = Some(Box::pin(async move {
+            // Only the state of `client` is needed, which also has any conflict. If no gateway answers, the audit decides.
+            let _ = client.fetch_later_account(&address, 0, Duration::ZERO).await;
+            let block = client.get_light_client().get_finalized().clone();
+            (event, client, Ok(Some(block)))
         }));
     }
 

@@ -173,6 +173,12 @@ impl<H: PaymentHandler> Recorder<H> {
             && time_ms > start.estimate_time_ms(&self.clock))
     }
 
+    /// Returns whether the event `kind` is an audit that would stop the consumer with [`PositionError::CounterAhead`].
+    pub(super) fn refutes_position(&self, kind: &EventKind) -> bool {
+        let (Some(start), Some(account)) = (self.unproven_start, kind.get_audit()) else { return false };
+        self.check_counter(start, start.estimate_time_ms(&self.clock), account).is_err()
+    }
+
     /// Revokes the position, if final blocks show that the first payment in `events` precedes the start of this database.
     fn check_first_payment(&mut self, events: &[Event]) -> Result<(), StorageError> {
         let Some(start) = self.undated_start else { return Ok(()) };

@@ -109,7 +109,9 @@ fn print_totals<H: PaymentHandler>(
         parts.push(format!("{name} {value} in {count} payments"));
         (fields[format!("{name}_count")], fields[format!("{name}_amount")]) = (count.into(), value.into());
     }
-    output.print_result(&fields, format_args!("{code}: {}", parts.join(", ")))
+    fields["refund_scope"] = "parked_payments".into();
+    let scope = format!("refunds of {fulfilled_name} payments are not counted; `tilbury statement` lists them");
+    output.print_result(&fields, format_args!("{code}: {} ({scope})", parts.join(", ")))
 }
 
 fn print_balances(path: &Path, assets: &[AssetRecord], output: Output) -> anyhow::Result<()> {

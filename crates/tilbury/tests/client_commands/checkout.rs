@@ -105,6 +105,7 @@ fn parts_are_accepted_totalled_and_pruned_without_a_second_release() {
     assert_eq!(run_invoice(&sender, "--reference A --accept")["status"], "paid");
     let list_totals = |arguments: &str| {
         let totals = sender.workspace.run_command(&format!("{PAYMENTS} --totals {arguments}")).pop().unwrap();
+        assert_eq!(totals["refund_scope"], "parked_payments");
         json!([totals["asset"], totals["released_amount"], totals["parked_amount"]])
     };
     assert_eq!(list_totals("--since 2020-01-01"), json!(["USD", "11.00", "1.00"]));

@@ -11,6 +11,7 @@ mod governance;
 mod http_clients;
 mod npm_payer;
 mod offline;
+mod operator_key;
 mod payer_links;
 mod paying_once;
 mod payments;

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use tilbury_api::ServerMessage;
 use tilbury_types::{Amount, AssetId, Reference, Transfer};
 
 use super::chain::{Chain, LANE};
 use super::process::Process;
 use crate::clock::SIMULATED_TIMES_MS;
 use crate::consumer::AuditRecord;
-use crate::{Checkout, Invoice, InvoiceError, PaymentRecord, StorageError, generate_reference};
+use crate::{Checkout, Invoice, InvoiceError, PaymentRecord, PositionError, StorageError, generate_reference};
 
 fn set_clock(chain: &Chain, offset_ms: i64) {
     SIMULATED_TIMES_MS.set(Some((chain.get_time_ms().saturating_add_signed(offset_ms), chain.get_time_ms())));
@@ -111,6 +112,50 @@ fn check_payment_after_lagging_audit(is_restarted: bool) {
     drop(process);
     let result = deliver_first_payment(&mut Process::start(&chain, &path, None).unwrap(), &chain);
     assert!(matches!(result, Err(StorageError::Position(_))));
+}
+
+/// Starts a database without records after payment 1, with a clock that is behind by the lag of all gateways. Returns it with
+/// the messages that they then deliver: an audit before that payment, the payment, and a later audit.
+fn start_behind_lagging_gateways(
+    chain: &mut Chain,
+    directory: &std::path::Path,
+    first_sequence: Option<u64>,
+) -> (Process, [ServerMessage; 3]) {
+    let local_time_ms = chain.get_time_ms();
+    chain.advance_time(6);
+    let audit = chain.prove_account(chain.get_finalized_height());
+    append_payment(chain);
+    let payment = chain.prove_payment(1).unwrap();
+    chain.advance_time(6);
+    let (time_ms, lag_ms) = (chain.get_time_ms(), chain.get_time_ms() - local_time_ms);
+    SIMULATED_TIMES_MS.set(Some((local_time_ms, time_ms)));
+    let process = Process::start(chain, &directory.join("till.db"), first_sequence).unwrap();
+    SIMULATED_TIMES_MS.set(Some((local_time_ms + lag_ms, time_ms + lag_ms)));
+    (process, [audit, payment, chain.prove_account(chain.get_finalized_height())])
+}
+
+#[test]
+#[should_panic(expected = "known issue: a correct first_sequence counts as too high")]
+fn known_issue_gateways_that_all_lag_refute_no_correct_first_sequence() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let (mut process, [audit, ..]) = start_behind_lagging_gateways(&mut chain, directory.path(), Some(2));
+    let kind = process.verify_message(audit).unwrap();
+    let is_refuted =
+        matches!(process.commit_event(kind), Err(StorageError::Position(PositionError::CounterAhead { .. })));
+    assert!(!is_refuted, "known issue: a correct first_sequence counts as too high");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a payment from before the start is processed again")]
+fn known_issue_gateways_that_all_lag_make_no_old_payment_new() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let (mut process, [audit, payment, later_audit]) =
+        start_behind_lagging_gateways(&mut chain, directory.path(), None);
+    let kind = process.verify_message(audit).unwrap();
+    process.commit_event(kind).unwrap();
+    let [kind, later_audit] = [payment, later_audit].map(|message| process.verify_message(message).unwrap());
+    process.recorder.record_later_block(later_audit.get_audit().unwrap().get_block());
+    assert!(process.commit_event(kind).is_err(), "known issue: a payment from before the start is processed again");
 }
 
 /// Parks a payment, stops the terminal, refunds that payment, and accepts it `delay_ms` later.

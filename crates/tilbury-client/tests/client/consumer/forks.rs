@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tilbury_api::{ApiError, ErrorCode, ReceiptStream, ServerMessage};
 use tilbury_client::{
-    Bridge, Checkout, ClientError, InvoiceError, QueryClient, QueryConfig, StorageError, Terminal, open_state_store,
-    read_light_client,
+    Bridge, Checkout, ClientError, ConsumerDatabase, ConsumerSetup, InvoiceError, QueryClient, QueryConfig,
+    StorageError, Terminal, open_state_store, read_light_client,
 };
 use tilbury_types::{Lane, Stake};
 
@@ -222,6 +222,45 @@ async fn gateway_that_answers_no_cross_check_stops_no_payout() {
     // Twenty timeouts in sequence would exceed the limit.
     limit_time(futures_util::future::join(send_payments, process_payments)).await;
     assert_eq!(sequences, Vec::from_iter(1..=20));
+}
+
+/// Returns whether the bridge at `path` pays out before it stops.
+async fn detect_payout(path: &Path, chain: &MockChain, gateways: &[MockGateway]) -> bool {
+    let mut bridge = open_consumer(path, chain, create_pool(gateways), Bridge);
+    while let Ok((_, records)) = limit_time(bridge.process_event()).await {
+        if !records.is_empty() {
+            return true;
+        }
+    }
+    false
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a silent gateway holds no payout")]
+async fn known_issue_payout_waits_for_an_uncompared_gateway_that_is_silent() {
+    let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("partner.db");
+    chain.execute_transfers([build_payout(1000, b"B")]);
+    // Without an answer, the bridge cannot tell whether the second gateway is on another fork.
+    let gateways = [Fault::None, Fault::UnansweredFinalityProofs].map(|fault| MockGateway::start(&chain, fault));
+    assert!(!detect_payout(&path, &chain, &gateways).await, "known issue: a silent gateway holds no payout");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an unverifiable gateway holds no payout")]
+async fn known_issue_payout_waits_for_an_uncompared_gateway_that_no_stored_state_verifies() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
+    fork.lock().blocks.set_next_members((100..104).map(|index| (index, Stake(1000))).collect());
+    fork.append_blocks(65);
+    chain.append_blocks(75);
+    let gateways = [MockGateway::start(&fork, Fault::RefusedFinalityProofs), MockGateway::start(&chain, Fault::Silent)];
+    let mut client = QueryClient::new(create_pool(&gateways[..1]), chain.create_client(), QUERY_CONFIG);
+    client.catch_up().await.unwrap();
+    let setup = ConsumerSetup { light_client: client.get_light_client().clone(), ..super::build_setup(&chain) };
+    drop(ConsumerDatabase::open_or_create::<Bridge>(&path, &setup).unwrap());
+    fork.execute_transfers([build_payout(1000, b"B")]);
+    assert!(!detect_payout(&path, &chain, &gateways).await, "known issue: an unverifiable gateway holds no payout");
 }
 
 const QUERY_CONFIG: QueryConfig =

@@ -381,3 +381,23 @@ async fn known_issue_format_1_rollback_in_place_repeats_nothing() {
         "known issue: a rollback of a database in format 1 repeats payments"
     );
 }
+
+/// The clock is 50 s behind the chain, and the first gateway 40 s.
+#[tokio::test]
+async fn lagging_gateway_does_not_refute_the_first_sequence_on_a_clock_that_is_behind() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    chain.append_blocks(400);
+    let lagging_chain = chain.create_fork();
+    chain.execute_transfers([build_payout(1, b"A")]);
+    chain.append_blocks(1600);
+    let gateways = [&lagging_chain, &chain].map(|chain| MockGateway::start(chain, Fault::None));
+    let database = open_database::<Bridge>(&directory.path().join("partner.db"), &chain, Some(2)).unwrap();
+    let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
+    let mut bridge = Consumer::new(database, Bridge, create_pool(&gateways), config).unwrap();
+    let [lagging_gateway, _current_gateway] = gateways;
+    let stop_gateway = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        drop(lagging_gateway);
+    };
+    assert_eq!(tokio::join!(process_until_audit(&mut bridge), stop_gateway).0.unwrap(), []);
+}
