@@ -26,3 +26,7 @@ user's statement that the rows are new.
 half of each passed. They are now added: `copy_with_two_kinds_of_correction_is_refused`. And an expired row without the journal
 had no first attempt to compare with; both comparisons now share that rule:
 `expired_row_is_not_paid_after_its_correction_without_the_journal`.
+
+**Still open.** A renamed copy is paid again if its amounts were corrected and its rows have no reference or a partner address, or if all
+its recipients were corrected and its rows share one amount and reference. Each equals an ordinary new file:
+`known_issue_corrected_copy_without_matching_invoices_is_paid_again`.

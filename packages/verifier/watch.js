@@ -74,7 +74,9 @@ class Watcher {
     for (let auditTimeMs = 0; ; ) {
       const hasFilledGap = yield* this.#fillGap();
       const fromSequence = this.#fromSequence;
-      if (performance.now() >= auditTimeMs || this.#isAuditDue()) {
+      // A new payment would hide a position that is too high, so a refutation is decided at the next blocks.
+      const isPositionDisputed = this.#refutingUrls.size > 0 && !this.#isPositionProven;
+      if (performance.now() >= auditTimeMs || isPositionDisputed || this.#isAuditDue()) {
         auditTimeMs = performance.now() + AUDIT_INTERVAL_MS;
         yield* this.#auditGateway(gatewayUrl);
       } else {

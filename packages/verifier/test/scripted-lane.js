@@ -37,7 +37,8 @@ function createClient(lane) {
     startFromCheckpoint: async () => {},
     fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
     fetchAccount: answer(({ lagMs = 0 }) => {
-      const timeMs = (lane.stallTimeMs ?? lane.timeMs) - 1_500 - lagMs;
+      const slotStartMs = lane.timeMs - (lane.timeMs % (lane.slotDurationMs ?? 1));
+      const timeMs = (lane.stallTimeMs ?? slotStartMs) - 1_500 - lagMs;
       const countReceipts = (receipts) => receipts.filter((it) => it.timestamp_ms < timeMs).length;
       const lanes = [{ lane: 0, incoming_sequence: countReceipts(lane.incoming) }];
       return { timestamp_ms: timeMs, account: { outgoing_sequence: countReceipts(lane.outgoing), lanes } };

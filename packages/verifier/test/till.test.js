@@ -219,6 +219,33 @@ test("a till stops on a chain that has fewer payments than its state", async (co
   assert.match(errors.join(), /only 0 payments: fromSequence 2 is too high/);
 });
 
+/**
+ * Starts a till at sequence number 2 on an empty lane, makes payment 1 after `delayMs`, and returns the till's errors.
+ * @param {import("node:test").TestContext} context
+ * @param {number} delayMs
+ */
+async function payBelowPosition(context, delayMs) {
+  const [{ lane, startTill, payInvoice, advanceTime }, errors, oldGateway] = [createLane(context), [], {}];
+  payInvoice("A", "1.00");
+  startTill([oldGateway]);
+  await advanceTime(6_000);
+  [oldGateway.isDown, lane.incoming, lane.slotDurationMs] = [true, [], 750];
+  startTill([{}, {}, {}], lane.savedState, (error) => errors.push(error));
+  await advanceTime(delayMs);
+  payInvoice("B", "1.00");
+  await advanceTime(30_000);
+  return errors.join();
+}
+
+test("a refuted position is decided without an audit interval for each gateway", async (context) => {
+  assert.match(await payBelowPosition(context, 9_500), /fromSequence 2 is too high/);
+});
+
+test("known_issue_payment_during_the_first_audits_hides_a_position_that_is_too_high", async (context) => {
+  const errors = await payBelowPosition(context, 1_000);
+  assert.throws(() => assert.match(errors, /fromSequence 2 is too high/), assert.AssertionError);
+});
+
 test("a lagging gateway does not stop a new client with a stored position and a clock that is behind", async (context) => {
   const [{ lane, startTill, payInvoice, advanceTime }, errors] = [createLane(context), []];
   payInvoice("A", "1.00");

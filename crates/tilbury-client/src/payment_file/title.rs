@@ -106,7 +106,8 @@ impl Word<'_> {
     fn is_harmless(&self) -> bool {
         let lists = [HARMLESS_WORDS, COMPANY_FORMS, PREPOSITIONS, UNIT_LABELS];
         self.text.contains(char::is_numeric)
-            || lists.iter().any(|list| is_listed(list, &self.key))
+            // "sats" is a unit of Bitcoin, not the plural of a weekday.
+            || (self.key != "sats" && lists.iter().any(|list| is_listed(list, &self.key)))
             || [&self.key, self.key.trim_end_matches('s')].into_iter().any(is_descriptive_name)
     }
 }
@@ -147,7 +148,11 @@ impl<'a> Title<'a> {
     pub(super) fn find_other_currency(&self, assets: &[AssetRecord], asset: &AssetRecord) -> Option<&'a str> {
         let is_other_currency = |index: &usize| match &self.0[*index] {
             word if word.is_designation_of(asset) => false,
-            word if word.text.strip_suffix(&asset.code).is_some_and(|rest| rest.len() > 1) => false,
+            word if word.text.strip_suffix(&asset.code).is_some_and(|rest| rest.len() > 1)
+                && !self.is_unknown_unit(*index) =>
+            {
+                false
+            }
             word if word.is_qualifier_of(&asset.code) => false,
             _ => {
                 self.is_known_unit(*index, assets)
@@ -173,6 +178,10 @@ impl<'a> Title<'a> {
         let is_scale = |(index, word): &(usize, &Word)| {
             let is_currency = |it: &Word| !it.list_codes().is_empty() && !it.text.contains(char::is_numeric);
             let is_listed_scale = |text: &str| is_listed(SCALE_WORDS, text);
+            // The Spanish word for thousands is also an English one.
+            if word.key == "miles" {
+                return self.follows_word(*index, "en") || self.0.get(index + 1).is_some_and(|it| it.key == "de");
+            }
             (is_listed_scale(&word.key) || is_listed_scale(word.text.trim_start_matches(is_currency_sign)))
                 && (word.prefix.contains(BRACKETS)
                     || word.text.starts_with(|it| it == 'x' || is_currency_sign(it))
@@ -223,7 +232,7 @@ impl<'a> Title<'a> {
         }
         if is_short || is_listed(HOMOGRAPHS, key) {
             let is_country = |it: &Word| codes.iter().any(|code| it.is_qualifier_of(code));
-            return (is_upper_case && key.len() == 3)
+            return (is_upper_case && (key.len() == 3 || !(is_short || self.follows_word(index, "by"))))
                 || (!word.is_harmless() && self.is_unit_position(index))
                 || (!is_short && self.follows_word(index, PREPOSITIONS))
                 || self.get_previous_word(index).is_some_and(is_country)
@@ -261,12 +270,16 @@ impl<'a> Title<'a> {
                 && word.list_codes().iter().any(|code| *code != asset.code)
                 && !self.get_previous_word(index).is_some_and(|it| it.is_qualifier_of(&asset.code))
         };
-        // A word before the brackets of a unit is not part of its name.
+        // A word before the brackets of a unit is part of its name only if it names a country with that unit.
         let word = &self.0[index];
         if self.follows_word(index, "de of") && index >= 2 && is_ambiguous_unit(index - 2) {
             return !word.is_harmless();
         }
-        !word.is_harmless()
-            && list_neighbors(index).any(|it| is_ambiguous_unit(it) && (it < index || !word.suffix.ends_with(BRACKETS)))
+        let is_part_of_name = |unit_index: usize| {
+            unit_index < index
+                || !word.suffix.ends_with(BRACKETS)
+                || self.0[unit_index].list_codes().iter().any(|code| word.is_qualifier_of(code))
+        };
+        !word.is_harmless() && list_neighbors(index).any(|it| is_ambiguous_unit(it) && is_part_of_name(it))
     }
 }

@@ -350,3 +350,28 @@ fn known_issue_title_that_implies_a_currency_pays_the_default_asset() {
     let result = read_amounts("Zahlungen vom Eurokonto\nto,amount\nADDRESS,1\n");
     assert!(result.is_err(), "known issue: a currency in the prose of a title is ignored");
 }
+
+#[test]
+fn title_whose_unit_resembles_an_ordinary_word_is_refused() {
+    let titles = [
+        "Payroll NZ ($)",
+        "Payroll Australia (dollars)",
+        "Pagos (miles de USD)",
+        "Cifras en miles",
+        "Currency: PYUSD",
+        "Amounts in ThUSD",
+        "Amounts in sats",
+        "PAYROLL - LIRA ACCOUNT",
+    ];
+    let is_accepted = |title: &&str| read_amounts(&format!("{title}\nto,amount\nADDRESS,1\n")).is_ok();
+    assert_eq!(titles.into_iter().filter(is_accepted).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the unit of a title is ignored")]
+fn known_issue_title_with_an_unrecognized_unit_is_paid() {
+    let titles = ["USD x 1000", "USD mn", "Mio. USD", "Unit: thousand USD", "Naira Salaries Acme Limited"];
+    let is_refused = |title: &&str| read_amounts(&format!("{title}\nto,amount\nADDRESS,1\n")).is_err();
+    // Each title must be refused. A fix of any one ends this expected failure.
+    assert!(titles.iter().any(is_refused), "known issue: the unit of a title is ignored");
+}

@@ -1,5 +1,6 @@
 //! The arguments and the steps of every command that runs a payer.
 
+use std::collections::HashSet;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -176,24 +177,26 @@ impl PayerArguments {
 /// Returns the journals, on any chain, that the other kind of signer than that of `setup` has on this machine.
 ///
 /// Signers other than the key file use `default_path`. They cannot know the key file's journal, `path`, so it is linked
-/// beside theirs. One that `is_explicit` replaces no link.
+/// beside theirs. One that `is_explicit` does not replace that link, but a second one.
 fn link_signer_journals(setup: &PayerSetup, (path, is_explicit): (&Path, bool), default_path: PathBuf) -> Vec<PathBuf> {
-    let link_directory = default_path.with_file_name("key-journals");
-    let (link_path, path) =
-        (link_directory.join(default_path.file_name().unwrap_or_default()), path.canonicalize().ok());
-    let is_key_file = matches!(setup.signer, Signer::Key(_));
-    let is_linked = is_key_file && !(setup.is_dry_run || (is_explicit && link_path.exists()));
+    let link_directories = ["key-journals", "key-journals/explicit"].map(|name| default_path.with_file_name(name));
+    let link_paths = link_directories.each_ref().map(|it| it.join(default_path.file_name().unwrap_or_default()));
+    let (is_key_file, path) = (matches!(setup.signer, Signer::Key(_)), path.canonicalize().ok());
+    let index = usize::from(is_explicit && link_paths[0].exists() && link_paths[0].read_link().ok() != path);
+    let (link_path, is_linked) = (&link_paths[index], is_key_file && !setup.is_dry_run);
     if let Some(path) = path.as_ref().filter(|_| is_linked && link_path.read_link().ok() != path) {
         // A key file also works without a writable state directory.
-        let _ = std::fs::remove_file(&link_path);
-        let _ = tilbury_files::create_directory(&link_directory)
-            .and_then(|()| std::os::unix::fs::symlink(path, &link_path));
+        let _ = std::fs::remove_file(link_path);
+        let _ = tilbury_files::create_directory(&link_directories[index])
+            .and_then(|()| std::os::unix::fs::symlink(path, link_path));
     }
     let (chain_id, sender) = (setup.genesis.compute_chain_id(), setup.signer.get_address());
-    let (current_path, mut paths) =
-        find_journals(if is_key_file { default_path } else { link_path }, &chain_id, &sender);
-    paths.push(current_path);
-    paths.retain(|other_path| other_path.canonicalize().is_ok_and(|it| Some(it) != path));
+    let (mut paths, mut visited_paths) = (Vec::new(), HashSet::<PathBuf>::from_iter(path));
+    for base_path in if is_key_file { vec![default_path] } else { link_paths.into() } {
+        let (current_path, other_paths) = find_journals(base_path, &chain_id, &sender);
+        paths.extend(other_paths.into_iter().chain([current_path]));
+    }
+    paths.retain(|other_path| other_path.canonicalize().is_ok_and(|it| visited_paths.insert(it)));
     paths
 }
 

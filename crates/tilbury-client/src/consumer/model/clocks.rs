@@ -205,3 +205,39 @@ fn small_step_of_the_clock_extends_no_invoice() {
     let request = Checkout::open(&path).unwrap().open_invoice(&create_invoice(), Some(Duration::ZERO)).unwrap();
     assert!(request.expiry_ms.unwrap().abs_diff(chain.get_time_ms()) < 2000);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a payment from before the first start is processed again")]
+fn known_issue_restart_with_a_corrected_clock_makes_no_old_payment_new() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let (mut process, [audit, ..]) = start_behind_lagging_gateways(&mut chain, directory.path(), None);
+    let kind = process.verify_message(audit).unwrap();
+    process.commit_event(kind).unwrap();
+    drop(process);
+    chain.advance_time(60);
+    set_clock(&chain, 0);
+    let result = restart_and_deliver_payment(&chain, &directory.path().join("till.db"));
+    assert!(result.is_err(), "known issue: a payment from before the first start is processed again");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new database counts as a copy")]
+fn known_issue_restart_with_a_corrected_clock_makes_no_new_payment_old() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let path = directory.path().join("till.db");
+    drop(start_with_old_audits(&mut chain, &path));
+    append_payment(&mut chain);
+    chain.advance_time(20);
+    set_clock(&chain, 0);
+    let is_refused = matches!(restart_and_deliver_payment(&chain, &path), Err(StorageError::Position(_)));
+    assert!(!is_refused, "known issue: a new database counts as a copy");
+}
+
+/// Starts a process on the database at `path`, whose gateway is current, and delivers payment 1.
+fn restart_and_deliver_payment(chain: &Chain, path: &std::path::Path) -> Result<Vec<PaymentRecord>, StorageError> {
+    let mut process = Process::start(chain, path, None).unwrap();
+    let messages = [chain.prove_payment(1).unwrap(), chain.prove_account(chain.get_finalized_height())];
+    let [kind, audit] = messages.map(|message| process.verify_message(message).unwrap());
+    process.recorder.record_later_block(audit.get_audit().unwrap().get_block());
+    process.commit_event(kind)
+}

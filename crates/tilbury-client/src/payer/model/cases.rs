@@ -531,3 +531,25 @@ fn known_issue_two_kinds_of_signer_pay_a_row_in_flight() {
         "known issue: the key file pays a row that a token has in flight"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a corrected copy is paid again")]
+fn known_issue_corrected_copy_without_matching_invoices_is_paid_again() {
+    let build_payouts = |amount: u64| {
+        let reference = Reference::PartnerAddress(ShortBytes::new(b"alice").unwrap());
+        vec![Action::Transfer(build_transfer(get_recipient(1), amount, reference))]
+    };
+    let build_salaries = |indices: [u8; 4]| build_rows(&indices.map(|index| (index, 100, "salary")));
+    let cases = [
+        (build_rows(&[(1, 100, "")]), build_rows(&[(1, 90, "")])),
+        (build_payouts(100), build_payouts(90)),
+        (build_salaries([1, 2, 3, 4]), build_salaries([5, 6, 7, 8])),
+    ];
+    let results = cases.map(|(actions, corrected_actions)| {
+        let mut operator = Operator::new(0);
+        pay_batch(&mut operator, "payroll.csv", &actions).unwrap();
+        pay_batch(&mut operator, "corrected.csv", &corrected_actions)
+    });
+    // Each copy must be refused. A fix of any one ends this expected failure.
+    assert!(results.contains(&None), "known issue: a corrected copy is paid again");
+}

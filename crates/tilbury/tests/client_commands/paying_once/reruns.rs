@@ -138,3 +138,38 @@ fn eleventh_signer_leaves_the_file_readable() {
         workspace.run_command(&format_command("inspect out.json"));
     }
 }
+
+#[test]
+fn offline_signer_reads_the_explicit_journal_of_a_key_file() {
+    let output = build_pending_row("");
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && error.contains("--allow-repeat"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an offline signer repeats a row of an earlier --journal")]
+fn known_issue_offline_signer_reads_an_earlier_explicit_journal() {
+    let output = build_pending_row("--journal other.journal");
+    assert!(!output.status.success(), "known issue: an offline signer repeats a row of an earlier --journal");
+}
+
+/// Leaves a row pending in a key file's `--journal`, makes another payment with `later_arguments`, and builds that row for an
+/// offline signer.
+fn build_pending_row(later_arguments: &str) -> std::process::Output {
+    let sender = Sender::create();
+    sender.run_transfer("--to TO --amount 1");
+    let proxy = sender.start_proxy(ProxyFault::LostSubmissions);
+    let row = format!("--to {} --amount 100 --reference INV-1 --batch january", sender.recipient);
+    let error = sender.workspace.run_failing_command(&format!(
+        "{} {row} --journal payroll.journal --validity-s 240 --timeout-s 1",
+        sender.format_transfer_through(&proxy.url, "")
+    ));
+    assert!(error.contains("no proven fate") || error.contains("timed out"), "{error}");
+    sender.run_transfer(&format!("--to TO --amount 2 {later_arguments}"));
+    let build = format!(
+        "transfer {} --account {} --asset USD {row} --unsigned out.json",
+        format_chain(&sender),
+        sender.address
+    );
+    sender.workspace.build_command(&build).output().unwrap()
+}

@@ -1,0 +1,11 @@
+# Titles with another unit were paid after the rules were relaxed
+
+- **Found by:** a model tester of the clients.
+- **Symptom:** Files titled `Payroll NZ ($)`, `Currency: PYUSD`, `Cifras en miles`, `Amounts in sats` or `PAYROLL - LIRA ACCOUNT` were paid
+  in whole USD. An earlier build had refused them.
+- **Cause:** Five exemptions for ordinary titles, such as `Acme ($)`, `PayrollUSD` and `APPROVED BY MARK`, were too wide.
+- **Fix:** Each is narrower: a country counts before brackets, a labelled word counts although it ends in the asset's code, `miles` counts after
+  `en` or before `de`, `sats` is no weekday, and a homograph in upper case is exempt only after `by`.
+- **Cost:** A title such as `PREPARED FOR MARK` is refused until the file has an asset column.
+- **Open:** The same tester's `USD x 1000`, `USD mn`, `Mio. USD`, `Unit: thousand USD` and `Naira Salaries Acme Limited` are still accepted.
+- **Tests:** `title_whose_unit_resembles_an_ordinary_word_is_refused`, `known_issue_title_with_an_unrecognized_unit_is_paid`.
