@@ -401,3 +401,16 @@ async fn lagging_gateway_does_not_refute_the_first_sequence_on_a_clock_that_is_b
     };
     assert_eq!(tokio::join!(process_until_audit(&mut bridge), stop_gateway).0.unwrap(), []);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a database of an earlier development build does not open")]
+fn known_issue_database_of_a_development_build_opens() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("partner.db");
+    drop(open_database::<Bridge>(&path, &chain, None).unwrap());
+    Connection::open(&path).unwrap().execute("ALTER TABLE consumer DROP COLUMN undated_start_time_ms", []).unwrap();
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let result = open_database::<Bridge>(&path, &chain, None)
+        .and_then(|database| Consumer::new(database, Bridge, create_pool([&gateway]), SubscriptionConfig::default()));
+    assert!(result.is_ok(), "known issue: a database of an earlier development build does not open");
+}
