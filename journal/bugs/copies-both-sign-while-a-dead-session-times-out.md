@@ -5,7 +5,7 @@
   link failed 2 s before a handoff. Both signed in the new term, and the validator was slashed, in 3 of 3 runs.
 - **Cause:** "Two copies have disjoint sessions" was false for 2.2 s. A peer admits another process after 0.8 s of silence, and the
   first counts its dead session for 3 s. The second copy's fence hid that, except at the handoff where it ends.
-- **Fix:** Three rules close the overlap. A seat whose session fell silent vouches for no other process with that key for 3.5 s. A
+- **Fix:** Three rules cover the overlap. A seat whose session fell silent vouches for no other process with that key for 3.5 s. A
   process that sees another one's signature ends its wait only with answers from 4.5 s later, which also covers a one-sided reset, a
   restarted seat and seats of 0.2.0. A process that was paused for 3 s asks its quorum again, because the ends of its sessions can
   still be queued.
@@ -15,3 +15,6 @@
   `process_that_was_paused_signs_nothing_on_its_old_sessions`.
 - **Rejected:** Holding back after every end of a session would lengthen each ordinary restart to 3 s. Counting a session for only
   0.8 s would suspend signers at every short partition.
+- **Open:** A copy whose watermarks are current, as on a halted chain, sees no foreign signature. If a session is then reset at the
+  seat's end only, both can sign for up to 3 s. Only a unit test shows it:
+  `known_issue_copy_with_current_watermarks_signs_after_a_one_sided_reset`. The first rejected option would close it.

@@ -264,6 +264,18 @@ fn copy_that_has_seen_another_process_sign_waits_until_its_sessions_have_timed_o
     assert_takeover_waits(network, 3000);
 }
 
+/// To the seat, this is a restart. The copy has seen no signature of process 0, as on a halted chain.
+#[test]
+#[should_panic(expected = "known issue: both copies can sign until the reset session has timed out")]
+fn known_issue_copy_with_current_watermarks_signs_after_a_one_sided_reset() {
+    let mut network = start_with_waiting_copy();
+    network.set_session(2, 0, false);
+    network.set_links(DUPLICATE, [2], true);
+    network.run_for(2000);
+    let can_both_sign = [0, DUPLICATE].iter().all(|index| network.signers[*index].can_sign(Term(0)));
+    assert!(!can_both_sign, "known issue: both copies can sign until the reset session has timed out");
+}
+
 #[test]
 fn process_that_was_paused_signs_nothing_on_its_old_sessions() {
     let mut network = start_with_waiting_copy();
