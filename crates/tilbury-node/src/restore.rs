@@ -56,7 +56,14 @@ impl Restorer<'_> {
                     Ledger::from_genesis_file(genesis, file).map_err(|error| NodeError::from_file(path, error))?;
                 RestoredLedger { ledger, snapshot_height: Height(0) }
             }
-            (None, _) => return Ok(None),
+            (None, _) => {
+                // A peer's snapshot would replace the intact blocks that the lost file separates from the node's own.
+                let first_height = stores.blocks.get_retained_range().map(|range| *range.start());
+                if stores.snapshots.list_heights()?.last() < first_height.as_ref() {
+                    self.writer.log.check_complete()?;
+                }
+                return Ok(None);
+            }
         };
         let state = base.ledger.get_finalized_state();
         match restore_logged_headers(stores, genesis, state.get_header().height, &self.node.supervisor.stop_token) {

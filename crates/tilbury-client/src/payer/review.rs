@@ -176,8 +176,12 @@ fn check_hidden_execution(record: &BatchRecord, others: &OtherPayments, payable:
         return Err(PayError::SaltUsed { line_number, id: attempt.id });
     }
     // A staking receipt does not have its action, so it can be this batch's with another argument.
+    // The effects of the other staking actions do not accumulate.
     if record.has_chosen_name()
-        && matches!(payable.row.action, Action::Staking(ref action) if *action != StakingAction::Withdraw)
+        && matches!(
+            payable.row.action,
+            Action::Staking(StakingAction::Admit(_) | StakingAction::Bond(_) | StakingAction::Unbond(_))
+        )
         && let Some(receipt) = others.foreign_receipts.iter().rfind(|receipt| receipt.detail == ReceiptDetail::Staking)
     {
         return Err(PayError::UnrecognizedReceipt { line_number, id: receipt.summary.id });

@@ -137,7 +137,7 @@ impl ReceiptLog {
         receipts: &[Receipt],
         tree: &MerkleTree,
     ) -> Result<Placement> {
-        self.start_segment_if_due(summary.timestamp_ms)?;
+        self.start_segment_if_due(summary)?;
         self.active_first_block.get_or_insert(summary);
         let get_nodes = |level: usize| &tree.get_levels()[level.min(tree.get_levels().len() - 1)];
         let record =
@@ -168,11 +168,16 @@ impl ReceiptLog {
         Ok(Placement { chunk_positions, end_position: self.get_position_range().end })
     }
 
-    fn start_segment_if_due(&mut self, timestamp_ms: u64) -> Result<()> {
+    /// No segment spans a gap, so that the receipts that fill it are not deleted before older ones.
+    fn start_segment_if_due(&mut self, next_block: BlockSummary) -> Result<()> {
         let Some(first_block) = self.active_first_block else { return Ok(()) };
         let size = self.active_file.get_reader().get_length();
         let max_span_ms = self.retention.max_age_ms.map_or(u64::MAX, |age_ms| age_ms / MIN_SEGMENTS_PER_RETENTION);
-        if size < self.retention.segment_size && timestamp_ms.saturating_sub(first_block.timestamp_ms) <= max_span_ms {
+        let span_ms = next_block.timestamp_ms.saturating_sub(first_block.timestamp_ms);
+        if size < self.retention.segment_size
+            && span_ms <= max_span_ms
+            && next_block.contiguous_height < next_block.height
+        {
             return Ok(());
         }
         self.active_file.sync()?;

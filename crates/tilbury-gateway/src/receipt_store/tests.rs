@@ -483,3 +483,14 @@ fn lists_the_receipt_roots_across_segments() {
     let expected = (2..=8).map(Height).map(|height| (height, history.get_block(height).tree.compute_root()));
     assert_eq!(store.list_receipt_roots(Height(2)).unwrap(), Vec::from_iter(expected));
 }
+
+#[test]
+fn blocks_before_a_gap_are_deleted_without_those_after_it() {
+    let (directory, mut history) = (TempDir::new().unwrap(), History::default());
+    let mut store = ReceiptStore::open(directory.path(), ARCHIVE).unwrap();
+    history.append_blocks(&mut store, [1, 1]);
+    history.generate_block(1);
+    history.append_blocks(&mut store, [1, 1]);
+    assert!(store.remove_oldest_segment().unwrap());
+    assert_eq!(store.get_source().list_ranges(), [HeightRange { first_height: Height(4), last_height: Height(5) }]);
+}

@@ -31,6 +31,26 @@ fn unreadable_snapshot_stops_the_node_and_is_kept() {
 }
 
 #[test]
+fn lost_block_index_above_every_snapshot_stops_the_node() {
+    let workspace = Workspace::create();
+    let mut network = Network::assemble_traced(&workspace, "", "storage = { segment_bytes = 8192 }");
+    network.start_nodes();
+    let node = &mut network.validators[0];
+    node.wait_for_blocks(1);
+    wait_until("three segments are sealed", || node.list_data_files("blocks", "index").len() >= 3);
+    node.stop_process();
+    let (path, moved_path) = (node.list_data_files("blocks", "index").remove(0), workspace.get_path("moved.index"));
+    fs::rename(&path, &moved_path).unwrap();
+    node.start_process();
+    let error = node.wait_for_failure();
+    assert!(error.contains("cannot open") && error.contains(".index"), "{error}");
+
+    fs::rename(&moved_path, &path).unwrap();
+    node.start_process();
+    node.wait_for_vote();
+}
+
+#[test]
 fn snapshots_are_kept_while_their_blocks_are_missing() {
     let workspace = Workspace::create();
     let mut network = start_pruned_network(&workspace);
