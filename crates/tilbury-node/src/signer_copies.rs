@@ -4,6 +4,7 @@
 //! they store it, so after the loss of a block log these can be the only copies.
 
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, Sender, channel};
 
 use tilbury_storage::{FileFormat, SignerRecord, StorageError, StoredBlock, overwrite_file, read_atomic_file};
 use tilbury_types::{BlockId, ChainId, Height};
@@ -15,18 +16,6 @@ use crate::state_record::{UnfinalizedChain, decode_records};
 const BLOCK_FORMAT: FileFormat = FileFormat { magic: *b"TLBYSBLK", version: 1 };
 /// Number of block files that stay for reuse. Only a stall needs more.
 const RETAINED_FILE_COUNT: usize = 6;
-
-/// Runs `first` and `second` concurrently, unless the process is at its thread limit.
-fn run_concurrently(
-    first: impl FnOnce() -> Result<(), StorageError>,
-    mut second: impl FnMut() -> Result<(), StorageError> + Send,
-) -> Result<(), StorageError> {
-    let (first_result, second_result) = std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().spawn_scoped(scope, &mut second);
-        (first(), thread.map(|thread| thread.join().expect("the write does not panic")))
-    });
-    first_result.and(second_result.unwrap_or_else(|_| second()))
-}
 
 /// Numbered files with one block each. A file is overwritten only once its block's height is final in the log.
 struct BlockFiles {
@@ -56,12 +45,16 @@ impl BlockFiles {
         }
     }
 
-    fn write_block(&mut self, stored: &StoredBlock) -> Result<(), StorageError> {
+    fn write_block(&mut self, stored: StoredBlock) -> Result<(), StorageError> {
+        let id = Some(stored.block.header.compute_id());
+        if self.ids.contains(&id) {
+            return Ok(());
+        }
         let index = self.ids.iter().position(Option::is_none).unwrap_or(self.ids.len());
-        let payload = UnfinalizedChain { blocks: vec![stored.clone()], ..Default::default() }.encode(&self.chain_id);
-        overwrite_file(&self.get_path(index), BLOCK_FORMAT, &payload)?;
+        let chain = UnfinalizedChain { blocks: vec![stored], ..Default::default() };
+        overwrite_file(&self.get_path(index), BLOCK_FORMAT, |writer| chain.write_encoding(&self.chain_id, writer))?;
         self.ids.resize(self.ids.len().max(index + 1), None);
-        self.ids[index] = Some(stored.block.header.compute_id());
+        self.ids[index] = id;
         Ok(())
     }
 
@@ -75,36 +68,61 @@ impl BlockFiles {
     }
 }
 
-/// The writer of the copies. The caller holds the lock of the signer file.
+/// What the log has received between two syncs.
+#[derive(Default)]
+struct CopyJob {
+    state: Option<Vec<u8>>,
+    blocks: Vec<StoredBlock>,
+    /// The final height as of the first of them.
+    durable_height: Height,
+}
+
+/// The files of the copies. The caller holds the lock of the signer file.
 pub(crate) struct SignerCopies {
     record: SignerRecord,
     block_files: BlockFiles,
-    /// What the log has received since its last sync.
-    new_state: Option<Vec<u8>>,
-    new_blocks: Vec<StoredBlock>,
-    finalized_height: Height,
 }
 
 impl SignerCopies {
-    /// Returns the writer for `directory`, and what the copies of `chain_id` hold. It creates no file.
+    /// Returns the files in `directory`, and what the copies of `chain_id` hold. It creates no file.
     pub(crate) fn open(directory: &Path, chain_id: ChainId) -> Result<(Self, UnfinalizedChain), NodeError> {
         let (record, state) = SignerRecord::open(directory, chain_id)?;
         let mut block_files = BlockFiles { directory: directory.into(), chain_id, ids: Vec::new() };
         let chain = UnfinalizedChain { record: decode_records(&state)?, blocks: block_files.read_blocks()? };
-        Ok((Self { record, block_files, new_state: None, new_blocks: Vec::new(), finalized_height: Height(0) }, chain))
+        Ok((Self { record, block_files }, chain))
     }
 
+    /// Starts the thread that writes the files. It ends when the result is dropped.
+    pub(crate) fn start_writer(mut self) -> Result<CopyWriter, NodeError> {
+        let ((jobs, job_receiver), (result_sender, results)) = (channel(), channel());
+        let run_jobs = move || job_receiver.iter().try_for_each(|job| result_sender.send(self.run_job(job)));
+        std::thread::Builder::new().name("signer-copies".into()).spawn(run_jobs).map_err(NodeError::Thread)?;
+        Ok(CopyWriter { jobs, results, next_job: CopyJob::default(), finalized_height: Height(0) })
+    }
+
+    /// The blocks are durable first, so that no crash leaves a certificate without its block.
+    fn run_job(&mut self, job: CopyJob) -> Result<(), StorageError> {
+        self.block_files.free_files(job.durable_height)?;
+        job.blocks.into_iter().try_for_each(|stored| self.block_files.write_block(stored))?;
+        job.state.iter().try_for_each(|state| self.record.write_record(state))
+    }
+}
+
+/// Passes the log's appends to the thread that owns the [`SignerCopies`].
+pub(crate) struct CopyWriter {
+    jobs: Sender<CopyJob>,
+    results: Receiver<Result<(), StorageError>>,
+    next_job: CopyJob,
+    finalized_height: Height,
+}
+
+impl CopyWriter {
     pub(crate) fn add_state(&mut self, state: &[u8]) {
-        self.new_state = Some(state.to_vec());
+        self.next_job.state = Some(state.to_vec());
     }
 
     pub(crate) fn add_block(&mut self, stored: &StoredBlock) {
-        let header = &stored.block.header;
-        if !self.block_files.ids.contains(&Some(header.compute_id()))
-            && self.new_blocks.iter().all(|other| other.block.header != *header)
-        {
-            self.new_blocks.push(stored.clone());
-        }
+        self.next_job.blocks.push(stored.clone());
     }
 
     /// Records that the next sync of the log makes `height` final.
@@ -117,15 +135,14 @@ impl SignerCopies {
         &mut self,
         sync_log: impl FnOnce() -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
-        let (state, mut blocks) = (self.new_state.take(), std::mem::take(&mut self.new_blocks));
-        blocks.retain(|stored| stored.block.header.height > self.finalized_height);
-        let sync_log_and_record = || match &state {
-            Some(state) => run_concurrently(sync_log, || self.record.write_record(state)),
-            None => sync_log(),
-        };
-        let write_blocks = || blocks.iter().try_for_each(|stored| self.block_files.write_block(stored));
-        if blocks.is_empty() { sync_log_and_record() } else { run_concurrently(sync_log_and_record, write_blocks) }?;
-        self.block_files.free_files(self.finalized_height)
+        let next_job = CopyJob { durable_height: self.finalized_height, ..CopyJob::default() };
+        let mut job = std::mem::replace(&mut self.next_job, next_job);
+        job.blocks.retain(|stored| stored.block.header.height > self.finalized_height);
+        if job.blocks.is_empty() && job.state.is_none() {
+            return sync_log();
+        }
+        self.jobs.send(job).expect("the thread runs until its writer is dropped");
+        sync_log().and(self.results.recv().expect("the thread answers each job"))
     }
 }
 
@@ -136,32 +153,61 @@ mod tests {
 
     use super::*;
 
+    fn build_block(height: u64) -> StoredBlock {
+        let header = build_genesis(ChainParameters::new(0, 1), &[Stake(1)], 0).0.build_header();
+        let block = Block {
+            header: Header { height: Height(height), ..header },
+            proposer_signature: BlsSignature::ZERO,
+            attestations: Vec::new(),
+            body: Default::default(),
+        };
+        StoredBlock { block, batches: Vec::new() }
+    }
+
+    fn start_writer(directory: &Path) -> CopyWriter {
+        SignerCopies::open(directory, ChainId::ZERO).unwrap().0.start_writer().unwrap()
+    }
+
     #[test]
     fn files_keep_every_unfinalized_block_and_are_reused() {
         let directory = tempfile::tempdir().unwrap();
-        let header = build_genesis(ChainParameters::new(0, 1), &[Stake(1)], 0).0.build_header();
         let write_blocks = |heights: std::ops::Range<u64>, finalized_height| {
-            let (mut copies, _) = SignerCopies::open(directory.path(), ChainId::ZERO).unwrap();
-            for height in heights.map(Height) {
-                let header = Header { height, ..header.clone() };
-                let block = Block {
-                    header,
-                    proposer_signature: BlsSignature::ZERO,
-                    attestations: Vec::new(),
-                    body: Default::default(),
-                };
-                copies.add_block(&StoredBlock { block, batches: Vec::new() });
-            }
-            copies.set_finalized_height(Height(finalized_height));
-            copies.sync_during(|| Ok(())).unwrap();
+            let mut writer = start_writer(directory.path());
+            writer.set_finalized_height(Height(finalized_height));
+            writer.sync_during(|| Ok(())).unwrap();
+            heights.for_each(|height| writer.add_block(&build_block(height)));
+            writer.sync_during(|| Ok(())).unwrap();
             let (_, chain) = SignerCopies::open(directory.path(), ChainId::ZERO).unwrap();
             Vec::from_iter(chain.blocks.iter().map(|stored| stored.block.header.height.0))
         };
         assert_eq!(write_blocks(1..11, 2), [3, 4, 5, 6, 7, 8, 9, 10]);
         assert_eq!(write_blocks(10..11, 9), [3, 4, 5, 6, 7, 8, 9, 10]);
-        assert_eq!(write_blocks(0..0, 10), [3, 4, 5, 6, 7, 8]);
-        std::fs::write(directory.path().join("record-block-1"), [0; 4096]).unwrap();
-        assert_eq!(write_blocks(11..12, 10), [3, 11, 5, 6, 7, 8]);
+        assert_eq!(write_blocks(11..12, 10), [11, 4, 5, 6, 7, 8]);
+        std::fs::write(directory.path().join("record-block-2"), [0; 4096]).unwrap();
+        assert_eq!(write_blocks(12..13, 0), [11, 4, 12, 6, 7, 8]);
         assert_eq!(SignerCopies::open(directory.path(), ChainId([1; 32])).unwrap().1.blocks, []);
+    }
+
+    #[test]
+    fn block_stays_until_its_finalization_is_durable() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut writer, blocks) = (start_writer(directory.path()), [1, 2].map(build_block));
+        for (finalized_height, stored) in (0..).map(Height).zip(&blocks) {
+            writer.add_block(stored);
+            writer.set_finalized_height(finalized_height);
+            writer.sync_during(|| Ok(())).unwrap();
+        }
+        assert_eq!(SignerCopies::open(directory.path(), ChainId::ZERO).unwrap().1.blocks, blocks);
+    }
+
+    #[test]
+    fn state_record_is_written_only_after_its_block() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut writer = start_writer(directory.path());
+        std::fs::create_dir(directory.path().join("record-block-0")).unwrap();
+        writer.add_block(&build_block(1));
+        writer.add_state(b"certificate");
+        writer.sync_during(|| Ok(())).unwrap_err();
+        assert_eq!(SignerRecord::open(directory.path(), ChainId::ZERO).unwrap().1, None);
     }
 }

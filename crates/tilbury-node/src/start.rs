@@ -14,6 +14,7 @@ use crate::events::EventSender;
 use crate::faults::InjectedFaults;
 use crate::loading_server::{LoadingServer, announce_decisions};
 use crate::restore::{RestoredLedger, Restorer, may_replay_from_genesis};
+use crate::signer_copies::SignerCopies;
 use crate::state_record::UnfinalizedChain;
 use crate::submission::{ClientRequest, Submitter};
 use crate::supervisor::Supervisor;
@@ -230,7 +231,7 @@ impl Launcher {
 
         let snapshots = SnapshotWorker::new(&self.config, &self.writer, self.events);
         let mut storage = StorageWorker::new(self.writer, self.signer_file, &self.config.storage, self.faults.clone());
-        storage.signer_copies = signer_copies;
+        storage.signer_copies = signer_copies.map(SignerCopies::start_writer).transpose()?;
         let threads = (LedgerWorker { ledger, trace: self.trace }, storage, snapshots);
         let (workers, job_results) = Workers::start(&node.supervisor, node.get_chain_id(), threads, sync_runner)?;
         let inbox = Inbox::new(node.get_chain_id(), job_results, self.inbound.finish_loading()?, self.client_requests);

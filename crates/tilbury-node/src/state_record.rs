@@ -3,12 +3,13 @@
 //! A key signs only in the round of its watermark, and a node enters that round only on its certificate. So the record
 //! is stored wherever the watermarks are.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use tilbury_consensus::StateRecord;
 use tilbury_storage::{FileFormat, RecoveredLog, StorageError, StoredBlock, read_atomic_file, write_atomic_file};
-use tilbury_types::{Batch, Block, ChainId, Height, decode, encode};
+use tilbury_types::{Batch, Block, ChainId, Height, decode};
 
 use crate::signer::get_signer_directory;
 use crate::signer_copies::SignerCopies;
@@ -102,10 +103,16 @@ impl UnfinalizedChain {
     }
 
     pub(crate) fn encode(&self, chain_id: &ChainId) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.write_encoding(chain_id, &mut bytes).expect("a write to memory does not fail");
+        bytes
+    }
+
+    pub(crate) fn write_encoding(&self, chain_id: &ChainId, writer: &mut dyn Write) -> io::Result<()> {
         let blocks = self.blocks.iter().map(|StoredBlock { block, batches }| {
             (block, batches.iter().map(|batch| batch.as_bytes()).collect::<Vec<_>>())
         });
-        encode(&(chain_id, &self.record.quorums, blocks.collect::<Vec<_>>()))
+        borsh::to_writer(writer, &(chain_id, &self.record.quorums, blocks.collect::<Vec<_>>()))
     }
 
     pub(crate) fn decode(chain_id: &ChainId, bytes: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {

@@ -1,12 +1,16 @@
 //! Files that are replaced as a whole: format prefix, payload, CRC-32 of both.
 
 use std::fs;
-use std::io::Write;
+use std::io::{self, BufWriter, Seek, Write};
 use std::path::Path;
+
+use crc32fast::Hasher;
 
 use crate::error::{IoContext, Result, ignore_not_found};
 use crate::format::FORMAT_PREFIX_SIZE;
 use crate::{FileFormat, StorageError};
+
+const WRITE_BUFFER_SIZE: usize = 128 << 10;
 
 /// Converts the payload of one format version to that of the next, or returns the reason why it cannot.
 pub type Migration<'a> = &'a dyn Fn(&[u8]) -> std::result::Result<Vec<u8>, String>;
@@ -21,20 +25,47 @@ pub fn write_atomic_file(path: &Path, format: FileFormat, payload: &[u8]) -> Res
     tilbury_files::replace_file(path, &encode_file(format, payload)).add_context("write", path)
 }
 
-/// As [`write_atomic_file`], but with one fsync if the file exists. A crash can then leave it corrupt.
+/// As [`write_atomic_file`] with the output of `write_payload`, but with one fsync if the file exists.
+/// A crash can then leave it corrupt.
 ///
 /// # Errors
 /// Returns [`StorageError::DiskFull`] or [`StorageError::Io`].
-pub fn overwrite_file(path: &Path, format: FileFormat, payload: &[u8]) -> Result<()> {
-    let Some(mut file) = ignore_not_found(fs::File::options().write(true).open(path).add_context("open", path))? else {
-        return write_atomic_file(path, format, payload);
+pub fn overwrite_file(
+    path: &Path,
+    format: FileFormat,
+    write_payload: impl Fn(&mut dyn Write) -> io::Result<()>,
+) -> Result<()> {
+    let write_content = |file: &fs::File| {
+        let mut writer = BufWriter::with_capacity(WRITE_BUFFER_SIZE, ChecksumWriter { file, hasher: Hasher::new() });
+        writer.write_all(&format.to_prefix())?;
+        write_payload(&mut writer)?;
+        let ChecksumWriter { mut file, hasher } = writer.into_inner()?;
+        file.write_all(&hasher.finalize().to_le_bytes())?;
+        file.stream_position()
     };
-    let bytes = encode_file(format, payload);
-    file.write_all(&bytes).add_context("write", path)?;
-    if file.metadata().add_context("inspect", path)?.len() > bytes.len() as u64 {
-        file.set_len(bytes.len() as u64).add_context("truncate", path)?;
+    let Some(file) = ignore_not_found(fs::File::options().write(true).open(path).add_context("open", path))? else {
+        return tilbury_files::replace_file_with(path, write_content).map(drop).add_context("write", path);
+    };
+    let size = write_content(&file).add_context("write", path)?;
+    if file.metadata().add_context("inspect", path)?.len() > size {
+        file.set_len(size).add_context("truncate", path)?;
     }
     file.sync_data().add_context("sync", path)
+}
+
+struct ChecksumWriter<'a> {
+    file: &'a fs::File,
+    hasher: Hasher,
+}
+
+impl Write for ChecksumWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes).inspect(|size| self.hasher.update(&bytes[..*size]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Returns the content of a file that holds `payload`.

@@ -59,7 +59,7 @@ impl SignerRecord {
         let (path, mut payload) = (self.get_path(index), encode(&(self.chain_id, self.next_sequence, record)));
         payload.resize(payload.len().next_multiple_of(PADDING_UNIT), 0);
         if self.payload_sizes[index].take() == Some(payload.len()) {
-            overwrite_file(&path, FORMAT, &payload)?;
+            overwrite_file(&path, FORMAT, |writer| writer.write_all(&payload))?;
         } else {
             write_atomic_file(&path, FORMAT, &payload)?;
         }

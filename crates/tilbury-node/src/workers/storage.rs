@@ -9,13 +9,13 @@ use tilbury_types::{BlockId, FinalityProof, Height};
 
 use super::ResultSender;
 use crate::faults::InjectedFaults;
-use crate::signer_copies::SignerCopies;
+use crate::signer_copies::CopyWriter;
 use crate::{ChainWriter, NodeError, StorageSection};
 
 pub(crate) struct StorageWorker {
     pub(super) writer: ChainWriter,
     signer_file: Option<SignerFile>,
-    pub(crate) signer_copies: Option<SignerCopies>,
+    pub(crate) signer_copies: Option<CopyWriter>,
     retention: RetentionPolicy,
     faults: InjectedFaults,
 }
