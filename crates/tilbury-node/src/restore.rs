@@ -10,8 +10,8 @@ use tilbury_network::Message;
 use tilbury_replica::LedgerJobError;
 use tilbury_storage::{StorageError, StoredBlock};
 use tilbury_sync::{ChainSync, SyncConfig};
-use tilbury_types::Height;
-use tokio::sync::mpsc;
+use tilbury_types::{Genesis, Height};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::archive_repair::{restore_archive_base, restore_logged_headers};
 use crate::clock::read_time;
@@ -43,6 +43,17 @@ pub(crate) struct Restorer<'a> {
 }
 
 impl Restorer<'_> {
+    /// Runs `load`, which writes no file, on a thread for which a stopping node does not wait.
+    fn load_until_stopped<T: Send + 'static>(
+        &self,
+        load: impl FnOnce(&Genesis) -> T + Send + 'static,
+    ) -> Result<T, NodeError> {
+        let NodeHandle { supervisor, view, .. } = self.node;
+        let ((sender, receiver), genesis) = (oneshot::channel(), view.genesis.clone());
+        supervisor.spawn_thread("state-load", move || sender.send(load(&genesis)).map_err(|_| NodeError::Stopped))?;
+        block_on(supervisor.stop_token.run_until_cancelled(receiver)).and_then(Result::ok).ok_or(NodeError::Stopped)
+    }
+
     /// Returns `None` if the node has neither a usable snapshot nor `allocations_file` with all blocks.
     pub(crate) fn load_base_state(&self, allocations_file: Option<&Path>) -> Result<Option<RestoredLedger>, NodeError> {
         let (stores, genesis) = (&self.writer.stores, self.node.get_genesis());
@@ -51,9 +62,11 @@ impl Restorer<'_> {
         let base = match (snapshots.find_map(|height| self.load_snapshot(height).transpose()), allocations_file) {
             (Some(result), _) => result?,
             (None, Some(path)) if has_all_blocks => {
-                let file = File::open(path).map_err(|error| NodeError::from_file(path, error))?;
-                let ledger =
-                    Ledger::from_genesis_file(genesis, file).map_err(|error| NodeError::from_file(path, error))?;
+                let path = path.to_owned();
+                let ledger = self.load_until_stopped(move |genesis| {
+                    let file = File::open(&path).map_err(|error| NodeError::from_file(&path, error))?;
+                    Ledger::from_genesis_file(genesis, file).map_err(|error| NodeError::from_file(&path, error))
+                })??;
                 RestoredLedger { ledger, snapshot_height: Height(0) }
             }
             (None, _) => {
@@ -85,11 +98,14 @@ impl Restorer<'_> {
             tracing::warn!(%height, "skipping a snapshot whose block is not in the log");
             return Ok(None);
         };
-        let loaded = stores.snapshots.open_reader(height).and_then(|reader| {
-            let Some(mut reader) = reader else { return Ok(None) };
-            let result = Ledger::from_snapshot(self.node.get_genesis(), &mut reader, &block.header);
+        let snapshots = stores.snapshots.clone();
+        let loaded = self.load_until_stopped(move |genesis| {
+            let Some(mut reader) = snapshots.open_reader(height)? else { return Ok(None) };
+            // It holds the lock of the directory.
+            drop(snapshots);
+            let result = Ledger::from_snapshot(genesis, &mut reader, &block.header);
             reader.take_failure().map_or(Ok(Some(result)), Err)
-        });
+        })?;
         let error = match loaded {
             Ok(None) => return Ok(None),
             Ok(Some(Ok(ledger))) => return Ok(Some(RestoredLedger { ledger, snapshot_height: height })),

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tilbury_consensus::{Fence, SignerState, Version1SignerState};
 use tilbury_storage::{BlockLog, SignerContent, SignerFile, SignerIdentity, StorageError};
-use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, Height, decode, encode};
+use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, Height, decode, encode};
 
 use crate::clock::get_max_height;
 use crate::state_record::UnfinalizedChain;
@@ -169,6 +169,16 @@ fn migrate_state(config: &NodeConfig, bytes: &[u8], max_height: Height) -> Resul
 
 pub(crate) fn lock_signer(config: &NodeConfig) -> Result<SignerFile, NodeError> {
     Ok(SignerFile::open(&get_signer_path(config), read_identity(config)?)?)
+}
+
+/// Fails if [`load_signer`] would refuse `file`, which it does not change.
+pub(crate) fn check_signer(
+    config: &NodeConfig,
+    parameters: &ChainParameters,
+    file: &SignerFile,
+) -> Result<(), NodeError> {
+    file.read_content(&|bytes| migrate_state(config, bytes, get_max_height(parameters)))?;
+    Ok(())
 }
 
 /// Locks and reads the signer file.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
-use tilbury_consensus::{Consensus, RecoveryObstacle, RecoveryRequest, RestoredState, SignerState};
+use tilbury_consensus::{Consensus, RecoveryObstacle, RecoveryRequest, RestoredState};
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, Role};
 use tilbury_storage::{RecoveredLog, SignerFile};
 use tilbury_sync::{ChainSync, SyncConfig};
@@ -72,12 +72,11 @@ pub(crate) async fn start_with_recovery(
     let admin_listener = admin::bind_listener(config.admin.listen_address).await?;
 
     // An unusable port, or a signer file that refuses the upgrade, must leave the files as the previous release wrote them.
-    let signer = signer_file.map(|file| signer::load_signer(&config, file)).transpose()?;
+    signer_file.iter().try_for_each(|file| signer::check_signer(&config, &genesis.parameters, file))?;
     let signer_locked_at_us = crate::clock::get_monotonic_us();
     let (mut writer, recovered) = ChainWriter::open(&config.data_directory, &genesis, config.storage.segment_bytes)?;
     if config.storage.archive {
-        writer.log.check_complete()?;
-        writer.log.mark_as_archive();
+        writer.log.mark_as_archive()?;
     } else if let Err(error) = writer.log.check_complete() {
         tracing::warn!(%error, "the block log starts after a lost file");
     }
@@ -101,7 +100,6 @@ pub(crate) async fn start_with_recovery(
     let node = NodeHandle { supervisor, view, stores, network, submitter, driver_thread: Arc::default() };
     admin::start_admin_server(&node, admin_listener, config.testing.is_some().then(|| faults.clone()));
 
-    let (signer_file, signer_state) = signer.unzip();
     let launcher = Launcher {
         node: node.clone(),
         config,
@@ -113,7 +111,6 @@ pub(crate) async fn start_with_recovery(
         retired_vote_keys,
         signer_locked_at_us,
         signer_file,
-        signer_state: signer_state.flatten(),
         recovery,
         sync_config,
         inbound,
@@ -139,7 +136,6 @@ struct Launcher {
     retired_vote_keys: Vec<BlsSecretKey>,
     signer_locked_at_us: u64,
     signer_file: Option<SignerFile>,
-    signer_state: Option<SignerState>,
     recovery: Option<RecoveryRequest>,
     sync_config: SyncConfig,
     inbound: LoadingInbound,
@@ -194,13 +190,16 @@ impl Launcher {
         publisher.publish_finalized_header(header);
         self.trace.record_event(TraceEvent::Started { finalized: header.compute_id() });
         tracing::info!(height = %header.height, %snapshot_height, "loaded the ledger");
+        // This converts a file of an earlier release, so it follows the checks that can refuse the start.
+        let signer = self.signer_file.map(|file| signer::load_signer(&self.config, file));
+        let (signer_file, signer_state) = signer.transpose()?.unzip();
         let signer_identity = SignerFile::read_identity(&signer::get_signer_path(&self.config))?;
         key_check::start_key_check(&node, signer_identity.map(|identity| identity.vote_key))?;
         prefault::start_prefault(&node.supervisor, self.config.prefault_bytes)?;
 
         let mut clock = ReplicaClock::new(self.faults.clone());
         let time = clock.read_time();
-        if self.signer_file.is_some() {
+        if signer_file.is_some() {
             UnfinalizedChain::remove_obsolete_import(&self.config, node.get_chain_id(), header.height)?;
         }
         chain.retain_blocks_above(header.height);
@@ -209,7 +208,7 @@ impl Launcher {
             tip: state.to_tip(proof),
             blocks: blocks.iter().map(|stored| Arc::new(stored.block.clone())).collect(),
             state: record,
-            signer_state: self.signer_state,
+            signer_state: signer_state.flatten(),
         };
         let consensus_config = tilbury_consensus::Config {
             retired_vote_keys: self.retired_vote_keys,
@@ -230,7 +229,7 @@ impl Launcher {
         let replica = Replica::new(replica_config, consensus, sync, RestoredChain { state, blocks, snapshot_height });
 
         let snapshots = SnapshotWorker::new(&self.config, &self.writer, self.events);
-        let mut storage = StorageWorker::new(self.writer, self.signer_file, &self.config.storage, self.faults.clone());
+        let mut storage = StorageWorker::new(self.writer, signer_file, &self.config.storage, self.faults.clone());
         storage.signer_copies = signer_copies.map(SignerCopies::start_writer).transpose()?;
         let threads = (LedgerWorker { ledger, trace: self.trace }, storage, snapshots);
         let (workers, job_results) = Workers::start(&node.supervisor, node.get_chain_id(), threads, sync_runner)?;

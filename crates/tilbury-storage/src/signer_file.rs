@@ -83,6 +83,18 @@ impl SignerFile {
     /// Returns [`StorageError::ForeignFile`], [`StorageError::Migration`], [`StorageError::UnsupportedVersion`] or the
     /// failure of the read or the write.
     pub fn load(&mut self, migrate_state: Migration<'_>) -> Result<SignerContent> {
+        let content = self.read_content(migrate_state)?;
+        if let SignerContent::Valid(state) = &content {
+            self.write(state)?;
+        }
+        Ok(content)
+    }
+
+    /// As [`Self::load`], without changing the file.
+    ///
+    /// # Errors
+    /// As [`Self::load`].
+    pub fn read_content(&self, migrate_state: Migration<'_>) -> Result<SignerContent> {
         let add_identity = |state: &[u8]| Ok(self.encode_payload(&migrate_state(state)?));
         let payload = match read_migrated_file(&self.path, FORMAT, &[&add_identity]) {
             Ok(Some(payload)) => payload,
@@ -98,7 +110,6 @@ impl SignerFile {
         };
         self.check_field("chain_id", chain_id, self.identity.chain_id)?;
         self.check_field("vote_key", vote_key, self.identity.vote_key)?;
-        self.write(&state)?;
         Ok(SignerContent::Valid(state))
     }
 

@@ -110,14 +110,22 @@ fn read_summaries(
     Ok((summaries, None))
 }
 
-/// Removes the segments below `first_number`, oldest first, and then their indexes.
-fn remove_segments(directory: &Path, first_number: u64) -> Result<()> {
+/// Returns the segments below `first_number`, oldest first, and then the indexes.
+fn list_segment_paths(directory: &Path, first_number: u64) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
     for extension in [SEGMENT_EXTENSION, INDEX_EXTENSION] {
-        for number in list_file_numbers(directory, extension)?.into_iter().take_while(|number| *number < first_number) {
-            remove_file(&get_numbered_path(directory, number, extension))?;
-        }
+        let numbers = list_file_numbers(directory, extension)?.into_iter().take_while(|number| *number < first_number);
+        paths.extend(numbers.map(|number| get_numbered_path(directory, number, extension)));
     }
-    Ok(())
+    Ok(paths)
+}
+
+fn remove_segments(directory: &Path, first_number: u64) -> Result<()> {
+    list_segment_paths(directory, first_number)?.iter().try_for_each(|path| remove_file(path))
+}
+
+fn check_not_lost(lost_path: Option<&Path>) -> Result<()> {
+    lost_path.into_iter().try_for_each(|path| Err(io::ErrorKind::NotFound.into()).add_context("open", path))
 }
 
 impl BlockLog {
@@ -125,7 +133,8 @@ impl BlockLog {
     ///
     /// A segment is sealed at the first sync after it reaches `segment_size` bytes. Opening reads the newest segment
     /// and the first record of each other one. The log starts after the newest lost file, as in a copy that was made
-    /// while it was pruned. The files before that one stay until a later segment is pruned.
+    /// while it was pruned. The files before that one stay until [`Self::prune`] needs their space or removes a
+    /// later segment.
     ///
     /// # Errors
     /// Returns [`StorageError::Locked`], or [`StorageError::Corrupt`] if a synced record that it reads is damaged.
@@ -138,10 +147,12 @@ impl BlockLog {
         let mut active = ActiveSegment::recover(directory, numbers.last().copied().unwrap_or(0))?;
         active.file.enable_direct_writes();
         let (mut sealed_segments, lost_path) = read_summaries(directory, &numbers, active.number)?;
-        if lost_path.is_none() {
+        if sealed_segments[0].is_first {
             remove_segments(directory, sealed_segments[0].number)?;
         }
+        let detached_paths = list_segment_paths(directory, sealed_segments[0].number)?;
         let catalog = Catalog {
+            detached_size: detached_paths.iter().map(|path| Ok(read_metadata(path)?.len())).sum::<Result<_>>()?,
             active_segment: sealed_segments.pop_back().expect("the summaries include the active segment"),
             sealed_segments,
             active_file: active.file.get_reader().clone(),
@@ -183,12 +194,18 @@ impl BlockLog {
     /// # Errors
     /// Returns [`StorageError::Io`] with that file.
     pub fn check_complete(&self) -> Result<()> {
-        self.lost_path.iter().try_for_each(|path| Err(io::ErrorKind::NotFound.into()).add_context("open", path))
+        check_not_lost(self.lost_path.as_deref())
     }
 
     /// Makes [`Self::reset`] refuse to delete a final block.
-    pub fn mark_as_archive(&mut self) {
+    ///
+    /// # Errors
+    /// As [`Self::check_complete`]. An archive prunes nothing, so an index before the retained range shows a lost file too.
+    pub fn mark_as_archive(&mut self) -> Result<()> {
         self.is_archive = true;
+        self.check_complete()?;
+        let paths = list_segment_paths(&self.reader.directory, self.reader.catalog.read().get_first_segment().number)?;
+        check_not_lost(paths.last().map(|index_path| index_path.with_extension(SEGMENT_EXTENSION)).as_deref())
     }
 
     /// Returns a reader, which can be cloned.
@@ -300,7 +317,16 @@ impl BlockLog {
         segment.append_finalized(&[id], proof)?;
         self.failure.record_result(segment.file.publish())?;
         self.activate_segment(segment, summary, |catalog| catalog.sealed_segments.clear());
-        self.failure.record_result(remove_segments(&self.reader.directory, summary.number))
+        let result = self.remove_detached_files();
+        self.failure.record_result(result)
+    }
+
+    /// Removes the files before the first segment of the catalog.
+    fn remove_detached_files(&self) -> Result<()> {
+        let first_number = self.reader.catalog.read().get_first_segment().number;
+        remove_segments(&self.reader.directory, first_number)?;
+        self.reader.catalog.write().detached_size = 0;
+        Ok(())
     }
 
     /// Removes the oldest sealed segments that `policy` selects. The blocks from `first_required_height` on, the
@@ -312,6 +338,10 @@ impl BlockLog {
         self.check_writable()?;
         let Some(retained_range) = self.reader.get_retained_range() else { return Ok(()) };
         let first_required_height = first_required_height.min(*retained_range.end());
+        let has_detached_files = self.reader.catalog.read().detached_size > 0;
+        if has_detached_files && *retained_range.start() <= first_required_height && self.exceeds_size(policy) {
+            self.remove_detached_files()?;
+        }
         loop {
             let catalog = self.reader.catalog.read();
             if catalog.sealed_segments.is_empty() {
@@ -323,14 +353,17 @@ impl BlockLog {
                 return Ok(());
             }
             self.reader.catalog.write().sealed_segments.pop_front();
-            remove_segments(&self.reader.directory, successor.number)?;
+            self.remove_detached_files()?;
         }
     }
 
     /// Returns whether `policy` selects the segment before `successor`.
     fn is_expired(&self, successor: &SegmentSummary, policy: RetentionPolicy) -> bool {
         let age_slots = self.active.next_header.get_finalized_slot().0.saturating_sub(successor.initial_slot.0);
-        policy.max_age_slots.is_some_and(|max_age_slots| age_slots > max_age_slots)
-            || policy.max_total_size.is_some_and(|max_size| self.reader.get_total_size() > max_size)
+        policy.max_age_slots.is_some_and(|max_age_slots| age_slots > max_age_slots) || self.exceeds_size(policy)
+    }
+
+    fn exceeds_size(&self, policy: RetentionPolicy) -> bool {
+        policy.max_total_size.is_some_and(|max_size| self.reader.get_total_size() > max_size)
     }
 }

@@ -21,6 +21,8 @@ use crate::{RecordReader, StorageError};
 #[derive(Clone, Copy, Debug)]
 pub(super) struct SegmentSummary {
     pub(super) number: u64,
+    /// As in [`SegmentHeader`].
+    pub(super) is_first: bool,
     /// The height of the first row of the segment's index.
     pub(super) first_indexed_height: Height,
     /// No block at or above this height is in an earlier segment.
@@ -36,13 +38,22 @@ impl SegmentSummary {
         let highest_block = header.unfinalized_blocks.last_key_value();
         let first_stored_height = highest_block.map_or(header.next_height, |(id, _)| id.height.next());
         let initial_slot = header.get_finalized_slot();
-        Self { number, first_indexed_height: header.next_height, first_stored_height, initial_slot, size: 0 }
+        Self {
+            number,
+            is_first: header.is_first,
+            first_indexed_height: header.next_height,
+            first_stored_height,
+            initial_slot,
+            size: 0,
+        }
     }
 }
 
 /// The durable part of the log, as readers see it.
 #[derive(Debug)]
 pub(super) struct Catalog {
+    /// The size of the files before the first segment, which a lost file or an interrupted pruning has left.
+    pub(super) detached_size: u64,
     /// Sealed segments in ascending order.
     pub(super) sealed_segments: VecDeque<SegmentSummary>,
     pub(super) active_segment: SegmentSummary,
@@ -52,8 +63,12 @@ pub(super) struct Catalog {
 }
 
 impl Catalog {
+    pub(super) fn get_first_segment(&self) -> &SegmentSummary {
+        self.sealed_segments.front().unwrap_or(&self.active_segment)
+    }
+
     pub(super) fn get_retained_range(&self) -> Option<RangeInclusive<Height>> {
-        let first_height = self.sealed_segments.front().unwrap_or(&self.active_segment).first_stored_height;
+        let first_height = self.get_first_segment().first_stored_height;
         let next_height = self.active_segment.first_indexed_height.0 + self.active_rows.len() as u64;
         (first_height.0 < next_height).then(|| first_height..=Height(next_height - 1))
     }
@@ -78,7 +93,8 @@ impl BlockLogReader {
     /// Returns the total size of the log's files in bytes.
     pub fn get_total_size(&self) -> u64 {
         let catalog = self.catalog.read();
-        catalog.sealed_segments.iter().map(|segment| segment.size).sum::<u64>() + catalog.active_file.get_length()
+        let sealed_size: u64 = catalog.sealed_segments.iter().map(|segment| segment.size).sum();
+        catalog.detached_size + sealed_size + catalog.active_file.get_length()
     }
 
     /// Returns the block at `height` without its batches.

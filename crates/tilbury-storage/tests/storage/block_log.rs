@@ -255,24 +255,52 @@ fn log_starts_after_a_lost_file_and_deletes_no_earlier_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the log is incomplete with its first segment restored")]
-fn known_issue_lost_first_segment_counts_as_pruned() {
+fn archive_refuses_a_lost_first_segment_and_is_complete_once_that_is_restored() {
     let (directory, chain) = (tempdir().unwrap(), build_chain(6));
     write_chain(&mut open_log(directory.path(), 1).0, &chain);
     let path = directory.path().join("000000000000.log");
     let content = fs::read(&path).unwrap();
     fs::remove_file(&path).unwrap();
-    drop(BlockLog::open(directory.path(), CHAIN_ID, 1));
+    // For any other node, this is an interrupted pruning.
+    open_log(directory.path(), 1).0.check_complete().unwrap();
+    let message = open_log(directory.path(), 1).0.mark_as_archive().unwrap_err().to_string();
+    assert!(message.contains("000000000000.log"), "{message}");
     fs::write(&path, content).unwrap();
-    let result = BlockLog::open(directory.path(), CHAIN_ID, 1).and_then(|(log, _)| log.check_complete());
-    assert!(result.is_ok(), "known issue: the log is incomplete with its first segment restored");
+    let (mut log, _) = open_log(directory.path(), 1);
+    log.mark_as_archive().unwrap();
+    assert_retained(log.get_reader(), &chain[..4]);
+}
+
+#[test]
+fn pruned_log_can_become_an_archive() {
+    let directory = tempdir().unwrap();
+    let (mut log, _) = open_log(directory.path(), 1);
+    write_chain(&mut log, &build_chain(9));
+    log.prune(RetentionPolicy { max_age_slots: None, max_total_size: Some(0) }, Height(5)).unwrap();
+    drop(log);
+    open_log(directory.path(), 1).0.mark_as_archive().unwrap();
+}
+
+#[test]
+fn segments_before_a_lost_file_count_against_the_size_limit_and_are_pruned_first() {
+    let (directory, chain) = (tempdir().unwrap(), build_chain(20));
+    write_chain(&mut open_log(directory.path(), 1).0, &chain);
+    fs::remove_file(directory.path().join("000000000004.log")).unwrap();
+    let (mut log, _) = open_log(directory.path(), 1);
+    let size: u64 = directory.path().read_dir().unwrap().map(|entry| entry.unwrap().metadata().unwrap().len()).sum();
+    for (max_size, first_required_height, is_kept) in [(size, 99, true), (size - 1, 3, true), (size - 1, 99, false)] {
+        let policy = RetentionPolicy { max_age_slots: None, max_total_size: Some(max_size) };
+        log.prune(policy, Height(first_required_height)).unwrap();
+        assert_eq!(directory.path().join("000000000000.log").exists(), is_kept);
+        assert_retained(log.get_reader(), &chain[5..18]);
+    }
 }
 
 #[test]
 fn archive_is_reset_only_while_it_is_empty() {
     let (directory, chain) = (tempdir().unwrap(), build_chain(9));
     let (mut log, _) = open_log(directory.path(), UNLIMITED_SIZE);
-    log.mark_as_archive();
+    log.mark_as_archive().unwrap();
     let mut reset_log = |stored: &StoredBlock| log.reset(&stored.block, &stored.batches, &build_tip(stored).proof);
     reset_log(&chain[4]).unwrap();
     let message = reset_log(&chain[8]).unwrap_err().to_string();

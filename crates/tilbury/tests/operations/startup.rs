@@ -4,6 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use tilbury_node::TraceEvent;
 
+use crate::host_conditions::create_pipe;
 use crate::network::Network;
 use crate::workspace::{Workspace, wait_until};
 
@@ -174,6 +175,27 @@ fn sigterm_ends_a_node_that_waits_for_a_snapshot() {
         wait_until("the node waits", || !node.find_log_entries("waiting for a peer's snapshot").is_empty());
         assert_eq!(node.fetch_admin_page("/ready"), Some((503, "not caught up\n".into())));
         node.stop_process();
+    }
+}
+
+#[test]
+fn sigterm_ends_the_load_of_a_snapshot_or_of_the_genesis_state_and_removes_no_file() {
+    let workspace = Workspace::create();
+    let mut network = Network::prepare_ceremony(&workspace, 1, "");
+    network.assemble_genesis();
+    let node = &mut network.validators[0];
+    node.start_process();
+    node.wait_for_blocks(2);
+    node.stop_process();
+    node.set_config("allocations_file = 'pipe'");
+    node.list_data_files("snapshots", "snapshot").iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    for path in ["pipe", "data/snapshots/000000000001.snapshot"].map(|name| node.get_path(name)) {
+        // Opening it outlasts the test, as the load of a large state would.
+        create_pipe(&path);
+        node.start_process();
+        node.fetch_status();
+        node.stop_process();
+        assert!(path.exists());
     }
 }
 

@@ -115,6 +115,20 @@ fn opens_and_continues_the_files_of_format_1() {
 }
 
 #[test]
+fn refused_start_does_not_convert_the_signer_file() {
+    let workspace = Workspace::create();
+    copy_files(Path::new(FIXTURE_DIRECTORY), &workspace.get_path(""), |_| true);
+    let lease = PortLease::acquire(PORTS_PER_NODE).unwrap();
+    let mut node = Node::create(&workspace, "validator-0", VALIDATOR_CONFIG, select_ports(&lease, 0));
+    let content = workspace.read_file("validator-0/data/signer/state");
+    node.set_config(&format!("sync.trusted_block = {{ height = 5, hash = '{}' }}", "0".repeat(64)));
+    node.start_process();
+    let message = node.wait_for_failure();
+    assert!(message.contains("height 5"), "{message}");
+    assert_eq!(workspace.read_file("validator-0/data/signer/state"), content);
+}
+
+#[test]
 #[ignore = "writes the fixture, which is done once per format version"]
 fn write_fixture() {
     assert!(!Path::new(FIXTURE_DIRECTORY).exists(), "{FIXTURE_DIRECTORY} exists");
