@@ -6,9 +6,9 @@
 
 **Cause.** Their salts differed, so the chain stopped neither.
 
-**Fix.** An issuer's refund has the salt of the payment's redemption. The first fix did the reverse, and
-[version 0.2.0 then burned twice](earlier-release-paid-later-batch-again.md).
+**Fix.** A redemption first uses up the refund's salt with a transaction of its own. Two earlier fixes gave one command the other's salt.
+Version 0.2.0 then [burned twice](earlier-release-paid-later-batch-again.md), or [refunded twice](issuer-refund-raced-earlier-release.md).
 
-**Cost.** Each refund proves once more who issues its asset.
+**Cost.** A redemption has two transactions.
 
 **Test.** `chain_stops_a_redemption_while_the_refund_of_another_machine_is_in_flight`.

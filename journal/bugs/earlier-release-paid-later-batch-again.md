@@ -10,17 +10,12 @@ rollback, paid every row again. `issuer redeem` burned twice with any signer.
 redemption the salt of its refunds. Version 0.2.0 finds a batch only by the salts that it would use itself.
 
 **Fix.** Rows and redemptions have the salts of 0.2.0 again. A key file tests both kinds. Another signer cannot, so it stops at a
-receipt that [can be its row](token-paid-edited-row-of-key-file.md). The issuer's refund takes the redemption's salt instead of the
-reverse, because every version recognizes a refund by its reference.
+receipt that [can be its row](token-paid-edited-row-of-key-file.md).
 
 **Cost.** A token needs the key file's journal to continue its batch. The chain does not stop
-[two kinds of signer](two-signers-pay-a-row-in-flight.md) that pay at the same moment, as in 0.2.0. Nor does it stop an issuer's two
-refunds of one payment, if the two versions send them at the same moment.
+[two kinds of signer](two-signers-pay-a-row-in-flight.md) that pay at the same moment, as in 0.2.0.
 
 **Test.** `key_file_signs_with_the_salt_of_version_0_2`, on a journal that 0.2.0 wrote; `redemption_has_the_salt_of_version_0_2`.
 
 **Wrong guesses.** The first draft restored the old recognition too, in which a key file never tests a token's salt. Every
 directed test passed. Seed 129 of the model paid twice.
-
-**Still open.** That race of an issuer's refunds: `known_issue_two_versions_of_an_issuer_refund_at_once`. In 0.2.0 a refund and
-a redemption have different salts, so the new refund cannot share one with both. We kept the case that ends with the upgrade.

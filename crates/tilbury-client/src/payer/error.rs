@@ -239,6 +239,12 @@ pub enum RefundProblem {
     /// The issuer has burned the original, and pays it out elsewhere.
     #[error("transaction {0} has redeemed it")]
     AlreadyRedeemed(TransactionId),
+    /// The issuer has locked the original against a refund, so its burn can be in flight.
+    #[error(
+        "transaction {0} has started its redemption. Run `issuer redeem` again to complete that, or pass --allow-repeat \
+         if it has no burn that has succeeded or still can"
+    )]
+    RedemptionStarted(TransactionId),
     /// Another row refunds the original.
     #[error("line {0} refunds it too")]
     RepeatedInInput(u64),

@@ -16,7 +16,8 @@ use tilbury_types::{
 };
 
 use super::error::PayError;
-use super::row::{format_redemption_name, get_refunded_id};
+use super::refund_lock::get_locked_id;
+use super::row::get_refunded_id;
 use super::signer::Signer;
 use super::transaction_file::FileRow;
 use crate::guard::Guard;
@@ -60,8 +61,6 @@ pub(super) struct BatchSigner<'a> {
     signed_rows: HashMap<u64, &'a FileRow>,
     /// The refunds among them, by their original.
     signed_refunds: HashMap<TransactionId, &'a FileRow>,
-    /// The burns with which the sender could redeem the payments that it refunds.
-    pub(super) redemptions: HashMap<TransactionId, Action>,
 }
 
 /// A receipt that belongs to the batch.
@@ -82,32 +81,24 @@ impl<'a> BatchSigner<'a> {
         let signed_refunds =
             signed_rows.values().filter_map(|row| Some((get_refunded_id(&row.body.action)?, *row))).collect();
         let (sender, batch_name) = (signer.get_address(), batch_name.into());
-        Self { chain_id, signer, sender, batch_name, signed_rows, signed_refunds, redemptions: HashMap::new() }
+        Self { chain_id, signer, sender, batch_name, signed_rows, signed_refunds }
     }
 
     /// Iterates over the salts of the row with `action` that has `occurrence` equal rows before it. It is signed with
     /// the first.
     ///
-    /// All refunds of one payment share a salt, so the chain stops the second of two simultaneous ones. An issuer's
-    /// have the salt of the payment's redemption, which they exclude too.
+    /// All refunds of one payment share a salt, so the chain stops the second of two simultaneous ones. Its refund lock
+    /// has that salt too.
     fn iterate_salts(&self, action: &Action, occurrence: usize, is_offline: bool) -> impl Iterator<Item = u64> + use<> {
-        let encode_row = |name: &str, action: &Action, occurrence| encode(&("row", name, action, occurrence as u64));
-        let inputs = match get_refunded_id(action) {
-            Some(id) => [
-                self.redemptions.get(&id).map(|burn| encode_row(&format_redemption_name(id), burn, 0)),
-                Some(encode(&("refund", id))),
-            ],
-            None => [Some(encode_row(&self.batch_name, action, occurrence)), None],
+        let input = match get_refunded_id(action).or_else(|| get_locked_id(&self.batch_name, action)) {
+            Some(id) => encode(&("refund", id)),
+            None => encode(&("row", &self.batch_name, action, occurrence as u64)),
         };
         let secret = match self.signer {
             Signer::Key(key) if !is_offline => Some(key.to_seed()),
             _ => None,
         };
-        let prefixes = [secret, Some(self.sender.0)];
-        inputs
-            .into_iter()
-            .flatten()
-            .flat_map(move |input| prefixes.into_iter().flatten().map(move |it| hash_salt(it, &input)))
+        [secret, Some(self.sender.0)].into_iter().flatten().map(move |prefix| hash_salt(prefix, &input))
     }
 
     fn derive_salt(&self, action: &Action, occurrence: usize, is_offline: bool) -> u64 {

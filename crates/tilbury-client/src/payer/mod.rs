@@ -28,6 +28,7 @@ mod other_payments;
 mod outcome;
 mod plan;
 mod refund;
+mod refund_lock;
 mod repeats;
 mod result_file;
 mod review;
@@ -47,6 +48,7 @@ use journal::BatchRecord;
 pub use journal::Journal;
 pub use offline::{MAX_OFFLINE_DAY_COUNT, OfflineTerms};
 pub use outcome::{Fate, Progress, RowResult};
+use refund_lock::add_refund_lock;
 pub use result_file::{BYTE_ORDER_MARK, escape_formulas, format_results};
 pub use row::BatchName;
 use row::Row;
@@ -143,7 +145,8 @@ impl Payer {
         action: Action,
         report_progress: impl FnMut(Progress),
     ) -> Result<RowResult, PayError> {
-        Ok(self.execute_rows(batch_name, &[Row { line_number: 1, action }], report_progress).await?[0])
+        let rows = add_refund_lock(batch_name, vec![Row { line_number: 1, action }]);
+        Ok(self.execute_rows(batch_name, &rows, report_progress).await?[0])
     }
 
     /// Returns the state in which [`Self::pay_rows`] would find each of `rows`, and signs nothing. If no gateway answers,
@@ -185,11 +188,13 @@ impl Payer {
             }
             name => name,
         };
-        let rows: Vec<_> = rows.into_iter().map(|(line_number, action)| Row { line_number, action }).collect();
+        let rows = rows.into_iter().map(|(line_number, action)| Row { line_number, action }).collect();
+        let rows = add_refund_lock(&batch_name, rows);
         Run::start(&self.sender, &batch_name, &rows)?.build_file(&mut self.chain, batch_name.clone(), terms).await
     }
 
-    /// Executes the rows of `file`, which is this payer's [`Signer::Offline`], and returns the result of each.
+    /// Executes the rows of `file`, which is this payer's [`Signer::Offline`], and returns the result of each. The two
+    /// rows of a redemption have one result.
     ///
     /// # Errors
     /// As [`Self::pay_rows`].

@@ -12,6 +12,7 @@ use super::identity::BatchSigner;
 use super::journal::Attempt;
 use super::other_payments::{OtherPayments, encode_group_key};
 use super::plan::PayableRow;
+use super::refund_lock::build_refund_lock;
 use super::row::{describe_amount, format_redemption_name, get_redeemed_id, get_refunded_id, get_transfer};
 use super::sender::Sender;
 use crate::ClientError;
@@ -97,6 +98,13 @@ pub(super) fn check_redemptions(
             if payment.batch.is_none() && payment.sequence < recognizable_sequence {
                 return Err(PayError::UnrecognizedReceipt { line_number, id: payment.id });
             }
+        }
+        let lock = build_refund_lock(burn.get_fee_asset(), original_id);
+        if let Some(payment) = others.list_payments(&encode_group_key(&lock))?.iter().find(|it| it.is_live)
+            && !sender.config.allows_repeats
+        {
+            let problem = RefundProblem::RedemptionStarted(payment.id);
+            return Err(PayError::InvalidRefund { line_number, original_id, problem });
         }
     }
     Ok(())

@@ -12,7 +12,8 @@ use super::expiry::choose_expiry;
 use super::history::History;
 use super::identity::BatchSigner;
 use super::journal::Attempt;
-use super::plan::{PayableRow, Plan};
+use super::plan::{PayableRow, Plan, RowState};
+use super::refund_lock::{LOCK_INDEX, has_refund_lock};
 use super::review::Review;
 use super::sender::Sender;
 use super::signer::Signer;
@@ -39,6 +40,14 @@ pub(super) fn list_signable_rows<'a>(
             let signed_row = signer.find_signed_row(&row.action, *occurrence);
             signed_row.is_some_and(|signed_row| !known_ids.contains(&signed_row.body.compute_id(&file.chain_id)))
         });
+    }
+    if has_refund_lock(&batch.get_record().name, review.rows) {
+        // The lock is signed first, and the burn only after it has succeeded.
+        rows.reverse();
+        let is_locked = matches!(plan.rows[LOCK_INDEX], RowState::Live(index) if attempts[index].fate.is_some());
+        if !is_locked && rows.first().is_some_and(|first| first.row.action != review.rows[LOCK_INDEX].action) {
+            rows.clear();
+        }
     }
     rows
 }

@@ -16,7 +16,7 @@ use crate::payer::run::Run;
 use crate::payer::{BatchName, PayError, PayerConfig, PrunedDeposits, Signer};
 
 /// Returns an operator each of whose signatures takes `block_count` blocks.
-fn create_slow_operator(block_count: u64) -> Operator {
+pub(super) fn create_slow_operator(block_count: u64) -> Operator {
     let mut operator = Operator::new(0);
     let total_count = operator.ledger.signing_block_count.clone();
     let sign_id = Box::new(move |id: &TransactionId| {
@@ -28,7 +28,7 @@ fn create_slow_operator(block_count: u64) -> Operator {
 }
 
 /// Returns an operator who issues the asset.
-fn create_issuer() -> Operator {
+pub(super) fn create_issuer() -> Operator {
     let mut operator = Operator::new(0);
     operator.senders[0].assets[0].issuer = get_key().get_address();
     operator.ledger.governance = Some(operator.build_governance());
@@ -128,7 +128,7 @@ fn pending_offline_row_is_not_sent_again_after_another_machine_has_paid_it() {
     }
 }
 
-fn build_request(action: GovernanceAction) -> [Action; 1] {
+pub(super) fn build_request(action: GovernanceAction) -> [Action; 1] {
     [Action::Governance(Box::new(GovernanceRequest { fee_asset: AssetId(0), action }))]
 }
 
@@ -217,17 +217,17 @@ fn known_issue_batch_without_a_receipt_or_journal_repeats_its_retry() {
     );
 }
 
-fn to_batch_name(name: &str) -> BatchName {
+pub(super) fn to_batch_name(name: &str) -> BatchName {
     if name.ends_with(".csv") { BatchName::Derived(name.into()) } else { BatchName::Explicit(name.into()) }
 }
 
 /// Returns the results of `actions` as the batch `name`, without faults.
-fn pay_batch(operator: &mut Operator, name: &str, actions: &[Action]) -> Option<Vec<bool>> {
+pub(super) fn pay_batch(operator: &mut Operator, name: &str, actions: &[Action]) -> Option<Vec<bool>> {
     operator.run_payer(&to_batch_name(name), actions, Faults::default()).unwrap()
 }
 
 /// Returns a transfer for each index of a recipient, amount and reference.
-fn build_rows(rows: &[(u8, u64, &str)]) -> Vec<Action> {
+pub(super) fn build_rows(rows: &[(u8, u64, &str)]) -> Vec<Action> {
     let build_row = |&(index, amount, text): &(u8, u64, &str)| {
         let reference = Some(text).filter(|it| !it.is_empty()).map(|it| ShortBytes::new(it.as_bytes()).unwrap());
         Action::Transfer(build_transfer(
@@ -321,7 +321,7 @@ fn redemption_has_the_salt_of_version_0_2() {
     pay_batch(&mut operator, &name, &actions).unwrap();
     operator.ledger.append_blocks(100);
     operator.pay_with_secret_salts(&name, &actions);
-    assert_eq!(operator.ledger.receipts[0].1, operator.ledger.receipts[1].1);
+    assert_eq!(operator.ledger.receipts[1].1, operator.ledger.receipts[2].1);
 }
 
 #[test]
@@ -490,18 +490,6 @@ fn pending_attempt_of_another_signer_stops_a_second_refund_and_an_edit() {
     operator.receive_payment();
     assert_eq!(pay_batch(&mut operator, "refund", &refund), None);
     assert_eq!(pay_batch(&mut operator, "january", &build_rows(&[(1, 90, "")])), None);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the refund of an issuer lacks the salt of version 0.2.0")]
-fn known_issue_two_versions_of_an_issuer_refund_at_once() {
-    // Version 0.2.0 gives an issuer's refund the salt of any other sender's.
-    let [salt, expected] = [create_issuer(), Operator::new(0)].map(|mut operator| {
-        let refund = operator.receive_payment();
-        pay_batch(&mut operator, "refund", &[refund]).unwrap();
-        operator.ledger.receipts[0].1
-    });
-    assert_eq!(salt, expected, "known issue: the refund of an issuer lacks the salt of version 0.2.0");
 }
 
 /// Runs a batch with the key file while a token, with another journal, has its rows in flight.

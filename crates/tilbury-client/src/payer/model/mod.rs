@@ -6,6 +6,7 @@ mod cases;
 mod ledger;
 mod operator;
 mod process;
+mod redemptions;
 mod scenarios;
 
 use operator::Operator;

@@ -10,6 +10,7 @@ use tilbury_types::{Action, ResultCode, TransactionId};
 
 use super::ledger::{Connection, Faults, Ledger, Pause};
 use super::operator::RECIPIENT_INDICES;
+use crate::payer::refund_lock::add_refund_lock;
 use crate::payer::row::{Row, get_transfer};
 use crate::payer::run::Run;
 use crate::payer::sender::Sender;
@@ -44,7 +45,8 @@ impl Ledger {
         faults: Faults,
         pause: Option<Pause>,
     ) -> RunResult {
-        let (rows, mut signed_ids, mut pruning_report_count) = (number_rows(actions), Vec::new(), 0);
+        let rows = add_refund_lock(name, number_rows(actions));
+        let (mut signed_ids, mut pruning_report_count) = (Vec::new(), 0);
         let mut connection = Connection::new(self, faults, pause);
         let mut record_progress = |progress| match progress {
             Progress::Signed(ids) => signed_ids.extend(ids),

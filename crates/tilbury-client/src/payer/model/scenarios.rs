@@ -14,6 +14,7 @@ use super::operator::{
     Operator, QUIET_BLOCK_COUNT, build_payroll, build_transfer, create_sender, get_key, get_recipient,
 };
 use super::process::number_rows;
+use crate::payer::refund_lock::add_refund_lock;
 use crate::payer::row::get_transfer;
 use crate::payer::run::Run;
 use crate::payer::{BatchName, OfflineTerms, Signer, TransactionFile};
@@ -182,7 +183,8 @@ impl Operator {
 
     /// Returns the signed offline file of `actions`, or `None` if the payer refuses to build it.
     pub(super) fn build_signed_file(&mut self, name: &BatchName, actions: &[Action]) -> Option<TransactionFile> {
-        let (authority, rows, governance) = (get_key().get_address(), number_rows(actions), self.build_governance());
+        let rows = add_refund_lock(name, number_rows(actions));
+        let (authority, governance) = (get_key().get_address(), self.build_governance());
         self.senders[0].signer = Signer::Offline(TransactionFile::new(CHAIN_ID, authority));
         let (terms, mut connection) =
             (OfflineTerms { day_count: 1, governance }, Connection::new(&mut self.ledger, Faults::default(), None));

@@ -10,39 +10,14 @@ use crate::payer::history::History;
 use crate::payer::journal::Attempt;
 use crate::payer::outcome::Progress;
 use crate::payer::plan::Plan;
-use crate::payer::refund::{build_redemption, fetch_originals};
+use crate::payer::refund::fetch_originals;
 use crate::payer::review::check_gap;
-use crate::payer::row::get_refunded_id;
 use crate::payer::sender::Sender;
 use crate::payer::signing::list_signable_rows;
 
 impl Run<'_> {
     pub(super) fn check_refusal(&self) -> Result<(), PayError> {
         self.sender.refusal.clone().map_or(Ok(()), |reason| Err(PayError::Refused(reason)))
-    }
-
-    /// Gives each unpaid refund that its asset's issuer sends the salt of the original's redemption.
-    pub(super) async fn load_redemptions(&mut self, chain: &mut impl Chain) -> Result<(), PayError> {
-        let mut rows = self.create_plan().list_payable_rows(self.rows, self.batch.get_attempts());
-        rows.retain(|it| get_refunded_id(&it.row.action).is_some());
-        if rows.is_empty() {
-            return Ok(());
-        }
-        let assets = chain.fetch_governance().await?.map_or(Vec::new(), |state| state.assets);
-        let address = self.sender.signer.get_address();
-        rows.retain(|it| {
-            assets.get(usize::from(it.row.action.get_fee_asset().0)).is_some_and(|it| it.issuer == address)
-        });
-        match fetch_originals(chain, (self.sender, &self.batch.get_record().name), &rows, &mut self.originals).await {
-            // The row can still turn out to be paid. If it does not, its check fails in the same way.
-            Ok(()) | Err(PayError::InvalidRefund { .. }) => {}
-            Err(error) => return Err(error),
-        }
-        self.signer.redemptions.extend(rows.iter().filter_map(|payable| {
-            let id = get_refunded_id(&payable.row.action)?;
-            Some((id, build_redemption(self.originals.get(&id)?)?))
-        }));
-        Ok(())
     }
 
     /// Returns whether the open attempts of earlier runs may be sent again. Another batch can have paid their rows since.

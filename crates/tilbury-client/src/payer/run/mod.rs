@@ -19,6 +19,7 @@ use super::offline::OfflineTerms;
 use super::outcome::{Fate, Progress, RowResult};
 use super::plan::{PayableRow, Plan, RowState};
 use super::refund::{Originals, fetch_originals};
+use super::refund_lock::{BURN_INDEX, LOCK_INDEX, has_refund_lock};
 use super::review::{Review, check_keys};
 use super::row::{BatchName, Row};
 use super::sender::Sender;
@@ -122,7 +123,8 @@ impl<'a> Run<'a> {
         if paid_count == self.rows.len() && paid_count > 0 && self.batch.get_record().is_reported {
             return Ok(());
         }
-        let (mut max_chunk_length, mut fee_time_ms) = (usize::MAX, chain.get_time_ms());
+        let mut max_chunk_length = if self.has_refund_lock() { 1 } else { usize::MAX };
+        let mut fee_time_ms = chain.get_time_ms();
         let history = loop {
             let mut history = self.reconcile_batch(chain).await?;
             if !self.list_open_attempts(&history).is_empty() {
@@ -221,7 +223,7 @@ impl<'a> Run<'a> {
         Ok(file)
     }
 
-    /// Returns the state of each row.
+    /// Returns the state of each row. A redemption has that of its burn, or of the refund lock which keeps it from burning.
     pub(super) fn list_results(&self) -> Vec<RowResult> {
         let to_result = |state| match state {
             RowState::Live(index) | RowState::Payable { unpaid_attempt: Some(index), .. } => {
@@ -230,11 +232,24 @@ impl<'a> Run<'a> {
             }
             RowState::Payable { .. } => RowResult { id: None, fate: None, is_from_earlier_run: false },
         };
-        self.create_plan().rows.into_iter().map(to_result).collect()
+        let results: Vec<_> = self.create_plan().rows.into_iter().map(to_result).collect();
+        if !self.has_refund_lock() {
+            return results;
+        }
+        vec![results[if results[LOCK_INDEX].fate.is_some_and(Fate::is_paid) { BURN_INDEX } else { LOCK_INDEX }]]
+    }
+
+    fn has_refund_lock(&self) -> bool {
+        has_refund_lock(&self.batch.get_record().name, self.rows)
     }
 
     fn create_plan(&self) -> Plan {
-        Plan::new(self.rows, self.batch.get_attempts())
+        let mut plan = Plan::new(self.rows, self.batch.get_attempts());
+        // A burn that is sent needs no refund lock, and one of version 0.2.0 has none.
+        if self.has_refund_lock() && matches!(plan.rows[BURN_INDEX], RowState::Live(_)) {
+            plan.rows[LOCK_INDEX] = plan.rows[BURN_INDEX];
+        }
+        plan
     }
 
     /// Iterates over the live attempts of `plan` that have no fate.
@@ -252,7 +267,6 @@ impl<'a> Run<'a> {
         if needs_history && history.gap.is_none() {
             self.batch.set_history_bounds(history.complete_sequence, history.audit.record.outgoing_sequence);
         }
-        self.load_redemptions(chain).await?;
         // A receipt that was unavailable at the previous call can have arrived.
         self.adopt_receipts(if self.batch.get_record().is_named { 1 } else { history.next_sequence })?;
         Ok(history)
@@ -278,7 +292,11 @@ impl<'a> Run<'a> {
         let (plan, attempts) = (self.create_plan(), self.batch.get_attempts());
         let orphans = plan.orphaned_attempts.iter().map(|index| (*index, false));
         let live_attempts = plan.iterate_matched_attempts().map(|index| (index, true)).chain(orphans);
-        live_attempts.filter(|(index, _)| is_open(&attempts[*index], history)).collect()
+        let mut open_attempts: Vec<_> =
+            live_attempts.filter(|(index, _)| is_open(&attempts[*index], history)).collect();
+        // Both rows of a redemption can have one attempt.
+        open_attempts.dedup();
+        open_attempts
     }
 
     /// Waits until no attempt is open. With `is_sending`, it sends those that have a row. Returns `false` after a timeout.
