@@ -1,13 +1,23 @@
-# A payer reports the rows of an abandoned fork as paid
+# A payer reported the rows of an abandoned fork as paid
 
-**Found by.** A model tester of connectors and forks.
+**Found by.** A model tester of connectors and forks. The two double payments were found while fixing it.
 
 **How it showed.** A file was paid through a gateway of a fork that was then abandoned. Its rerun on the continuing chain
-reported 100 paid rows, of which that chain had none. A fork needs a third of the stake to be Byzantine.
+reported 100 paid rows, of which that chain had none. In the payer's model, such a journal also paid twice: a batch whose receipts had
+the sequence numbers of stored ones, and a row that had expired only on the abandoned fork. A fork needs a third of the stake to be Byzantine.
 
-**Cause.** The journal's final results are never compared with the chain again.
+**Cause.** The journal's final results were never compared with the chain again.
 
-**Fix.** None was attempted, for lack of time. The runbook has payers rename their journal and rerun their batches. On a real
-fork, that paid the 100 missing rows, and none of the continuing chain's 40 again.
+**Fix.** `payer/forks.rs`. Before a run stores anything, it proves the journal's last receipt and those of its batch again. It also
+looks for a receipt of an attempt that is recorded as expired. At a difference it stops and changes nothing, because it cannot know which
+fork continues. The error names the runbook's step: rename the journal, and rerun.
 
-**Test.** `known_issue_journal_of_a_fork_reports_an_unpaid_row_as_paid`.
+**Cost.** One more request per run. A rerun downloads its batch's receipts, and that of a paid batch waits for an unreachable gateway
+before it answers from the journal, with a warning.
+
+**What no fix can cover.** Once every gateway has pruned a receipt, only the account's counter remains to compare.
+
+**Rejected fixes.** Comparing only the last receipt misses a journal that an earlier version has continued on the other fork. Rolling
+the journal back would follow whichever fork the gateway is on.
+
+**Test.** `journal_of_an_abandoned_fork_stops_the_run_until_it_is_renamed`, and `payer/model/forks.rs`.

@@ -112,6 +112,13 @@ pub enum PayError {
         /// The transaction on the other chain.
         id: TransactionId,
     },
+    /// The journal and the gateway's chain have different final results for this transaction.
+    #[error(
+        "the journal has a final result of transaction {0} that the gateway's chain contradicts, so they are of different \
+         forks. Use only gateways of the continuing chain. If this error remains, rename the journal once its \
+         transactions have expired, and rerun each batch since the fork"
+    )]
+    OtherFork(TransactionId),
     /// The chain has stopped a row's transaction as a repetition, and the receipt of the first one is unknown.
     #[error(
         "line {line_number} is probably paid: its transaction {id} failed with salt_used, so another one has executed \

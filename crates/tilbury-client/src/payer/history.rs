@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use super::batch::Batch;
 use super::chain::{Audit, Chain, ReceiptPage};
 use super::error::PayError;
+use super::forks::{check_expired_attempts, check_stored_receipts};
 use super::journal::{BatchRecord, Journal};
 
 /// Number of fetched receipts after which they are committed, so that an interrupted run resumes.
@@ -28,12 +29,14 @@ pub(super) struct History {
 }
 
 /// Fetches the receipts that can decide a pending attempt of `batch` or of a stopped batch, and resolves those
-/// attempts. With `is_complete`, it fetches all receipts that the journal lacks.
+/// attempts. With `is_complete`, it fetches all receipts that the journal lacks. With `checks_forks`, it compares stored
+/// results with the chain.
 pub(super) async fn reconcile_journal(
     chain: &mut impl Chain,
     journal: &Journal,
     batch: &mut Batch<'_>,
     is_complete: bool,
+    checks_forks: bool,
 ) -> Result<History, PayError> {
     let mut stopped_batches = journal.list_stopped_batches()?;
     stopped_batches.retain(|record| record.name != batch.get_record().name);
@@ -48,6 +51,10 @@ pub(super) async fn reconcile_journal(
         chain.prefetch_receipts(journal.read_last_sequence()? + 1);
     }
     let audit = chain.fetch_audit(false).await?;
+    let clock_lag_ms = audit.timestamp_ms.saturating_sub(chain.get_time_ms());
+    if checks_forks {
+        check_stored_receipts(chain, journal, batch, &audit).await?;
+    }
     let (counter, (complete_sequence, accepted_sequence)) =
         (audit.record.outgoing_sequence, journal.read_history_bounds()?);
     // A single payment does not ask again for the receipts of other batches that are accepted as pruned.
@@ -56,7 +63,6 @@ pub(super) async fn reconcile_journal(
         .chain(is_complete.then_some(complete_sequence + 1))
         .chain(batch.get_first_pending_sequence())
         .min();
-    let clock_lag_ms = audit.timestamp_ms.saturating_sub(chain.get_time_ms());
     let mut history = History {
         audit,
         request_time_ms,
@@ -78,6 +84,9 @@ pub(super) async fn reconcile_journal(
     history.gap = pruned_ranges.first().zip(pruned_ranges.last()).map(|(first, last)| *first.start()..=*last.end());
     batch.resolve_attempts(&history.audit)?;
     batch.commit_changes()?;
+    if checks_forks {
+        check_expired_attempts(journal, batch)?;
+    }
     for mut pending_batch in pending_batches {
         pending_batch.resolve_attempts(&history.audit)?;
         pending_batch.commit_changes()?;

@@ -15,6 +15,7 @@ mod deposit;
 mod edits;
 mod error;
 mod expiry;
+mod forks;
 mod funds;
 mod gateway_chain;
 mod history;
@@ -52,7 +53,7 @@ use refund_lock::add_refund_lock;
 pub use result_file::{BYTE_ORDER_MARK, escape_formulas, format_results};
 pub use row::BatchName;
 use row::Row;
-use run::{FinishedBatch, Run};
+use run::{FinishedBatch, Run, allow_client_error};
 use sender::Sender;
 pub use signer::{SignError, SignFunction, Signer};
 use tilbury_light::LightClient;
@@ -162,12 +163,7 @@ impl Payer {
     ) -> Result<Vec<RowResult>, PayError> {
         let rows = convert_rows(rows);
         let mut run = Run::start(&self.sender, batch_name, &rows)?;
-        match run.check_rows(&mut self.chain).await {
-            Err(PayError::Client(error)) => {
-                report_progress(Progress::Warning(format!("the rows were not compared with the chain: {error}")));
-            }
-            result => drop(result?),
-        }
+        allow_client_error(run.check_rows(&mut self.chain).await, &mut report_progress)?;
         Ok(run.list_results())
     }
 

@@ -244,13 +244,14 @@ async fn audit_of_a_stale_block_proves_that_a_transfer_never_executed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a row of an abandoned fork is reported as paid")]
-async fn known_issue_journal_of_a_fork_reports_an_unpaid_row_as_paid() {
+async fn journal_of_an_abandoned_fork_stops_the_run_until_it_is_renamed() {
     let sender = Sender::start();
     let continuing_chain = sender.chain.create_fork();
     sender.pay_amounts(&[1]).await.unwrap();
     *sender.chain.lock() = continuing_chain.lock().clone();
-    let is_reported_paid = sender.pay_amounts(&[1]).await.is_ok_and(|results| results[0].get_status() == "paid");
-    let is_paid = sender.chain.list_paid_amounts() == [1];
-    assert!(is_paid || !is_reported_paid, "known issue: a row of an abandoned fork is reported as paid");
+    let result = sender.pay_amounts(&[1]).await;
+    assert!(matches!(result, Err(PayError::OtherFork(_))), "{result:?}");
+    std::fs::rename(sender.directory.path().join("journal"), sender.directory.path().join("abandoned")).unwrap();
+    assert_eq!(list_statuses(&sender.pay_amounts(&[1]).await.unwrap()), [("paid", false)]);
+    assert_eq!(sender.chain.list_paid_amounts(), [1]);
 }

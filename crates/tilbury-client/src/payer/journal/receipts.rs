@@ -10,7 +10,7 @@ use crate::StorageError;
 use crate::payer::chain::FinalReceipt;
 
 /// The part of a receipt that decides an attempt's fate.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(in crate::payer) struct ReceiptSummary {
     pub(in crate::payer) sequence: u64,
     pub(in crate::payer) id: TransactionId,

@@ -3,6 +3,7 @@
 //! `PAYER_SEED_COUNT` selects another number of seeds.
 
 mod cases;
+mod forks;
 mod ledger;
 mod operator;
 mod process;

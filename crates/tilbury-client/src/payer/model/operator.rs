@@ -67,7 +67,7 @@ impl Operator {
     pub(super) fn draw_faults(&mut self) -> Faults {
         let random = &mut self.ledger.random;
         Faults {
-            call_limit: random.random_bool(0.4).then(|| random.random_range(0..14)),
+            call_limit: random.random_bool(0.4).then(|| random.random_range(0..17)),
             update_limit: random.random_bool(0.2).then(|| random.random_range(0..3)),
             loss_probability: *[0.0, 0.0, 0.4, 1.0].choose(random).unwrap(),
             max_delay_block_count: *[0, 0, 5, 14].choose(random).unwrap(),

@@ -276,7 +276,7 @@ impl Operator {
         };
         let ([faults, other_faults], mut other_result) = ([self.draw_faults(), self.draw_faults()], Ok(None));
         let (call_count, block_count) =
-            (self.ledger.random.random_range(0..8), 2000 * self.ledger.random.random_range(0..2));
+            (self.ledger.random.random_range(0..9), 2000 * self.ledger.random.random_range(0..2));
         // Another journal cannot see what is in flight.
         let quiet_block_count = if other_sender.is_some() { QUIET_BLOCK_COUNT } else { 0 };
         let mut run_other = |ledger: &mut Ledger| {

@@ -11,6 +11,7 @@ use super::adoption::find_own_receipts;
 use super::batch::Batch;
 use super::chain::Chain;
 use super::error::PayError;
+use super::forks::check_stored_receipts;
 use super::funds::check_fees;
 use super::history::{History, reconcile_journal};
 use super::identity::BatchSigner;
@@ -41,6 +42,8 @@ pub(super) struct Run<'a> {
     /// The foreign receipts that are known not to belong to the batch.
     tested_sequences: HashSet<u64>,
     originals: Originals,
+    /// Whether the stored results have been compared with the chain.
+    is_fork_checked: bool,
     lock: BatchLock,
 }
 
@@ -103,6 +106,7 @@ impl<'a> Run<'a> {
             review: Review { sender, rows, is_derived, signed_attempts: HashSet::new() },
             tested_sequences: HashSet::new(),
             originals: Originals::new(),
+            is_fork_checked: false,
             lock,
         })
     }
@@ -119,9 +123,13 @@ impl<'a> Run<'a> {
             .iterate_matched_attempts()
             .filter(|index| is_paid(&self.batch.get_attempts()[*index]))
             .count();
-        // Paid rows stay paid, so their rerun needs no gateway.
+        // Only a fork undoes paid rows, so their rerun also works without a gateway.
         if paid_count == self.rows.len() && paid_count > 0 && self.batch.get_record().is_reported {
-            return Ok(());
+            let result = async {
+                let audit = chain.fetch_audit(false).await?;
+                check_stored_receipts(chain, &self.sender.journal, &self.batch, &audit).await
+            };
+            return allow_client_error(result.await, report_progress);
         }
         let mut max_chunk_length = if self.has_refund_lock() { 1 } else { usize::MAX };
         let mut fee_time_ms = chain.get_time_ms();
@@ -260,7 +268,10 @@ impl<'a> Run<'a> {
 
     async fn reconcile_batch(&mut self, chain: &mut impl Chain) -> Result<History, PayError> {
         let needs_history = self.review.needs_history(&self.batch);
-        let mut history = reconcile_journal(chain, &self.sender.journal, &mut self.batch, needs_history).await?;
+        let mut history =
+            reconcile_journal(chain, &self.sender.journal, &mut self.batch, needs_history, !self.is_fork_checked)
+                .await?;
+        self.is_fork_checked = true;
         history.gap = history
             .gap
             .filter(|_| needs_history && !self.sender.config.accepts_history_gap && Guard::HistoryGap.is_enabled());
@@ -346,6 +357,16 @@ impl<'a> Run<'a> {
     fn list_signable_rows(&self, plan: &Plan) -> Vec<PayableRow<'_>> {
         list_signable_rows((&self.review, &self.signer), &self.batch, plan)
     }
+}
+
+/// Turns a failure to reach the chain in `result` into a warning.
+pub(super) fn allow_client_error(
+    result: Result<(), PayError>,
+    report_progress: &mut impl FnMut(Progress),
+) -> Result<(), PayError> {
+    let Err(PayError::Client(error)) = result else { return result };
+    report_progress(Progress::Warning(format!("the rows were not compared with the chain: {error}")));
+    Ok(())
 }
 
 fn is_open(attempt: &Attempt, history: &History) -> bool {
