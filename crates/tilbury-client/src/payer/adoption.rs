@@ -84,18 +84,42 @@ struct Group {
 impl Group {
     fn build_attempts(&self, signer: &BatchSigner, round: u64) -> Vec<Attempt> {
         let timestamps_ms = self.receipts.values().map(|receipt| (receipt.id, receipt.timestamp_ms)).collect();
-        let build_attempt = |Recognition { id, occurrence, body }| {
-            let ReceiptSummary { sequence, height, code, .. } = self.receipts[&id];
-            let transaction = Transaction { body, authorization: Attempt::ADOPTED_AUTHORIZATION };
-            Attempt {
-                id,
-                transaction,
-                occurrence,
-                round,
-                first_sequence: sequence,
-                fate: Some(Fate::Executed { height, code }),
-            }
-        };
-        signer.recognize_receipts(&self.action, self.row_count, timestamps_ms).into_iter().map(build_attempt).collect()
+        let recognitions = signer.recognize_receipts(&self.action, self.row_count, timestamps_ms).into_iter();
+        recognitions.map(|recognition| build_attempt(self.receipts[&recognition.id], recognition, round)).collect()
     }
+}
+
+fn build_attempt(
+    ReceiptSummary { sequence, height, code, .. }: ReceiptSummary,
+    Recognition { id, occurrence, body }: Recognition,
+    round: u64,
+) -> Attempt {
+    let transaction = Transaction { body, authorization: Attempt::ADOPTED_AUTHORIZATION };
+    Attempt {
+        id,
+        transaction,
+        occurrence,
+        round,
+        first_sequence: sequence,
+        fate: Some(Fate::Executed { height, code }),
+    }
+}
+
+/// Removes those of `receipts` that are among `signer_attempts`, which the batch has in the journals of other signers,
+/// and returns an attempt of `round` for each.
+pub(super) fn take_signer_receipts(
+    signer_attempts: Vec<Attempt>,
+    receipts: &mut Vec<ForeignReceipt>,
+    round: u64,
+) -> Vec<Attempt> {
+    let mut signer_attempts: HashMap<_, _> = signer_attempts.into_iter().map(|it| (it.id, it)).collect();
+    let mut attempts = Vec::new();
+    receipts.retain(|receipt| {
+        let Some(Attempt { id, transaction, occurrence, .. }) = signer_attempts.remove(&receipt.summary.id) else {
+            return true;
+        };
+        attempts.push(build_attempt(receipt.summary, Recognition { id, occurrence, body: transaction.body }, round));
+        false
+    });
+    attempts
 }

@@ -32,7 +32,7 @@ fn encode_reference_edit(transfer: &Transfer, amount: u64) -> EditKey {
 /// The signer cannot test whether `receipts` belong to the batch `batch_name`.
 pub(super) fn iterate_edited_receipts(
     batch_name: &str,
-    receipts: &[ForeignReceipt],
+    receipts: &[&ForeignReceipt],
     payable_rows: &[PayableRow],
 ) -> impl Iterator<Item = (u64, ReceiptSummary)> {
     let mut line_numbers = HashMap::new();

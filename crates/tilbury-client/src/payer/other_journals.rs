@@ -1,12 +1,13 @@
 //! The comparison of a batch with the sender's other journals, which are only read.
 //!
 //! A chain that starts from an exported state has no earlier receipts, so the journal of the old chain stands in for
-//! them. Of another signer's journal on this chain, only the pending transactions count.
+//! them. Of another signer's journal on this chain, only the transactions without a known receipt count.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::adoption::find_own_receipts;
 use super::error::PayError;
+use super::history::History;
 use super::identity::BatchSigner;
 use super::journal::Journal;
 use super::other_payments::{OtherPayments, encode_group_key};
@@ -18,48 +19,58 @@ use super::row::{Row, get_redeemed_id, get_refunded_id, is_same_obligation};
 /// The first payable row of each resemblance.
 type RowMap<'a> = HashMap<Vec<u8>, &'a Row>;
 
-/// Refuses `payable_rows` of the batch that `others` excludes if another journal can have paid one. The receipts before
-/// `timestamp_ms` are known.
+fn build_row_map<'a>(payable_rows: &[PayableRow<'a>]) -> RowMap<'a> {
+    payable_rows.iter().rev().map(|payable| (encode_resemblance(&payable.row.action), payable.row)).collect()
+}
+
+/// Refuses `payable_rows` of the batch that `others` excludes if another journal can have paid one.
 pub(super) fn check_other_journals(
     review: &Review,
     others: &OtherPayments,
-    timestamp_ms: u64,
+    history: &History,
     payable_rows: &[PayableRow],
 ) -> Result<(), PayError> {
-    for journal in &others.journal.other_chains {
-        let rows = payable_rows.iter().rev().map(|payable| payable.row);
-        let rows: RowMap = rows.map(|row| (encode_resemblance(&row.action), row)).collect();
+    others.journal.visit_other_journals(|journal| {
         if *journal.get_chain_id() == review.sender.chain_id {
-            check_pending_attempts(review, (journal, others.batch_name), timestamp_ms, payable_rows, &rows)?;
-        } else {
-            check_former_payments(review, journal, others, &rows)?;
-            check_former_batch(review, journal, others.batch_name, &rows)?;
+            return check_pending_attempts(review, (journal, others.batch_name), history, payable_rows);
         }
-    }
-    Ok(())
+        let rows = build_row_map(payable_rows);
+        check_former_payments(review, journal, others, &rows)?;
+        check_former_batch(review, journal, others.batch_name, &rows)
+    })
 }
 
-/// Refuses `payable_rows` of the batch `name` while an attempt in `journal` can still pay one, perhaps before an edit.
-fn check_pending_attempts(
+/// Refuses `payable_rows` of the batch `name` if an attempt in `journal` can pay one after `history`, perhaps before an
+/// edit.
+pub(super) fn check_pending_attempts(
     review: &Review,
     (journal, name): (&Journal, &str),
-    timestamp_ms: u64,
+    history: &History,
     payable_rows: &[PayableRow],
-    rows: &RowMap,
 ) -> Result<(), PayError> {
+    let names = journal.list_recent_batches(history.next_sequence)?;
+    if names.is_empty() || *journal.get_chain_id() != review.sender.chain_id {
+        return Ok(());
+    }
+    let rows = build_row_map(payable_rows);
     let get_original_id = |name: &str, action: &_| get_refunded_id(action).or_else(|| get_redeemed_id(name, action));
     let originals: HashMap<_, _> =
         payable_rows.iter().filter_map(|it| Some((get_original_id(name, &it.row.action)?, it.row))).collect();
-    for other_name in journal.list_pending_batches()? {
-        for attempt in journal.load_attempts(&other_name)? {
+    for other_name in names {
+        let attempts = journal.load_attempts(&other_name)?;
+        // They are read after the attempts, because the other run can commit a result in between.
+        let later_ids: HashSet<_> =
+            journal.list_receipts(history.next_sequence, u64::MAX)?.iter().map(|it| it.id).collect();
+        for attempt in attempts {
+            let is_pending =
+                attempt.fate.is_none() && attempt.transaction.body.valid_until_ms >= history.audit.timestamp_ms;
             let action = attempt.get_action();
             let is_same_batch = |row: &&Row| other_name == name || is_same_obligation(name, &row.action, action);
             let row = (payable_rows.first().map(|payable| payable.row).filter(is_same_batch))
                 .or_else(|| rows.get(&encode_resemblance(action)).copied().filter(|_| review.is_derived))
                 .or_else(|| originals.get(&get_original_id(&other_name, action)?).copied());
             if let Some(&Row { line_number, .. }) = row
-                && attempt.fate.is_none()
-                && attempt.transaction.body.valid_until_ms >= timestamp_ms
+                && (is_pending || (attempt.is_live() && later_ids.contains(&attempt.id)))
             {
                 return Err(PayError::PendingElsewhere { line_number, id: attempt.id });
             }
@@ -115,7 +126,7 @@ fn check_former_batch(review: &Review, journal: &Journal, name: &str, rows: &Row
         start_sequence: attempts.iter().map(|attempt| attempt.first_sequence).min(),
         other_mints: HashSet::new(),
         has_unknown_rows: true,
-        recognizable_sequence: 0,
+        unattributed_receipts: Vec::new(),
     };
     comparison.check_rows(review.rows, &unpaid_rows)
 }

@@ -38,6 +38,7 @@ pub(super) struct OtherPayments<'a> {
     pub(super) failed_receipts: Vec<ForeignReceipt>,
     foreign_groups: HashMap<Vec<u8>, Vec<OtherPayment>>,
     sequences: OnceCell<HashMap<TransactionId, u64>>,
+    signer_batch_names: OnceCell<HashMap<TransactionId, String>>,
 }
 
 impl<'a> OtherPayments<'a> {
@@ -64,12 +65,47 @@ impl<'a> OtherPayments<'a> {
                 });
             }
         }
-        Ok(Self { journal, batch_name, foreign_receipts, failed_receipts, foreign_groups, sequences: OnceCell::new() })
+        Ok(Self {
+            journal,
+            batch_name,
+            foreign_receipts,
+            failed_receipts,
+            foreign_groups,
+            sequences: OnceCell::new(),
+            signer_batch_names: OnceCell::new(),
+        })
     }
 
     /// Returns the foreign receipts below `end_sequence`.
     pub(super) fn get_receipts_before(&self, end_sequence: u64) -> &[ForeignReceipt] {
         &self.foreign_receipts[..self.foreign_receipts.partition_point(|it| it.summary.sequence < end_sequence)]
+    }
+
+    /// Returns the name of the reported batch that has sent `id`, if the journal of another signer has it.
+    pub(super) fn find_signer_batch(&self, id: &TransactionId) -> Result<Option<&String>, StorageError> {
+        let names = match self.signer_batch_names.get() {
+            Some(names) => names,
+            None => {
+                let names = self.journal.read_signer_journals(Journal::list_reported_ids)?;
+                self.signer_batch_names.get_or_init(|| names.into_iter().collect())
+            }
+        };
+        Ok(names.get(id))
+    }
+
+    /// Returns those of `receipts` below `end_sequence` that no journal attributes to another reported batch.
+    pub(super) fn select_unattributed_receipts<'b>(
+        &self,
+        receipts: &'b [ForeignReceipt],
+        end_sequence: u64,
+    ) -> Result<Vec<&'b ForeignReceipt>, StorageError> {
+        let mut unattributed_receipts = Vec::new();
+        for receipt in receipts.iter().take_while(|it| it.summary.sequence < end_sequence) {
+            if self.find_signer_batch(&receipt.summary.id)?.is_none_or(|name| name == self.batch_name) {
+                unattributed_receipts.push(receipt);
+            }
+        }
+        Ok(unattributed_receipts)
     }
 
     /// Returns whether a file with `row_count` different rows, of which the batch `name` has `match_count`, is its copy.

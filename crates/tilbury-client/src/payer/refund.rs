@@ -95,7 +95,10 @@ pub(super) fn check_redemptions(
                 let problem = RefundProblem::AlreadyRedeemed(payment.id);
                 return Err(PayError::InvalidRefund { line_number, original_id, problem });
             }
-            if payment.batch.is_none() && payment.sequence < recognizable_sequence {
+            if payment.batch.is_none()
+                && payment.sequence < recognizable_sequence
+                && others.find_signer_batch(&payment.id)?.is_none_or(|it| *it == name)
+            {
                 return Err(PayError::UnrecognizedReceipt { line_number, id: payment.id });
             }
         }

@@ -20,7 +20,7 @@ use tilbury_types::{Action, TransactionId, encode};
 
 use super::edits::{check_edited_payments, iterate_edited_receipts};
 use super::error::PayError;
-use super::journal::BatchRecord;
+use super::journal::{BatchRecord, ForeignReceipt};
 use super::other_payments::{OtherPayment, OtherPayments, encode_group_key};
 use super::plan::PayableRow;
 use super::row::{Row, get_payment_key, is_obligation_name, is_same_obligation};
@@ -39,8 +39,8 @@ pub(super) struct Comparison<'a> {
     pub(super) other_mints: HashSet<TransactionId>,
     /// Whether an earlier run can have left a row unpaid of which the journal has no attempt.
     pub(super) has_unknown_rows: bool,
-    /// The foreign receipts below this sequence number can belong to the batch although it has not recognized them.
-    pub(super) recognizable_sequence: u64,
+    /// The foreign receipts that can belong to the batch although it has not recognized them, in ascending order.
+    pub(super) unattributed_receipts: Vec<&'a ForeignReceipt>,
 }
 
 /// The rows that have one action, or that resemble each other.
@@ -144,8 +144,7 @@ impl Comparison<'_> {
             }
         }
         retry_error.map_or(Ok(()), Err)?;
-        let receipts = self.others.get_receipts_before(self.recognizable_sequence);
-        match iterate_edited_receipts(self.others.batch_name, receipts, payable_rows).next() {
+        match iterate_edited_receipts(self.others.batch_name, &self.unattributed_receipts, payable_rows).next() {
             Some((line_number, receipt)) if Guard::EditedReceipt.is_enabled() => {
                 Err(PayError::UnrecognizedReceipt { line_number, id: receipt.id })
             }
@@ -176,14 +175,14 @@ impl Comparison<'_> {
         if is_obligation_name(self.others.batch_name) && is_other_obligation {
             return None;
         }
+        let is_unattributed =
+            || self.unattributed_receipts.binary_search_by_key(&payment.sequence, |it| it.summary.sequence).is_ok();
         let is_stopped = |batch: &BatchRecord| self.stopped_batches.iter().any(|stopped| stopped.name == batch.name);
         match (equal.and_then(|group| group.payable_line_number), &payment.batch) {
             (Some(line_number), Some(batch)) if is_stopped(batch) && Guard::UnreportedPayment.is_enabled() => {
                 Some(PayError::UnreportedPayment { line_number, id, batch_name: batch.name.clone() })
             }
-            (Some(line_number), None) if payment.sequence < self.recognizable_sequence => {
-                Some(PayError::UnrecognizedReceipt { line_number, id })
-            }
+            (Some(line_number), None) if is_unattributed() => Some(PayError::UnrecognizedReceipt { line_number, id }),
             _ => (equal.into_iter().chain([similar]).find_map(|group| group.find_retried_row(payment)))
                 .map(|line_number| PayError::PaidElsewhere { line_number, id }),
         }

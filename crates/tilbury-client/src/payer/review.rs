@@ -71,19 +71,23 @@ impl Review<'_> {
         if !config.allows_repeats {
             let earlier_attempts = (0..).zip(attempts).filter(|(index, _)| !self.signed_attempts.contains(index));
             let recognizable_sequence = if record.has_chosen_name() { recognizable_sequence } else { 0 };
-            let failed_sequence = self.find_failed_row(&others, recognizable_sequence);
+            let signer_attempts = journal.read_signer_journals(|it| it.load_attempts(&record.name))?;
+            let failed_sequence = self.find_failed_row(&others, recognizable_sequence)?;
+            // The start of the batch's runs with other journals.
+            let other_sequence = signer_attempts.iter().map(|it| it.first_sequence).chain(failed_sequence).min();
             let start_sequence =
-                earlier_attempts.map(|(_, attempt)| attempt.first_sequence).chain(failed_sequence).min();
+                earlier_attempts.map(|(_, attempt)| attempt.first_sequence).chain(other_sequence).min();
             let comparison = Comparison {
                 others: &others,
                 stopped_batches: &history.stopped_batches,
                 is_derived: self.is_derived,
                 start_sequence,
                 other_mints: find_other_mints(self.sender, &others, self.rows, start_sequence.unwrap_or(u64::MAX)),
-                has_unknown_rows: record.is_adopted || !record.is_reported || failed_sequence.is_some(),
-                recognizable_sequence,
+                has_unknown_rows: record.is_adopted || !record.is_reported || other_sequence.is_some(),
+                unattributed_receipts: others
+                    .select_unattributed_receipts(&others.foreign_receipts, recognizable_sequence)?,
             };
-            check_other_journals(self, &others, history.audit.timestamp_ms, payable_rows)?;
+            check_other_journals(self, &others, history, payable_rows)?;
             comparison.check_rows(self.rows, payable_rows)?;
             payable_rows.iter().try_for_each(|payable| check_hidden_execution(record, &others, payable))?;
         } else if !record.is_named && Guard::InterruptedRepeat.is_enabled() {
@@ -100,17 +104,15 @@ impl Review<'_> {
     }
 
     /// Returns the first failed receipt below `recognizable_sequence` that equals a row. It can be the batch's attempt.
-    fn find_failed_row(&self, others: &OtherPayments, recognizable_sequence: u64) -> Option<u64> {
-        let mut receipts =
-            others.failed_receipts.iter().filter(|it| it.summary.sequence < recognizable_sequence).peekable();
-        receipts.peek()?;
+    fn find_failed_row(&self, others: &OtherPayments, recognizable_sequence: u64) -> Result<Option<u64>, PayError> {
+        let receipts = others.select_unattributed_receipts(&others.failed_receipts, recognizable_sequence)?;
+        if receipts.is_empty() {
+            return Ok(None);
+        }
         let actions: HashSet<_> = self.rows.iter().map(|row| encode(&row.action)).collect();
-        Some(
-            receipts
-                .find(|it| it.to_action().is_some_and(|action| actions.contains(&encode(&action))))?
-                .summary
-                .sequence,
-        )
+        let receipt =
+            receipts.iter().find(|it| it.to_action().is_some_and(|action| actions.contains(&encode(&action))));
+        Ok(receipt.map(|it| it.summary.sequence))
     }
 
     /// Returns the sequence number from which on no receipt can have a salt that the signer cannot test. Only a key
@@ -151,7 +153,8 @@ impl Review<'_> {
         }
         let others = OtherPayments::load(journal, &record.name, Some(1))?;
         let end_sequence = if config.allows_repeats { self.find_recognizable_sequence(&others)? } else { 0 };
-        iterate_edited_receipts(&record.name, others.get_receipts_before(end_sequence), payable_rows)
+        let receipts = others.select_unattributed_receipts(&others.foreign_receipts, end_sequence)?;
+        iterate_edited_receipts(&record.name, &receipts, payable_rows)
             .try_for_each(|(_, receipt)| journal.confirm_receipt(receipt.sequence))?;
         pruned_deposits.map_or(Ok(()), |it| it.record_confirmation(&others))
     }

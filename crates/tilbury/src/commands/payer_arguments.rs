@@ -122,9 +122,18 @@ impl PayerArguments {
             (journal.attach_other_chain(&path, &sender))
                 .with_context(|| format!("cannot read {}, the journal of another chain", path.display()))?;
         }
-        for other_path in
-            fallback_path.map_or(Vec::new(), |it| link_signer_journals(setup, (&path, self.journal.is_some()), it))
-        {
+        let Some(default_path) = fallback_path else { return Ok(journal) };
+        let is_key_file = matches!(setup.signer, Signer::Key(_));
+        let get_link_directory = |is_key_file| {
+            let name = if is_key_file { "key-journals" } else { "signer-journals" };
+            default_path.with_file_name(name).join(sender.to_string())
+        };
+        if !setup.is_dry_run {
+            // A journal outside the state directory also works if that is not writable.
+            let _ = journal.create_link(&get_link_directory(is_key_file));
+        }
+        journal.attach_link_directory(get_link_directory(!is_key_file), &sender);
+        for other_path in list_unlinked_journals(setup, &path, default_path) {
             match journal.attach_other_chain(&other_path, &sender) {
                 // Another key has replaced the linked one, or the journal is just being created.
                 Err(StorageError::Mismatch { name: "sender", .. } | StorageError::Corrupt("it has no tables")) => {}
@@ -174,22 +183,12 @@ impl PayerArguments {
     }
 }
 
-/// Returns the journals, on any chain, that the other kind of signer than that of `setup` has on this machine.
-///
-/// Signers other than the key file use `default_path`. They cannot know the key file's journal, `path`, so it is linked
-/// beside theirs. One that `is_explicit` does not replace that link, but a second one.
-fn link_signer_journals(setup: &PayerSetup, (path, is_explicit): (&Path, bool), default_path: PathBuf) -> Vec<PathBuf> {
-    let link_directories = ["key-journals", "key-journals/explicit"].map(|name| default_path.with_file_name(name));
-    let link_paths = link_directories.each_ref().map(|it| it.join(default_path.file_name().unwrap_or_default()));
+/// Returns the journals other than `path`, on any chain, that the other kind of signer than that of `setup` can have
+/// without [`Journal::create_link`]: `default_path` of the signers other than a key file, and the links of earlier builds.
+fn list_unlinked_journals(setup: &PayerSetup, path: &Path, default_path: PathBuf) -> Vec<PathBuf> {
+    let link_paths = ["key-journals", "key-journals/explicit"]
+        .map(|name| default_path.with_file_name(name).join(default_path.file_name().unwrap_or_default()));
     let (is_key_file, path) = (matches!(setup.signer, Signer::Key(_)), path.canonicalize().ok());
-    let index = usize::from(is_explicit && link_paths[0].exists() && link_paths[0].read_link().ok() != path);
-    let (link_path, is_linked) = (&link_paths[index], is_key_file && !setup.is_dry_run);
-    if let Some(path) = path.as_ref().filter(|_| is_linked && link_path.read_link().ok() != path) {
-        // A key file also works without a writable state directory.
-        let _ = std::fs::remove_file(link_path);
-        let _ = tilbury_files::create_directory(&link_directories[index])
-            .and_then(|()| std::os::unix::fs::symlink(path, link_path));
-    }
     let (chain_id, sender) = (setup.genesis.compute_chain_id(), setup.signer.get_address());
     let (mut paths, mut visited_paths) = (Vec::new(), HashSet::<PathBuf>::from_iter(path));
     for base_path in if is_key_file { vec![default_path] } else { link_paths.into() } {

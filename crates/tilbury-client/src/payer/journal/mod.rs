@@ -15,8 +15,8 @@ pub(super) use receipts::{ForeignReceipt, ReceiptSummary};
 pub(super) use records::{Attempt, BatchRecord, Changes};
 use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_types::{
-    Action, Address, AssetId, ChainId, GovernanceAction, GovernanceRequest, Height, ResultCode, Transaction, Transfer,
-    decode, encode, is_single_use_salt,
+    Action, Address, AssetId, ChainId, GovernanceAction, GovernanceRequest, Height, ResultCode, Transaction,
+    TransactionId, Transfer, decode, encode, is_single_use_salt,
 };
 
 use super::identity::EXPIRY_STEP_MS;
@@ -39,6 +39,8 @@ pub struct Journal {
     chain_id: ChainId,
     path: Option<PathBuf>,
     pub(super) other_chains: Vec<Self>,
+    /// The directory with links to further journals, and their sender.
+    link_directory: Option<(PathBuf, Address)>,
 }
 
 impl Journal {
@@ -76,7 +78,7 @@ impl Journal {
         check_field("chain ID", &ChainId(stored_chain_id), chain_id)?;
         check_field("sender", &Address(stored_sender), sender)?;
         let path = path.canonicalize().map_err(|cause| StorageError::Io { path: path.into(), cause })?;
-        Ok(Self { database, chain_id: *chain_id, path: Some(path), other_chains: Vec::new() })
+        Ok(Self { database, chain_id: *chain_id, path: Some(path), other_chains: Vec::new(), link_directory: None })
     }
 
     /// Creates a journal that is lost when it is dropped. The next run then relies on the chain alone.
@@ -86,7 +88,7 @@ impl Journal {
     pub fn open_in_memory(chain_id: &ChainId) -> Result<Self, StorageError> {
         let database = Database::open_in_memory(&schema::FORMAT)?;
         database.execute("INSERT INTO sender VALUES (?, x'', 0, 0)", [chain_id.0])?;
-        Ok(Self { database, chain_id: *chain_id, path: None, other_chains: Vec::new() })
+        Ok(Self { database, chain_id: *chain_id, path: None, other_chains: Vec::new(), link_directory: None })
     }
 
     /// Returns a value that changes whenever an attempt or a foreign receipt is added.
@@ -139,10 +141,19 @@ impl Journal {
         Ok(self.database.prepare_cached(query)?.exists([name])?)
     }
 
-    /// Returns the names of the batches that have an attempt without a fate.
-    pub(super) fn list_pending_batches(&self) -> Result<Vec<String>, StorageError> {
-        let query = "SELECT name FROM batches WHERE id IN (SELECT batch_id FROM attempts WHERE height IS NULL)";
-        Ok(self.database.prepare(query)?.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    /// Returns the names of the batches that have an attempt without a fate, or with a receipt from `first_sequence` on.
+    pub(super) fn list_recent_batches(&self, first_sequence: u64) -> Result<Vec<String>, StorageError> {
+        let query = "SELECT name FROM batches WHERE id IN (SELECT batch_id FROM attempts WHERE height IS NULL \
+                     UNION SELECT batch_id FROM receipts CROSS JOIN attempts ON transaction_id = id WHERE sequence >= ?)";
+        Ok(self.database.prepare(query)?.query_map([first_sequence], |row| row.get(0))?.collect::<Result<_, _>>()?)
+    }
+
+    /// Returns the ID of each attempt of a reported batch that has executed, with the batch's name.
+    pub(super) fn list_reported_ids(&self) -> Result<Vec<(TransactionId, String)>, StorageError> {
+        let query = "SELECT transaction_id, name FROM batches JOIN attempts ON id = batch_id \
+                     WHERE is_reported AND result_code IS NOT NULL";
+        let read_row = |row: &rusqlite::Row| Ok((TransactionId(row.get(0)?), row.get(1)?));
+        Ok(self.database.prepare(query)?.query_map([], read_row)?.collect::<Result<_, _>>()?)
     }
 
     pub(super) fn load_attempts(&self, batch_name: &str) -> Result<Vec<Attempt>, StorageError> {
@@ -329,6 +340,7 @@ impl Journal {
             chain_id: self.chain_id,
             path: None,
             other_chains: Vec::new(),
+            link_directory: None,
         }
     }
 }

@@ -9,6 +9,7 @@ mod operator;
 mod process;
 mod redemptions;
 mod scenarios;
+mod signers;
 
 use operator::Operator;
 use rayon::prelude::*;

@@ -1,5 +1,8 @@
 //! The checks that precede each signature, commit and repeated submission of a run.
 
+use std::cell::LazyCell;
+use std::collections::HashSet;
+
 use super::{Run, is_open};
 use crate::guard::Guard;
 use crate::payer::chain::Chain;
@@ -8,8 +11,9 @@ use crate::payer::expiry::choose_expiry;
 use crate::payer::funds::check_funds;
 use crate::payer::history::History;
 use crate::payer::journal::Attempt;
+use crate::payer::other_journals::check_pending_attempts;
 use crate::payer::outcome::Progress;
-use crate::payer::plan::Plan;
+use crate::payer::plan::{PayableRow, Plan};
 use crate::payer::refund::fetch_originals;
 use crate::payer::review::check_gap;
 use crate::payer::sender::Sender;
@@ -85,6 +89,7 @@ impl Run<'_> {
     ) -> Result<(), PayError> {
         let Self { sender, rows, batch, signer, review, originals, .. } = self;
         let first_index = batch.get_attempts().len();
+        let ids: HashSet<_> = attempts.iter().map(|attempt| attempt.id).collect();
         batch.commit_signed_attempts(attempts, |batch| {
             check_gap(history)?;
             let has_changed = sender.journal.read_revision()? != revision && Guard::AtomicComparison.is_enabled();
@@ -98,6 +103,16 @@ impl Run<'_> {
             Ok(())
         })?;
         review.signed_attempts.extend(first_index..batch.get_attempts().len());
+        // No transaction spans two journals. Of two signers that each read the other's after their commit, one stops.
+        if !sender.config.allows_repeats {
+            let signed_rows = LazyCell::new(|| -> Vec<PayableRow> {
+                Plan::new(rows, batch.get_attempts())
+                    .list_open_rows(rows, batch.get_attempts(), |it| ids.contains(&it.id))
+            });
+            sender.journal.visit_other_journals(|journal| {
+                check_pending_attempts(review, (journal, &batch.get_record().name), history, &signed_rows)
+            })?;
+        }
         // They can have expired during a pause, and another batch can have sent an identical refund.
         Ok(batch.resolve_attempts(&history.audit)?)
     }

@@ -7,7 +7,7 @@ mod checks;
 
 use std::collections::HashSet;
 
-use super::adoption::find_own_receipts;
+use super::adoption::{find_own_receipts, take_signer_receipts};
 use super::batch::Batch;
 use super::chain::Chain;
 use super::error::PayError;
@@ -285,10 +285,13 @@ impl<'a> Run<'a> {
 
     /// Adopts the batch's receipts that other runs caused, among the stored ones from `first_sequence` on.
     fn adopt_receipts(&mut self, first_sequence: u64) -> Result<(), PayError> {
-        if Guard::Adoption.is_enabled() {
-            let (receipts, round) =
-                (self.sender.journal.list_foreign_receipts(first_sequence)?, self.batch.get_next_round());
-            let attempts = find_own_receipts(&self.signer, self.rows, &receipts, round, &mut self.tested_sequences);
+        let journal = &self.sender.journal;
+        let mut receipts = journal.list_foreign_receipts(first_sequence)?;
+        if !receipts.is_empty() && Guard::Adoption.is_enabled() {
+            let signer_attempts = journal.read_signer_journals(|it| it.load_attempts(&self.batch.get_record().name))?;
+            let round = self.batch.get_next_round();
+            let mut attempts = take_signer_receipts(signer_attempts, &mut receipts, round);
+            attempts.extend(find_own_receipts(&self.signer, self.rows, &receipts, round, &mut self.tested_sequences));
             if !attempts.is_empty() {
                 self.batch.adopt_attempts(attempts);
                 self.batch.commit_changes()?;

@@ -19,13 +19,18 @@ fn batch_that_the_key_has_paid_needs_no_offline_signature() {
         format_chain(&sender),
         sender.address
     );
-    let error = sender.workspace.run_failing_command(&format!("{build} january --journal payer.key.journal"));
-    assert!(error.starts_with("nothing needs a signature"), "{error}");
-    // Without the key's journal or secret, these payments can be those of any batch.
-    for name in ["january", "february"] {
-        let error = sender.workspace.run_failing_command(&format!("{build} {name}"));
-        assert!(error.contains("which this journal did not send"), "{error}");
+    for journal in ["", "--journal payer.key.journal"] {
+        let error = sender.workspace.run_failing_command(&format!("{build} january {journal}"));
+        assert!(error.starts_with("nothing needs a signature"), "{error}");
     }
+    // Another machine has neither the key's journal nor its secret, so these payments can be those of any batch.
+    for name in ["january", "february"] {
+        let mut command = sender.workspace.build_command(&format!("{build} {name}"));
+        let output = command.env("XDG_STATE_HOME", sender.workspace.get_path("other-state")).output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && error.contains("which this journal did not send"), "{error}");
+    }
+    sender.workspace.run_command(&format!("{build} february --journal new"));
     sender.workspace.run_command(&format!("{build} february --journal payer.key.journal"));
 
     sender.workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
@@ -102,10 +107,7 @@ fn signer_does_not_repeat_the_pending_row_of_another_on_its_machine() {
     let (workspace, proxy) = (&sender.workspace, sender.start_proxy(ProxyFault::LostSubmissions));
     let payment = format!("--to {} --amount 5 --batch", sender.recipient);
     let build = format!("transfer {} --account {} --asset USD", format_chain(&sender), sender.address);
-    workspace.run_command(&format!("{build} {payment} january --unsigned out.json"));
-    workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
-    let submit = format!("transaction submit out.json --genesis genesis.json --gateway {} --timeout-s 1", proxy.url);
-    assert!(workspace.run_failing_command(&submit).contains("no proven fate"));
+    submit_lost_payment(&sender, "");
     sender.assert_refused(&format!("{payment} january"), "has sent without a result");
     sender.run_transfer(&format!("{payment} february"));
 
@@ -147,10 +149,29 @@ fn offline_signer_reads_the_explicit_journal_of_a_key_file() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an offline signer repeats a row of an earlier --journal")]
-fn known_issue_offline_signer_reads_an_earlier_explicit_journal() {
+fn offline_signer_reads_an_earlier_explicit_journal() {
     let output = build_pending_row("--journal other.journal");
-    assert!(!output.status.success(), "known issue: an offline signer repeats a row of an earlier --journal");
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && error.contains("has sent without a result"), "{error}");
+}
+
+#[test]
+fn key_file_reads_the_explicit_journal_of_an_offline_signer() {
+    let sender = Sender::create();
+    submit_lost_payment(&sender, "--journal offline.journal");
+    sender.assert_refused("--to TO --amount 5 --batch january", "has sent without a result");
+    std::fs::remove_file(sender.workspace.get_path("offline.journal")).unwrap();
+    sender.run_transfer("--to TO --amount 5 --batch february");
+}
+
+/// Submits an offline payment of 5 USD as the batch `january`, with `arguments`, through a proxy that loses it.
+fn submit_lost_payment(sender: &Sender, arguments: &str) {
+    let (workspace, proxy) = (&sender.workspace, sender.start_proxy(ProxyFault::LostSubmissions));
+    let payment = format!("--account {} --asset USD --to {} --amount 5", sender.address, sender.recipient);
+    workspace.run_command(&format!("transfer {} {payment} --batch january --unsigned out.json", format_chain(sender)));
+    workspace.run_command("transaction sign out.json --genesis genesis.json --key payer.key");
+    let submit = format!("transaction submit out.json --genesis genesis.json --gateway {} --timeout-s 1", proxy.url);
+    assert!(workspace.run_failing_command(&format!("{submit} {arguments}")).contains("no proven fate"));
 }
 
 /// Leaves a row pending in a key file's `--journal`, makes another payment with `later_arguments`, and builds that row for an
