@@ -15,16 +15,16 @@ use super::row::{Row, get_payment_key, get_transfer, is_obligation_name};
 use crate::guard::Guard;
 
 /// The encoded fields that an edit keeps.
-type EditKey = Vec<u8>;
+pub(super) type EditKey = Vec<u8>;
 
 /// Returns what `transfer` has in common with an edit of its amount or asset, and with one of its recipient.
-fn list_edit_keys(transfer: &Transfer) -> [EditKey; 2] {
+pub(super) fn list_edit_keys(transfer: &Transfer) -> [EditKey; 2] {
     let Transfer { recipient, asset, amount, reference, .. } = transfer;
     [encode(&(0u8, recipient, reference)), encode(&(1u8, asset, amount, reference))]
 }
 
 /// Returns what `transfer`, if it had `amount`, has in common with an edit of its reference.
-fn encode_reference_edit(transfer: &Transfer, amount: u64) -> EditKey {
+pub(super) fn encode_reference_edit(transfer: &Transfer, amount: u64) -> EditKey {
     encode(&(2u8, transfer.recipient, transfer.asset, Amount(amount)))
 }
 

@@ -57,6 +57,18 @@ pub enum PayError {
         /// The other transaction.
         id: TransactionId,
     },
+    /// Most rows of a file whose name is derived can be corrections of another batch's payments.
+    #[error(
+        "the file may be a corrected copy of a paid one: most of its rows differ from earlier payments in only one of \
+         recipient, amount and reference, as line {line_number} does from transaction {id}. Use --batch with a new \
+         name if every row is a new payment"
+    )]
+    CorrectedCopy {
+        /// The first such row.
+        line_number: u64,
+        /// Its earlier payment.
+        id: TransactionId,
+    },
     /// Another journal of the sender has a transaction for a row that can still execute.
     #[error(
         "line {line_number} may be paid by transaction {id}, which the journal of another signer of the account \

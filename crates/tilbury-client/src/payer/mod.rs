@@ -11,6 +11,7 @@ mod adoption;
 mod batch;
 mod chain;
 mod config;
+mod corrected_copies;
 mod deposit;
 mod edits;
 mod error;

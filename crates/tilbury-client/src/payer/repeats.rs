@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use tilbury_types::{Action, TransactionId, encode};
 
+use super::corrected_copies::check_corrected_copy;
 use super::edits::{check_edited_payments, iterate_edited_receipts};
 use super::error::PayError;
 use super::journal::{BatchRecord, ForeignReceipt};
@@ -144,12 +145,15 @@ impl Comparison<'_> {
             }
         }
         retry_error.map_or(Ok(()), Err)?;
-        match iterate_edited_receipts(self.others.batch_name, &self.unattributed_receipts, payable_rows).next() {
-            Some((line_number, receipt)) if Guard::EditedReceipt.is_enabled() => {
-                Err(PayError::UnrecognizedReceipt { line_number, id: receipt.id })
-            }
-            _ => check_edited_payments(self, rows, payable_rows, &resemblances),
+        let mut receipts = iterate_edited_receipts(self.others.batch_name, &self.unattributed_receipts, payable_rows);
+        if let Some((line_number, receipt)) = receipts.next().filter(|_| Guard::EditedReceipt.is_enabled()) {
+            return Err(PayError::UnrecognizedReceipt { line_number, id: receipt.id });
         }
+        check_edited_payments(self, rows, payable_rows, &resemblances)?;
+        if self.is_derived && Guard::EditedPayment.is_enabled() {
+            check_corrected_copy(self.others, rows, payable_rows)?;
+        }
+        Ok(())
     }
 
     /// Returns the sequence number from which a payment can be a retry of `payable`.

@@ -521,8 +521,7 @@ fn known_issue_two_kinds_of_signer_pay_a_row_in_flight() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a corrected copy is paid again")]
-fn known_issue_corrected_copy_without_matching_invoices_is_paid_again() {
+fn corrected_copy_without_matching_invoices_is_refused_until_it_is_named() {
     let build_payouts = |amount: u64| {
         let reference = Reference::PartnerAddress(ShortBytes::new(b"alice").unwrap());
         vec![Action::Transfer(build_transfer(get_recipient(1), amount, reference))]
@@ -533,11 +532,32 @@ fn known_issue_corrected_copy_without_matching_invoices_is_paid_again() {
         (build_payouts(100), build_payouts(90)),
         (build_salaries([1, 2, 3, 4]), build_salaries([5, 6, 7, 8])),
     ];
-    let results = cases.map(|(actions, corrected_actions)| {
+    for ((actions, corrected_actions), has_journal) in cases.iter().flat_map(|case| [(case, true), (case, false)]) {
         let mut operator = Operator::new(0);
-        pay_batch(&mut operator, "payroll.csv", &actions).unwrap();
-        pay_batch(&mut operator, "corrected.csv", &corrected_actions)
-    });
-    // Each copy must be refused. A fix of any one ends this expected failure.
-    assert!(results.contains(&None), "known issue: a corrected copy is paid again");
+        match has_journal {
+            true => drop(pay_batch(&mut operator, "payroll.csv", actions).unwrap()),
+            false => operator.pay_with_secret_salts("payroll.csv", actions),
+        }
+        assert_eq!(pay_batch(&mut operator, "corrected.csv", corrected_actions), None, "{corrected_actions:?}");
+        assert_eq!(pay_batch(&mut operator, "february", corrected_actions), Some(vec![true; actions.len()]));
+    }
+}
+
+#[test]
+fn file_without_references_is_a_copy_only_if_most_rows_of_both_batches_pair() {
+    for (indices, is_paid) in [
+        (&[1, 2][..], true),
+        (&[1, 2, 3], false),
+        (&[1, 2, 3, 5, 6], false),
+        (&[1, 2, 3, 5, 6, 7], true),
+        (&[1, 1, 1], true),
+    ] {
+        let mut operator = Operator::new(0);
+        pay_batch(&mut operator, "payroll.csv", &build_rows(&[1, 2, 3, 4].map(|index| (index, 100, "")))).unwrap();
+        let rows: Vec<_> = indices.iter().zip(1..).map(|(index, amount)| (*index, amount, "")).collect();
+        assert_eq!(pay_batch(&mut operator, "other.csv", &build_rows(&rows)).is_some(), is_paid, "{indices:?}");
+    }
+    let mut operator = Operator::new(0);
+    operator.run_payer(&BatchName::Unnamed, &build_rows(&[(1, 1, "")]), Faults::default()).unwrap();
+    assert_eq!(pay_batch(&mut operator, "other.csv", &build_rows(&[(1, 100, "")])), Some(vec![true]));
 }
