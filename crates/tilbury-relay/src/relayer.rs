@@ -7,7 +7,7 @@ use alloy::rpc::types::TransactionRequest;
 use alloy::sol_types::SolCall;
 use serde::Serialize;
 use tilbury_client::{Gateway, GatewayError, GatewayPool, get_unix_time_ms};
-use tilbury_types::{BlockId, FinalityProof, Height, Proof, Term};
+use tilbury_types::{BlockId, FinalityProof, Height, Proof};
 
 use crate::contract::TilburyBridge::submitProofCall;
 use crate::fork::{Claim, Fork, ForkCall};
@@ -153,7 +153,7 @@ impl Relayer {
             anchor = match planner.fetch_handoff(known_term).await {
                 Ok(handoff) if handoff.finality.get_proven_header().height >= payment_height => handoff.finality,
                 // An older payment needs no further set, so a gateway cannot charge for one in each term that it waits.
-                _ if parameters.get_term(payment_height) >= known_term => return self.relay_set(planner).await,
+                _ if parameters.get_term(payment_height) >= known_term => return self.relay_set(planner, source).await,
                 result => return result.and(Err(RelayError::UnexpectedAnswer("handoff after the payment"))),
             };
         }
@@ -169,7 +169,7 @@ impl Relayer {
     async fn refresh_contract(&mut self, planner: &Planner<'_>, source: &Source) -> Result<Option<Step>, RelayError> {
         let (mut proof, known_term) = (fetch_recent_proof(planner, source).await?, planner.state.get_known_term());
         if proof.get_signer_term(&planner.state.parameters) > known_term {
-            return self.relay_set(planner).await;
+            return self.relay_set(planner, source).await;
         }
         if proof.get_proven_header().height <= planner.state.finalized.height {
             return Ok(None);
@@ -178,9 +178,10 @@ impl Relayer {
         self.send_call("refresh", planner.encode_update(&Proof::Finality(proof)).await?).await
     }
 
-    async fn relay_set(&mut self, planner: &Planner<'_>) -> Result<Option<Step>, RelayError> {
-        self.send_call("set_change", planner.encode_update(&planner.fetch_set_change(Term(u64::MAX)).await?).await?)
-            .await
+    async fn relay_set(&mut self, planner: &Planner<'_>, source: &Source) -> Result<Option<Step>, RelayError> {
+        // A checkpoint leaves only its own set. If that has not signed yet, a halt would leave final payments unprovable.
+        let step = planner.fetch_set_change(source.fetch_signing_term(planner).await?).await?;
+        self.send_call("set_change", planner.encode_update(&step).await?).await
     }
 
     /// Submits the block that `gateway` has in place of the contract's, or returns `cause` if it has none.

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use futures_util::future::{join_all, select_ok};
 use tilbury_client::{Gateway, GatewayError, GatewayPool, get_unix_time_ms};
 use tilbury_light::LightClient;
-use tilbury_types::{BlockId, FinalityProof, Height, Proof};
+use tilbury_types::{BlockId, FinalityProof, Height, Proof, Term};
 
 use crate::fork::{Claim, Fork};
 use crate::planner::{Planner, limit_request};
@@ -99,6 +99,14 @@ impl Source {
         Ok(result.map(|_| proof).map_err(GatewayError::InvalidProof)?)
     }
 
+    /// Returns the term whose set has signed the gateway's present head. It can have begun since `head` was verified.
+    pub(crate) async fn fetch_signing_term(&self, planner: &Planner<'_>) -> Result<Term, GatewayError> {
+        let mut client = self.client.clone();
+        let head =
+            verify_head(planner, &mut client).await.inspect_err(|_| self.record_conflict(&client, &self.head))?;
+        Ok(head.get_signer_term(&planner.state.parameters))
+    }
+
     /// Sets `fork` if `client`, which had verified `head`, is frozen.
     fn record_conflict(&self, client: &LightClient, head: &FinalityProof) {
         if let Some(fork) = convert_conflict(client, &self.gateway, |_| Some(self.build_claim(head.clone()))) {
@@ -133,9 +141,10 @@ impl Views {
         Self { views: pool.get_gateways().iter().map(create_view).collect(), trusted: None, fork: None }
     }
 
-    /// Restarts every view from the contract's finalized block, if that has changed.
+    /// Restarts every view from the contract's finalized block and oldest set, if either has changed.
     pub(crate) async fn load_trusted_state(&mut self, state: &BridgeState) -> Result<LightClient, RelayError> {
-        if let Some(trusted) = self.trusted.as_ref().filter(|client| client.get_finalized().get_id() == state.finalized)
+        if let Some(trusted) = &self.trusted
+            && (trusted.get_finalized().get_id(), trusted.get_term()) == (state.finalized, state.get_oldest_term())
         {
             return Ok(trusted.clone());
         }

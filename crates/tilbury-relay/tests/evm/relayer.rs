@@ -96,6 +96,51 @@ async fn evm_relayer_pays_the_last_final_block_of_a_halted_chain() {
     assert_eq!(run_steps(&mut relayer, 2).await, ["payout"]);
 }
 
+/// The chain has a payment, and halts at the root of term 3, before that term's set has signed. It also returns that checkpoint.
+async fn create_halted_setup() -> (Setup, CheckpointCertificate) {
+    let mut setup = create_setup().await;
+    let root_height = setup.lane.chain.get_genesis().parameters.get_root_height(Term(3));
+    setup.lane.chain.extend_to(Height(root_height.0 - 1));
+    append_payment(&mut setup.lane, 1);
+    setup.gateways[1].serve_chain(&mut setup.lane, root_height.0);
+    let checkpoint = setup.lane.chain.prove_checkpoint(Term(0), Term(3));
+    (setup, checkpoint)
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_relayer_pays_in_a_halt_although_a_gateway_offers_the_checkpoint_of_the_next_term() {
+    let (Setup { fixture: _fixture, token, lane, gateways, mut relayer }, checkpoint) = create_halted_setup().await;
+    let steps = vec![CatchUpStep::Checkpoint(checkpoint)];
+    let (page, is_verified) = (encode(&CatchUpPage { steps, head: None }), AtomicBool::new(false));
+    gateways[0].set_handler(move |url| {
+        let is_false = url.query() == Some("term=0") && is_verified.swap(true, Ordering::Relaxed);
+        if is_false { Some(page.clone()) } else { lane.answer_request(url) }
+    });
+    let kinds = run_steps(&mut relayer, 4).await;
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 1, "{kinds:?}");
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+#[should_panic(expected = "known issue: a final payment waits for the end of the halt")]
+async fn known_issue_evm_early_checkpoint_delays_payouts_in_a_halt() {
+    let (Setup { mut fixture, token, lane, gateways: _gateways, mut relayer }, checkpoint) =
+        create_halted_setup().await;
+    fixture.send_call(&build_update(&lane.chain, &Proof::Checkpoint(checkpoint))).await.unwrap();
+    run_steps(&mut relayer, 2).await;
+    let balance = fetch_balance(&token, RECIPIENT).await;
+
+    let mut client = lane.chain.create_client();
+    client.verify_checkpoint(&lane.chain.prove_checkpoint(Term(0), Term(2)), get_unix_time_ms()).unwrap();
+    client.verify_finality(&lane.chain.prove_finality(lane.positions[0].0), get_unix_time_ms()).unwrap();
+    fixture.send_as_admin(&freezeClientCall).await.unwrap();
+    trust_header(&mut fixture.admin, *fixture.bridge.address(), &client).await.unwrap();
+    run_steps(&mut relayer, 2).await;
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 1, "the documented remedy pays");
+    assert_eq!(balance, 1, "known issue: a final payment waits for the end of the halt");
+}
+
 #[tokio::test]
 #[ignore = "needs anvil"]
 async fn evm_relayer_pays_although_each_transaction_takes_two_terms() {
