@@ -1,7 +1,7 @@
 /* A terminal that prints each final payment to lane 0 of an account once, and resumes after a restart.
  *
  *   terminal init STATE_FILE GENESIS_FILE ADDRESS FIRST_SEQUENCE [OPERATOR_ADDRESS]
- *   terminal import STATE_FILE CHECKPOINT_FILE
+ *   terminal import STATE_FILE CHECKPOINT_FILE [NEW_OPERATOR_ADDRESS]
  *   terminal run STATE_FILE GATEWAY_URL...
  *
  * Only `init` creates the state file, so a lost file never makes `run` act on old payments again. Payments that no
@@ -23,11 +23,17 @@
 
 #include "tilbury_verifier.h"
 
-enum { PAYMENT_CAPACITY = 16, AUDIT_INTERVAL_MS = 10000, MAX_BLOCK_AGE_MS = 30000 };
-enum { GAP_CAPACITY = 64, MAX_SEARCH_INTERVAL_MS = 640000, HTTP_STATUS_PRUNED = 410 };
+enum { PAYMENT_CAPACITY = 16, SLOT_DURATION_MS = 750, MAX_BLOCK_AGE_MS = 30000 };
+enum { MAX_SEARCH_INTERVAL_MS = 640000, HTTP_STATUS_PRUNED = 410 };
 /* The time for one response, and after which the next gateway continues a catch-up, a backlog or a search. */
 #ifndef GATEWAY_TIMEOUT_MS
 #define GATEWAY_TIMEOUT_MS 30000
+#endif
+#ifndef AUDIT_INTERVAL_MS
+#define AUDIT_INTERVAL_MS 10000
+#endif
+#ifndef GAP_CAPACITY
+#define GAP_CAPACITY 64
 #endif
 
 static const struct timespec POLL_INTERVAL = {.tv_nsec = 250000000};
@@ -46,14 +52,17 @@ typedef struct {
     uint64_t first_sequence, last_sequence;
 } Gap;
 
-static const char *state_path, *refuting_gateway;
+static const char *state_path;
 static Progress progress;
 static Gap gaps[GAP_CAPACITY];
 static TilburyLane lane;
 static TilburyClient *client;
 static uint8_t buffer[TILBURY_MAX_INPUT_SIZE];
 static size_t buffer_size;
-static uint64_t run_start_time_ms, search_time_ms, search_interval_ms;
+static uint64_t search_time_ms, search_interval_ms;
+/* The start by the monotonic clock, and the lower bound that final blocks give for its Unix time. */
+static uint64_t start_uptime_ms, min_start_time_ms;
+static bool is_position_proven;
 
 static uint64_t read_clock_ms(clockid_t clock_id) {
     struct timespec now;
@@ -263,7 +272,8 @@ static TilburyCode process_payments(CURL *curl, const char *gateway, Gap *gap, b
         printf("payment %" PRIu64 ": %" PRIu64 " base units of asset %u\n", payment->sequence, payment->amount,
                (unsigned)payment->asset);
     }
-    fflush(stdout);
+    if (fflush(stdout))
+        err(1, "cannot print payments %" PRIu64 " to %" PRIu64, cursor.next_sequence, range.first_sequence - 1);
     return code;
 }
 
@@ -290,41 +300,73 @@ static void search_gaps(CURL *curl, char **gateways, int gateway_count) {
             warnx("no gateway serves payments %" PRIu64 " to %" PRIu64, gap->first_sequence, gap->last_sequence);
 }
 
-/* Sets refuting_gateway if a new block counts too few payments, and exits if no gateway counts enough by its next turn.
- */
-static void check_position(const char *gateway, uint64_t payment_count, bool is_new_block) {
-    static bool is_proven;
-    is_proven = is_proven || payment_count + 1 >= lane.next_sequence;
-    if (is_proven) refuting_gateway = NULL;
-    if (is_proven || !is_new_block) return;
-    if (refuting_gateway == gateway)
-        errx(1,
-             "gateways prove only %" PRIu64 " payments: FIRST_SEQUENCE is too high, the state is of another fork, or "
-             "the gateways lag and the clock is behind",
-             payment_count);
-    if (refuting_gateway == NULL) refuting_gateway = gateway;
-}
-
-/* Renews the trusting period, and sets is_current if the gateway withholds neither blocks nor payments. */
-static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool may_skip, bool *is_current) {
+/* Renews the trusting period, and counts the lane's payments below block. */
+static TilburyCode fetch_payment_count(CURL *curl, const char *gateway, uint64_t *payment_count, TilburyBlock *block) {
     char url[1024];
-    uint64_t payment_count;
-    TilburyBlock block, known_block = get_status().finalized;
-    size_t count = PAYMENT_CAPACITY;
     snprintf(url, sizeof url, "%s/v1/proofs/account/%s", gateway, progress.address_text);
     fetch_url(curl, url);
-    TilburyCode code = tilbury_verify_lane(client, buffer, buffer_size, get_time_ms(), &lane, &payment_count, &block);
+    TilburyCode code = tilbury_verify_lane(client, buffer, buffer_size, get_time_ms(), &lane, payment_count, block);
+    if (code == TILBURY_CODE_OK) save_state();
+    return code;
+}
+
+/* It counts back from now, because the clock can have been corrected. A block is final one slot after its time. */
+static uint64_t estimate_start_time_ms(void) {
+    uint64_t elapsed_ms = get_uptime_ms() - start_uptime_ms, time_ms = get_time_ms();
+    uint64_t chain_time_ms = get_status().finalized.timestamp_ms + SLOT_DURATION_MS;
+    min_start_time_ms = MAX(min_start_time_ms + elapsed_ms, chain_time_ms) - elapsed_ms;
+    return MAX(min_start_time_ms + elapsed_ms, time_ms) - elapsed_ms;
+}
+
+/* Sets is_position_proven if the payment before next_sequence precedes the start, or exists and every gateway has
+ * failed to serve it. Exits if new blocks refute the position before and after a turn of every gateway. */
+static TilburyCode check_position(CURL *curl, const char *gateway, uint64_t turn_index, uint64_t gateway_count) {
+    static uint64_t payment_time_ms = UINT64_MAX, verdict_turn_index = UINT64_MAX;
+    uint64_t payment_count;
+    TilburyBlock block, known_block = get_status().finalized;
+    TilburyCode code = fetch_payment_count(curl, gateway, &payment_count, &block);
     if (code != TILBURY_CODE_OK) return code;
-    save_state();
-    /* The proof counts the payments of earlier blocks only, and a new client has not seen those before its first. */
-    check_position(gateway, payment_count,
-                   known_block.height > 0 && block.timestamp_ms > MAX(known_block.timestamp_ms, run_start_time_ms));
+    TilburyLane cursor = lane;
+    cursor.next_sequence--;
+    bool is_counted = payment_count >= cursor.next_sequence;
+    bool follows_start = block.timestamp_ms > estimate_start_time_ms();
+    is_position_proven = is_counted && !follows_start;
+    if (!is_position_proven && payment_time_ms == UINT64_MAX) {
+        if (fetch_page(curl, gateway, cursor.next_sequence) == HTTP_STATUS_PRUNED) {
+            is_position_proven = is_counted && turn_index + 1 >= gateway_count;
+        } else {
+            TilburyPayment payment;
+            size_t count;
+            code = tilbury_verify_payments(client, buffer, buffer_size, get_time_ms(), &cursor, &payment, 1, &count);
+            if (code != TILBURY_CODE_OK) return code;
+            if (count > 0) payment_time_ms = payment.block.timestamp_ms;
+        }
+    }
+    is_position_proven = is_position_proven || payment_time_ms <= estimate_start_time_ms();
+    bool is_new_block = follows_start && known_block.height > 0 && block.height > known_block.height;
+    if (is_position_proven || !is_new_block || (is_counted && payment_time_ms == UINT64_MAX)) return code;
+    verdict_turn_index = MIN(verdict_turn_index, turn_index + gateway_count);
+    if (turn_index >= verdict_turn_index)
+        errx(1,
+             "payment %" PRIu64 " did not exist at the start: FIRST_SEQUENCE is too high, the state is of another "
+             "fork, or the gateways lag and the clock is behind",
+             cursor.next_sequence);
+    return code;
+}
+
+/* Sets is_current if the gateway withholds neither blocks nor payments. */
+static TilburyCode audit_gateway(CURL *curl, const char *gateway, bool may_skip, bool *is_current) {
+    uint64_t payment_count;
+    TilburyBlock block;
+    size_t count = PAYMENT_CAPACITY;
+    TilburyCode code = fetch_payment_count(curl, gateway, &payment_count, &block);
+    if (code != TILBURY_CODE_OK) return code;
     bool is_recent = block.timestamp_ms + MAX_BLOCK_AGE_MS > get_time_ms();
     uint64_t deadline_ms = get_uptime_ms() + GATEWAY_TIMEOUT_MS;
     while (code == TILBURY_CODE_OK && count == PAYMENT_CAPACITY && payment_count >= lane.next_sequence &&
            get_uptime_ms() < deadline_ms)
         code = process_payments(curl, gateway, NULL, may_skip, &count);
-    *is_current = payment_count < lane.next_sequence && is_recent && refuting_gateway == NULL;
+    *is_current = payment_count < lane.next_sequence && is_recent;
     return code;
 }
 
@@ -339,24 +381,32 @@ static void run_terminal(char **gateways, int gateway_count) {
     curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, 10L);
     curl_easy_setopt(curl, CURLOPT_FOLLOWLOCATION, 1L);
     curl_easy_setopt(curl, CURLOPT_MAXREDIRS, 5L);
-    run_start_time_ms = get_time_ms();
+    start_uptime_ms = get_uptime_ms();
+    min_start_time_ms = get_status().finalized.timestamp_ms;
+    is_position_proven = lane.next_sequence == 1;
     /* A payment is skipped only after every gateway has failed to serve it. */
     uint64_t audit_time_ms = 0, failure_count = 0;
     for (int index = 0;; nanosleep(&POLL_INTERVAL, NULL)) {
-        size_t count;
         bool is_current = true, may_skip = failure_count >= (uint64_t)gateway_count;
         uint64_t sequence = lane.next_sequence;
-        TilburyCode code = process_payments(curl, gateways[index], NULL, may_skip, &count);
-        if (code == TILBURY_CODE_OK && get_uptime_ms() >= audit_time_ms) {
-            code = audit_gateway(curl, gateways[index], may_skip, &is_current);
-            if (code == TILBURY_CODE_OK && refuting_gateway == NULL)
-                audit_time_ms = get_uptime_ms() + AUDIT_INTERVAL_MS;
+        TilburyCode code;
+        if (!is_position_proven) {
+            code = check_position(curl, gateways[index], failure_count, (uint64_t)gateway_count);
+            is_current = is_position_proven;
+            if (is_position_proven) failure_count = 0;
+        } else {
+            size_t count;
+            code = process_payments(curl, gateways[index], NULL, may_skip, &count);
+            if (code == TILBURY_CODE_OK && get_uptime_ms() >= audit_time_ms) {
+                code = audit_gateway(curl, gateways[index], may_skip, &is_current);
+                if (code == TILBURY_CODE_OK) audit_time_ms = get_uptime_ms() + AUDIT_INTERVAL_MS;
+            }
         }
         if (code == TILBURY_CODE_CATCH_UP) code = catch_up(curl, gateways[index], &is_current);
         exit_if_unusable(code);
         if (code != TILBURY_CODE_OK || !is_current) {
-            warnx("gateway %d: %s", index,
-                  code == TILBURY_CODE_OK ? "it withholds blocks or payments" : tilbury_get_error_message());
+            const char *cause = is_position_proven ? "it withholds blocks or payments" : "the position is unconfirmed";
+            warnx("gateway %d: %s", index, code == TILBURY_CODE_OK ? cause : tilbury_get_error_message());
             index = (index + 1) % gateway_count;
             failure_count++;
         } else {
@@ -370,12 +420,17 @@ int main(int argc, char **argv) {
     char lock_path[PATH_MAX];
     const char *command = argc >= 4 ? argv[1] : "";
     bool is_init = strcmp(command, "init") == 0 && (argc == 6 || argc == 7),
-         is_import = strcmp(command, "import") == 0 && argc == 4;
+         is_import = strcmp(command, "import") == 0 && (argc == 4 || argc == 5);
     if (!is_init && !is_import && strcmp(command, "run") != 0) errx(2, "usage: see the top of terminal.c");
     state_path = argv[2];
     if (flock(open_sibling(".lock", 0, lock_path), LOCK_EX | LOCK_NB)) err(1, "%s is in use", state_path);
     if (is_init) create_state(argv[3], argv[4], argv[5], argv[6]);
     else load_state();
+    if (is_import && argc == 5) {
+        TilburyAddress operator_key;
+        check_code(tilbury_parse_address(argv[4], &operator_key));
+        check_code(tilbury_set_operator_key(client, &operator_key));
+    }
     if (is_import) {
         read_file(argv[3]);
         check_code(tilbury_import_checkpoint(client, buffer, buffer_size, get_time_ms()));

@@ -286,6 +286,11 @@ enum TilburyCode tilbury_export_state(const struct TilburyClient *client, uint8_
 enum TilburyCode tilbury_get_status(const struct TilburyClient *client, struct TilburyStatus *status);
 
 /**
+ * Replaces the account that signs checkpoint files, as after a leak of its key. Call it only on a local command.
+ */
+enum TilburyCode tilbury_set_operator_key(struct TilburyClient *client, const struct TilburyAddress *operator_key);
+
+/**
  * Moves a new, expired or frozen client to the checkpoint file in `data`, which its operator must have signed.
  *
  * Call it for an expired or frozen client only on a local command.

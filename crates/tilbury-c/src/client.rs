@@ -3,7 +3,7 @@
 use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
 
-use tilbury_light::{CheckpointFile, LightClient};
+use tilbury_light::{CheckpointFile, LightClient, Settings};
 use tilbury_types::{Address, Genesis, is_small_order_key};
 
 use crate::boundary::{CallError, TilburyCode, read_input, require_argument, run_call, write_output};
@@ -11,6 +11,13 @@ use crate::values::{TilburyAddress, TilburySettings, TilburyStatus};
 
 /// A verifier of proofs from untrusted gateways.
 pub struct TilburyClient(pub(crate) LightClient);
+
+fn check_operator_key(operator_key: &TilburyAddress) -> Result<(), CallError> {
+    if is_small_order_key(&operator_key.bytes) {
+        return Err(CallError::from_argument("operator_key is a small-order key, for which anyone can sign"));
+    }
+    Ok(())
+}
 
 /// Parses the text form of an address.
 ///
@@ -42,8 +49,8 @@ pub unsafe extern "C" fn tilbury_create_client(
 ) -> TilburyCode {
     run_call(|| {
         let (settings, client) = (require_argument(settings, "settings")?, require_argument(client, "client")?);
-        if settings.has_operator_key && is_small_order_key(&settings.operator_key.bytes) {
-            return Err(CallError::from_argument("operator_key is a small-order key, for which anyone can sign"));
+        if settings.has_operator_key {
+            check_operator_key(&settings.operator_key)?;
         }
         let genesis: Genesis = serde_json::from_slice(unsafe { read_input(data, size) }?)
             .map_err(|error| CallError::from_argument(format_args!("invalid genesis document: {error}")))?;
@@ -111,6 +118,22 @@ pub extern "C" fn tilbury_get_status(
             expiry_ms: client.get_expiry_ms(),
             is_frozen: client.get_conflict().is_some(),
         });
+        Ok(())
+    })
+}
+
+/// Replaces the account that signs checkpoint files, as after a leak of its key. Call it only on a local command.
+#[unsafe(no_mangle)]
+pub extern "C" fn tilbury_set_operator_key(
+    client: Option<&mut TilburyClient>,
+    operator_key: Option<&TilburyAddress>,
+) -> TilburyCode {
+    run_call(|| {
+        let TilburyClient(client) = require_argument(client, "client")?;
+        let operator_key = require_argument(operator_key, "operator_key")?;
+        check_operator_key(operator_key)?;
+        let settings = Settings { operator_key: Some(Address(operator_key.bytes)), ..*client.get_settings() };
+        *client = client.clone().with_settings(settings);
         Ok(())
     })
 }
