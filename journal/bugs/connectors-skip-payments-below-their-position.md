@@ -10,7 +10,7 @@ ignored the next payments. A till would have let their invoices expire.
 **Fix.** Both stop if a block counts fewer. That block must follow their start and every block that they have verified,
 because an account proof omits the payments of its own block.
 
-**Cost.** Payments that reach the position within the first audits stay undetected. A new client whose clock is behind stops
+**Cost.** Payments that reached the position early needed [another fix](npm-refuted-position-skipped-payment.md). A new client whose clock is behind stops
 wrongly if all its gateways lag, and its message names that cause.
 
 **Test.** `till.test.js`: "a till stops on a chain that has fewer payments" and "a lagging gateway does not stop a new client";

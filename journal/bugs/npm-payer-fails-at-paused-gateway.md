@@ -13,8 +13,9 @@ the lost run had is unknown.
 | validators, for 3 s | 1 of 19 | The test audited a payment in its own block, whose account proof does not count it yet. |
 
 **Fix.** `signPayment` repeats a round of gateways that had a temporary failure, for 60 s. `settlePayment` repeats a submission
-at each poll while the answer is `not_caught_up`. The test waits for a later block, and its own requests wait as `signPayment` does.
-With the same pauses, 12 of 12 and 38 of 38 runs then passed.
+at each poll while the answer is `not_caught_up`. The test waits for a later block.
+With the same pauses, 12 of 12 and 38 of 38 runs then passed. In those runs the test also repeated four of its own requests after a
+temporary refusal. That would hide a gateway that refuses without cause, so it was removed again.
 
 **Cost.** With a silent gateway and no other, `signPayment` fails after 60 s instead of 5 s.
 

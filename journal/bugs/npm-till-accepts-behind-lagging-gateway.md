@@ -13,8 +13,22 @@ the local clock, and a slow clock makes a lagging gateway look current.
 that any gateway proves within 3 s. The watcher also leaves a gateway that is 8 s behind a block that it has verified.
 
 **Cost.** One more account proof per gateway and acceptance. A clock that is ahead delays an acceptance by as much, and
-beyond the timeout prevents it. If the clock is behind and every gateway that answers lags too, the till's inputs equal those
-of an earlier moment, so no rule can help.
+beyond the timeout prevents it.
+
+**Open.** Let every gateway deliver each message d seconds late. The till receives the same bytes at the same readings of its clocks
+as in a world without delay, d seconds earlier, in which its clock is d further ahead. The two worlds need different answers:
+
+| clock, if all gateways lag by d | right answer | the equal world without lag | right answer |
+|---|---|---|---|
+| d behind | refuse a payment that was just refunded | correct clock, no refund | accept it |
+| d behind | keep a new client's position | correct clock, position too high | stop |
+| correct | expire invoices by the local clock | clock d ahead | expire them by the blocks |
+| correct | keep a new client's position | clock d ahead, position too high | stop |
+
+A gateway's own clock, as in the `Date` header, does not separate them: it is unsigned, and is delayed too. A gateway that knows of
+its lag already answers `not_caught_up`. Waiting out the largest tolerated clock error of 60 s would delay every acceptance by as
+much, and lagging gateways hide a larger error. Only a fresh value in a final block proves the present, and a till has no key to
+send one.
 
 **Test.** `till.test.js`: "gateways that all lag from the start prove nothing" and "a clock that is behind hides no refund".
 The remainder is `known_issue_clock_that_is_behind_hides_a_refund_from_gateways_that_all_lag`.

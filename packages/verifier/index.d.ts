@@ -11,13 +11,13 @@ export class VerifierError extends Error {
 export interface Options {
   /** The text of the genesis document, from a trusted source. Parsing it in JavaScript would round large integers. */
   genesis: string;
-  /** An earlier result of `getState`. Its settings replace those below. */
+  /** An earlier result of `getState`. Its settings replace `finality` and `maxClockDriftMs`. */
   state?: Bytes;
   /** The accepted certificates. The default is `direct-child`. */
   finality?: "direct-child" | "commit";
   /** How far a header may be ahead of the local clock. The default is 60,000. */
   maxClockDriftMs?: number;
-  /** The address of the key that signs checkpoint files. The default is the genesis document's authority. */
+  /** The address of the key that signs checkpoint files. The default is that of `state`, or else the genesis document's authority. */
   operatorKey?: string;
 }
 
@@ -26,6 +26,7 @@ export interface Status {
   finalized_height: number;
   finalized_hash: string;
   finalized_timestamp_ms: number;
+  slot_duration_ms: number;
   protocol_version: number;
   known_term: number;
   expiry_ms: number;

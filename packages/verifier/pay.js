@@ -38,17 +38,24 @@ export async function importKeyFile(keyFileText) {
   return { publicKey, sign: (message) => crypto.subtle.sign("Ed25519", key, message) };
 }
 
-/** Returns the sender's account and the assets, from blocks that publish every fee that can apply within `validityMs`. */
+/**
+ * Returns the local time, unless a final block shows that the clock is behind.
+ * @param {import("./index.js").LightClient} client
+ */
+const estimateTimeMs = (client) => Math.max(Date.now(), client.getStatus().finalized_timestamp_ms);
+
+/** Returns the expiry, and the sender's account and the assets from blocks that publish every fee that can apply until then. */
 async function fetchTerms(client, gatewayUrl, sender, validityMs) {
   await client.startFromCheckpoint(gatewayUrl);
   const accountBlock = await client.fetchAccount(gatewayUrl, sender);
   // Protocol version 1 has only the assets and the fees of its genesis document.
   const block = client.getStatus().protocol_version >= 2 ? await client.fetchGovernance(gatewayUrl) : accountBlock;
-  const ageMs = Date.now() - block.timestamp_ms;
+  const ageMs = estimateTimeMs(client) - block.timestamp_ms;
   if (ageMs + validityMs >= FEE_NOTICE_MS) {
     throw new VerifierError({ message: `gateway's finalized block is ${ageMs} ms old`, recovery: "change_gateway" });
   }
-  return { account: accountBlock.account, assets: block.governance?.assets ?? [] };
+  const validUntilMs = block.timestamp_ms + ageMs + validityMs;
+  return { account: accountBlock.account, assets: block.governance?.assets ?? [], validUntilMs };
 }
 
 function checkFee(assets, { asset, amount }) {
@@ -67,10 +74,10 @@ export async function signPayment(client, gatewayUrls, signer, { validityMs = DE
     throw new RangeError(`validityMs ${validityMs} is not in 1 to ${MAX_VALIDITY_MS}`);
   }
   const sender = client.formatAddress(signer.publicKey);
-  const { account, assets } = await tryGateways(client, gatewayUrls, (url) => fetchTerms(client, url, sender, validityMs), TERMS_TIMEOUT_MS);
+  const requestTerms = (gatewayUrl) => fetchTerms(client, gatewayUrl, sender, validityMs);
+  const { account, assets, validUntilMs } = await tryGateways(client, gatewayUrls, requestTerms, TERMS_TIMEOUT_MS);
   // The 53 bits of a safe integer never have the prefix of a single-use salt.
   const salt = Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 11n);
-  const validUntilMs = Date.now() + validityMs;
   const fields = { ...payment, reference: payment.reference?.normalize("NFC"), sender, salt, validUntilMs };
   const { message } = client.buildPayment(fields);
   if (!acceptsHighFee) checkFee(assets, payment);

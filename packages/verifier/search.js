@@ -107,12 +107,12 @@ export class ReceiptSearch {
    */
   async #searchGateway(gatewayUrl, ranges) {
     for (const [first, last] of ranges) {
-      let [fromSequence, receipts] = [first, await this.#fetchRetained(gatewayUrl, first, last)];
-      if (receipts.length === 0 && first < last) {
+      let [fromSequence, receipts] = [first, await this.fetchRetained(gatewayUrl, first, last)];
+      if (!receipts?.length && first < last) {
         fromSequence = await this.#client.fetchFirstRetainedSequence(gatewayUrl, { ...this.#stream, fromSequence });
-        if (fromSequence > first && fromSequence <= last) receipts = await this.#fetchRetained(gatewayUrl, fromSequence, last);
+        if (fromSequence > first && fromSequence <= last) receipts = await this.fetchRetained(gatewayUrl, fromSequence, last);
       }
-      if (receipts.length > 0) return { fromSequence, receipts };
+      if (receipts?.length > 0) return { fromSequence, receipts };
     }
     return null;
   }
@@ -121,15 +121,15 @@ export class ReceiptSearch {
    * @param {string | URL} gatewayUrl
    * @param {number} fromSequence
    * @param {number} toSequence
-   * @returns {Promise<Receipt[]>}
+   * @returns {Promise<Receipt[] | null>} `null` if the gateway has pruned `fromSequence`.
    */
-  async #fetchRetained(gatewayUrl, fromSequence, toSequence) {
+  async fetchRetained(gatewayUrl, fromSequence, toSequence) {
     const method = this.#stream.lane === undefined ? "fetchOutgoingReceipts" : "fetchPayments";
     try {
       return (await this.#client[method](gatewayUrl, { ...this.#stream, fromSequence })).slice(0, toSequence + 1 - fromSequence);
     } catch (error) {
       if (error.code !== "pruned") throw error;
-      return [];
+      return null;
     }
   }
 }

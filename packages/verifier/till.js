@@ -11,6 +11,10 @@ const MAX_REFERENCE_SIZE = 64;
 const ACCEPTANCE_TIMEOUT_MS = 15_000;
 /** Time for which an acceptance waits for each gateway's newest block. */
 const NEWEST_BLOCK_TIMEOUT_MS = 3_000;
+/** Time after the start of `followLane` for which a new invoice waits for a count of the lane's payments. */
+const FIRST_COUNT_TIMEOUT_MS = 5_000;
+/** Two blocks after a final one can have commit certificates, and an audit omits its own block. */
+const SETTLEMENT_BLOCK_COUNT = 3;
 /** Time by which a correct local clock can be behind the chain's. */
 const CLOCK_MARGIN_MS = 1_000;
 const POLL_INTERVAL_MS = 25;
@@ -33,6 +37,10 @@ export class Till {
   /** The gateways of `followLane` while it runs. */
   #gatewayUrls = null;
   #waitingAcceptanceCount = 0;
+  #auditedHeight = 0;
+  #provenCount = 0;
+  /** The monotonic time until which `#provenCount` is awaited. */
+  #firstCountDeadline = 0;
 
   constructor(client, { genesis, address, lane, state, saveState }) {
     [this.#client, this.#lane, this.#saveState] = [client, { address: address.toLowerCase(), lane }, saveState];
@@ -66,9 +74,14 @@ export class Till {
     const search = new ReceiptSearch(this.#client, gatewayUrls, { address: this.#lane.address });
     const task = { search, errors: [], isRunning: false, isStopped: false };
     this.#gatewayUrls = gatewayUrls;
+    this.#firstCountDeadline = performance.now() + FIRST_COUNT_TIMEOUT_MS;
+    let updateCount = 0;
     try {
       for await (const update of watchPayments(this.#client, gatewayUrls, { ...this.#lane, ...this.#state.position, isAuditDue })) {
-        const { payments, position, audit, error } = update;
+        const { payments, position, provenCount, audit, error } = update;
+        [this.#provenCount, updateCount] = [provenCount ?? 0, updateCount + 1];
+        // Each update before the first count is the failure of a gateway.
+        if (provenCount !== undefined || updateCount === gatewayUrls.length) this.#firstCountDeadline = 0;
         const records = await this.#changeState((state) => {
           if (this.#client.getStatus().is_frozen) throw new VerifierError({ message: FROZEN_MESSAGE, recovery: "import_checkpoint" });
           state.position = position;
@@ -78,6 +91,7 @@ export class Till {
           return newRecords;
         });
         this.#clock.recordUpdate(update, gatewayUrls.length);
+        this.#auditedHeight = Math.max(this.#auditedHeight, audit?.height ?? 0);
         if (audit && !task.isRunning) this.#searchRefunds(task);
         yield { payments: structuredClone(records), error };
         for (const searchError of task.errors.splice(0)) {
@@ -86,7 +100,7 @@ export class Till {
         }
       }
     } finally {
-      [task.isStopped, this.#gatewayUrls] = [true, null];
+      [task.isStopped, this.#gatewayUrls, this.#firstCountDeadline, this.#provenCount] = [true, null, 0, 0];
       // A frozen state holds the evidence.
       await this.#changeState(() => {});
     }
@@ -147,17 +161,29 @@ export class Till {
     }
     // A payer's transfer is valid until a whole second.
     const expiresMs = expiresInS ? (Math.ceil(this.#clock.estimateTimeMs() / 1000) + expiresInS) * 1000 : null;
-    await this.#changeState((state) => {
+    const isNew = await this.#changeState((state) => {
       this.#checkUnfrozen();
-      if (!state.invoices.some((invoice) => invoice.reference === terms.reference)) {
-        state.invoices.push({ ...terms, expiresMs, status: "open", firstSequence: state.position.fromSequence });
-      }
+      const exists = state.invoices.some((invoice) => invoice.reference === terms.reference);
+      if (!exists) state.invoices.push({ ...terms, expiresMs, status: "open", firstSequence: state.position.fromSequence });
       const invoice = findOpenInvoice(state, reference);
       if (invoice.asset !== terms.asset || invoice.amount !== terms.amount || !invoice.expiresMs !== !expiresMs) {
         throw new InvoiceError(`invoice "${reference}" is already open with other terms`);
       }
+      return !exists;
     });
+    if (isNew) await this.#excludeEarlierPayments(reference);
     return this.getInvoice(reference);
+  }
+
+  /**
+   * A payment that was counted before the caller had the invoice does not keep it from expiring, even if no gateway serves it.
+   * @param {string} reference
+   */
+  async #excludeEarlierPayments(reference) {
+    while (performance.now() < this.#firstCountDeadline) await sleep(POLL_INTERVAL_MS);
+    const firstSequence = this.#provenCount + 1;
+    if (firstSequence <= findInvoice(this.#state, reference).firstSequence) return;
+    await this.#changeState((state) => (findInvoice(state, reference).firstSequence = firstSequence));
   }
 
   getInvoice(text) {
@@ -187,22 +213,22 @@ export class Till {
     return this.getInvoice(reference);
   }
 
-  /** Returns the time of the newest block that a gateway proves before the monotonic `deadline`. */
-  async #fetchNewestTimeMs(deadline) {
+  /** Returns the height of the newest block that a gateway proves before the monotonic `deadline`. */
+  async #fetchNewestHeight(deadline) {
     while (!this.#gatewayUrls && performance.now() < deadline) await sleep(POLL_INTERVAL_MS);
-    let [timeMs, isComplete] = [0, false];
+    let [height, isComplete] = [0, false];
     const requests = (this.#gatewayUrls ?? []).map(async (gatewayUrl) => {
       const block = await this.#client.fetchAccount(gatewayUrl, this.#lane.address);
-      timeMs = Math.max(timeMs, block.timestamp_ms);
+      height = Math.max(height, block.height);
     });
     Promise.allSettled(requests).then(() => (isComplete = true));
     while (!isComplete && performance.now() < deadline) await sleep(POLL_INTERVAL_MS);
-    return timeMs;
+    return height;
   }
 
-  /** Returns why a refund of one of `payments` in a block up to `untilMs` could be unknown. */
-  #findMissingProof(state, payments, untilMs) {
-    if (this.#clock.blockTimeMs <= untilMs) {
+  /** Returns why a refund of one of `payments` in a block up to `untilMs`, or below `minHeight`, could be unknown. */
+  #findMissingProof(state, payments, untilMs, minHeight) {
+    if (this.#clock.blockTimeMs <= untilMs || this.#auditedHeight < minHeight) {
       return "followLane has no proof of a block after this call: its gateways fail or lag, or the local clock is ahead";
     }
     const range = payments.map((payment) => findUnexaminedRange(state, payment)).find(Boolean);
@@ -212,10 +238,11 @@ export class Till {
   async acceptPayments(reference, sequences = [], { timeoutMs = ACCEPTANCE_TIMEOUT_MS } = {}) {
     const startTimeMs = performance.now();
     // An estimate below the local clock can come from gateways that all lag.
-    let untilMs = Math.max(this.#clock.estimateTimeMs(), Date.now() + CLOCK_MARGIN_MS);
+    const untilMs = Math.max(this.#clock.estimateTimeMs(), Date.now() + CLOCK_MARGIN_MS);
+    let minHeight = 0;
     const findRefusal = (state) => {
       this.#checkUnfrozen();
-      return this.#findMissingProof(state, selectPayments(state, reference, sequences), untilMs);
+      return this.#findMissingProof(state, selectPayments(state, reference, sequences), untilMs, minHeight);
     };
     this.#waitingAcceptanceCount += 1;
     try {
@@ -223,7 +250,7 @@ export class Till {
       // It throws for a refusal that no proof can lift.
       findRefusal(this.#state);
       // A local clock that is behind hides the lag of the followed gateway.
-      untilMs = Math.max(untilMs, await this.#fetchNewestTimeMs(startTimeMs + Math.min(timeoutMs, NEWEST_BLOCK_TIMEOUT_MS)));
+      minHeight = (await this.#fetchNewestHeight(startTimeMs + Math.min(timeoutMs, NEWEST_BLOCK_TIMEOUT_MS))) + SETTLEMENT_BLOCK_COUNT;
       while (findRefusal(this.#state) && performance.now() < startTimeMs + timeoutMs) await sleep(POLL_INTERVAL_MS);
     } finally {
       this.#waitingAcceptanceCount -= 1;

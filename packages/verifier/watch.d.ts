@@ -22,15 +22,17 @@ export interface Update {
   payments: Receipt[];
   /** The position after `payments`. Store it with their effect and with the client's state. */
   position: Position;
+  /** The highest number of payments that an account proof has counted, once there is one. */
+  provenCount?: number;
   /** A proof that every payment of a block before `timestampMs` has been yielded, or is in a gap. `arrivalTimeMs` is by `performance.now`. */
-  audit?: { timestampMs: number; arrivalTimeMs: number; outgoingSequence: number; isStale: boolean };
+  audit?: { height: number; timestampMs: number; arrivalTimeMs: number; outgoingSequence: number; isStale: boolean };
   /** Why a gateway was left. */
   error?: VerifierError;
 }
 
 /**
  * Yields each final payment of a lane once, from the first of `gatewayUrls` that works. It throws only if the state is
- * expired or frozen, or an argument is invalid: a `RangeError` if gateways prove fewer payments than precede `fromSequence`.
+ * expired or frozen, or an argument is invalid: a `RangeError` if the payment before `fromSequence` did not exist at the call.
  * Store the client's state then too.
  */
 export function watchPayments(

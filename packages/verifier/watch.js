@@ -1,5 +1,6 @@
 // Follows a lane across gateways. watch.d.ts documents it.
 import { VerifierError } from "./index.js";
+import { PositionCheck } from "./position.js";
 import { MIN_FULL_PAGE_LENGTH, ReceiptSearch, isGatewayError, sleep, subtractRange } from "./search.js";
 
 const POLL_INTERVAL_MS = 500;
@@ -29,10 +30,8 @@ class Watcher {
   #gaps;
   #isAuditDue;
   #gapSearch;
-  #startTimeMs = Date.now();
-  #isPositionProven = false;
-  /** The gateways that have counted fewer payments than precede the position. */
-  #refutingUrls = new Set();
+  #positionCheck;
+  #provenCount;
   /** The search for the payments of gaps that runs in the background. It gets `page` or `error` when it ends. */
   #gapTask = null;
 
@@ -43,6 +42,7 @@ class Watcher {
     [this.#client, this.#gatewayUrls, this.#lane] = [client, gatewayUrls, { address, lane }];
     [this.#maxAgeMs, this.#fromSequence, this.#gaps] = [maxAgeMs, fromSequence, gaps];
     this.#gapSearch = new ReceiptSearch(client, gatewayUrls, this.#lane);
+    this.#positionCheck = new PositionCheck(client, gatewayUrls, this.#lane, fromSequence);
   }
 
   async *watchLane() {
@@ -74,9 +74,7 @@ class Watcher {
     for (let auditTimeMs = 0; ; ) {
       const hasFilledGap = yield* this.#fillGap();
       const fromSequence = this.#fromSequence;
-      // A new payment would hide a position that is too high, so a refutation is decided at the next blocks.
-      const isPositionDisputed = this.#refutingUrls.size > 0 && !this.#isPositionProven;
-      if (performance.now() >= auditTimeMs || isPositionDisputed || this.#isAuditDue()) {
+      if (performance.now() >= auditTimeMs || this.#isAuditDue()) {
         auditTimeMs = performance.now() + AUDIT_INTERVAL_MS;
         yield* this.#auditGateway(gatewayUrl);
       } else {
@@ -97,11 +95,11 @@ class Watcher {
   /** Yields the payments that an account proof counts, and then the audit. The proof also renews the trusting period. */
   async *#auditGateway(gatewayUrl) {
     const { finalized_height: knownHeight, finalized_timestamp_ms: knownTimeMs } = this.#client.getStatus();
-    const { account, timestamp_ms: timestampMs } = await this.#client.fetchAccount(gatewayUrl, this.#lane.address);
+    const { account, height, timestamp_ms: timestampMs } = await this.#client.fetchAccount(gatewayUrl, this.#lane.address);
     const [ageMs, arrivalTimeMs] = [Math.max(Date.now(), knownTimeMs) - timestampMs, performance.now()];
     const counter = account.lanes.find(({ lane }) => lane === this.#lane.lane)?.incoming_sequence ?? 0;
-    // An account proof counts the payments of earlier blocks only, and a new client has not seen those of a stored position.
-    this.#checkPosition(gatewayUrl, counter, knownHeight > 0 && timestampMs > Math.max(knownTimeMs, this.#startTimeMs));
+    await this.#positionCheck.checkAudit(gatewayUrl, { timestampMs, counter, isNewBlock: knownHeight > 0 && timestampMs > knownTimeMs });
+    this.#provenCount = Math.max(this.#provenCount ?? 0, counter);
     // A page can end early at a range that the gateway lacks. The next request then gets `pruned`.
     for (let isShort = false; ; ) {
       const length = yield* this.#readPage(gatewayUrl);
@@ -113,25 +111,10 @@ class Watcher {
     }
     this.#startGapSearch();
     const isStale = ageMs > this.#maxAgeMs;
-    const audit = { timestampMs, arrivalTimeMs, outgoingSequence: account.outgoing_sequence, isStale };
+    const audit = { height, timestampMs, arrivalTimeMs, outgoingSequence: account.outgoing_sequence, isStale };
     // An old block still proves the lane up to its own time.
     if (isStale) throw Object.assign(buildError(`gateway's finalized block is ${ageMs} ms old`), { audit });
     yield { ...this.#buildUpdate([]), audit };
-  }
-
-  /**
-   * Leaves a gateway whose `counter` is below the position. If no other has proven the position by its next turn, it stops.
-   * @param {string | URL} gatewayUrl
-   * @param {number} counter
-   * @param {boolean} isNewBlock Whether the audited block follows the start, and every block that the client had verified.
-   */
-  #checkPosition(gatewayUrl, counter, isNewBlock) {
-    this.#isPositionProven ||= counter + 1 >= this.#fromSequence;
-    if (this.#isPositionProven || !isNewBlock) return;
-    const causes = `fromSequence ${this.#fromSequence} is too high or of another fork, or the gateways lag and the local clock is behind`;
-    if (this.#refutingUrls.has(gatewayUrl)) throw new RangeError(`gateways prove only ${counter} payments: ${causes}`);
-    this.#refutingUrls.add(gatewayUrl);
-    throw buildError(`gateway proves only ${counter} payments before fromSequence ${this.#fromSequence}`);
   }
 
   /** Moves to the lowest payment that one of `prunedUrls` serves, or else past all that they prove to exist. */
@@ -175,7 +158,7 @@ class Watcher {
   }
 
   #buildUpdate(payments) {
-    return { payments, position: { fromSequence: this.#fromSequence, gaps: this.#gaps } };
+    return { payments, position: { fromSequence: this.#fromSequence, gaps: this.#gaps }, provenCount: this.#provenCount };
   }
 }
 

@@ -13,6 +13,8 @@ use crate::payment::{build_payment, format_address};
 pub(crate) struct Session {
     client: LightClient,
     assets: Vec<AssetRecord>,
+    /// The option `operatorKey`. It replaces the key of a restored state, which can have leaked.
+    operator_key: Option<Address>,
 }
 
 #[derive(Deserialize)]
@@ -73,7 +75,7 @@ impl Session {
             operator_key: options.operator_key.or(Some(genesis.authority)),
         };
         let client = LightClient::from_genesis(&genesis).map_err(CallError::from_input)?.with_settings(settings);
-        Ok(Self { client, assets: genesis.assets })
+        Ok(Self { client, assets: genesis.assets, operator_key: options.operator_key })
     }
 
     fn restore_state(&mut self, input: &[u8]) -> Result<Value, CallError> {
@@ -82,7 +84,9 @@ impl Session {
         if chain_id != expected_id {
             return Err(CallError::from_input(format_args!("state is for chain {chain_id}, expected {expected_id}")));
         }
-        self.client = client;
+        let settings = *client.get_settings();
+        let operator_key = self.operator_key.or(settings.operator_key);
+        self.client = client.with_settings(Settings { operator_key, ..settings });
         Ok(self.describe_status())
     }
 
@@ -103,6 +107,7 @@ impl Session {
             "finalized_height": finalized.get_height(),
             "finalized_hash": finalized.get_id().hash,
             "finalized_timestamp_ms": finalized.get_timestamp_ms(),
+            "slot_duration_ms": self.client.get_parameters().slot_duration_ms,
             "protocol_version": finalized.get_header().protocol_version,
             "known_term": self.client.get_known_term(),
             "expiry_ms": self.client.get_expiry_ms(),

@@ -11,14 +11,11 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { LightClient } from "@tilbury/verifier";
 import { importKeyFile, settlePayment, signPayment } from "@tilbury/verifier/pay";
-import { tryGateways } from "../search.js";
 
 const [recipient, gatewayUrl] = process.argv.slice(2);
 const client = await LightClient.create({ genesis: readFileSync("genesis.json", "utf8") });
 const signer = await importKeyFile(readFileSync("payer.key", "utf8"));
 const signDollars = (options) => signPayment(client, [gatewayUrl], signer, { recipient, asset: "USD", amount: "1", ...options });
-/** A gateway that the machine has paused refuses requests until it has caught up. */
-const waitForGateway = (request) => tryGateways(client, [gatewayUrl], request, 120_000);
 
 /** Starts a proxy of the gateway. `editPath` returns the path to request instead, or `null` to deny the request. */
 async function startProxy(context, editPath) {
@@ -41,13 +38,10 @@ async function startProxy(context, editPath) {
  * @param {RegExp} pattern
  */
 async function assertUnknown(proxyUrl, payment, pattern) {
-  const throwLastError = async () => {
-    const errors = [];
-    const { status } = await settlePayment(client, [proxyUrl], payment, { timeoutMs: 1_000, onError: (error) => errors.push(error) });
-    assert.equal(status, "unknown");
-    throw errors.at(-1);
-  };
-  await assert.rejects(waitForGateway(throwLastError), pattern);
+  const errors = [];
+  const { status } = await settlePayment(client, [proxyUrl], payment, { timeoutMs: 1_000, onError: (error) => errors.push(error.message) });
+  assert.equal(status, "unknown");
+  assert.match(errors.at(-1), pattern);
 }
 
 test("the example pays once, although it is killed at each step of storing the payment", () => {
@@ -71,7 +65,7 @@ test("pays an asset that was added after genesis, past a gateway that denies eve
   const { amount, lane, reference } = receipt.transfer;
   assert.deepEqual([status, amount, lane, reference.text], ["paid", { asset: "EUR", value: "2.50" }, 3, "caf\u00e9"]);
   const newClient = await LightClient.create({ genesis: readFileSync("genesis.json", "utf8") });
-  const [payment] = await waitForGateway((url) => newClient.fetchPayments(url, { address: recipient, lane, fromSequence: 1 }));
+  const [payment] = await newClient.fetchPayments(gatewayUrl, { address: recipient, lane, fromSequence: 1 });
   assert.deepEqual(payment.transfer.amount, amount);
 });
 
@@ -84,7 +78,7 @@ test("a lying gateway makes no payment appear paid or expired", async (context) 
   assert.equal((await settlePayment(client, [swappingUrl, gatewayUrl], lostPayment)).status, "expired");
 
   // The audit of a payment that has executed, as after its expiry. An account proof counts it only from the next block on.
-  while ((await waitForGateway((url) => client.fetchAccount(url, paidPayment.sender))).timestamp_ms <= receipt.timestamp_ms);
+  while ((await client.fetchAccount(gatewayUrl, paidPayment.sender)).timestamp_ms <= receipt.timestamp_ms);
   const oldPayment = { ...paidPayment, validUntilMs: lostPayment.validUntilMs };
   const denyProof = (path) => (path.startsWith("/v1/proofs/payment") ? null : path);
   assert.equal((await settlePayment(client, [await startProxy(context, denyProof)], oldPayment)).status, "paid");
@@ -102,6 +96,14 @@ test("signs and submits although its gateway is at first not caught up", async (
   const payment = await signDollars();
   // The gateway's turn does not end, so no later turn submits the payment.
   context.mock.method(performance, "now", () => 0);
+  assert.equal((await settlePayment(client, [gatewayUrl], payment)).status, "paid");
+});
+
+test("pays with a clock that is behind by more than the validity", async (context) => {
+  const { now } = Date;
+  context.mock.method(Date, "now", () => now() - 45_000);
+  const issuer = await importKeyFile(readFileSync("issuer.key", "utf8"));
+  const payment = await signPayment(client, [gatewayUrl], issuer, { recipient, asset: "EUR", amount: "1" });
   assert.equal((await settlePayment(client, [gatewayUrl], payment)).status, "paid");
 });
 

@@ -15,6 +15,7 @@ import { Till } from "@tilbury/verifier/till";
  */
 
 const STEP_MS = 25;
+const SLOT_DURATION_MS = 750;
 const genesis = JSON.stringify({ assets: [{ code: "USD", decimals: 2 }] });
 
 /** @param {object} lane */
@@ -32,7 +33,7 @@ function createClient(lane) {
     return receipts.slice(fromSequence - 1, Math.min(fromSequence + pageLength, ...missing.filter((it) => it > fromSequence)) - 1);
   };
   return {
-    getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, is_frozen: lane.isFrozen }),
+    getStatus: () => ({ chain_id: "c1", finalized_height: 1, finalized_timestamp_ms: finalizedTimeMs, slot_duration_ms: SLOT_DURATION_MS, is_frozen: lane.isFrozen }),
     getState: () => new Uint8Array(),
     startFromCheckpoint: async () => {},
     fetchGovernance: answer(() => ({ governance: { assets: [...JSON.parse(genesis).assets, { code: "EUR", decimals: 2 }] } })),
@@ -41,7 +42,8 @@ function createClient(lane) {
       const timeMs = (lane.stallTimeMs ?? slotStartMs) - 1_500 - lagMs;
       const countReceipts = (receipts) => receipts.filter((it) => it.timestamp_ms < timeMs).length;
       const lanes = [{ lane: 0, incoming_sequence: countReceipts(lane.incoming) }];
-      return { timestamp_ms: timeMs, account: { outgoing_sequence: countReceipts(lane.outgoing), lanes } };
+      const account = { outgoing_sequence: countReceipts(lane.outgoing), lanes };
+      return { height: Math.floor(timeMs / SLOT_DURATION_MS), timestamp_ms: timeMs, account };
     }),
     fetchPayments: answer((it, { fromSequence }) => readPage(lane.incoming, it.missingIncoming, fromSequence, it.pageLength)),
     fetchOutgoingReceipts: answer((it, { fromSequence }) => readPage(lane.outgoing, it.missingOutgoing, fromSequence)),

@@ -12,10 +12,11 @@ async function measureLifetime(till, lane) {
 }
 
 test("each invoice has one outcome, and expires only once the lane is complete", async (context) => {
-  const [{ startTill, payInvoice, advanceTime }, gateway] = [createLane(context), {}];
+  const [{ startTill, payInvoice, advanceTime, waitForResult }, gateway] = [createLane(context), { isDown: true }];
   const [till, references] = [startTill([gateway]), ["a b", "late", "cancelled"]];
   const openInvoice = (reference) => till.openInvoice({ asset: "usd", amount: "5", reference, expiresInS: 60 });
-  const [{ request, expiresMs, status }] = await Promise.all(references.map(openInvoice));
+  const [{ request, expiresMs, status }] = await waitForResult(Promise.all(references.map(openInvoice)));
+  gateway.isDown = false;
   assert.equal(request, `tilbury:til1shop?chain=c1&lane=0&asset=USD&amount=5.00&reference=a%20b&expires_ms=${expiresMs}`);
   await advanceTime(1_000);
   assert.deepEqual([status, till.getInvoice("late").status], ["unknown", "open"]);
@@ -66,7 +67,7 @@ test("neither a lagging gateway nor a stall shortens an invoice", async (context
 test("a busy lane is audited on a slow link, and leaves a gateway that rations payments", async (context) => {
   const { startTill, payInvoice, advanceTime } = createLane(context);
   const tills = [startTill([{ delayMs: 900 }]), startTill([{ delayMs: 3_000, pageLength: 1 }, {}])];
-  for (const till of tills) await till.openInvoice({ asset: "USD", amount: "5", reference: "A", expiresInS: 10 });
+  for (const till of tills) till.openInvoice({ asset: "USD", amount: "5", reference: "A", expiresInS: 10 });
   for (let count = 0; count < 50; count += 1) {
     payInvoice("other", "1.00");
     await advanceTime(500);
@@ -88,10 +89,29 @@ test("payments between gaps arrive, and a hung spare gateway delays no payment",
   }
 });
 
+test("the first invoice of a new till expires although earlier payments are pruned, but not if a later one is", async (context) => {
+  const { startTill, payInvoice, advanceTime, waitForResult } = createLane(context);
+  payInvoice("old", "1.00");
+  const tills = [[1], [1, 2]].map((missingIncoming) => startTill([{ isDown: true }, { missingIncoming }]));
+  await waitForResult(Promise.all(tills.map((till) => till.openInvoice({ asset: "USD", amount: "5", reference: "A", expiresInS: 10 }))));
+  payInvoice("other", "1.00");
+  await advanceTime(20_000);
+  assert.deepEqual(tills.map((till) => till.getInvoice("A").status), ["expired", "unknown"]);
+});
+
+test("a new till opens invoices at once if its gateways are down, and after 5 s if they hang", async (context) => {
+  const { lane, startTill, waitForResult } = createLane(context);
+  for (const [delayMs, expectedDelayS] of [[25, 0], [5_000, 5]]) {
+    const [till, startTimeMs] = [startTill([{ isDown: true, delayMs }, { isDown: true, delayMs }]), lane.timeMs];
+    for (let count = 0; count < 2; count += 1) await waitForResult(till.openInvoice({ asset: "USD", amount: "5" }));
+    assert.equal(Math.floor((lane.timeMs - startTimeMs) / 1000), expectedDelayS);
+  }
+});
+
 test("parked payments are accepted or refunded, and pruning releases nothing again", async (context) => {
   const [{ lane, startTill, payInvoice, refundPayment, advanceTime, waitForResult }, gateway] = [createLane(context), {}];
   const till = startTill([gateway]);
-  await till.openInvoice({ asset: "USD", amount: "10", reference: "A" });
+  await waitForResult(till.openInvoice({ asset: "USD", amount: "10", reference: "A" }));
   payInvoice("A", "4.00");
   payInvoice("other", "1.00");
   await advanceTime(1_000);
@@ -118,7 +138,7 @@ async function parkOverpayment(context, gateways, clockErrorMs = 0, onError = un
   fixture.lane.clockErrorMs = clockErrorMs;
   fixture.payInvoice("old", "20.00");
   const till = fixture.startTill(gateways, undefined, onError);
-  await till.openInvoice({ asset: "USD", amount: "10", reference: "A" });
+  till.openInvoice({ asset: "USD", amount: "10", reference: "A" });
   await fixture.advanceTime(6_000);
   fixture.payInvoice("A", "100.00");
   await fixture.advanceTime(6_000);
@@ -200,6 +220,13 @@ for (const lagMs of [5_000, 30_000]) {
   });
 }
 
+test("a clock that is behind hides no refund that has only a commit certificate", async (context) => {
+  const { lane, refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 5_000 }, {}], -40_000);
+  refundPayment(2, "100.00");
+  lane.outgoing[0].timestamp_ms = lane.timeMs - 200;
+  await assert.rejects(acceptPayment(2), /is resolved/);
+});
+
 // Above 8 s, each audit is stale, so the till also visits the hung gateway, and waits up to 3 s after each round.
 for (const [clockErrorMs, timeoutMs] of [[5_000], [10_000, 25_000]]) {
   test(`a till accepts with a clock that is ${clockErrorMs} ms ahead, beside a dead and a hung gateway`, async (context) => {
@@ -220,31 +247,75 @@ test("a till stops on a chain that has fewer payments than its state", async (co
 });
 
 /**
- * Starts a till at sequence number 2 on an empty lane, makes payment 1 after `delayMs`, and returns the till's errors.
+ * Starts a till at sequence number 2 on an empty lane, and returns its errors. Payment 1 is final after `delayMs`, in a block that
+ * is 1.5 s older. The gateways that are down then start.
  * @param {import("node:test").TestContext} context
  * @param {number} delayMs
+ * @param {{ gateways?: import("./scripted-lane.js").Gateway[], clockErrorMs?: number }} [options]
  */
-async function payBelowPosition(context, delayMs) {
+async function payBelowPosition(context, delayMs, { gateways = [{}, {}, {}], clockErrorMs = 0 } = {}) {
   const [{ lane, startTill, payInvoice, advanceTime }, errors, oldGateway] = [createLane(context), [], {}];
   payInvoice("A", "1.00");
   startTill([oldGateway]);
   await advanceTime(6_000);
-  [oldGateway.isDown, lane.incoming, lane.slotDurationMs] = [true, [], 750];
-  startTill([{}, {}, {}], lane.savedState, (error) => errors.push(error));
+  [oldGateway.isDown, lane.incoming, lane.slotDurationMs, lane.clockErrorMs] = [true, [], 750, clockErrorMs];
+  const till = startTill(gateways, lane.savedState, (error) => errors.push(error));
+  till.openInvoice({ asset: "USD", amount: "1", reference: "B", expiresInS: 1 });
   await advanceTime(delayMs);
-  payInvoice("B", "1.00");
+  ["B", "C"].forEach((reference) => payInvoice(reference, "1.00"));
+  await advanceTime(2_000);
+  for (const gateway of gateways) gateway.isDown = false;
   await advanceTime(30_000);
+  if (errors.length > 0) assert.deepEqual([till.getInvoice("B").status, lane.savedState.position.fromSequence], ["unknown", 2]);
   return errors.join();
 }
 
 test("a refuted position is decided without an audit interval for each gateway", async (context) => {
-  assert.match(await payBelowPosition(context, 9_500), /fromSequence 2 is too high/);
+  assert.match(await payBelowPosition(context, 9_500), /only 0 payments: fromSequence 2 is too high/);
 });
 
-test("known_issue_payment_during_the_first_audits_hides_a_position_that_is_too_high", async (context) => {
-  const errors = await payBelowPosition(context, 1_000);
+for (const [name, options] of [
+  ["during the first audits", {}],
+  ["with a clock that is behind", { clockErrorMs: -30_000 }],
+  ["while the gateway is down", { gateways: [{ isDown: true }] }],
+  ["that the first gateway lacks", { gateways: [{ isDown: true, missingIncoming: [1] }, { isDown: true }] }],
+]) {
+  test(`a payment ${name} hides no position that is too high`, async (context) => {
+    assert.match(await payBelowPosition(context, 1_525, options), /payment 1 follows the start: fromSequence 2 is too high/);
+  });
+}
+
+// Its inputs are those of a correct position and a correct clock, behind gateways that lag by an hour.
+test("known_issue_clock_that_is_ahead_hides_a_high_position_as_if_gateways_all_lag", async (context) => {
+  const errors = await payBelowPosition(context, 9_500, { clockErrorMs: HOUR_MS });
   assert.throws(() => assert.match(errors, /fromSequence 2 is too high/), assert.AssertionError);
 });
+
+for (const [name, gateways, clockErrorMs, isHalted] of [
+  ["an outage", [{}], 0],
+  ["an outage, with a clock that is behind", [{}], -30_000],
+  ["an outage, with a clock that is ahead", [{}], HOUR_MS],
+  ["an outage, in a halt at the payment's block", [{}], 0, true],
+  ["the pruning of its last payment", [{ missingIncoming: [1] }, { delayMs: 5_000, missingIncoming: [1] }], 0],
+  ["a gateway that withholds its last payment", [{ pageLength: 0 }, {}], 0],
+]) {
+  test(`a new client with a correct position continues after ${name}`, async (context) => {
+    const [{ lane, startTill, payInvoice, advanceTime }, oldGateway] = [createLane(context), {}];
+    payInvoice("A", "1.00");
+    if (isHalted) lane.stallTimeMs = lane.timeMs;
+    startTill([oldGateway]);
+    await advanceTime(100);
+    for (const gateway of [oldGateway, ...gateways]) gateway.isDown = true;
+    [lane.clockErrorMs, lane.slotDurationMs] = [clockErrorMs, 750];
+    const till = startTill(gateways, lane.savedState);
+    await advanceTime(10_000);
+    for (const gateway of gateways) gateway.isDown = false;
+    await advanceTime(20_000);
+    payInvoice("B", "1.00");
+    await advanceTime(20_000);
+    assert.deepEqual([till.listPayments().map(({ sequence }) => sequence), till.listGaps()], [[1, 2], []]);
+  });
+}
 
 test("a lagging gateway does not stop a new client with a stored position and a clock that is behind", async (context) => {
   const [{ lane, startTill, payInvoice, advanceTime }, errors] = [createLane(context), []];
@@ -252,7 +323,7 @@ test("a lagging gateway does not stop a new client with a stored position and a 
   startTill([{}]);
   await advanceTime(1_000);
   lane.clockErrorMs = -30_000;
-  startTill([{ lagMs: 20_000 }, {}], lane.savedState, (error) => errors.push(error));
+  startTill([{ lagMs: 20_000, pageLength: 0 }, {}], lane.savedState, (error) => errors.push(error));
   await advanceTime(30_000);
   assert.deepEqual(errors, []);
 });
@@ -296,7 +367,7 @@ test("known_issue_gateways_that_all_lag_stop_a_new_client_whose_clock_is_behind"
   startTill([{}]);
   await advanceTime(1_000);
   lane.clockErrorMs = -30_000;
-  startTill([{ lagMs: 20_000 }, { lagMs: 20_000 }], lane.savedState, (error) => errors.push(error));
+  startTill([{ lagMs: 20_000, pageLength: 0 }, { lagMs: 20_000, pageLength: 0 }], lane.savedState, (error) => errors.push(error));
   await advanceTime(30_000);
   assert.throws(() => assert.doesNotMatch(errors.join(), /fromSequence 2 is too high/), assert.AssertionError);
 });

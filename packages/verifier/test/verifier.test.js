@@ -99,6 +99,15 @@ test("names the recovery of each refusal", async () => {
   await assert.rejects(LightClient.create({ genesis, finalty: "commit" }), { message: /unknown field `finalty`/ });
 });
 
+test("an explicit operatorKey replaces that of a stored state", async () => {
+  const [oldClient, file] = [await LightClient.create({ genesis, operatorKey: operator }), readTestFile("checkpoint-file")];
+  oldClient.verifyCatchUpPage(readTestFile("handoff-page"));
+  const client = await LightClient.create({ genesis, state: oldClient.getState(), operatorKey: merchant });
+  assert.throws(() => client.importCheckpoint(file, client.getStatus().expiry_ms + 1), /sign/);
+  const restoredClient = await LightClient.create({ genesis, state: client.getState() });
+  assert.deepEqual(restoredClient.getStatus(), { ...oldClient.getStatus(), operator_key: merchant });
+});
+
 test("stays frozen across a restart after a conflicting proof", async () => {
   const client = await createCurrentClient();
   assert.equal(client.getConflict(), null);
