@@ -24,6 +24,7 @@ impl Consensus {
             self.apply_quorums();
             let may_sign = !self.is_record_incomplete();
             self.poll_sync_and_signer(may_sign);
+            self.record_own_silence();
             round_deadline_us = may_sign.then(|| self.run_round()).flatten();
             if may_sign {
                 self.cast_votes();
@@ -95,6 +96,7 @@ impl Consensus {
             terms: &self.terms,
             set: self.terms.get_set(round.term),
             is_yielding: self.is_yielding(),
+            skipped_until_us: self.statuses.get_skipped_until_us(),
             execution_us: 1000 * u64::from(self.execution_timer.get_average_ms()),
             is_restored: self.signer.is_restored_round(round.term, round.round),
         }

@@ -14,6 +14,15 @@ impl Consensus {
         self.effects.extend(messages.into_iter().flatten().map(|message| Effect::Send { to, message }));
     }
 
+    /// Lets the round know whether the other seats skip this one. A third of the stake includes an honest backup.
+    pub(super) fn record_own_silence(&mut self) {
+        if !self.statuses.has_announced_signing() {
+            let (now_us, set) = (self.time.monotonic_us, self.terms.get_set(self.rounds.get_id().term));
+            let has_backup = set.is_third(self.peers.sum_reachable_stake(now_us, set, None));
+            self.statuses.record_silence(now_us, has_backup);
+        }
+    }
+
     pub(super) fn send_periodic_messages(&mut self) {
         let is_ranked = self.signer.is_signing(self.rounds.get_id().term) && self.sync.is_caught_up;
         let is_interval_over = self.statuses.start_interval(self.time.monotonic_us);

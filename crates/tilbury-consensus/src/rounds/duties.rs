@@ -34,6 +34,8 @@ pub(crate) struct RoundView<'a> {
     /// The set of the round's term.
     pub(crate) set: &'a TermSet,
     pub(crate) is_yielding: bool,
+    /// The time until which a backup may count this seat as silent, and propose without waiting for it.
+    pub(crate) skipped_until_us: u64,
     /// The time that this node takes to execute a block, on average.
     pub(crate) execution_us: u64,
     /// Whether an earlier process may have signed in the round. It then times out at once.
@@ -120,7 +122,9 @@ impl Planner<'_> {
         let rank_us = self.timeouts.rank_us;
         let build_us = if earlier_count == 1 { (2 * self.view.execution_us).min(rank_us) } else { 0 };
         let due_us = self.start_us + earlier_count.min(MAX_PROPOSAL_DELAY) * rank_us + build_us;
-        self.duties.push(Duty { due_us, action: Action::Propose });
+        if due_us >= self.view.skipped_until_us {
+            self.duties.push(Duty { due_us, action: Action::Propose });
+        }
     }
 
     fn add_ack(&mut self, delay: u64, ack: OwnAck) {

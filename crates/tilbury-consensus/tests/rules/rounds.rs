@@ -56,6 +56,35 @@ fn a_seat_that_becomes_silent_during_the_round_stops_delaying() {
     assert_eq!(node.find_proposal_time_ms(1), Some(1000));
 }
 
+/// Returns the first seat of round 1, whose wait at start ends at `signing_ms`.
+fn start_first_seat(signing_ms: u64, signing_seat_count: usize) -> TestNode {
+    let disk = TestNode::build_disk(LagState::NEW_CHAIN);
+    let mut node = TestNode::load(Some(1), disk, GENESIS_TIME_MS + signing_ms - 3000);
+    node.edit_status = Box::new(move |seat, status| status.is_signing = seat >= SEAT_COUNT - signing_seat_count);
+    node.wait_until(signing_ms - 1);
+    assert_eq!(node.get_status().signing, SigningStatus::Starting);
+    node.wait_until(signing_ms);
+    assert_eq!(node.get_status().signing, SigningStatus::Active);
+    node
+}
+
+#[test]
+fn a_seat_skips_a_proposal_that_is_due_within_t_after_its_silence() {
+    for (signing_ms, expected_ms) in [(250, Some(SLOT_MS)), (500, None), (1000, None)] {
+        let (mut node, block) = (start_first_seat(signing_ms, 3), build_first_block(4));
+        node.wait_until(SLOT_MS + T_MS);
+        node.send_proposal(block.to_proposal(1, None));
+        node.wait_until(4 * SLOT_MS);
+        assert_eq!(node.find_proposal_time_ms(1), expected_ms, "signing from {signing_ms} ms");
+        assert_eq!(node.find_ack_time_ms(&block, 1), expected_ms.is_none().then_some(SLOT_MS + T_MS));
+    }
+}
+
+#[test]
+fn a_seat_proposes_right_after_its_silence_if_less_than_a_third_of_the_stake_signs() {
+    assert_eq!(start_first_seat(1000, 2).find_proposal_time_ms(1), Some(1000));
+}
+
 #[test]
 fn an_accepted_proposal_of_an_earlier_seat_prevents_the_own() {
     let (mut node, block) = (start_first_round(4), build_first_block(1));

@@ -1,6 +1,6 @@
 //! The named scenarios, in virtual time. Every run also checks P1 to P4.
 
-use tilbury_simulator::{Fault, FaultKind, NamedScenario, Report, Scenario, Violation, run_scenario};
+use tilbury_simulator::{Fault, FaultKind, NamedScenario, Report, Scenario};
 
 use crate::{assert_p99_within, build_fault, build_height_trigger, run_passing_scenario};
 
@@ -77,15 +77,5 @@ fn five_seats_with_slow_disks_yield_their_turns() {
 fn recovers_from_a_partition_and_from_a_power_loss_at_the_handoff() {
     for name in ["partition-at-handoff", "power-loss-at-handoff"] {
         assert_eq!(run_named(name).fault_count, 1, "{name}");
-    }
-}
-
-/// Once this seed passes, `scripts/check-simulation` must run it again.
-#[test]
-#[should_panic(expected = "known issue: finality stalled beyond the limit")]
-fn known_issue_returning_proposer_and_its_backup_exceed_the_stall_limit() {
-    if let Err(failure) = run_scenario(&NamedScenario::find("outages").unwrap().build(17), None) {
-        assert!(matches!(failure.violation, Violation::FinalityStalled { bound_ms: 3800, .. }), "{failure}");
-        panic!("known issue: finality stalled beyond the limit: {failure}");
     }
 }
