@@ -10,6 +10,6 @@ money back on the new chain.
 **Fix.** It also executes the stored blocks that the state record shows as decided or committed, and ends at the highest by
 default.
 
-**Cost.** None.
+**Cost.** Other clients [cannot receive those payments](export-kept-payments-that-no-client-received.md).
 
 **Test.** `export_includes_the_last_block_whose_commit_certificate_the_gateway_has_served`.

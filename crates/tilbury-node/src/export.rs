@@ -5,18 +5,20 @@ use std::fs::File;
 
 use tilbury_ledger::{ExportedState, Ledger};
 use tilbury_replica::LedgerJobError;
-use tilbury_storage::{RecoveredLog, StoredBlock};
-use tilbury_types::Height;
+use tilbury_storage::StoredBlock;
+use tilbury_types::{Height, Receipt};
 
-use crate::state_record::decode_records;
+use crate::state_record::UnfinalizedChain;
 use crate::{ChainWriter, NodeConfig, NodeError, read_genesis_file};
 
 /// Returns the state after the block at `height`, or after the last one that is final, committed or decided. It executes
 /// the blocks from the newest snapshot at or below that height, or from genesis.
 ///
+/// It also returns the receipts of the blocks above the node's finalized one, which no client may have received.
+///
 /// # Errors
 /// Returns [`NodeError`] if the node is running, or its data directory lacks a snapshot or a block that is needed.
-pub fn export_state(config: &NodeConfig, height: Option<Height>) -> Result<ExportedState, NodeError> {
+pub fn export_state(config: &NodeConfig, height: Option<Height>) -> Result<(ExportedState, Vec<Receipt>), NodeError> {
     let (genesis, directory) = (read_genesis_file(&config.genesis_file)?, &config.data_directory);
     if !directory.join("blocks").is_dir() {
         return Err(NodeError::from_file(directory, "the directory holds no chain"));
@@ -24,13 +26,17 @@ pub fn export_state(config: &NodeConfig, height: Option<Height>) -> Result<Expor
     let (writer, recovered) = ChainWriter::open(directory, &genesis, config.storage.segment_bytes)?;
     let (blocks, snapshots) = (&writer.stores.blocks, &writer.stores.snapshots);
     let retained_range = blocks.get_retained_range().unwrap_or(Height(1)..=Height(0));
-    let decided_blocks = list_decided_blocks(&recovered)?;
-    let end_height = decided_blocks.keys().copied().fold(*retained_range.end(), Height::max);
-    let last_height = height.unwrap_or(end_height);
+    let (mut unfinalized_chain, _) = UnfinalizedChain::read_signer_directory(config, genesis.compute_chain_id())?;
+    unfinalized_chain.add_log(recovered)?;
+    let (decided_blocks, finalized_height) = (list_decided_blocks(&unfinalized_chain), *retained_range.end());
+    let decided_height = unfinalized_chain.record.find_decided_block().map_or(Height(0), |block| block.height);
+    let last_height = height.unwrap_or(decided_height.max(finalized_height));
     let read_block = |height: Height| {
         let first_height = retained_range.start();
         let reason = || {
-            format!("block {height} is needed, but the directory has the final blocks {first_height} to {end_height}")
+            format!(
+                "block {height} is needed, but the directory has the final blocks {first_height} to {finalized_height}"
+            )
         };
         let stored = blocks.read_stored_block(height)?.or_else(|| decided_blocks.get(&height).copied().cloned());
         stored.ok_or_else(|| NodeError::from_file(directory, reason()))
@@ -61,19 +67,24 @@ pub fn export_state(config: &NodeConfig, height: Option<Height>) -> Result<Expor
             return Err(snapshot_error.unwrap_or_else(|| NodeError::from_file(directory, reason)));
         }
     };
+    let mut unfinalized_receipts = Vec::new();
     for height in (first_height.0..=last_height.0).map(Height) {
         let StoredBlock { block, batches } = read_block(height)?;
-        let result = ledger.execute_block(&block, &batches).and_then(|executed| ledger.finalize(&executed.id.hash));
-        result.map_err(|cause| LedgerJobError { height, cause })?;
+        let to_error = |cause| LedgerJobError { height, cause };
+        let executed = ledger.execute_block(&block, &batches).map_err(to_error)?;
+        ledger.finalize(&executed.id.hash).map_err(to_error)?;
+        if height > finalized_height {
+            let receipts = &executed.receipts;
+            unfinalized_receipts.extend((0..receipts.len()).map(|index| receipts.decode_receipt(index)));
+        }
     }
-    Ok(ledger.get_finalized_state().export_state())
+    Ok((ledger.get_finalized_state().export_state(), unfinalized_receipts))
 }
 
 /// Returns the blocks above the finalized one that the state record decides. Clients may hold their commit certificates.
-fn list_decided_blocks(recovered: &RecoveredLog) -> Result<BTreeMap<Height, &StoredBlock>, NodeError> {
-    let find_block =
-        |hash| recovered.unfinalized_blocks.iter().find(|stored| stored.block.header.compute_hash() == hash);
-    let decided = decode_records(&recovered.state)?.find_decided_block().and_then(|block| find_block(block.hash));
+fn list_decided_blocks(chain: &UnfinalizedChain) -> BTreeMap<Height, &StoredBlock> {
+    let find_block = |hash| chain.blocks.iter().find(|stored| stored.block.header.compute_hash() == hash);
+    let decided = chain.record.find_decided_block().and_then(|block| find_block(block.hash));
     let branch = std::iter::successors(decided, |stored| find_block(stored.block.header.parent_hash));
-    Ok(branch.map(|stored| (stored.block.header.height, stored)).collect())
+    branch.map(|stored| (stored.block.header.height, stored)).collect()
 }

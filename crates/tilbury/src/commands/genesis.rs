@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tilbury_api::format_amount;
+use tilbury_api::{ReceiptView, format_amount};
 use tilbury_ceremony::{Ceremony, encode_exported_state, verify_genesis};
 use tilbury_client::{read_small_file, write_file_atomically};
 use tilbury_ledger::InitialState;
 use tilbury_node::{NodeConfig, export_state};
-use tilbury_types::{Amount, AssetRecord, Domain, Genesis, GenesisValidator, Height, Stake, hash_bytes};
+use tilbury_types::{Amount, AssetRecord, Domain, Genesis, GenesisValidator, Height, Receipt, Stake, hash_bytes};
 
 use super::client_arguments::GenesisArguments;
 use super::operator_arguments::{EndpointArguments, parse_stake};
@@ -146,7 +146,13 @@ fn write_with_backup(path: &Path, bytes: &[u8], output: Output) -> anyhow::Resul
 
 fn write_export(config_path: &Path, height: Option<Height>, path: &Path, output: Output) -> anyhow::Result<()> {
     check_output_path("--output", path, &[("--config", Some(config_path))])?;
-    let state = export_state(&NodeConfig::read_file(config_path)?, height)?;
+    let (state, unfinalized_receipts) = export_state(&NodeConfig::read_file(config_path)?, height)?;
+    write_unfinalized_receipts(
+        &path.with_added_extension("unfinalized.jsonl"),
+        &state.assets,
+        &unfinalized_receipts,
+        output,
+    )?;
     let bytes = encode_exported_state(&state);
     write_output_file("--output", path, &bytes)?;
     let (block, balance_count) = (state.block, state.initial_state.allocations.len());
@@ -157,9 +163,35 @@ fn write_export(config_path: &Path, height: Option<Height>, path: &Path, output:
         block.height,
         block.hash
     );
-    let result =
-        json!({ "chain_id": state.chain_id, "block": block, "balance_count": balance_count, "state_hash": state_hash });
+    let result = json!({
+        "chain_id": state.chain_id, "block": block, "balance_count": balance_count, "state_hash": state_hash,
+        "unfinalized_receipt_count": unfinalized_receipts.len(),
+    });
     output.print_result(&result, text)
+}
+
+/// Replaces `path` with one line per receipt. The exported balances include these, but no chain will prove them final.
+fn write_unfinalized_receipts(
+    path: &Path,
+    assets: &[AssetRecord],
+    receipts: &[Receipt],
+    output: Output,
+) -> anyhow::Result<()> {
+    let mut lines = Vec::new();
+    for receipt in receipts {
+        serde_json::to_writer(&mut lines, &ReceiptView::new(assets, receipt))?;
+        lines.push(b'\n');
+    }
+    write_output_file("--output", path, &lines)?;
+    if !receipts.is_empty() {
+        output.print_warning(format!(
+            "the state includes {} transactions that this node has not finalized, so terminals and bridges may not have \
+             received them. Give each recipient its lines of {}",
+            receipts.len(),
+            path.display()
+        ));
+    }
+    Ok(())
 }
 
 fn read_registration(path: &Path, ceremony: &Ceremony) -> anyhow::Result<GenesisValidator> {

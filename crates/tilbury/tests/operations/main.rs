@@ -20,5 +20,6 @@ mod staking;
 mod startup;
 mod statements;
 mod stored_formats;
+mod unfinalized_export;
 #[path = "../client_commands/workspace.rs"]
 mod workspace;

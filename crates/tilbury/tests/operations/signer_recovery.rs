@@ -118,7 +118,7 @@ fn chain_continues_from_a_certified_block_that_only_a_lost_log_held() {
 }
 
 /// Leaves the log of a stopped gateway as release 0.2.0 wrote it, so that only the validators can supply a certificate.
-fn erase_state_record(workspace: &Workspace, node: &Node) {
+pub(crate) fn erase_state_record(workspace: &Workspace, node: &Node) {
     let genesis = read_genesis_file(&workspace.get_path("genesis.json")).unwrap();
     let (mut writer, _) = ChainWriter::open(&node.get_path("data"), &genesis, 1 << 30).unwrap();
     writer.log.append_state(b"STR2\0\0\0\0").unwrap();
