@@ -4,7 +4,7 @@ use tilbury_simulator::DamagedFiles::{All, Signer};
 use tilbury_simulator::Direction::{Both, Inbound, Outbound};
 use tilbury_simulator::DiskDamage::{Rollback, Wipe};
 use tilbury_simulator::FaultKind::{ClockOffset, Crash, Partition};
-use tilbury_simulator::{DiskDamage, EventLog, Fault, Scenario, Strategy, Trigger, Violation, run_scenario};
+use tilbury_simulator::{DiskDamage, EventLog, Fault, Scenario, Strategy, Trigger, run_scenario};
 use tilbury_types::Term;
 
 use crate::{SEAT_COUNT, build_fault, build_height_trigger, run_passing_scenario, run_variants};
@@ -136,18 +136,18 @@ fn clocks_that_are_briefly_4_hours_ahead_have_no_lasting_effect() {
     assert_eq!((report.block_count, report.yield_count), (report.slot_count, 0), "{report}");
 }
 
-/// To the restarted seats, this is an outage of 56 s after which a few peers have a slow clock.
+/// To the restarted seats, this is an outage of 4 hours after which a few peers have a slow clock.
 #[test]
-#[should_panic(expected = "known issue: the chain waits for a future slot")]
+#[should_panic(expected = "known issue: a block of a future slot is proven")]
 fn known_issue_clock_step_during_a_restart_of_a_quorum_halts_the_chain() {
     let mut scenario = Scenario { swap_count: 0, ..Scenario::new(0, 4) };
     scenario.faults = vec![
         build_fault(build_height_trigger(4), 1000, 0..3, Crash(DiskDamage::None)),
-        build_fault(build_height_trigger(4), 10_000, 0..3, ClockOffset(55_000)),
+        build_fault(build_height_trigger(4), 10_000, 0..3, ClockOffset(4 * 3_600_000)),
     ];
     if let Err(failure) = run_scenario(&scenario, None) {
-        assert!(matches!(failure.violation, Violation::FinalityStalled { .. }), "{failure}");
-        panic!("known issue: the chain waits for a future slot: {failure}");
+        assert!(failure.to_string().contains("more than 60000 ms after now_ms"), "{failure}");
+        panic!("known issue: a block of a future slot is proven: {failure}");
     }
 }
 
