@@ -89,8 +89,12 @@ impl Staking {
         let set = &self.validator_set;
         let exceeds_third = |stake: u128| 3 * stake > u128::from(set.get_total_stake().0);
         let seated_stake = set.sum_stake(BTreeSet::from_iter(vote_keys.iter().filter_map(|key| set.find_seat(key))));
-        let unseated_keys = vote_keys.iter().filter(|key| set.find_seat(key).is_none());
-        let owners = BTreeSet::from_iter(unseated_keys.map(|key| self.get_key_record(key).owner));
+        let unseated_keys =
+            vote_keys.iter().filter(|key| set.find_seat(key).is_none()).map(|key| self.get_key_record(key));
+        // A key that has never had a seat deceives no client, and is no longer slashable once its owner replaces it.
+        let retired_keys =
+            unseated_keys.filter(|record| record.last_seated_term.is_some_and(|it| it < self.open_term.term));
+        let owners = BTreeSet::from_iter(retired_keys.map(|record| record.owner));
         let max_weight = set.get_seats().iter().map(|seat| seat.stake).max().unwrap_or_default();
         let weights = owners.iter().map(|owner| self.get_candidate(owner).sum_slashable_stake().min(max_weight));
         // The former set can have had much smaller stakes.

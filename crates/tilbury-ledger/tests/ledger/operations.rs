@@ -5,7 +5,7 @@ use tilbury_ledger::OperationRejection::{
     TooManyFenceNonces, UnknownKey,
 };
 use tilbury_ledger::fixture::derive_authority_key;
-use tilbury_types::StakingAction::{Unbond, Unjail, Withdraw};
+use tilbury_types::StakingAction::{Bond, Unbond, Unjail, Withdraw};
 use tilbury_types::{
     BlockId, BlsPublicKey, BlsSignature, Checkpoint, CommitVote, Evidence, Hash, Height, MAX_BLOCK_OPERATION_COUNT,
     Operation, ResultCode, STAKING_ASSET, SignedStatement, Slot, Stake, Statement, Term, Vote, encode,
@@ -129,6 +129,13 @@ fn false_checkpoint_of_a_past_or_future_term_slashes_its_signers() {
         assert_block_applies(&mut chain, evidence);
     }
     assert_eq!(get_jailed_owners(&chain), [0, 3, 6]);
+
+    let (chain, past_checkpoint) = create_chain_with_retired_keys(1001);
+    for checkpoint in [past_checkpoint, Checkpoint { term: Term(900), ..chain.get_checkpoint(1) }] {
+        let (mut chain, evidence) = (chain.clone(), chain.sign_false_checkpoint(&[0, 1, 2], checkpoint));
+        assert_applies(&mut chain, evidence);
+        assert_eq!(get_jailed_owners(&chain), [0, 1, 2]);
+    }
 }
 
 /// Returns a chain on which the keys 0 to 5 have equal seats, and a checkpoint of another fork.
@@ -139,27 +146,54 @@ fn create_forked_chain() -> (TestChain, Checkpoint) {
     (chain, checkpoint)
 }
 
+/// As [`create_forked_chain`], but the keys 0 to 2 have lost their seats, and the keys 3 to 8 each have `seat_stake`.
+fn create_chain_with_retired_keys(seat_stake: u64) -> (TestChain, Checkpoint) {
+    let mut builder = describe_network(6, 3);
+    builder.stakes = [1000, 1000, 1000, 1000, 1000, 1000, 1, 1, 1].map(Stake).into();
+    let mut chain = TestChain::from_builder(&builder);
+    for (index, stake) in builder.stakes.iter().enumerate().skip(3) {
+        assert_eq!(chain.execute_action(index, Bond(Stake(seat_stake - stake.0))), ResultCode::SUCCESS);
+    }
+    chain.advance_to(42);
+    let checkpoint = Checkpoint { root_slot: Slot(1), ..chain.get_checkpoint(1) };
+    (chain, checkpoint)
+}
+
 #[test]
 fn nodes_propose_a_false_checkpoint_only_against_a_retired_quorum() {
-    let (mut chain, checkpoint) = create_forked_chain();
-    for key_indices in [&[0, 1, 2, 3, 4][..], &[0, 1, 2, 6, 7, 8], &[0], &[6], &[0, 1, 6, 7]] {
+    let (mut chain, checkpoint) = create_chain_with_retired_keys(1001);
+    for key_indices in [&[3, 4, 6, 7, 8][..], &[0, 1, 2, 6, 7, 8], &[0], &[6], &[0, 1, 6, 7]] {
         let evidence = chain.sign_false_checkpoint(key_indices, checkpoint);
         assert_eq!(chain.ledger.check_operation(&evidence), Err(PossibleFork), "{key_indices:?}");
     }
-    let [forged, extended] = [[0, 1, 6, 7, 8], [2, 3, 6, 7, 8]].map(|it| chain.sign_false_checkpoint(&it, checkpoint));
+    let [forged, extended] = [[0, 1, 2, 6, 7], [0, 1, 2, 3, 8]].map(|it| chain.sign_false_checkpoint(&it, checkpoint));
     assert_applies(&mut chain, forged);
-    assert_eq!(get_jailed_owners(&chain), [0, 1, 6, 7, 8]);
+    assert_eq!(get_jailed_owners(&chain), [0, 1, 2, 6, 7]);
     // Keys that are slashed already would risk nothing by adding their signatures to honest ones.
     assert_eq!(chain.ledger.check_operation(&extended), Err(PossibleFork));
 }
 
 #[test]
 fn nodes_propose_a_false_checkpoint_of_a_former_set_with_small_stakes() {
-    let mut builder = describe_network(4, 3);
-    builder.stakes[..4].fill(Stake(100_000_000));
-    let mut chain = TestChain::from_builder(&builder);
-    let evidence = chain.sign_false_checkpoint(&[4, 5, 6], Checkpoint { term: Term(9), ..chain.get_checkpoint(0) });
+    let (mut chain, checkpoint) = create_chain_with_retired_keys(100_000);
+    let evidence = chain.sign_false_checkpoint(&[0, 1, 2], checkpoint);
     assert_applies(&mut chain, evidence);
+}
+
+#[test]
+fn keys_that_never_had_a_seat_make_no_evidence_of_honest_signatures() {
+    let (mut chain, checkpoint) = create_forked_chain();
+    // The owners 3 to 5 have caused the fork. Their keys 13 to 15 are replaced, and so cannot be slashed.
+    for (owner_index, key_index) in (3..6).flat_map(|index| [(index, index + 10), (index, index + 20)]) {
+        assert_eq!(
+            chain.execute_action(owner_index, chain.build_rotation(owner_index, key_index)),
+            ResultCode::SUCCESS
+        );
+    }
+    for key_indices in [[0, 1, 13, 14, 15], [0, 1, 23, 24, 25], [0, 1, 6, 7, 8]] {
+        let evidence = chain.sign_false_checkpoint(&key_indices, checkpoint);
+        assert_eq!(chain.ledger.check_operation(&evidence), Err(PossibleFork), "{key_indices:?}");
+    }
 }
 
 #[test]
