@@ -48,6 +48,7 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::TRANSACTION, get(transactions::get_transaction))
         .route(paths::TRANSACTION_LOOKUP, post(transactions::look_up_transactions))
         .route(paths::FINALITY_PROOF, get(proofs::get_finality_proof))
+        .route(paths::ANCESTRY_PROOF, get(proofs::get_ancestry_proof))
         .route(paths::PAYMENT_PROOF, get(proofs::get_payment_proof))
         .route(paths::RECEIPT_PROOFS, get(proofs::get_receipt_proofs))
         .route(paths::ACCOUNT_PROOF, get(proofs::get_account_proof))
@@ -61,7 +62,6 @@ pub(super) fn build_router(state: Arc<GatewayState>) -> Router {
         .route(paths::SEATS, get(chain::get_seats))
         .route(paths::GENESIS, get(chain::get_genesis))
         .route(paths::OPENAPI, get(openapi::get_document))
-        .route(paths::ANCESTRY_PROOF, get(proofs::get_ancestry_proof))
         // A set change is valid at any age, and a client checks the timestamp of a page's head.
         .route(paths::HANDOFF_PROOF, get(proofs::get_handoff_proof))
         .route(paths::VALIDATOR_SET, get(chain::get_validator_set))

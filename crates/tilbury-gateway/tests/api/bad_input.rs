@@ -87,7 +87,8 @@ async fn gateway_that_is_not_caught_up_refuses_to_answer_as_current() {
     chain.node.is_caught_up.store(false, Ordering::Relaxed);
     assert!(!chain.get_json::<Status>(paths::STATUS).await.is_caught_up);
     let transaction_path = paths::fill_path(paths::TRANSACTION, TransactionId::ZERO);
-    for path in [paths::FINALITY_PROOF, paths::VALIDATORS, paths::SUBSCRIPTION, &transaction_path] {
+    let ancestry_path = paths::fill_path(paths::ANCESTRY_PROOF, 1);
+    for path in [paths::FINALITY_PROOF, paths::VALIDATORS, paths::SUBSCRIPTION, &transaction_path, &ancestry_path] {
         assert_eq!(chain.get_error_code(path).await, ErrorCode::NotCaughtUp, "{path}");
     }
     let refusal = send_request(chain.build_binary_post(paths::TRANSACTIONS, vec![0; 4])).await.unwrap_err();
