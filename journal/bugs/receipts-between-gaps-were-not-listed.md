@@ -17,7 +17,7 @@ block, under the key of a window of 1,024 heights, and the gateway probes the wi
 
 **Cost:** Up to 2,048 index searches per retained range, and one per 1,024 of its blocks. 16 bytes per block for each long stream in
 it. Index files have format 2. An upgrade keeps those of format 1, because rebuilding all would read the whole log. One is rebuilt in
-the background when a search by window needs it, and that search fails meanwhile.
+the background when a search by window needs it, and that search [reads the buckets meanwhile](stream-range-failed-during-an-index-rebuild.md).
 
 **Test:** `stream_range_lists_the_receipts_between_gaps`, `stream_range_lists_a_short_range_of_a_long_stream` and
 `run_of_format_1_serves_look_ups_and_is_rebuilt_for_a_search_by_window`.
@@ -27,4 +27,4 @@ answer needs the extra entry for every stream, and a rebuild of every index at t
 The second fix searched the windows first, and treated a file of format 1 as damaged. A model tester then got errors from an intact
 store of 0.2.0, and stopped a gateway with one request, because the rebuild reached a corrupt receipt. Now the sample comes first, and
 such a rebuild keeps the old file: `run_of_format_1_answers_a_search_that_its_buckets_decide` and
-`corrupt_receipt_below_a_run_of_format_1_does_not_stop_the_store`.
+`run_of_format_1_answers_although_a_corrupt_receipt_prevents_its_rebuild`.

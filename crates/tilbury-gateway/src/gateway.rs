@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 
 use tilbury_client::{GatewayConfigError, GatewayPool};
-use tilbury_node::ChainEvent;
+use tilbury_node::{ChainEvent, GatewayRole};
 use tilbury_storage::StorageError;
 use tilbury_types::{Genesis, Height};
 use tokio::runtime::Runtime;
@@ -20,7 +20,7 @@ use crate::fork_check::ForkCheck;
 use crate::http::GatewayState;
 use crate::imported_stores::ImportedStores;
 use crate::limits::Limits;
-use crate::prover::{ProofCaches, Prover};
+use crate::prover::{ProofCaches, Prover, check_heights};
 use crate::push::{Dispatcher, SubscriberRegistry};
 use crate::receipt_archive::ReceiptArchive;
 use crate::receipt_importer::ReceiptImporter;
@@ -58,7 +58,7 @@ pub enum GatewayError {
     Stopped,
 }
 
-/// A running gateway. Open it, start the node with [`Gateway::get_event_sender`], then call [`Gateway::serve`].
+/// A running gateway. Open it, start the node with [`Gateway::create_role`], then call [`Gateway::serve`].
 pub struct Gateway {
     config: GatewayConfig,
     genesis: Arc<Genesis>,
@@ -73,6 +73,7 @@ pub struct Gateway {
     /// Dropping it stops the importer.
     importer_guard: Option<oneshot::Sender<()>>,
     events: mpsc::Sender<ChainEvent>,
+    is_listening: Arc<AtomicBool>,
     is_stopping: Arc<AtomicBool>,
     /// The results of the receipt writer and of the importer.
     thread_results: mpsc::Receiver<Result<(), GatewayError>>,
@@ -151,6 +152,7 @@ impl Gateway {
             imported_stores,
             importer_guard: None,
             events,
+            is_listening: Arc::default(),
             is_stopping,
             thread_results,
             result_sender: Some(result_sender),
@@ -161,6 +163,18 @@ impl Gateway {
     /// Returns the channel on which the node reports its blocks.
     pub fn get_event_sender(&self) -> mpsc::Sender<ChainEvent> {
         self.events.clone()
+    }
+
+    /// Returns the argument of [`tilbury_node::start_node`] that connects the node to this gateway.
+    pub fn create_role(&self) -> GatewayRole {
+        let (is_listening, tips, fork_check) = (self.is_listening.clone(), self.tips.clone(), self.fork_check.clone());
+        GatewayRole {
+            events: self.get_event_sender(),
+            receipt_retention_ms: self.config.get_retention(&self.genesis.parameters).max_age_ms.unwrap_or(u64::MAX),
+            is_serving: Arc::new(move |node_height| {
+                is_listening.load(Ordering::Relaxed) && check_heights(&tips, &fork_check, node_height).is_ok()
+            }),
+        }
     }
 
     /// Starts to serve clients, and returns the listening address.
@@ -207,7 +221,9 @@ impl Gateway {
         self.server = Some(ServerRuntime(Some(runtime)));
         let _runtime_context = handle.enter();
         let address = self.config.listen_address;
-        http::start_server(address, state).map_err(|error| GatewayError::Listen(address, error))
+        let address = http::start_server(address, state).map_err(|error| GatewayError::Listen(address, error))?;
+        self.is_listening.store(true, Ordering::Relaxed);
+        Ok(address)
     }
 
     fn start_importer(&mut self, node: &dyn ChainNode) -> Result<(), GatewayError> {
@@ -249,6 +265,7 @@ impl Gateway {
 
     /// Closes all client connections, so that clients fail over without waiting for a timeout.
     pub fn stop_serving(&mut self) {
+        self.is_listening.store(false, Ordering::Relaxed);
         self.server = None;
     }
 

@@ -34,6 +34,7 @@ pub mod receipt_store;
 mod receipt_writer;
 mod recent_blocks;
 mod store_identity;
+mod stream_search;
 mod telemetry;
 mod websocket;
 

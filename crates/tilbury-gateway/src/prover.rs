@@ -21,6 +21,7 @@ use crate::limits::Limits;
 use crate::read_queue::ReadQueue;
 use crate::receipt_archive::{ArchiveReader, ReceiptArchive};
 use crate::receipt_store::BlockReceiptProofs;
+use crate::stream_search::StreamSearch;
 
 /// Number of blocks by which the gateway may trail its node's finalized height and still answer as current.
 const MAX_EVENT_LAG: u64 = 8;
@@ -175,25 +176,37 @@ pub(crate) struct StreamPage {
     pub(crate) is_last: bool,
 }
 
+fn report_syncing(height: Height) -> Failure {
+    Failure::new(ErrorCode::NotCaughtUp, format!("gateway is syncing, at finalized height {height}"))
+}
+
+/// Refuses while the finalized `height` is below the stored receipts, which may then be of another fork.
+fn check_required_height(fork_check: &ForkCheck, height: Height) -> Result<()> {
+    let required_height = fork_check.required_height;
+    if height >= required_height {
+        return Ok(());
+    }
+    let message = format!("gateway is at finalized height {height}, below its receipts of height {required_height}");
+    Err(Failure::new(ErrorCode::NotCaughtUp, message))
+}
+
+/// Refuses while `tips` trail the finalized `node_height` or the stored receipts.
+pub(crate) fn check_heights(tips: &ChainTips, fork_check: &ForkCheck, node_height: Height) -> Result<()> {
+    let height = tips.get_finalized_height();
+    if node_height.0 > height.0 + MAX_EVENT_LAG {
+        return Err(report_syncing(height));
+    }
+    check_required_height(fork_check, height)
+}
+
 impl Prover {
     /// Refuses to answer as current while the node is syncing or its events are not processed.
     pub(crate) fn check_caught_up(&self) -> Result<()> {
-        let (progress, height) = (self.node.get_progress(), self.tips.get_finalized_height());
-        if progress.is_caught_up && progress.finalized_height.0 <= height.0 + MAX_EVENT_LAG {
-            return self.check_required_height(height);
+        let progress = self.node.get_progress();
+        if !progress.is_caught_up {
+            return Err(report_syncing(self.tips.get_finalized_height()));
         }
-        Err(Failure::new(ErrorCode::NotCaughtUp, format!("gateway is syncing, at finalized height {height}")))
-    }
-
-    /// Refuses while the finalized `height` is below the stored receipts, which may then be of another fork.
-    fn check_required_height(&self, height: Height) -> Result<()> {
-        let required_height = self.fork_check.required_height;
-        if height >= required_height {
-            return Ok(());
-        }
-        let message =
-            format!("gateway is at finalized height {height}, below its receipts of height {required_height}");
-        Err(Failure::new(ErrorCode::NotCaughtUp, message))
+        check_heights(&self.tips, &self.fork_check, progress.finalized_height)
     }
 
     /// Returns whether the finalized block is so old that clients count this gateway as stale.
@@ -266,7 +279,7 @@ impl Prover {
         read: impl FnOnce(&mut ArchiveReader, Arc<Tip>) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let tip = self.tips.wait_for_receipts(&self.tips.readable_height).await?;
-        self.check_required_height(tip.header.height)?;
+        check_required_height(&self.fork_check, tip.header.height)?;
         let (source, fork_check, history) = (self.receipts.clone(), self.fork_check.clone(), self.get_history());
         let check_and_read = move || {
             let mut reader = source.create_reader(tip.header.height);
@@ -318,10 +331,15 @@ impl Prover {
         self.tips.wait_for_tip(FinalityMode::DirectChild, counted_height).await?;
         self.tips.wait_for_receipts(&self.tips.stored_height).await?;
         let missing_ranges = self.list_missing_ranges();
-        let search = move |reader: &mut ArchiveReader, _| {
-            Ok(reader.find_stream_range(&stream, last_sequence, &missing_ranges)?)
+        let start_search = move |reader: &mut ArchiveReader, _| {
+            Ok(StreamSearch::start(reader, stream, last_sequence, &missing_ranges)?)
         };
-        self.read_receipts(&self.limits.lookup_reads, search).await
+        let mut search = self.read_receipts(&self.limits.lookup_reads, start_search).await?;
+        while !search.is_complete() {
+            let run_step = move |reader: &mut ArchiveReader, _| Ok(search.run_step(reader).map(|()| search)?);
+            search = self.read_receipts(&self.limits.lookup_reads, run_step).await?;
+        }
+        Ok(search.range)
     }
 
     pub(crate) fn report_pruned_receipt(&self, sequence: u64) -> Failure {

@@ -1,14 +1,14 @@
 //! All receipts of a gateway: the newest blocks in memory, the store of the blocks that it executed, and one store per imported range of heights.
 
-use std::ops::{Not, Range, RangeInclusive};
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tilbury_api::{ExportQuery, ExportedBlock, HeightRange, ReceiptStream, SequenceRange, StreamRange};
+use tilbury_api::{ExportQuery, ExportedBlock, HeightRange, ReceiptStream};
 use tilbury_storage::StorageError;
 use tilbury_types::{Height, Receipt, TransactionId};
 
-use crate::receipt_store::{BUCKET_SIZE, BlockReceiptProofs, MIN_WINDOW_SEQUENCE, ReceiptReader, ReceiptSource};
+use crate::receipt_store::{BlockReceiptProofs, ReceiptReader, ReceiptSource};
 use crate::recent_blocks::{IndexedBlock, RecentBlocks};
 
 type Result<T> = std::result::Result<T, StorageError>;
@@ -99,13 +99,17 @@ pub(crate) struct ArchiveReader {
     first_recent_height: Height,
     /// Those of `recent` that `stores` may lack.
     unstored: Vec<Arc<IndexedBlock>>,
-    stores: Vec<ReceiptReader>,
+    pub(crate) stores: Vec<ReceiptReader>,
     /// See [`crate::fork_check::ForkCheck::compare_headers`].
     pub(crate) unconfirmed_height: Height,
 }
 
 impl ArchiveReader {
-    fn find_first<T>(&mut self, read: impl Fn(&mut ReceiptReader) -> Result<Option<T>>) -> Result<Option<T>> {
+    /// Returns the first result of `read` for the stores, which lack the newest blocks.
+    pub(crate) fn find_first<T>(
+        &mut self,
+        read: impl Fn(&mut ReceiptReader) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
         self.stores.iter_mut().find_map(|reader| read(reader).transpose()).transpose()
     }
 
@@ -159,81 +163,6 @@ impl ArchiveReader {
             blocks.extend((!indices.is_empty()).then(|| block.prove_receipts(&indices)));
         }
         Ok(blocks)
-    }
-
-    /// Returns the stored parts of `stream` up to `counter`. The archive must have every block outside `missing_ranges`.
-    pub(crate) fn find_stream_range(
-        &mut self,
-        stream: &ReceiptStream,
-        counter: u64,
-        missing_ranges: &[HeightRange],
-    ) -> Result<StreamRange> {
-        let get_start = |below: &[HeightRange]| below.last().map_or(Height(1), |range| range.last_height.next());
-        let newest_heights = get_start(missing_ranges)..=Height(u64::MAX);
-        let first_sequence = find_first_match(1..counter + 1, |it| self.has_sequence(stream, it, &newest_heights))?;
-        let mut earlier_ranges: Vec<SequenceRange> = Vec::new();
-        for (index, missing) in missing_ranges.iter().enumerate().rev() {
-            let heights = get_start(&missing_ranges[..index])..=Height(missing.first_height.0 - 1);
-            let end_sequence = earlier_ranges.last().map_or(first_sequence, |range| range.first_sequence);
-            let Some(found) = self.probe_stream(stream, end_sequence, &heights)? else { continue };
-            let mut has_sequence = |sequence| self.has_sequence(stream, sequence, &heights);
-            earlier_ranges.push(SequenceRange {
-                first_sequence: find_first_match(1..found, &mut has_sequence)?,
-                last_sequence: find_first_match(found + 1..end_sequence, |it| has_sequence(it).map(Not::not))? - 1,
-            });
-        }
-        earlier_ranges.reverse();
-        Ok(StreamRange { first_sequence, last_sequence: counter, earlier_ranges })
-    }
-
-    fn has_sequence(
-        &mut self,
-        stream: &ReceiptStream,
-        sequence: u64,
-        heights: &RangeInclusive<Height>,
-    ) -> Result<bool> {
-        Ok(self.find_first(|reader| reader.find_sequence(stream, sequence..=sequence, heights))?.is_some())
-    }
-
-    /// Returns the sequence number of any receipt of `stream` in the blocks `heights`. All are below `end_sequence`.
-    ///
-    /// The index is a hash table of buckets, and a miss does not show on which side the receipts are. A sample
-    /// finds a long range, also in runs without windows. After it, this reads every bucket below
-    /// [`MIN_WINDOW_SEQUENCE`], and every window of `heights`.
-    fn probe_stream(
-        &mut self,
-        stream: &ReceiptStream,
-        end_sequence: u64,
-        heights: &RangeInclusive<Height>,
-    ) -> Result<Option<u64>> {
-        if heights.is_empty() {
-            return Ok(None);
-        }
-        let found = self.sample_buckets(stream, end_sequence, heights)?;
-        if found.is_some() || end_sequence <= MIN_WINDOW_SEQUENCE {
-            return Ok(found);
-        }
-        match self.sample_buckets(stream, MIN_WINDOW_SEQUENCE, heights)? {
-            None => self.find_first(|reader| reader.search_windows(stream, heights)),
-            found => Ok(found),
-        }
-    }
-
-    /// Reads random buckets below `end_sequence`, which are all of them up to [`MIN_WINDOW_SEQUENCE`].
-    fn sample_buckets(
-        &mut self,
-        stream: &ReceiptStream,
-        end_sequence: u64,
-        heights: &RangeInclusive<Height>,
-    ) -> Result<Option<u64>> {
-        let [bucket_count, sample_count] =
-            [end_sequence, end_sequence.min(MIN_WINDOW_SEQUENCE)].map(|end| end.div_ceil(BUCKET_SIZE) as usize);
-        let buckets = rand::seq::index::sample(&mut rand::rng(), bucket_count, sample_count);
-        let probe_bucket = |bucket: usize| {
-            let start = bucket as u64 * BUCKET_SIZE;
-            self.find_first(|reader| reader.find_sequence(stream, start..=start + BUCKET_SIZE - 1, heights)).transpose()
-        };
-        buckets.into_iter().find_map(probe_bucket).transpose()
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::net::TcpListener;
 use crate::admin_api::*;
 use crate::admin_listener::serve_connections;
 use crate::faults::InjectedFaults;
-use crate::{NodeError, NodeHandle, telemetry};
+use crate::{GatewayCheck, NodeError, NodeHandle, telemetry};
 
 /// Time without a new final block, in slots, above which a node is unhealthy.
 const MAX_HEALTHY_STALL_SLOT_COUNT: u64 = 12;
@@ -27,13 +27,18 @@ pub(crate) async fn bind_listener(address: SocketAddr) -> Result<TcpListener, No
 }
 
 /// Serves the API of `node`. `faults` is present only on a test network.
-pub(crate) fn start_admin_server(node: &NodeHandle, listener: TcpListener, faults: Option<InjectedFaults>) {
+pub(crate) fn start_admin_server(
+    node: &NodeHandle,
+    listener: TcpListener,
+    gateway_check: Option<GatewayCheck>,
+    faults: Option<InjectedFaults>,
+) {
     let mut router = Router::new()
         .route(STATUS_PATH, get(get_status))
         .route(STAKING_PATH, get(get_staking))
         .route(tilbury_api::paths::SEATS, get(async |State(node): NodeState| Json(node.list_seat_health())))
         .route(HEALTH_PATH, get(check_health))
-        .route(READINESS_PATH, get(check_readiness))
+        .route(READINESS_PATH, get(move |node| check_readiness(node, gateway_check)))
         .route(METRICS_PATH, get(async |State(node): NodeState| telemetry::render_metrics(&node)));
     if let Some(faults) = faults {
         let put_conditions = async move |State(node): NodeState, Json(conditions): Json<TestConditions>| {
@@ -74,7 +79,7 @@ async fn check_health(State(node): NodeState) -> (StatusCode, String) {
     )
 }
 
-async fn check_readiness(State(node): NodeState) -> (StatusCode, &'static str) {
+async fn check_readiness(State(node): NodeState, gateway_check: Option<GatewayCheck>) -> (StatusCode, &'static str) {
     let is_suspended = node.view.sample.lock().is_some_and(|sample| sample.consensus.is_suspended);
     match node.view.get_status() {
         NodeStatus { needs_trusted_block: true, .. } => {
@@ -87,6 +92,9 @@ async fn check_readiness(State(node): NodeState) -> (StatusCode, &'static str) {
         NodeStatus { is_fenced: true, .. } => (StatusCode::SERVICE_UNAVAILABLE, "fenced\n"),
         NodeStatus { is_seat_reachable: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "no seat is reachable\n"),
         _ if is_suspended => (StatusCode::SERVICE_UNAVAILABLE, "suspended; no quorum is connected\n"),
+        NodeStatus { finalized, .. } if gateway_check.is_some_and(|is_serving| !is_serving(finalized.height)) => {
+            (StatusCode::SERVICE_UNAVAILABLE, "not caught up; the gateway does not serve clients yet\n")
+        }
         _ => (StatusCode::OK, "ready\n"),
     }
 }

@@ -61,7 +61,7 @@ pub use handle::NodeHandle;
 pub use priority::lower_thread_priority;
 pub use signer::{SignerExport, export_signer, get_signer_path, import_signer, init_signer};
 pub use signer_recovery::{RecoveryReport, recover_signer};
-pub use start::{GatewayRole, start_node};
+pub use start::{GatewayCheck, GatewayRole, start_node};
 pub use sync::confirm_block;
 pub use tilbury_mempool::SubmitError;
 pub use trace::{TraceEvent, TraceRecord};

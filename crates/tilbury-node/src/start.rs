@@ -6,7 +6,7 @@ use tilbury_consensus::{Consensus, RecoveryObstacle, RecoveryRequest, RestoredSt
 use tilbury_replica::{Replica, ReplicaConfig, RestoredChain, Role};
 use tilbury_storage::{RecoveredLog, SignerFile};
 use tilbury_sync::{ChainSync, SyncConfig};
-use tilbury_types::{BlsSecretKey, Header};
+use tilbury_types::{BlsSecretKey, Header, Height};
 use tokio::sync::mpsc;
 
 use crate::driver::{Driver, Inbox, Outbox, Publisher, ReplicaClock};
@@ -34,7 +34,12 @@ pub struct GatewayRole {
     pub events: mpsc::Sender<ChainEvent>,
     /// Age up to which it retains receipts. The node prefers blocks to a snapshot within that age.
     pub receipt_retention_ms: u64,
+    /// A condition of the admin API's `/ready`.
+    pub is_serving: GatewayCheck,
 }
+
+/// Returns whether the gateway answers clients while its node is caught up at the given finalized height.
+pub type GatewayCheck = Arc<dyn Fn(Height) -> bool + Send + Sync>;
 
 /// Starts a node on the current multi-threaded Tokio runtime. The ledger loads in the background.
 ///
@@ -80,6 +85,7 @@ pub(crate) async fn start_with_recovery(
     } else if let Err(error) = writer.log.check_complete() {
         tracing::warn!(%error, "the block log starts after a lost file");
     }
+    let gateway_check = gateway.as_ref().map(|role| role.is_serving.clone());
     let (events, replay_window_ms) = gateway.map(|role| (role.events, role.receipt_retention_ms)).unzip();
     let sync_config = build_sync_config(&config, &genesis, &writer.stores, replay_window_ms.unwrap_or(0))?;
     let trace = TraceFile::open(testing.trace_file.as_deref())?;
@@ -98,7 +104,7 @@ pub(crate) async fn start_with_recovery(
     let events = EventSender { events, stop_token: supervisor.stop_token.clone() };
     let stores = writer.stores.clone();
     let node = NodeHandle { supervisor, view, stores, network, submitter, driver_thread: Arc::default() };
-    admin::start_admin_server(&node, admin_listener, config.testing.is_some().then(|| faults.clone()));
+    admin::start_admin_server(&node, admin_listener, gateway_check, config.testing.is_some().then(|| faults.clone()));
 
     let launcher = Launcher {
         node: node.clone(),

@@ -127,18 +127,30 @@ impl ReceiptReader {
         self.search_heights(keys, heights, |receipt| stream.get_sequence(receipt).filter(|it| sequences.contains(it)))
     }
 
-    /// Returns any sequence number from [`super::MIN_WINDOW_SEQUENCE`] on that `stream` has in the blocks `heights`.
+    /// Returns the stored parts of `heights`.
+    fn list_stored_heights(&self, heights: &RangeInclusive<Height>) -> Vec<RangeInclusive<Height>> {
+        let parts =
+            self.ranges.iter().map(|it| it.first_height.max(*heights.start())..=it.last_height.min(*heights.end()));
+        parts.filter(|part| !part.is_empty()).collect()
+    }
+
+    /// Starts the rebuild of the runs of `heights` that lack windows, and returns their number.
+    pub(crate) fn request_windows(&self, heights: &RangeInclusive<Height>) -> usize {
+        let parts = self.list_stored_heights(heights);
+        let runs = parts.iter().flat_map(|part| self.index.iterate_runs(part)).filter(|run| !run.has_windows);
+        runs.inspect(|run| run.request_windows()).count()
+    }
+
+    /// Returns any sequence number from [`super::MIN_WINDOW_SEQUENCE`] on that `stream` has in the blocks `heights`,
+    /// for which [`Self::request_windows`] must have returned 0.
     pub(crate) fn search_windows(
         &mut self,
         stream: &ReceiptStream,
         heights: &RangeInclusive<Height>,
     ) -> Result<Option<u64>> {
-        for range in &*self.ranges.clone() {
-            let (mut height, last_height) =
-                (range.first_height.max(*heights.start()), range.last_height.min(*heights.end()));
+        for (mut height, last_height) in self.list_stored_heights(heights).into_iter().map(RangeInclusive::into_inner) {
             while height <= last_height {
                 let window = height..=last_height.min(Height(height.0 | (WINDOW_SIZE - 1)));
-                self.index.iterate_runs(&window).try_for_each(|run| run.require_windows())?;
                 let key = self.index.hasher.compute_window_key(stream, height);
                 if let Some(sequence) = self.search_heights(key..=key, &window, |it| stream.get_sequence(it))? {
                     return Ok(Some(sequence));

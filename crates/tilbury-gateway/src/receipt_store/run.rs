@@ -106,9 +106,9 @@ impl Run {
     }
 
     /// Sets `cause`, which is one of this run's flags, and wakes the thread that rebuilds it.
-    fn request_rebuild(&self, cause: &AtomicBool, error: &StorageError) {
+    fn request_rebuild(&self, cause: &AtomicBool, reason: &dyn std::fmt::Display) {
         if !cause.swap(true, Ordering::Relaxed) {
-            tracing::warn!(%error, "rebuilding a damaged part of the receipt index");
+            tracing::warn!(path = %self.get_path().display(), %reason, "rebuilding a part of the receipt index");
             // A full channel already holds a request.
             let _ = self.maintenance_requests.try_send(());
         }
@@ -119,14 +119,9 @@ impl Run {
         self.needs_windows.load(Ordering::Relaxed) && !self.is_window_request_taken.swap(true, Ordering::Relaxed)
     }
 
-    /// Starts the rebuild of a run without windows, and fails. Few are ever searched by window, so an upgrade keeps them.
-    pub(super) fn require_windows(&self) -> Result<()> {
-        if self.has_windows {
-            return Ok(());
-        }
-        let (path, found, expected) = (self.get_path().into(), FORMAT_1.version, FORMAT.version);
-        Err(StorageError::UnsupportedVersion { path, found, expected })
-            .inspect_err(|error| self.request_rebuild(&self.needs_windows, error))
+    /// Starts the rebuild of a run without windows. Few are ever searched by window, so an upgrade keeps them.
+    pub(super) fn request_windows(&self) {
+        self.request_rebuild(&self.needs_windows, &"format 1 has no entries by height");
     }
 
     pub(super) fn get_path(&self) -> &Path {

@@ -15,6 +15,7 @@ use super::memory_run::MAX_MEMORY_BLOCK_COUNT;
 use super::run_builder::MERGE_RUN_COUNT;
 use super::*;
 use crate::receipt_archive::ReceiptArchive;
+use crate::stream_search::StreamSearch;
 
 const ARCHIVE: ReceiptRetention =
     ReceiptRetention { max_age_ms: None, max_total_size: None, segment_size: 1 << 16, max_run_size: u64::MAX };
@@ -416,13 +417,17 @@ fn create_sparse_store(sequence: u64) -> (TempDir, ReceiptStore) {
     (directory, store)
 }
 
-/// Returns the ranges of a very long [`LANE_STREAM`] below gaps at the `missing_heights`.
-fn list_earlier_ranges(store: &ReceiptStore, missing_heights: &[u64]) -> Result<Vec<(u64, u64)>, StorageError> {
+/// Returns the ranges of [`LANE_STREAM`], which has `counter` receipts, below gaps at the `missing_heights`.
+fn list_earlier_ranges(store: &ReceiptStore, counter: u64, missing_heights: &[u64]) -> Vec<(u64, u64)> {
     let (recent, imported) = Default::default();
     let archive = ReceiptArchive { recent, executed: store.get_source().clone(), imported, max_size: None };
     let gaps = missing_heights.iter().map(|it| HeightRange { first_height: Height(*it), last_height: Height(*it) });
-    let range = archive.create_reader(Height(2000)).find_stream_range(&LANE_STREAM, 1 << 60, &Vec::from_iter(gaps))?;
-    Ok(range.earlier_ranges.iter().map(|range| (range.first_sequence, range.last_sequence)).collect())
+    let create_reader = || archive.create_reader(Height(2000));
+    let mut search = StreamSearch::start(&mut create_reader(), LANE_STREAM, counter, &Vec::from_iter(gaps)).unwrap();
+    while !search.is_complete() {
+        search.run_step(&mut create_reader()).unwrap();
+    }
+    search.range.earlier_ranges.iter().map(|range| (range.first_sequence, range.last_sequence)).collect()
 }
 
 #[test]
@@ -430,7 +435,7 @@ fn stream_range_lists_a_short_range_of_a_long_stream() {
     for sequence in [1, MIN_WINDOW_SEQUENCE - 1, MIN_WINDOW_SEQUENCE, 1 << 50] {
         let (_directory, store) = create_sparse_store(sequence);
         for missing_heights in [&[1101][..], &[1029, 1031, 1101]] {
-            assert_eq!(list_earlier_ranges(&store, missing_heights).unwrap(), [(sequence, sequence)]);
+            assert_eq!(list_earlier_ranges(&store, 1 << 60, missing_heights), [(sequence, sequence)]);
         }
     }
 }
@@ -448,20 +453,22 @@ fn reopen_as_format_1(directory: &TempDir, store: ReceiptStore) -> ReceiptStore 
 #[test]
 fn run_of_format_1_answers_a_search_that_its_buckets_decide() {
     let (directory, store) = create_sparse_store(5);
-    assert_eq!(list_earlier_ranges(&reopen_as_format_1(&directory, store), &[1101]).unwrap(), [(5, 5)]);
+    assert_eq!(list_earlier_ranges(&reopen_as_format_1(&directory, store), 1 << 60, &[1101]), [(5, 5)]);
 }
 
 #[test]
-fn corrupt_receipt_below_a_run_of_format_1_does_not_stop_the_store() {
-    let (directory, mut store, mut history) = create_store(ARCHIVE);
+fn run_of_format_1_answers_although_a_corrupt_receipt_prevents_its_rebuild() {
+    let ((directory, mut store, mut history), counter) = (create_store(ARCHIVE), 16 * MIN_WINDOW_SEQUENCE);
     history.counters.insert(LANE_STREAM, 1 << 50);
-    history.append_blocks(&mut store, [1; 2 * MAX_MEMORY_BLOCK_COUNT]);
+    history.append_blocks(&mut store, [1; MAX_MEMORY_BLOCK_COUNT - 1]);
+    history.counters.insert(LANE_STREAM, counter - 100);
+    history.append_blocks(&mut store, [1; MAX_MEMORY_BLOCK_COUNT + 1]);
     flip_bit(&list_files(directory.path(), "log")[0], |size| size / 4);
     let mut store = reopen_as_format_1(&directory, store);
-    let search_windows = |heights| store.get_source().create_reader(Height(999)).search_windows(&LANE_STREAM, &heights);
-    assert!(search_windows(Height(1)..=Height(64)).is_err());
+    assert_eq!(list_earlier_ranges(&store, counter - 200, &[65]), []);
+    assert_eq!(list_earlier_ranges(&store, counter - 35, &[65]), [(counter - 99, counter - 99)]);
     // The second run is rebuilt after the attempt at the first.
-    wait_until(|| search_windows(Height(65)..=Height(128)).is_ok());
+    wait_until(|| store.get_source().create_reader(Height(999)).request_windows(&(Height(1)..=Height(128))) == 1);
     history.append_blocks(&mut store, [1]);
 }
 
@@ -471,9 +478,7 @@ fn run_of_format_1_serves_look_ups_and_is_rebuilt_for_a_search_by_window() {
     let store = reopen_as_format_1(&directory, store);
     let mut reader = store.get_source().create_reader(Height(2000));
     assert_eq!(reader.prove_stream(&LANE_STREAM, 1 << 50..=u64::MAX, Height(0)).unwrap().len(), 1);
-    assert!(matches!(list_earlier_ranges(&store, &[1101]), Err(StorageError::UnsupportedVersion { found: 1, .. })));
-    wait_until(|| list_earlier_ranges(&store, &[1101]).is_ok());
-    assert_eq!(list_earlier_ranges(&store, &[1101]).unwrap(), [(1 << 50, 1 << 50)]);
+    assert_eq!(list_earlier_ranges(&store, 1 << 60, &[1101]), [(1 << 50, 1 << 50)]);
 }
 
 #[test]

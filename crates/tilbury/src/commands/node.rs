@@ -52,9 +52,8 @@ pub(super) fn open_gateway(
     gateway_config: GatewayConfig,
 ) -> anyhow::Result<(GatewayRole, Gateway)> {
     let genesis = Arc::new(tilbury_node::read_genesis_file(&config.genesis_file)?);
-    let receipt_retention_ms = gateway_config.get_retention(&genesis.parameters).max_age_ms.unwrap_or(u64::MAX);
     let gateway = Gateway::open(gateway_config, genesis, &config.data_directory)?;
-    Ok((GatewayRole { events: gateway.get_event_sender(), receipt_retention_ms }, gateway))
+    Ok((gateway.create_role(), gateway))
 }
 
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {

@@ -1,6 +1,10 @@
-//! Gateways that lose their peers, or that join a chain whose old blocks are pruned.
+//! Gateways that lose their peers, trail their node, or join a chain whose old blocks are pruned.
+
+use std::sync::Arc;
 
 use serde_json::Value;
+use tilbury_gateway::Gateway;
+use tilbury_node::{GatewayRole, NodeConfig};
 
 use crate::network::{Network, SHORT_RETENTION, select_ports};
 use crate::node::{GATEWAY_CONFIG, Node, parse_file_number, send_request};
@@ -55,4 +59,37 @@ fn gateway_that_starts_from_a_snapshot_imports_the_earlier_receipts() {
     newcomer.start_process();
     wait_until("the gateway has the receipt", || fetch_json(&newcomer, &path)["state"] == "final");
     wait_until("the gap is closed", || fetch_json(&newcomer, "/v1/status")["first_receipt_height"] == 1);
+}
+
+#[test]
+fn node_is_not_ready_while_its_gateway_has_not_processed_its_blocks() {
+    let workspace = Workspace::create();
+    let mut network = Network::assemble_traced(&workspace, "", "");
+    network.validators.iter_mut().for_each(Node::start_process);
+    let config = NodeConfig::read_file(&network.gateway.get_path("node.toml")).unwrap();
+    let genesis = Arc::new(tilbury_node::read_genesis_file(&config.genesis_file).unwrap());
+    let gateway_config = config.gateway.clone().unwrap().try_into().unwrap();
+    let mut gateway = Gateway::open(gateway_config, genesis, &config.data_directory).unwrap();
+    let (runtime, (events, mut held_events)) =
+        (tokio::runtime::Runtime::new().unwrap(), tokio::sync::mpsc::channel(1 << 16));
+    let role = GatewayRole { events, ..gateway.create_role() };
+    let node = runtime.block_on(tilbury_node::start_node(config, Some(role))).unwrap();
+    gateway.serve(Arc::new(node.clone())).unwrap();
+
+    wait_until("the node has 10 final blocks", || node.get_status().finalized.height.0 >= 10);
+    wait_until("only the gateway is not ready", || {
+        let (status_code, text) = network.gateway.fetch_admin_page("/ready").unwrap();
+        assert_eq!(status_code, 503, "the gateway refuses every request");
+        text.contains("the gateway does not serve")
+    });
+    let events = gateway.get_event_sender();
+    runtime.spawn(async move {
+        while let Some(event) = held_events.recv().await
+            && events.send(event).await.is_ok()
+        {}
+    });
+    wait_until("the node is ready", || network.gateway.fetch_admin_page("/ready").unwrap().0 == 200);
+    assert!(fetch_json(&network.gateway, "/v1/status")["finalized_height"].as_u64() >= Some(2));
+    runtime.block_on(node.shut_down());
+    runtime.block_on(gateway.shut_down()).unwrap();
 }
