@@ -1,11 +1,12 @@
 //! The trusted state of the commands that run once: `transfer`, `balance` and `staking`.
 
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use anyhow::Context;
 use tilbury_client::{
-    ClientError, GatewayPool, QueryClient, QueryConfig, StateFile, get_unix_time_ms, open_state_store,
-    read_light_client,
+    ClientError, GatewayPool, QueryClient, QueryConfig, StateFile, StateStore, get_unix_time_ms, open_state_store,
+    read_light_client, write_file_atomically,
 };
 use tilbury_light::{LightClient, Settings, VerifyError};
 use tilbury_types::{Address, Genesis};
@@ -20,7 +21,7 @@ pub(super) struct TrustArguments {
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
     /// The account whose checkpoint, which gateways serve, starts the default state when it or the genesis block is
-    /// older than the trusting period. The default is the previous one, or else the chain's authority.
+    /// older than the trusting period. It replaces the previous one for good. The default is the chain's authority.
     #[arg(long, value_name = "ADDRESS", conflicts_with = "state", value_parser = parse_operator)]
     operator: Option<Address>,
 }
@@ -30,12 +31,46 @@ pub(super) struct TrustedState {
     path: Option<PathBuf>,
     pool: GatewayPool,
     pub(super) light_client: LightClient,
+    /// Why `--operator` was not stored. The first [`Self::save_state`] prints it.
+    warning: Mutex<Option<String>>,
 }
 
 /// Returns the directory of the files that commands keep by default, if the user has one.
 pub(super) fn find_state_directory() -> Option<PathBuf> {
     let configured_directory = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
     Some(configured_directory.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("tilbury"))
+}
+
+/// Opens the state at `path`, which is `initial_client` if the file does not exist.
+fn open_or_create_store(path: &Path, initial_client: &LightClient) -> anyhow::Result<Box<dyn StateStore>> {
+    if !path.exists() {
+        tilbury_files::create_directory(path.parent().context("the path has no directory")?)?;
+        // Another command can have created the file first.
+        if let Ok(file) = StateFile::create(path, initial_client) {
+            return Ok(Box::new(file));
+        }
+    }
+    Ok(open_state_store(path)?)
+}
+
+/// Returns the empty file which records that another operator key has replaced `key` in the default state at `path`.
+fn get_replacement_marker_path(path: &Path, key: Address) -> PathBuf {
+    path.with_extension(format!("{key}.replaced"))
+}
+
+/// Makes `key` the operator key of the default state at `path`. The previous one can have leaked, and still be in a script.
+fn pin_operator_key(path: &Path, genesis: &Genesis, key: Address) -> anyhow::Result<()> {
+    let store = open_or_create_store(path, &LightClient::from_genesis(genesis)?)?;
+    let stored = store.load_light_client()?;
+    let settings = *stored.get_settings();
+    // Another command can have replaced `key` before this one got the lock.
+    if settings.operator_key == Some(key) || get_replacement_marker_path(path, key).exists() {
+        return Ok(());
+    }
+    if let Some(replaced_key) = settings.operator_key {
+        write_file_atomically(&get_replacement_marker_path(path, replaced_key), &[])?;
+    }
+    Ok(store.save_light_client(&stored.with_settings(Settings { operator_key: Some(key), ..settings }))?)
 }
 
 impl TrustArguments {
@@ -48,6 +83,20 @@ impl TrustArguments {
         let chain_id = genesis.compute_chain_id();
         let default_path = || Some(find_state_directory()?.join(format!("{chain_id}.state")));
         let path = self.state.clone().or_else(default_path);
+        let (mut operator, mut warning) = (self.operator, None);
+        if let (Some(path), Some(key)) = (&path, operator) {
+            let marker_path = get_replacement_marker_path(path, key);
+            if marker_path.exists() {
+                operator = None;
+                warning = Some(format!(
+                    "--operator {key} is ignored, because another key has replaced it. Remove the flag, or delete {} to pin \
+                     that key again",
+                    marker_path.display()
+                ));
+            } else if let Err(error) = pin_operator_key(path, genesis, key) {
+                warning = Some(format!("--operator was not saved to {}: {error:#}", path.display()));
+            }
+        }
         let mut light_client = match path.as_ref().filter(|path| self.state.is_some() || path.exists()) {
             Some(path) => {
                 check_chain(path, genesis)?;
@@ -57,14 +106,14 @@ impl TrustArguments {
         };
         if self.state.is_none() {
             let settings = *light_client.get_settings();
-            let operator_key = self.operator.or(settings.operator_key).unwrap_or(genesis.authority);
+            let operator_key = operator.or(settings.operator_key).unwrap_or(genesis.authority);
             if let Err(VerifyError::Expired { .. }) = light_client.check_usable(get_unix_time_ms()) {
                 // The first request of a client whose genesis block has expired fetches the operator's checkpoint.
                 light_client = LightClient::from_genesis(genesis)?;
             }
             light_client = light_client.with_settings(Settings { operator_key: Some(operator_key), ..settings });
         }
-        Ok(TrustedState { path, pool: pool.clone(), light_client })
+        Ok(TrustedState { path, pool: pool.clone(), light_client, warning: Mutex::new(warning) })
     }
 }
 
@@ -80,27 +129,52 @@ impl TrustedState {
     /// Stores `light_client`, a later version of this state, unless the file is ahead. A conflict freezes the file. A
     /// failure is a warning, because it must not hide the result of a payment.
     pub(super) fn save_state(&self, light_client: &LightClient, output: Output) {
+        if let Some(warning) = self.warning.lock().ok().and_then(|mut warning| warning.take()) {
+            output.print_warning(warning);
+        }
         let Some(path) = self.path.as_ref().filter(|_| *light_client != self.light_client) else { return };
         let light_client = light_client.clone().with_settings(*self.light_client.get_settings());
         let write_state = || {
-            if !path.exists() {
-                tilbury_files::create_directory(path.parent().context("the path has no directory")?)?;
-                // Another command can have created the file first.
-                if StateFile::create(path, &light_client).is_ok() {
-                    return Ok(());
-                }
-            }
-            let store = open_state_store(path)?;
+            let store = open_or_create_store(path, &light_client)?;
             let mut stored = store.load_light_client()?;
             if stored.cross_check(&light_client).is_err() {
                 store.save_light_client(&stored)?;
             } else if light_client.get_finalized_height() > stored.get_finalized_height() {
-                store.save_light_client(&light_client)?;
+                // Another command can have replaced the operator key meanwhile.
+                let settings = *light_client.get_settings();
+                let operator_key = stored.get_settings().operator_key.or(settings.operator_key);
+                store.save_light_client(&light_client.clone().with_settings(Settings { operator_key, ..settings }))?;
             }
             anyhow::Ok(())
         };
         if let Err(error) = write_state() {
             output.print_warning(format_args!("the trusted state was not saved to {}: {error:#}", path.display()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_light::test_chain::{Churn, TestChain};
+    use tilbury_types::{ChainParameters, Height};
+
+    use super::*;
+
+    #[test]
+    fn command_that_ends_later_keeps_a_new_operator_key() {
+        let mut chain = TestChain::new(ChainParameters::new(1_800_000_000_000, 4), Churn::Pool);
+        chain.extend_to(Height(3));
+        let (directory, [old_key, new_key]) = (tempfile::tempdir().unwrap(), [1, 2].map(|byte| Address([byte; 32])));
+        let path = directory.path().join("chain.state");
+        pin_operator_key(&path, chain.get_genesis(), old_key).unwrap();
+        let arguments = TrustArguments { state: Some(path.clone()), operator: None };
+        let state =
+            arguments.load_state(chain.get_genesis(), &GatewayPool::new(["http://127.0.0.1:1"]).unwrap()).unwrap();
+        pin_operator_key(&path, chain.get_genesis(), new_key).unwrap();
+        let mut light_client = state.light_client.clone();
+        light_client.verify_finality(&chain.prove_finality(Height(2)), chain.get_time_ms()).unwrap();
+        state.save_state(&light_client, Output { is_json: false });
+        let stored = read_light_client(&path).unwrap();
+        assert_eq!((stored.get_finalized_height(), stored.get_settings().operator_key), (Height(2), Some(new_key)));
     }
 }
