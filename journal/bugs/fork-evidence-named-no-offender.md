@@ -8,6 +8,6 @@
   process test hid this: it restored the database and froze it again until the heights matched.
 - **Fix:** After the freeze is stored, `collect_evidence` asks all gateways for the own certificates of up to 32 heights, with the
   new parameter `own_certificate`. It verifies them with the sets that the two conflicting headers name. A conflict with a checkpoint
-  is replaced only by two certificates of one set, because a forged checkpoint names a set of the forger's choice. The process test now freezes once.
+  is replaced only by two certificates of [a set of both chains](forged-set-displaced-checkpoint-evidence.md), because a forged checkpoint names a set of the forger's choice. The process test now freezes once.
 - **Limit:** Gateways of 0.2.0 refuse the parameter. If the forks have no common key left at those heights, nobody is named.
 - **Tests:** `light_sync_freezes_on_a_fork_in_an_earlier_term_and_names_the_offenders`, `frozen_bridge.rs`.

@@ -1,11 +1,12 @@
 //! The operator's checkpoint files at the gateways.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use tilbury_api::paths;
 use tilbury_light::{CheckpointFile, CheckpointFileError, LightClient, VerifyError};
-use tilbury_types::{Address, BlockId, Header, Height, Proof, ValidatorSet};
+use tilbury_types::{Address, BlockId, Genesis, Header, Height, Proof, ValidatorSet};
 
 use super::QueryClient;
 use crate::{ClientError, Gateway, GatewayError, get_unix_time_ms, limit_response_time};
@@ -28,6 +29,28 @@ pub(super) async fn fetch_trusted_state(
     let set: Arc<ValidatorSet> = gateway.fetch_binary(&path).await?;
     LightClient::from_trusted_header(chain_id, parameters, header, set)
         .ok_or_else(|| GatewayError::Malformed("the header does not name the validator set".into()))
+}
+
+/// Returns the unexpired states from which a new client with the chain and the settings of `light_client` can start at `gateway`:
+/// the genesis block, which the chain ID authenticates, and the operator's checkpoint.
+pub(super) async fn fetch_initial_states(
+    gateway: &Gateway,
+    light_client: &LightClient,
+    timeout: Duration,
+) -> Vec<LightClient> {
+    let genesis = limit_response_time(timeout, gateway.fetch_json::<Genesis>(paths::GENESIS)).await.ok();
+    let genesis = genesis.filter(|genesis| genesis.compute_chain_id() == *light_client.get_chain_id());
+    let Some(state) = genesis.and_then(|genesis| LightClient::from_genesis(&genesis).ok()) else { return Vec::new() };
+    let mut state = state.with_settings(*light_client.get_settings());
+    let mut states = vec![state.clone()];
+    if let Some(path) = state.get_settings().operator_key.map(|key| paths::fill_path(paths::CHECKPOINT, key))
+        && let Ok(bytes) = limit_response_time(timeout, gateway.fetch_bytes(&path)).await
+        && CheckpointFile::from_bytes(&bytes).and_then(|it| state.import_checkpoint(&it, get_unix_time_ms())).is_ok()
+    {
+        states.push(state);
+    }
+    states.retain(|state| state.check_usable(get_unix_time_ms()).is_ok());
+    states
 }
 
 impl QueryClient {

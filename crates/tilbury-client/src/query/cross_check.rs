@@ -6,11 +6,11 @@ use futures_util::future::select_ok;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tilbury_api::{ApiError, ErrorCode, paths};
-use tilbury_light::{LightClient, VerifiedClaim, VerifyError};
+use tilbury_light::{LightClient, VerifiedClaim, VerifiedHeader, VerifyError};
 use tilbury_types::{HeaderProof, Height, Proof};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::checkpoint::fetch_trusted_state;
+use super::checkpoint::{fetch_initial_states, fetch_trusted_state};
 use super::{POLL_INTERVAL, QueryClient, QueryConfig};
 use crate::error::Failure;
 use crate::gateway::{create_backoff, is_ahead};
@@ -103,6 +103,21 @@ impl QueryClient {
     }
 }
 
+/// Returns the ancestor at `height` of the finalized block of `verifier`, if `gateway` proves it within `timeout`.
+pub(super) async fn fetch_ancestor(
+    gateway: &Gateway,
+    verifier: &mut LightClient,
+    height: Height,
+    timeout: Duration,
+) -> Option<VerifiedHeader> {
+    let anchor_height = verifier.get_finalized_height();
+    let path = format!("{}?anchor_height={anchor_height}", paths::fill_path(paths::ANCESTRY_PROOF, height));
+    let proof = limit_response_time(timeout, gateway.fetch_binary(&path)).await.ok()?;
+    // An ancestry path has no signature, so it does not expire.
+    let time_ms = verifier.get_finalized().get_timestamp_ms();
+    verifier.verify_header(&HeaderProof::Ancestry(proof), time_ms).ok().filter(|it| it.get_height() == height)
+}
+
 /// The inputs of concurrent comparisons, which change no state.
 struct Comparison {
     pool: GatewayPool,
@@ -124,13 +139,24 @@ impl Comparison {
 
     /// As [`Self::compare_gateway`], but `gateway` has only two response timeouts for its block: one for `claim` to become
     /// final there, and one for a lower block. A lower block that it proves must be an ancestor of `claim`. The gateway of a
-    /// longer fork can withhold the proof of the opposite, so the call waits for a proof, or until `gateway` has caught up.
+    /// longer fork can withhold the proof of the opposite, so the call waits for a proof, until `gateway` has caught up, or until
+    /// it has failed for those two timeouts.
     async fn confirm_at_gateway(&self, gateway: &Gateway, claim: &VerifiedClaim) -> ComparisonResult<()> {
         let (limit, mut delays) =
             (self.config.response_timeout.saturating_mul(2), create_backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
+        let mut has_lower_claim = false;
         loop {
-            let result = timeout(limit, self.fetch_highest_claim(gateway, claim)).await;
+            let fetch_claim = async {
+                loop {
+                    match self.fetch_highest_claim(gateway, claim).await {
+                        Err(ComparisonError::Unproven(_)) if has_lower_claim => sleep(MIN_RETRY_DELAY).await,
+                        result => return result,
+                    }
+                }
+            };
+            let result = timeout(limit, fetch_claim).await;
             let (lower_claim, Some(_)) = result.map_err(|_| GatewayError::Timeout(limit))?? else { return Ok(()) };
+            has_lower_claim = true;
             if timeout(limit, self.compare_lower_claim(gateway, claim, &lower_claim)).await.unwrap_or(Ok(false))? {
                 return Ok(());
             }
@@ -202,8 +228,6 @@ impl Comparison {
         height: Height,
     ) -> Option<VerifiedClaim> {
         let (header, mut verifier) = (claim.get_header(), self.light_client.clone());
-        let path = format!("{}?anchor_height={}", paths::fill_path(paths::ANCESTRY_PROOF, height), header.height);
-        let proof = limit_response_time(self.config.response_timeout, gateway.fetch_binary(&path)).await.ok()?;
         if verifier.get_finalized().get_header() != header {
             verifier = limit_response_time(
                 self.config.response_timeout,
@@ -212,10 +236,8 @@ impl Comparison {
             .await
             .ok()?;
         }
-        // An ancestry path has no signature, so it does not expire.
-        let time_ms = verifier.get_finalized().get_timestamp_ms();
-        let ancestor = verifier.verify_header(&HeaderProof::Ancestry(proof), time_ms).ok()?;
-        (ancestor.get_height() == height).then(|| verifier.create_claim(&ancestor))
+        let ancestor = fetch_ancestor(gateway, &mut verifier, height, self.config.response_timeout).await?;
+        Some(verifier.create_claim(&ancestor))
     }
 
     fn compare_claims(&self, first: &VerifiedClaim, second: &VerifiedClaim) -> ComparisonResult<()> {
@@ -244,6 +266,14 @@ impl Comparison {
             result = self.verify_block(&verifier, gateway, height).await;
             distance = distance.saturating_mul(2).max(self.light_client.get_parameters().epoch_length);
             has_ancestor = ancestor_height > Height(1);
+        }
+        // The gateways of this client's fork can withhold its ancestors.
+        if is_invalid(&result) {
+            for verifier in fetch_initial_states(gateway, &self.light_client, self.config.response_timeout).await {
+                if is_invalid(&result) {
+                    result = self.verify_block(&verifier, gateway, height).await;
+                }
+            }
         }
         result
     }

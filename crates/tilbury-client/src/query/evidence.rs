@@ -1,18 +1,41 @@
 //! The search for two certificates of one height, which name the keys that have signed both sides of a fork.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use tilbury_api::paths;
 use tilbury_light::LightClient;
-use tilbury_types::{Height, Proof};
+use tilbury_types::{Header, Height, Proof};
 
 use super::QueryClient;
-use crate::{ClientError, get_unix_time_ms, limit_response_time};
+use super::cross_check::fetch_ancestor;
+use crate::{ClientError, Gateway, get_unix_time_ms, limit_response_time};
 
 /// Number of heights in a search. A gateway that finalizes several blocks at once has no certificate of the lower ones.
 const SEARCH_HEIGHT_COUNT: usize = 32;
 
 fn has_evidence(light_client: &LightClient) -> bool {
     light_client.get_conflict().is_some_and(|conflict| !conflict.to_evidence().is_empty())
+}
+
+/// Returns whether `header` names the set of `verifier` for its own term.
+fn has_own_set(header: &Header, verifier: &LightClient) -> bool {
+    let (chain_id, parameters) = (*verifier.get_chain_id(), *verifier.get_parameters());
+    let set = verifier.get_validator_set(verifier.get_term());
+    set.and_then(|set| LightClient::from_trusted_header(chain_id, parameters, header.clone(), set.clone())).is_some()
+}
+
+/// Returns whether `header` is the finalized block of one of `verifiers`, or `gateway` proves that it is an ancestor of one.
+async fn is_on_either_side(gateway: &Gateway, header: &Header, verifiers: &[LightClient], timeout: Duration) -> bool {
+    for verifier in verifiers {
+        if verifier.get_finalized().get_header() == header
+            || (fetch_ancestor(gateway, &mut verifier.clone(), header.height, timeout).await)
+                .is_some_and(|ancestor| ancestor.get_header() == header)
+        {
+            return true;
+        }
+    }
+    false
 }
 
 impl QueryClient {
@@ -28,6 +51,7 @@ impl QueryClient {
         };
         let headers = [&conflict.trusted, &conflict.conflicting].map(|claim| claim.header.clone());
         // A forged checkpoint names a set of the forger's choice, which must not displace the evidence of that forgery.
+        // So each side of the conflict must then have one of the two blocks, and both must name the set that signed them.
         let needs_common_set = !conflict.to_checkpoint_evidence().is_empty();
         let mut verifiers = Vec::new();
         for header in &headers {
@@ -41,11 +65,16 @@ impl QueryClient {
             for (gateway, result) in std::mem::take(&mut gateways).into_iter().zip(results) {
                 match result {
                     Ok(Proof::Finality(proof)) => {
-                        claims.extend(
-                            verifiers.iter().enumerate().find_map(|(index, it)| {
-                                Some((index, it.verify_claim(&proof, get_unix_time_ms()).ok()?))
-                            }),
-                        );
+                        let mut results = verifiers.iter().enumerate().filter_map(|(index, verifier)| {
+                            Some((index, verifier.verify_claim(&proof, get_unix_time_ms()).ok()?))
+                        });
+                        if let Some((index, claim)) = results.next()
+                            && (!needs_common_set
+                                || has_own_set(claim.get_header(), &verifiers[index])
+                                    && is_on_either_side(&gateway, claim.get_header(), &verifiers, timeout).await)
+                        {
+                            claims.push((index, claim));
+                        }
                     }
                     Err(error) if error.is_missing_item() => {}
                     _ => continue,

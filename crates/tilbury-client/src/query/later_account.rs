@@ -7,7 +7,7 @@ use tilbury_light::VerifiedAccount;
 use tilbury_types::Address;
 use tokio::time::{sleep, timeout};
 
-use super::{POLL_INTERVAL, QueryClient, QueryConfig, SettlementBound};
+use super::{POLL_INTERVAL, QueryClient, SettlementBound};
 use crate::ClientError;
 
 impl QueryClient {
@@ -22,10 +22,9 @@ impl QueryClient {
     ) -> Result<Option<VerifiedAccount>, ClientError> {
         // The copies below need not catch up each.
         self.fetch_account(address).await?;
-        let (config, response_timeout) =
-            (QueryConfig { retry_timeout: Duration::ZERO, ..self.config }, self.get_response_timeout());
+        let response_timeout = self.get_response_timeout();
         let requests = (0..self.get_pool().get_gateways().len()).map(|index| {
-            let mut copy = Self::new(self.get_pool().create_single_pool(index), self.light_client.clone(), config);
+            let mut copy = self.clone_for_gateway(index);
             async move {
                 let result = timeout(response_timeout, copy.fetch_account(address)).await;
                 (index, copy, matches!(result, Ok(Ok(_))))

@@ -126,6 +126,12 @@ impl QueryClient {
         Self { selector, earlier_client, ..Self::new(self.get_pool().clone(), self.light_client.clone(), self.config) }
     }
 
+    /// Returns a client without a store that asks only the gateway at `index`, and does not retry.
+    pub(crate) fn clone_for_gateway(&self, index: usize) -> Self {
+        let config = QueryConfig { retry_timeout: Duration::ZERO, ..self.config };
+        Self::new(self.get_pool().create_single_pool(index), self.light_client.clone(), config)
+    }
+
     /// Sets the earlier version of the state for cross-checks. The default is the initial one.
     pub(crate) fn with_earlier_client(self, earlier_client: Box<LightClient>) -> Self {
         Self { earlier_client, ..self }

@@ -19,8 +19,10 @@ use tilbury_api::{
     StreamRange, SubscriptionQuery, paths,
 };
 use tilbury_client::GatewayPool;
+use tilbury_light::LightClient;
+use tilbury_types::fixtures::derive_authority_key;
 use tilbury_types::{
-    Address, Hash, HeaderProof, Height, PaymentProof, Proof, ReceiptDetail, Term, Transaction, decode, encode,
+    Address, Genesis, Hash, HeaderProof, Height, PaymentProof, Proof, ReceiptDetail, Term, Transaction, decode, encode,
 };
 use tokio::runtime::Runtime;
 
@@ -37,6 +39,8 @@ pub(crate) enum Fault {
     RefusedFinalityProofs,
     /// Answers no request for a finality proof.
     UnansweredFinalityProofs,
+    /// Refuses a catch-up from the genesis block, so that only its checkpoint file starts a client.
+    PrunedFirstTerm,
     /// Appends a block after each request for an account proof.
     BlockAfterEachAccountProof,
     /// Reports a delivery delay of a second.
@@ -120,6 +124,8 @@ impl MockGateway {
         });
         let router = Router::new()
             .route(paths::STATUS, get(serve_status))
+            .route(paths::GENESIS, get(serve_genesis))
+            .route(paths::CHECKPOINT, get(serve_checkpoint))
             .route(paths::TRANSACTIONS, post(accept_transactions))
             .route(paths::CATCH_UP, get(serve_page))
             .route(paths::ACCOUNT_PROOF, get(serve_account))
@@ -197,6 +203,22 @@ async fn serve_status(State(server): SharedServer) -> Json<Status> {
     })
 }
 
+async fn serve_genesis(State(server): SharedServer) -> Json<Genesis> {
+    Json(server.chain.lock().blocks.get_genesis().clone())
+}
+
+async fn serve_checkpoint(State(server): SharedServer) -> Result<Vec<u8>, axum::http::StatusCode> {
+    if server.get_fault() != Fault::PrunedFirstTerm {
+        return Err(axum::http::StatusCode::NOT_FOUND);
+    }
+    let (client, state) = (server.chain.create_client(), server.chain.lock());
+    let header = state.blocks.get_header(state.get_finalized_height()).clone();
+    let set = state.blocks.get_set(state.get_finalized_term()).clone();
+    let client =
+        LightClient::from_trusted_header(*client.get_chain_id(), *client.get_parameters(), header, set).unwrap();
+    Ok(client.export_checkpoint(&derive_authority_key(), state.get_finalized_time_ms()).unwrap().to_bytes())
+}
+
 async fn accept_transactions(State(server): SharedServer, body: Bytes) -> Vec<u8> {
     server.wait_for_resumption().await;
     let transactions: Vec<Transaction> = decode(&body).unwrap();
@@ -229,6 +251,9 @@ fn encode_page(state: &ChainState, fault: Fault, known_term: Term) -> (Vec<u8>, 
 }
 
 async fn serve_page(State(server): SharedServer, Query(query): Query<CatchUpQuery>) -> Body {
+    if server.get_fault() == Fault::PrunedFirstTerm && query.term == Term(0) {
+        return Body::empty();
+    }
     if server.get_fault() == Fault::EndlessPage && query.term > Term(0) {
         return Body::from_stream(futures_util::stream::repeat(Ok::<_, Infallible>(vec![0; 4096])));
     }

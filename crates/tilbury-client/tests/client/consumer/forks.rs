@@ -247,20 +247,22 @@ async fn known_issue_payout_waits_for_an_uncompared_gateway_that_is_silent() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an unverifiable gateway holds no payout")]
-async fn known_issue_payout_waits_for_an_uncompared_gateway_that_no_stored_state_verifies() {
-    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
-    let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
-    fork.lock().blocks.set_next_members((100..104).map(|index| (index, Stake(1000))).collect());
-    fork.append_blocks(65);
-    chain.append_blocks(75);
-    let gateways = [MockGateway::start(&fork, Fault::RefusedFinalityProofs), MockGateway::start(&chain, Fault::Silent)];
-    let mut client = QueryClient::new(create_pool(&gateways[..1]), chain.create_client(), QUERY_CONFIG);
-    client.catch_up().await.unwrap();
-    let setup = ConsumerSetup { light_client: client.get_light_client().clone(), ..super::build_setup(&chain) };
-    drop(ConsumerDatabase::open_or_create::<Bridge>(&path, &setup).unwrap());
-    fork.execute_transfers([build_payout(1000, b"B")]);
-    assert!(!detect_payout(&path, &chain, &gateways).await, "known issue: an unverifiable gateway holds no payout");
+async fn genesis_block_or_checkpoint_verifies_a_fork_that_no_stored_state_does() {
+    for fault in [Fault::Silent, Fault::PrunedFirstTerm] {
+        let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+        let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
+        fork.lock().blocks.set_next_members((100..104).map(|index| (index, Stake(1000))).collect());
+        fork.append_blocks(65);
+        chain.append_blocks(75);
+        let gateways = [MockGateway::start(&fork, Fault::RefusedFinalityProofs), MockGateway::start(&chain, fault)];
+        let setup = super::build_setup(&chain);
+        let mut client = QueryClient::new(create_pool(&gateways[..1]), setup.light_client.clone(), QUERY_CONFIG);
+        client.catch_up().await.unwrap();
+        let setup = ConsumerSetup { light_client: client.get_light_client().clone(), ..setup };
+        drop(ConsumerDatabase::open_or_create::<Bridge>(&path, &setup).unwrap());
+        fork.execute_transfers([build_payout(1000, b"B")]);
+        assert_bridge_freezes(&path, &chain, &gateways).await;
+    }
 }
 
 const QUERY_CONFIG: QueryConfig =
@@ -289,5 +291,39 @@ async fn light_sync_freezes_on_a_fork_in_an_earlier_term_and_names_the_offenders
         assert!(matches!(result, Err(ClientError::Unusable(_))), "{result:?}");
         client.collect_evidence().await.unwrap();
         assert_eq!(client.get_light_client().get_conflict().unwrap().to_evidence().len(), usize::from(!has_other_sets));
+    }
+}
+
+#[tokio::test]
+async fn only_a_set_of_both_chains_displaces_the_evidence_of_a_false_checkpoint() {
+    for has_forged_set in [true, false] {
+        let chain = MockChain::new();
+        let fork = chain.create_fork();
+        if has_forged_set {
+            fork.lock().blocks.set_next_members((100..104).map(|index| (index, Stake(1000))).collect());
+        }
+        fork.execute_transfers([build_payout(1000, b"B")]);
+        fork.append_blocks(22);
+        let second_fork = fork.create_fork();
+        let gateways = [&fork, &second_fork, &chain].map(|chain| MockGateway::start(chain, Fault::None));
+        let fetch_state = async |gateway| {
+            let mut client = QueryClient::new(create_pool([gateway]), chain.create_client(), QUERY_CONFIG);
+            client.catch_up().await.map(|()| client.get_light_client().clone()).unwrap()
+        };
+        let mut fork_state = fetch_state(&gateways[0]).await;
+        second_fork.execute_transfers([build_payout(1, b"C")]);
+        [&fork, &second_fork].into_iter().for_each(|fork| fork.append_blocks(20));
+        let checkpoint = fork.lock().blocks.prove_checkpoint(fork_state.get_term(), fork_state.get_term().next());
+        fork_state.verify_checkpoint(&checkpoint, tilbury_client::get_unix_time_ms()).unwrap();
+        while chain.lock().get_finalized_height() < checkpoint.root.height {
+            chain.append_blocks(1);
+        }
+        let mut state = fetch_state(&gateways[2]).await;
+        state.cross_check(&fork_state).unwrap_err();
+        let mut client = QueryClient::new(create_pool(&gateways), state, QUERY_CONFIG);
+        client.collect_evidence().await.unwrap();
+        let conflict = client.get_light_client().get_conflict().unwrap();
+        let counts = [conflict.to_checkpoint_evidence().len(), conflict.to_evidence().len()];
+        assert_eq!(counts, if has_forged_set { [1, 0] } else { [0, 1] });
     }
 }

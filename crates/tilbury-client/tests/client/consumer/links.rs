@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::http::Uri;
@@ -112,16 +112,48 @@ async fn page_shrinks_until_the_link_carries_it() {
 #[tokio::test]
 async fn catch_up_leaves_a_gateway_whose_pages_are_short_and_slow() {
     let (chain, gateway) = start_paid_chain(1, Fault::None);
-    let (url, request_count) = start_counting_proxy(&gateway, paths::CATCH_UP, SHORT_TIMEOUT * 3 / 5).await;
-    // On a loaded machine the second gateway is slow too, and the client rightly returns to the first.
-    let (count_sender, failover_counts) = std::sync::mpsc::channel();
-    let select_action = move |_: &str| {
-        let _ = count_sender.send(request_count.load(Ordering::SeqCst));
-        ProxyAction::Forward
+    let ((request_sender, requests), mut urls) = (std::sync::mpsc::channel(), Vec::new());
+    for is_slow in [true, false] {
+        let request_sender = request_sender.clone();
+        let select_action = move |path: &str| {
+            let is_page = path.starts_with(paths::CATCH_UP) && request_sender.send((is_slow, Instant::now())).is_ok();
+            if is_page && is_slow { ProxyAction::Delay(SHORT_TIMEOUT * 3 / 5) } else { ProxyAction::Forward }
+        };
+        urls.push(start_proxy(&gateway, select_action).await);
+    }
+    create_query_client(&chain, &urls).catch_up().await.unwrap();
+    let requests = Vec::from_iter(requests.try_iter());
+    let slow_attempts: Vec<_> = requests.chunk_by(|first, second| first.0 == second.0).filter(|it| it[0].0).collect();
+    assert!(slow_attempts.iter().all(|requests| requests.len() <= 2), "{requests:?}");
+    // On a loaded machine the second gateway can exceed its timeout too. Only that lets the client return to the first.
+    for pair in slow_attempts.windows(2) {
+        assert!(pair[1][0].1 - pair[0].last().unwrap().1 >= SHORT_TIMEOUT, "{requests:?}");
+    }
+}
+
+#[tokio::test]
+async fn failed_request_to_the_gateway_of_a_shorter_fork_releases_no_payout() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (fork, path) = (chain.create_fork(), directory.path().join("partner.db"));
+    fork.execute_transfers([build_payout(1000, b"B")]);
+    fork.append_blocks(6);
+    chain.append_blocks(3);
+    let gateways = [MockGateway::start(&fork, Fault::RefusedFinalityProofs), MockGateway::start(&chain, Fault::None)];
+    let lower_path = format!("{}?height={}", paths::FINALITY_PROOF, chain.lock().get_finalized_height());
+    let (growing_chain, request_count) = (chain.clone(), Arc::new(AtomicUsize::new(0)));
+    let select_action = move |path: &str| {
+        if path != lower_path || request_count.fetch_add(1, Ordering::SeqCst) != 1 {
+            return ProxyAction::Forward;
+        }
+        growing_chain.append_blocks(6);
+        ProxyAction::Answer("")
     };
-    create_query_client(&chain, &[url, start_proxy(&gateway, select_action).await]).catch_up().await.unwrap();
-    let request_count = failover_counts.try_recv().expect("the second gateway got no request");
-    assert!(request_count <= 2, "{request_count} of the 4 pages");
+    let pool = GatewayPool::new([gateways[0].get_url(), start_proxy(&gateways[1], select_action).await]).unwrap();
+    let mut bridge = open_consumer(&path, &chain, pool, Bridge);
+    while let Ok((_, records)) = limit_time(bridge.process_event()).await {
+        assert_eq!(records, []);
+    }
+    assert!(bridge.get_subscription().get_light_client().get_conflict().is_some());
 }
 
 #[tokio::test]
