@@ -19,9 +19,12 @@
 `cp backup/partner.db partner.db`, before this version has ever run there, is a [rollback](disk-rollback-repeats-payouts.md) of
 everything that 0.1.0 has stored. The bytes, the inode, the creation time and the lock file equal those of an original that was
 stopped at the backup. Only the modification time is later. But 0.1.0 uses a write-ahead log, which any later reader, such as
-`payments`, writes into the database, so an original has a late modification time too. Refusing one refuses the other.
+`payments`, writes into the database, so an original has a late modification time too. With the released binary, `payments` 5 s after
+the stop set that time and the change time to its own, and removed the log. Refusing the rollback would refuse that ordinary upgrade.
 `known_issue_format_1_rollback_in_place_repeats_nothing` shows it.
 
 A backup directory whose lock file is old and was not copied again, as with `cp -u`, passes for the same reason: it equals a
-database that was moved there once and has run since. So does a fresh copy of both files within one tick of a slow clock.
+database that was moved there once and has run since. So does a fresh copy of both files within one tick of a slow clock. The order in
+which the two files were created does not help, because `cp` and the consumer can both create them within one tick.
+`known_issue_format_1_incremental_backup_repeats_nothing` shows it.
 Once the original has been upgraded, [its second marker](confirmed-copy-paid-out-again.md) reveals both on that machine.

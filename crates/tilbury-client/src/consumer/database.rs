@@ -14,7 +14,7 @@ use super::marker::{Markers, NewerMarker, Progress};
 use super::payment::PaymentHandler;
 use super::ranges::{self, MISSING, Range, SKIPPED};
 use super::refunds;
-use super::schema::{FORMAT, check_role, read_lane_id, read_light_client, write_light_client};
+use super::schema::{FORMAT, check_role, complete_version_3, read_lane_id, read_light_client, write_light_client};
 use crate::database::{Database, begin_write, check_field};
 use crate::guard::Guard;
 use crate::storage::{StateStore, try_lock_file};
@@ -106,6 +106,7 @@ impl ConsumerDatabase {
             (_, None) => {}
         }
         let transaction = begin_write(&database.connection)?;
+        complete_version_3(&transaction)?;
         if Guard::Coverage.is_enabled() {
             ranges::check_coverage(&transaction)?;
         }
@@ -126,7 +127,7 @@ impl ConsumerDatabase {
         let newer_marker = newer_markers.max_by(|first, second| first.progress.cmp(&second.progress));
         database.pending_skip = database.confirm_position::<H>(newer_marker, setup.first_sequence)?;
         if setup.first_sequence.is_some() {
-            database.write_undated_start(None)?;
+            database.clear_undated_start()?;
         }
         let pending_first_sequence = database.pending_skip.as_ref().map_or(0, |range| range.end() + 1);
         transaction.execute("UPDATE consumer SET pending_first_sequence = ?", [pending_first_sequence])?;
@@ -243,12 +244,8 @@ impl ConsumerDatabase {
         self.connection.execute(update, [time_ms]).map(drop)
     }
 
-    pub(super) fn read_undated_start(&self) -> rusqlite::Result<Option<u64>> {
-        self.connection.query_row("SELECT undated_start_time_ms FROM consumer", [], |row| row.get(0))
-    }
-
-    pub(super) fn write_undated_start(&self, time_ms: Option<u64>) -> rusqlite::Result<()> {
-        self.connection.execute("UPDATE consumer SET undated_start_time_ms = ?", [time_ms]).map(drop)
+    pub(super) fn clear_undated_start(&self) -> rusqlite::Result<()> {
+        self.connection.execute("UPDATE consumer SET undated_start_time_ms = NULL", []).map(drop)
     }
 
     pub(super) fn mark_confirmed(&self) -> rusqlite::Result<()> {

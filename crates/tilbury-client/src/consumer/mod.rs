@@ -17,6 +17,7 @@ mod refunds;
 mod schema;
 mod search;
 mod shared_writer;
+mod start;
 
 use std::time::Duration;
 
@@ -24,8 +25,8 @@ pub(crate) use audit_record::AuditRecord;
 pub use database::{ConsumerDatabase, ConsumerSetup};
 pub use effects::add_to_checksum;
 pub(crate) use effects::{is_acceptance_unknown, raise_revision};
-use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::{FutureExt, StreamExt};
 pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
 use ranges::Range;
 pub(crate) use ranges::{read_first_complete_sequence, read_first_unprocessed_sequence};
@@ -38,7 +39,7 @@ pub(crate) use schema::{
 };
 use schema::{read_confirmed_client, write_confirmed_client};
 pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges};
-use search::{Finding, search_receipts, wait_for_later_block};
+use search::{Finding, HeadRequests, request_heads, search_receipts, wait_for_later_block};
 pub(crate) use shared_writer::{ConsumerState, commit_shared_write};
 use tilbury_api::ReceiptStream;
 use tilbury_light::VerifiedHeader;
@@ -72,6 +73,8 @@ pub struct Consumer<H> {
     refund_search: Option<BoxFuture<'static, Finding>>,
     /// Yields the subscription's latest event, which is not committed yet, once a later block has dated it.
     delayed_event: Option<BoxFuture<'static, DelayedEvent>>,
+    /// They date the first start of a new or copied database, whose first gateway can lag. `None` before they are sent.
+    head_requests: Option<HeadRequests>,
     /// An error that followed the payments of the last returned event.
     deferred_error: Option<ClientError>,
     is_always_expecting: bool,
@@ -109,6 +112,7 @@ impl<H: PaymentHandler> Consumer<H> {
             subscription,
             stream,
             delayed_event: None,
+            head_requests: None,
             gap_search: None,
             refund_search: None,
             deferred_error,
@@ -169,6 +173,10 @@ impl<H: PaymentHandler> Consumer<H> {
             tokio::select! {
                 biased;
                 () = sleep_until(self.next_demand_time) => self.update_demand()?,
+                Some(Some(client)) = OptionFuture::from(self.head_requests.as_mut().map(StreamExt::next)) => {
+                    self.compare_copy(&client)?;
+                    self.record_later_block(Some(client.get_light_client().get_finalized().clone()))?;
+                }
                 Some(finding) = OptionFuture::from(self.gap_search.as_mut()) => {
                     self.gap_search = None;
                     return self.commit_finding(finding);
@@ -184,12 +192,22 @@ impl<H: PaymentHandler> Consumer<H> {
                     self.record_later_block(result?)?;
                     return self.commit_group(Ok(event));
                 }
-                result = self.subscription.receive_event(), if !is_delaying => match result {
-                    Ok(event) if self.recorder.needs_later_block(&event.kind)? => self.delay_event(event),
-                    Ok(event) if self.recorder.refutes_position(&event.kind) => self.delay_audit(event),
-                    result => return self.commit_group(result),
-                },
+                result = self.subscription.receive_event(), if !is_delaying => {
+                    match result.inspect(|event| self.start_head_requests(&event.kind)) {
+                        Ok(event) if self.recorder.needs_later_block(&event.kind)? => self.delay_event(event),
+                        Ok(event) if self.recorder.refutes_position(&event.kind) => self.delay_audit(event),
+                        result => return self.commit_group(result),
+                    }
+                }
             }
+        }
+    }
+
+    /// Starts [`Self::head_requests`] once an event's `kind` shows that the subscription has caught up, so that they are small.
+    fn start_head_requests(&mut self, kind: &EventKind) {
+        let has_block = kind.get_audit().is_some() || matches!(kind, EventKind::Receipts(_));
+        if has_block && self.head_requests.is_none() && self.recorder.is_first_start() {
+            self.head_requests = Some(request_heads(&self.subscription.create_query_client()));
         }
     }
 
@@ -216,8 +234,7 @@ impl<H: PaymentHandler> Consumer<H> {
     /// Dates the start of this process by `block`, which is `None` in a stall.
     fn record_later_block(&mut self, block: Option<VerifiedHeader>) -> Result<(), StorageError> {
         let next_sequence = ranges::read_next_sequence(&self.recorder.database.connection)?;
-        self.recorder.record_later_block(&block.ok_or(PositionError::Unconfirmed { next_sequence })?);
-        Ok(())
+        Ok(self.recorder.record_later_block(&block.ok_or(PositionError::Unconfirmed { next_sequence })?)?)
     }
 
     /// Stores the conflict and fails, if the state of `client` is frozen or contradicts that of the subscription.

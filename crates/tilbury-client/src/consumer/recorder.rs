@@ -16,7 +16,7 @@ use super::payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, Pay
 use super::ranges::{self, MISSING, Range, intersect_ranges};
 use super::refunds;
 use super::schema::check_role;
-use crate::clock::get_monotonic_time_ms;
+use super::start::{FirstStart, Start};
 use crate::database::begin_write;
 use crate::guard::Guard;
 use crate::storage::StateStore;
@@ -26,30 +26,6 @@ use crate::{PositionError, StorageError, add_to_checksum, get_unix_time_ms};
 /// Time for which the refund of a parked payment is expected, so that frequent audits show it.
 const REFUND_WAIT_MS: u64 = 10 * 60 * 1000;
 
-/// The position at which a process started. The chain must show that the payments before it exist.
-#[derive(Clone, Copy)]
-struct Start {
-    next_sequence: u64,
-    unix_time_ms: u64,
-    monotonic_time_ms: u64,
-    finalized_height: Height,
-}
-
-impl Start {
-    /// Returns the Unix time of the start. A device can boot with a clock that is years behind and set it later, so this
-    /// counts back from now, by the local clock or by the final blocks that `clock` has seen.
-    fn estimate_time_ms(&self, clock: &ChainClock) -> u64 {
-        if !Guard::ChainTime.is_enabled() {
-            return self.unix_time_ms;
-        }
-        self.subtract_elapsed_time(get_unix_time_ms().max(clock.compute_lower_bound_ms()))
-    }
-
-    fn subtract_elapsed_time(&self, now_ms: u64) -> u64 {
-        now_ms.saturating_sub(get_monotonic_time_ms().wrapping_sub(self.monotonic_time_ms))
-    }
-}
-
 pub(super) struct Recorder<H> {
     pub(super) database: ConsumerDatabase,
     handler: H,
@@ -57,7 +33,9 @@ pub(super) struct Recorder<H> {
     unproven_start: Option<Start>,
     /// The start of a new or copied database, until its first payment. If the local clock is behind, a gateway that lags can
     /// have confirmed the position with a block from before that start.
-    undated_start: Option<Start>,
+    undated_start: Option<FirstStart>,
+    /// See [`Start::compute_min_audit_height`]. `None` before the first audit.
+    min_audit_height: Option<Height>,
     clock: ChainClock,
     /// The payments that this process may apply. The subscription can yield others before and after them.
     window: Range,
@@ -75,26 +53,28 @@ impl<H: PaymentHandler> Recorder<H> {
         // The last skipped payment shows whether it precedes the start.
         let first_requested =
             next_sequence - u64::from(database.pending_skip.is_some() && Guard::SkippedPayment.is_enabled());
-        let (unix_time_ms, monotonic_time_ms) = (get_unix_time_ms(), get_monotonic_time_ms());
-        let unproven_start = Some(Start { next_sequence, unix_time_ms, monotonic_time_ms, finalized_height });
-        if database.pending_skip.is_none()
-            && database.read_origin()? == (Origin::Unconfirmed { creation_time_ms: None })
-        {
-            database.write_undated_start(Some(unix_time_ms))?;
-        }
-        // Across a restart, only the local clock measures the elapsed time.
-        let to_start = |time_ms| {
-            let monotonic_time_ms = monotonic_time_ms.wrapping_sub(unix_time_ms.saturating_sub(time_ms));
-            Start { next_sequence, unix_time_ms: time_ms, monotonic_time_ms, finalized_height }
+        let start = Start::new(next_sequence, finalized_height);
+        let is_first_start = database.pending_skip.is_none()
+            && database.read_origin()? == (Origin::Unconfirmed { creation_time_ms: None });
+        let undated_start = match is_first_start {
+            true => Some(FirstStart::Current(start)),
+            false => FirstStart::read_times(&database.connection)?,
         };
-        let undated_start = database
-            .read_undated_start()?
-            .map(to_start)
-            .filter(|_| Guard::OldPayment.is_enabled() && Guard::ChainTime.is_enabled());
-        Ok((
-            Self { database, handler, unproven_start, undated_start, clock, window: next_sequence..=u64::MAX },
-            first_requested,
-        ))
+        let recorder = Self {
+            database,
+            handler,
+            unproven_start: Some(start),
+            undated_start: undated_start.filter(|_| Guard::OldPayment.is_enabled() && Guard::ChainTime.is_enabled()),
+            min_audit_height: None,
+            clock,
+            window: next_sequence..=u64::MAX,
+        };
+        Ok((recorder, first_requested))
+    }
+
+    /// Returns whether this process is the first of a new or copied database, and has processed no payment.
+    pub(super) fn is_first_start(&self) -> bool {
+        matches!(self.undated_start, Some(FirstStart::Current(_)))
     }
 
     /// Leaves the payments after `last_sequence` to a later process.
@@ -170,7 +150,7 @@ impl<H: PaymentHandler> Recorder<H> {
         let time_ms = verified.get_block().get_timestamp_ms();
         let is_clock_behind = self.clock.compute_offset_ms() < 0 || time_ms > get_unix_time_ms() + MIN_CLOCK_OFFSET_MS;
         Ok((is_clock_behind || self.database.read_origin()? == Origin::Unconfirmed { creation_time_ms: None })
-            && time_ms > start.estimate_time_ms(&self.clock))
+            && time_ms > start.compute_time_ms(get_unix_time_ms().max(self.clock.compute_lower_bound_ms())))
     }
 
     /// Returns whether the event `kind` is an audit that would stop the consumer with [`PositionError::CounterAhead`].
@@ -183,17 +163,22 @@ impl<H: PaymentHandler> Recorder<H> {
     fn check_first_payment(&mut self, events: &[Event]) -> Result<(), StorageError> {
         let Some(start) = self.undated_start else { return Ok(()) };
         let Some(EventKind::Receipts(verified)) = events.first().map(|event| &event.kind) else { return Ok(()) };
-        if verified.get_block().get_timestamp_ms() > start.subtract_elapsed_time(self.clock.compute_lower_bound_ms()) {
+        if verified.get_block().get_timestamp_ms() > start.compute_time_ms(self.clock.compute_lower_bound_ms()) {
             self.undated_start = None;
-            return Ok(self.database.write_undated_start(None)?);
+            return Ok(self.database.clear_undated_start()?);
         }
         mark_as_copy(&self.database.connection)?;
-        Err(PositionError::Unconfirmed { next_sequence: start.next_sequence }.into())
+        Err(PositionError::Unconfirmed { next_sequence: *self.window.start() }.into())
     }
 
-    /// Records a block that became final after this process had started.
-    pub(super) fn record_later_block(&mut self, block: &VerifiedHeader) {
+    /// Records a block that was final after this process had started.
+    pub(super) fn record_later_block(&mut self, block: &VerifiedHeader) -> rusqlite::Result<()> {
         self.clock.record_final_block(block);
+        self.write_start_times()
+    }
+
+    fn write_start_times(&self) -> rusqlite::Result<()> {
+        self.undated_start.map_or(Ok(()), |start| start.write_times(&self.database.connection, &self.clock))
     }
 
     /// Stores the `events` of the subscription, and its state after them, in one transaction.
@@ -213,6 +198,9 @@ impl<H: PaymentHandler> Recorder<H> {
             let is_old = matches!(event.kind, EventKind::Stalled(..));
             let audit = event.kind.get_audit();
             let is_current = audit.is_some_and(|account| self.clock.record_audit(account.get_block(), is_old));
+            if let (Some(start), Some(account)) = (unproven_start, audit) {
+                self.min_audit_height.get_or_insert_with(|| start.compute_min_audit_height(account.get_block()));
+            }
             if let Some(start) = unproven_start
                 && (self.check_start(start, &event.kind)? || (is_old && is_current && self.is_unused(start)?))
             {
@@ -238,6 +226,7 @@ impl<H: PaymentHandler> Recorder<H> {
         if expected_sequence != ranges::read_first_unprocessed_sequence(database)? {
             return Err(StorageError::Corrupt("next_sequence differs from the subscription's"));
         }
+        self.write_start_times()?;
         self.database.save_light_client(light_client)?;
         transaction.commit()?;
         self.unproven_start = unproven_start;
@@ -285,6 +274,11 @@ impl<H: PaymentHandler> Recorder<H> {
             EventKind::Gap(_) if since_ms.is_none() => Ok(true),
             EventKind::Receipts(_) | EventKind::Gap(_) => {
                 Err(PositionError::Unconfirmed { next_sequence: start.next_sequence }.into())
+            }
+            EventKind::Audited(account) | EventKind::Stalled(_, Some(account))
+                if self.is_first_start() && Some(account.get_block().get_height()) < self.min_audit_height =>
+            {
+                Ok(self.check_counter(start, start_time_ms, account).map(|_| false)?)
             }
             EventKind::Audited(account) => {
                 self.database.record_creation_time(start_time_ms)?;

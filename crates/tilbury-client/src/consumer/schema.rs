@@ -72,7 +72,8 @@ fn migrate_to_version_2(database: &Connection) -> Result<(), StorageError> {
 }
 
 /// `pending_first_sequence` is the operator's first sequence number until a proof confirms it, and otherwise zero.
-/// `undated_start_time_ms` is the local time of the first start of a new or copied database, until its first payment.
+/// `undated_start_time_ms` is the local time of the first start of a new or copied database, until its first payment, which
+/// must follow `creation_time_ms` too.
 /// `confirmed_light_client` is the latest trusted state that all gateways have confirmed, or else the oldest usable one.
 /// `gateway_urls` has a line for each gateway of the latest start, without credentials. The
 /// modules `effects`, `operator_keys` and `refunds` describe the tables.
@@ -82,12 +83,9 @@ fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
         ALTER TABLE consumer ADD COLUMN gateway_urls TEXT NOT NULL DEFAULT '';
         ALTER TABLE consumer ADD COLUMN pending_first_sequence INTEGER NOT NULL DEFAULT 0;
         ALTER TABLE consumer ADD COLUMN requested_audit_time_ms INTEGER NOT NULL DEFAULT 0;
-        ALTER TABLE consumer ADD COLUMN undated_start_time_ms INTEGER;
-        ALTER TABLE consumer ADD COLUMN confirmed_light_client BLOB;
         CREATE TABLE consumer_effects (revision INTEGER NOT NULL, checksum INTEGER) STRICT;
         INSERT INTO consumer_effects VALUES (0, NULL);
         CREATE TABLE unknown_acceptances (sequence INTEGER PRIMARY KEY) STRICT;
-        CREATE TABLE replaced_operator_keys (address BLOB PRIMARY KEY) STRICT, WITHOUT ROWID;
         CREATE TABLE refund_gaps (
             first_sequence INTEGER PRIMARY KEY, last_sequence INTEGER NOT NULL, last_height INTEGER NOT NULL
         ) STRICT;
@@ -102,7 +100,19 @@ fn migrate_to_version_3(database: &Connection) -> Result<(), StorageError> {
             );",
         )?;
     }
-    Ok(())
+    Ok(complete_version_3(database)?)
+}
+
+/// Adds the parts of format 3 that its first databases lack, inside an open transaction.
+pub(super) fn complete_version_3(database: &Connection) -> rusqlite::Result<()> {
+    for (name, column_type) in [("undated_start_time_ms", "INTEGER"), ("confirmed_light_client", "BLOB")] {
+        if !database.column_exists(None, "consumer", name)? {
+            database.execute_batch(&format!("ALTER TABLE consumer ADD COLUMN {name} {column_type}"))?;
+        }
+    }
+    database.execute_batch(
+        "CREATE TABLE IF NOT EXISTS replaced_operator_keys (address BLOB PRIMARY KEY) STRICT, WITHOUT ROWID",
+    )
 }
 
 pub(super) fn has_invoices(database: &Connection) -> rusqlite::Result<bool> {

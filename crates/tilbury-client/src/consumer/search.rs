@@ -2,17 +2,18 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, join_all};
+use futures_util::stream::FuturesUnordered;
 use tilbury_api::ReceiptStream;
 use tilbury_light::{VerifiedHeader, VerifiedReceipts};
 
 use super::ranges::Range;
+use super::start::MAX_UNFINALIZED_COUNT;
 use crate::ClientError;
 use crate::gateway::{check_age, create_backoff};
 use crate::query::{MAX_CROSS_CHECK_COUNT, QueryClient, ReceiptsResult};
 
-/// Maximum number of blocks that exist, and are not final, when a stall begins.
-const MAX_UNFINALIZED_COUNT: u64 = 3;
 /// Time beyond the normal finality lag for which a consumer waits for a later block.
 const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -66,6 +67,20 @@ async fn cross_check_page(client: &mut QueryClient, page: &[VerifiedReceipts]) -
         join_all(comparisons).await.iter().try_for_each(|copy| client.adopt_light_client(copy))?;
     }
     Ok(())
+}
+
+/// One request for each gateway. It yields a client that has followed that gateway as far as it could.
+pub(super) type HeadRequests = FuturesUnordered<BoxFuture<'static, QueryClient>>;
+
+/// Asks each gateway of `client` for its finalized block.
+pub(super) fn request_heads(client: &QueryClient) -> HeadRequests {
+    let request_head = |mut copy: QueryClient| async move {
+        // The state of `copy` has any conflict.
+        let _ = copy.catch_up().await;
+        copy
+    };
+    let indices = 0..client.get_pool().get_gateways().len();
+    indices.map(|index| request_head(client.clone_for_gateway(index)).boxed()).collect()
 }
 
 /// Returns a final block that was proposed after the finalized block of `client` had become final, or `None` if the

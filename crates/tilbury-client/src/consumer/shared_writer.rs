@@ -11,7 +11,9 @@ use super::effects::record_unknown_acceptances;
 use super::identity::{is_copy, record_identity};
 use super::marker::Markers;
 use super::operator_keys::{find_replaced_key, record_replaced_key};
-use super::schema::{FORMAT, read_light_client, read_version, write_confirmed_client, write_light_client};
+use super::schema::{
+    FORMAT, complete_version_3, read_light_client, read_version, write_confirmed_client, write_light_client,
+};
 use crate::StorageError;
 use crate::database::{Database, begin_write};
 use crate::storage::{StateStore, try_lock_file};
@@ -70,6 +72,7 @@ impl StateStore for ConsumerState {
         if is_recovered || replaced_key.is_some() || is_copy(&self.database, &self.path)? {
             self.database.migrate_file(&self.path, &FORMAT, |_| Ok(()))?;
             let transaction = begin_write(&self.database)?;
+            complete_version_3(&transaction)?;
             record_identity(&transaction, &self.path)?;
             if is_recovered {
                 write_confirmed_client(&transaction, None)?;

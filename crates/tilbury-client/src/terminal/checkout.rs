@@ -15,7 +15,7 @@ use super::invoices::{
 };
 use crate::consumer::{
     AuditRecord, ConsumerState, add_to_checksum, commit_shared_write, open_shared_database, raise_revision,
-    read_first_complete_sequence, read_light_client, read_unrefunded_payments,
+    read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client, read_unrefunded_payments,
 };
 use crate::database::Database;
 use crate::storage::{StateStore, try_lock_file};
@@ -128,7 +128,7 @@ impl Checkout {
             let time_ms = AuditRecord::read(transaction)?.estimate_chain_time_ms();
             // A payer's transfer is valid until a whole second.
             let expiry_ms = validity.map(|validity| (time_ms + validity.as_millis() as u64).next_multiple_of(1000));
-            insert_invoice(transaction, invoice, expiry_ms)?;
+            insert_invoice(transaction, invoice, expiry_ms, read_first_unprocessed_sequence(transaction)?)?;
             Ok(read_state(transaction, &invoice.reference)?.request)
         })
     }

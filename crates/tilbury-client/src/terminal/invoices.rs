@@ -3,7 +3,7 @@
 use rusqlite::{Connection, OptionalExtension, params};
 use tilbury_types::{Amount, AssetId, ShortBytes};
 
-use crate::consumer::{add_to_checksum, read_first_unprocessed_sequence, read_version};
+use crate::consumer::{add_to_checksum, read_version};
 use crate::database::read_amount;
 use crate::{StorageError, get_unix_time_ms};
 
@@ -104,11 +104,13 @@ fn query_invoice(
     invoice.optional()
 }
 
-/// Stores `invoice`, unless its reference is stored with the same price.
+/// Stores `invoice`, unless its reference is stored with the same price. Its status is unknown while a payment from
+/// `first_sequence` on is missing or skipped.
 pub(super) fn insert_invoice(
     database: &Connection,
     invoice: &Invoice,
     expiry_ms: Option<u64>,
+    first_sequence: u64,
 ) -> Result<(), StorageError> {
     let Invoice { reference, asset, amount } = invoice;
     match read_invoice(database, reference)? {
@@ -116,7 +118,6 @@ pub(super) fn insert_invoice(
         Some(_) => return Err(StorageError::InvoiceConflict(describe_reference(reference))),
         None => {
             let insert = "INSERT INTO invoices VALUES (?, ?, ?, NULL, 'open', ?, ?, ?)";
-            let first_sequence = read_first_unprocessed_sequence(database)?;
             let values = params![
                 reference.as_slice(),
                 asset.0,

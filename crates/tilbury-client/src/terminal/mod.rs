@@ -15,7 +15,9 @@ use invoices::{Phase, insert_invoice, read_invoice};
 use rusqlite::{Connection, params};
 use tilbury_types::Reference;
 
-use crate::consumer::{add_to_checksum, commit_shared_write, open_shared_database, raise_revision};
+use crate::consumer::{
+    add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_first_unprocessed_sequence,
+};
 use crate::guard::Guard;
 use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, StorageError};
 
@@ -29,13 +31,15 @@ pub struct Terminal {
 
 impl Terminal {
     /// Stores `invoices`, which never expire, in the database at `path`, whose terminal can be running. Repeating an
-    /// invoice has no effect, also if it has ended.
+    /// invoice has no effect, also if it has ended. If another database has processed the lane's latest payment, it can have
+    /// had the same list, so the new ones are [`InvoiceStatus::Unknown`] until they are paid or cancelled.
     ///
     /// # Errors
     /// Returns [`StorageError`], and stores nothing, if a reference is already stored with another price.
     pub fn add_invoices(path: &Path, invoices: &[Invoice]) -> Result<(), StorageError> {
         commit_shared_write(&open_shared_database::<Self>(path)?, path, None, |transaction| {
-            invoices.iter().try_for_each(|invoice| insert_invoice(transaction, invoice, None))
+            let previous_sequence = read_first_unprocessed_sequence(transaction)?.saturating_sub(1).max(1);
+            invoices.iter().try_for_each(|invoice| insert_invoice(transaction, invoice, None, previous_sequence))
         })
     }
 }

@@ -77,7 +77,7 @@ fn block_after_a_stall_dates_the_start_of_a_database_whose_clock_is_behind() {
         chain.advance_time(100);
         set_clock(&chain, -50_000);
         let audit = process.verify_message(chain.prove_account(chain.get_finalized_height())).unwrap();
-        process.recorder.record_later_block(audit.get_audit().unwrap().get_block());
+        process.recorder.record_later_block(audit.get_audit().unwrap().get_block()).unwrap();
         assert!(matches!(process.commit_event(kind), Err(StorageError::Position(_))));
     }
 }
@@ -89,16 +89,22 @@ fn lagging_audit_on_a_slow_clock_does_not_make_an_old_payment_new() {
 
 fn check_payment_after_lagging_audit(is_restarted: bool) {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
-    let (path, old_audit) = (directory.path().join("till.db"), chain.prove_account(chain.get_finalized_height()));
+    let path = directory.path().join("till.db");
+    let old_audits = [(); 3].map(|()| {
+        chain.advance_time(0);
+        chain.prove_account(chain.get_finalized_height())
+    });
     append_payment(&mut chain);
     let old_proof = chain.prove_payment(1).unwrap();
     chain.advance_time(20);
     set_clock(&chain, -30_000);
     let mut process = Process::start(&chain, &path, None).unwrap();
-    chain.advance_time(0);
-    set_clock(&chain, -30_000);
-    let kind = process.verify_message(old_audit).unwrap();
-    process.commit_event(kind).unwrap();
+    for audit in old_audits {
+        chain.advance_time(0);
+        set_clock(&chain, -30_000);
+        let kind = process.verify_message(audit).unwrap();
+        process.commit_event(kind).unwrap();
+    }
     assert!(process.recorder.is_position_proven());
     if is_restarted {
         drop(process);
@@ -107,7 +113,7 @@ fn check_payment_after_lagging_audit(is_restarted: bool) {
     let kind = process.verify_message(old_proof).unwrap();
     assert!(process.recorder.needs_later_block(&kind).unwrap());
     let audit = process.verify_message(chain.prove_account(chain.get_finalized_height())).unwrap();
-    process.recorder.record_later_block(audit.get_audit().unwrap().get_block());
+    process.recorder.record_later_block(audit.get_audit().unwrap().get_block()).unwrap();
     assert!(matches!(process.commit_event(kind), Err(StorageError::Position(_))));
     drop(process);
     let result = deliver_first_payment(&mut Process::start(&chain, &path, None).unwrap(), &chain);
@@ -154,7 +160,7 @@ fn known_issue_gateways_that_all_lag_make_no_old_payment_new() {
     let kind = process.verify_message(audit).unwrap();
     process.commit_event(kind).unwrap();
     let [kind, later_audit] = [payment, later_audit].map(|message| process.verify_message(message).unwrap());
-    process.recorder.record_later_block(later_audit.get_audit().unwrap().get_block());
+    process.recorder.record_later_block(later_audit.get_audit().unwrap().get_block()).unwrap();
     assert!(process.commit_event(kind).is_err(), "known issue: a payment from before the start is processed again");
 }
 
@@ -207,8 +213,7 @@ fn small_step_of_the_clock_extends_no_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a payment from before the first start is processed again")]
-fn known_issue_restart_with_a_corrected_clock_makes_no_old_payment_new() {
+fn restart_with_a_corrected_clock_makes_no_old_payment_new() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
     let (mut process, [audit, ..]) = start_behind_lagging_gateways(&mut chain, directory.path(), None);
     let kind = process.verify_message(audit).unwrap();
@@ -217,27 +222,68 @@ fn known_issue_restart_with_a_corrected_clock_makes_no_old_payment_new() {
     chain.advance_time(60);
     set_clock(&chain, 0);
     let result = restart_and_deliver_payment(&chain, &directory.path().join("till.db"));
-    assert!(result.is_err(), "known issue: a payment from before the first start is processed again");
+    assert!(matches!(result, Err(StorageError::Position(PositionError::Unconfirmed { .. }))), "{result:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new database counts as a copy")]
-fn known_issue_restart_with_a_corrected_clock_makes_no_new_payment_old() {
+fn current_block_in_the_first_run_dates_it_for_a_restart_with_a_corrected_clock() {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
-    let path = directory.path().join("till.db");
-    drop(start_with_old_audits(&mut chain, &path));
+    let (path, audit) = (directory.path().join("till.db"), chain.prove_account(chain.get_finalized_height()));
+    let local_time_ms = chain.get_time_ms();
+    chain.advance_time(20);
     append_payment(&mut chain);
     chain.advance_time(20);
+    SIMULATED_TIMES_MS.set(Some((local_time_ms, chain.get_time_ms())));
+    let mut process = Process::start(&chain, &path, None).unwrap();
+    let kind = process.verify_message(audit).unwrap();
+    process.commit_event(kind).unwrap();
+    let proof = chain.blocks.prove_finality(chain.get_finalized_height());
+    let block = chain.blocks.create_client().verify_finality(&proof, local_time_ms).unwrap();
+    process.recorder.record_later_block(&block).unwrap();
+    drop(process);
+    chain.advance_time(60);
     set_clock(&chain, 0);
-    let is_refused = matches!(restart_and_deliver_payment(&chain, &path), Err(StorageError::Position(_)));
-    assert!(!is_refused, "known issue: a new database counts as a copy");
+    let result = restart_and_deliver_payment(&chain, &path);
+    assert!(matches!(result, Err(StorageError::Position(PositionError::Unconfirmed { .. }))), "{result:?}");
+}
+
+#[test]
+fn restart_with_a_corrected_clock_makes_no_new_payment_old() {
+    // The offsets of the clock in the first run, at the restart, and at the payment's delivery.
+    let cases = [
+        [0, 0, 0],
+        [300_000, 0, 0],
+        [300_000, 300_000, 300_000],
+        [-30_000, 0, 0],
+        [-30_000, -30_000, -30_000],
+        [0, 300_000, 300_000],
+        [0, -3_600_000, 0],
+    ];
+    for (offsets_ms, stopped_slot_count) in cases.into_iter().flat_map(|case| [(case, 20), (case, 10_000)]) {
+        let (mut chain, directory) = (Chain::new(), super::create_directory());
+        let path = directory.path().join("till.db");
+        set_clock(&chain, offsets_ms[0]);
+        let mut process = Process::start(&chain, &path, None).unwrap();
+        (0..3).for_each(|_| audit_later_block(&mut process, &mut chain, offsets_ms[0]));
+        drop(process);
+        append_payment(&mut chain);
+        chain.advance_time(stopped_slot_count);
+        set_clock(&chain, offsets_ms[1]);
+        let process = Process::start(&chain, &path, None).unwrap();
+        set_clock(&chain, offsets_ms[2]);
+        let result = deliver_dated_payment(process, &chain);
+        assert!(result.as_ref().is_ok_and(|records| records.len() == 1), "{result:?} with {offsets_ms:?}");
+    }
 }
 
 /// Starts a process on the database at `path`, whose gateway is current, and delivers payment 1.
 fn restart_and_deliver_payment(chain: &Chain, path: &std::path::Path) -> Result<Vec<PaymentRecord>, StorageError> {
-    let mut process = Process::start(chain, path, None).unwrap();
+    deliver_dated_payment(Process::start(chain, path, None).unwrap(), chain)
+}
+
+fn deliver_dated_payment(mut process: Process, chain: &Chain) -> Result<Vec<PaymentRecord>, StorageError> {
     let messages = [chain.prove_payment(1).unwrap(), chain.prove_account(chain.get_finalized_height())];
     let [kind, audit] = messages.map(|message| process.verify_message(message).unwrap());
-    process.recorder.record_later_block(audit.get_audit().unwrap().get_block());
+    process.recorder.record_later_block(audit.get_audit().unwrap().get_block()).unwrap();
     process.commit_event(kind)
 }

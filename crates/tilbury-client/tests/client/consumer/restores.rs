@@ -402,15 +402,86 @@ async fn lagging_gateway_does_not_refute_the_first_sequence_on_a_clock_that_is_b
     assert_eq!(tokio::join!(process_until_audit(&mut bridge), stop_gateway).0.unwrap(), []);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a database of an earlier development build does not open")]
-fn known_issue_database_of_a_development_build_opens() {
+/// The clock is 50 s behind the chain. The first gateway lags by 40 s, and has yet to deliver a payment.
+#[tokio::test]
+async fn every_gateway_dates_the_first_start_for_later_processes() {
+    let (lagging_chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    lagging_chain.append_blocks(400);
+    let (chain, path) = (lagging_chain.create_fork(), directory.path().join("partner.db"));
+    chain.append_blocks(800);
+    chain.execute_transfers([build_payout(1, b"A")]);
+    let later_chain = chain.create_fork();
+    chain.append_blocks(800);
+    let gateways = [&lagging_chain, &chain].map(|chain| MockGateway::start(chain, Fault::None));
+    let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
+    let database = open_database::<Bridge>(&path, &chain, None).unwrap();
+    let mut bridge = Consumer::new(database, Bridge, create_pool(&gateways), config).unwrap();
+    let (reader, payment_time_ms) = (Connection::open(&path).unwrap(), later_chain.lock().get_finalized_time_ms());
+    let mut query = reader.prepare("SELECT 1 FROM consumer WHERE creation_time_ms > ?").unwrap();
+    limit_time(async {
+        while !query.exists([payment_time_ms]).unwrap() {
+            let _ = timeout(Duration::from_millis(200), wait_for_payout(&mut bridge)).await;
+            lagging_chain.append_blocks(1);
+        }
+    })
+    .await;
+    drop(bridge);
+    let database = open_database::<Bridge>(&path, &chain, None).unwrap();
+    assert_unconfirmed(run_consumer(database, &later_chain.start_blocks(), Bridge).await);
+}
+
+#[tokio::test]
+async fn database_of_a_development_build_continues() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let path = directory.path().join("partner.db");
-    drop(open_database::<Bridge>(&path, &chain, None).unwrap());
-    Connection::open(&path).unwrap().execute("ALTER TABLE consumer DROP COLUMN undated_start_time_ms", []).unwrap();
-    let gateway = MockGateway::start(&chain, Fault::None);
-    let result = open_database::<Bridge>(&path, &chain, None)
-        .and_then(|database| Consumer::new(database, Bridge, create_pool([&gateway]), SubscriptionConfig::default()));
-    assert!(result.is_ok(), "known issue: a database of an earlier development build does not open");
+    drop(open_database::<Bridge>(&path, &chain, Some(1)).unwrap());
+    let restore_schema = || {
+        let script = "ALTER TABLE consumer DROP COLUMN undated_start_time_ms; DROP TABLE replaced_operator_keys; \
+                      ALTER TABLE consumer DROP COLUMN confirmed_light_client";
+        Connection::open(&path).unwrap().execute_batch(script).unwrap();
+    };
+    restore_schema();
+    // That replaces the operator key.
+    open_state_store(&path).unwrap().save_light_client(&chain.create_client()).unwrap();
+    restore_schema();
+    chain.execute_transfers([build_payout(5, b"A")]);
+    assert_eq!(run_consumer(open_database::<Bridge>(&path, &chain, None).unwrap(), &chain, Bridge).await.unwrap(), [1]);
+}
+
+/// The lock file never changes, so `cp -u` copies it only with the first backup.
+#[tokio::test]
+#[should_panic(expected = "known issue: an incremental backup in format 1 passes as its original")]
+async fn known_issue_format_1_incremental_backup_repeats_nothing() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let backup_path = directory.path().join("backup.db");
+    fs::write(backup_path.with_added_extension("lock"), []).and_then(|()| fs::write(&backup_path, [])).unwrap();
+    // The original's stored header follows that first backup.
+    chain.append_blocks(2);
+    let (path, ..) = create_format_1_till(&chain, directory.path()).await;
+    fs::copy(&path, &backup_path).unwrap();
+    let run_till =
+        async |path| run_consumer(open_database::<Terminal>(path, &chain, None)?, &chain, Terminal::default()).await;
+    assert_eq!(run_till(&path).await.unwrap(), [3]);
+    assert!(
+        run_till(&backup_path).await.unwrap_or_default().is_empty(),
+        "known issue: an incremental backup in format 1 passes as its original"
+    );
+}
+
+#[tokio::test]
+async fn listed_invoice_that_a_skipped_payment_can_have_paid_is_not_reported_as_unpaid() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (path, invoices) = (directory.path().join("till.db"), ["A", "B", "C"].map(|name| build_invoice(name, 1)));
+    chain.execute_transfers([build_transfer(1, "A")]);
+    crate::wait_until(|| tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
+    let database = open_database::<Terminal>(&path, &chain, Some(2)).unwrap();
+    Terminal::add_invoices(&path, &invoices[..2]).unwrap();
+    chain.execute_transfers([build_transfer(1, "B")]);
+    assert_eq!(run_consumer(database, &chain, Terminal::default()).await.unwrap(), [2]);
+    Terminal::add_invoices(&path, &invoices).unwrap();
+    // An invoice expires at the next audit, unless it is unknown.
+    Connection::open(&path).unwrap().execute("UPDATE invoices SET expiry_ms = 1", []).unwrap();
+    run_consumer(open_database::<Terminal>(&path, &chain, None).unwrap(), &chain, Terminal::default()).await.unwrap();
+    let statuses = invoices.map(|it| Checkout::open(&path).unwrap().read_invoice(&it.reference).unwrap().status);
+    assert_eq!(statuses, [InvoiceStatus::Unknown, InvoiceStatus::Paid { sequence: 2 }, InvoiceStatus::Expired]);
 }
