@@ -7,7 +7,9 @@
 - **Symptom:** The report listed one handoff, and the test needs two.
 - **Cause:** The run ends after 18 s, and a term after 24 blocks, so the test asserted a block rate. With 0, 30 and 90 busy loops on
   three cores, the chain filled 100%, 60% and 29% of its slots, and had 3, 2 and 1 handoffs.
-- **Fix:** Terms of 10 blocks. The same workload and assertions then cross 8 handoffs, and 2 or 3 beside 90 busy loops.
+- **Fix:** The run lasts 40 s, with the same terms and assertions. The simulator checks the block rate, in virtual time
+  (`fills_every_slot_in_regular_rounds_and_swaps_15_seats_when_healthy`).
+- **Wrong guess:** The first fix shortened the terms to 10 blocks. That changed the workload, and passed with under half as many blocks.
 
 ## `compressed_year.rs`
 
@@ -22,4 +24,5 @@
 ## A test of the SDK
 
 `catch_up_leaves_a_gateway_whose_pages_are_short_and_slow` counted all requests to the slow gateway. Under load the second gateway
-can exceed the short timeout too, and the client then rightly returns. The test now counts the requests before the failover.
+can exceed the short timeout too, and the client then rightly returns. Counting only the requests before the failover let a client pass
+that returns at once. The test now allows a return only after that timeout.

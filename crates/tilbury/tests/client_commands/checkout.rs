@@ -207,3 +207,24 @@ fn restored_directory_of_an_earlier_release_cancels_no_paid_invoice() {
     let error = sender.workspace.run_failing_command(&format!("{INVOICE} --reference A --cancel"));
     assert!(error.contains("restored from an older copy"), "{error}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the totals omit the refund of a released payment")]
+fn known_issue_totals_count_the_refund_of_a_sale() {
+    let (sender, terminal) = start_till();
+    run_invoice(&sender, "--reference A --amount 5 --asset USD");
+    let ids = ["5 --reference A", "2"].map(|it| sender.run_transfer(&format!("--to TO --amount {it}"))["id"].take());
+    for (id, amount) in ids.iter().zip([4, 1]) {
+        let (payer, id) = (&sender.address, id.as_str().unwrap());
+        sender.run_transfer(&format!("--key recipient.key --to {payer} --amount {amount} --refund {id}"));
+    }
+    let read_totals = || sender.workspace.run_command(&format!("{PAYMENTS} --totals")).pop().unwrap();
+    wait_until("the later refund is found", || !list_payments(&sender, 2, &["refund_id"])[1][0].is_null());
+    drop(terminal);
+    assert_eq!(read_totals()["released_amount"], "5.00");
+    assert_eq!(
+        read_totals()["refunded_amount"],
+        "5.00",
+        "known issue: the totals omit the refund of a released payment"
+    );
+}

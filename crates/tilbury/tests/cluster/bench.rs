@@ -12,10 +12,8 @@ use crate::workspace::{SMALL_CLUSTER, Workspace, assert_all_verified, list_value
 fn verifies_every_transfer_across_handoffs() {
     let workspace = Workspace::create();
     workspace.write_file("network.json", json!({"regions": ["east", "west"], "round_trip_ms": [[2, 40], [40, 2]]}));
-    // The run ends by time, and a term by height. It has 7 or 8 handoffs, or 2 if a loaded machine misses most slots.
-    let cluster = SMALL_CLUSTER.replace("--epoch-length 24", "--epoch-length 10");
-    let report = workspace
-        .run_bench_on_cluster(&cluster, "--duration-s 18 --network network.json --history history --plot latency.svg");
+    // The run ends by time, and a term by height, so it needs a margin for the slots that a loaded machine misses.
+    let report = workspace.run_bench("--duration-s 40 --network network.json --history history --plot latency.svg");
     assert_all_verified(&report);
     assert_eq!(list_values(&report["handoffs"], "swap_count")[..2], [1, 1]);
     assert_eq!(report["handoff_count"], report["handoffs"].as_array().unwrap().len());

@@ -68,12 +68,7 @@ impl Workspace {
 
     /// Runs `bench` on the small cluster, and returns a report without violations.
     pub(crate) fn run_bench(&self, arguments: &str) -> Value {
-        self.run_bench_on_cluster(SMALL_CLUSTER, arguments)
-    }
-
-    /// As [`Self::run_bench`], on the cluster that the arguments `cluster` describe.
-    pub(crate) fn run_bench_on_cluster(&self, cluster: &str, arguments: &str) -> Value {
-        self.run_command(&format!("bench {cluster} {SMALL_WORKLOAD} {arguments} --report report.json"));
+        self.run_command(&format!("bench {SMALL_CLUSTER} {SMALL_WORKLOAD} {arguments} --report report.json"));
         let report: Value =
             serde_json::from_slice(&std::fs::read(self.get_path().join("report.json")).unwrap()).unwrap();
         assert_eq!(report["violations"], serde_json::json!([]));
