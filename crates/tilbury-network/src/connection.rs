@@ -16,7 +16,7 @@ use crate::error::ConnectionError;
 use crate::frame::{FRAME_HEADER_SIZE, Frame, FrameKind, Route};
 use crate::session::Session;
 use crate::shared::{ENDPOINT_EXCHANGE_INTERVAL, Shared};
-use crate::shared_stream::SharedStream;
+use crate::shared_stream::{MonitoredStream, SharedStream};
 use crate::tls::Stream;
 
 /// Starts transferring frames on `streams`, which are in the order of [`Route::ALL`].
@@ -28,7 +28,7 @@ pub(crate) fn start_session(shared: &Arc<Shared>, session: &Arc<Session>, stream
 
 /// Transfers frames until the connection fails, which closes `session`, or `session` is closed.
 async fn run_connection(shared: Arc<Shared>, session: Arc<Session>, route: Route, stream: Stream) {
-    let input = SharedStream(Arc::new(Mutex::new(stream)));
+    let input = SharedStream(Arc::new(Mutex::new(MonitoredStream::new(stream))));
     let output = input.clone();
     *session.streams[route as usize].lock() = Arc::downgrade(&input.0);
     // Each direction has its own task, so that a frame polls neither the other direction nor the cancellation.

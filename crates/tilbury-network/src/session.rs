@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tilbury_types::{NetworkKey, Priority};
-use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -24,8 +23,7 @@ use crate::message::ReceiveBudget;
 use crate::metrics::Counters;
 use crate::ping::{IDLE_PING_INTERVAL, PingState};
 use crate::send_queue::{Schedule, SendQueue};
-use crate::socket::is_unacknowledged;
-use crate::tls::Stream;
+use crate::shared_stream::MonitoredStream;
 use crate::token_bucket::TokenBucket;
 use crate::{DatagramState, PeerState};
 
@@ -106,7 +104,7 @@ pub(crate) struct Session {
     pub(crate) process_key: NetworkKey,
     pub(crate) advertised_address: Option<String>,
     pub(crate) send_queues: [SendQueue; Route::COUNT],
-    pub(crate) streams: [Mutex<Weak<Mutex<Stream>>>; Route::COUNT],
+    pub(crate) streams: [Mutex<Weak<Mutex<MonitoredStream>>>; Route::COUNT],
     pub(crate) budget: Arc<ReceiveBudget>,
     pub(crate) path: Mutex<Path>,
     pub(crate) ping: Mutex<PingState>,
@@ -268,10 +266,10 @@ impl Session {
         awaits_first_frame || self.get_peer_silence(Instant::now()) < REDIAL_SILENCE
     }
 
-    /// Returns the result of `inspect` for the socket of `route`, if that is open.
-    pub(crate) fn inspect_socket<T>(&self, route: Route, inspect: impl FnOnce(&TcpStream) -> T) -> Option<T> {
+    /// Returns the result of `inspect` for the stream of `route`, if that is open.
+    pub(crate) fn inspect_stream<T>(&self, route: Route, inspect: impl FnOnce(&mut MonitoredStream) -> T) -> Option<T> {
         let stream = self.streams[route as usize].lock().upgrade()?;
-        Some(inspect(stream.lock().get_ref().0.get_ref()))
+        Some(inspect(&mut stream.lock()))
     }
 
     /// Returns whether a connection delivers nothing, as when a firewall has lost its state.
@@ -279,7 +277,7 @@ impl Session {
         let now = Instant::now();
         let is_stalled = |route: Route| {
             self.get_silence(route, now) > route.get_limits().heartbeat_interval.max(IDLE_PING_INTERVAL) + STALL_TIMEOUT
-                || self.inspect_socket(route, is_unacknowledged) == Some(true)
+                || self.inspect_stream(route, MonitoredStream::is_stalled) == Some(true)
         };
         (!self.is_replacement || now - self.start_time >= MIN_REPLACEMENT_AGE) && Route::ALL.into_iter().any(is_stalled)
     }

@@ -54,23 +54,39 @@ pub fn lower_retransmission_timeout(socket: &impl AsFd) {
     }
 }
 
-/// Returns whether `socket` has had two consecutive retransmission or probe timeouts, and no acknowledgement for
-/// [`crate::limits::REDIAL_SILENCE`].
-///
-/// Those timeouts scale with the round trip. The peer's kernel acknowledges even if its process is paused, is short of
-/// CPU time or does not read. `TCP_USER_TIMEOUT` would also close a connection whose receive window is full.
+/// What has become of the data that was written to a socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Delivery {
+    /// All sent data is acknowledged.
+    Complete,
+    Pending,
+    /// It has had two consecutive retransmission or probe timeouts, and no acknowledgement for
+    /// [`crate::limits::REDIAL_SILENCE`].
+    ///
+    /// Those timeouts scale with the round trip. The peer's kernel acknowledges even if its process is paused, is short of
+    /// CPU time or does not read. `TCP_USER_TIMEOUT` would also close a connection whose receive window is full.
+    Stalled,
+}
+
 #[cfg(target_os = "linux")]
-pub(crate) fn is_unacknowledged(socket: &impl AsFd) -> bool {
-    nix::sys::socket::getsockopt(socket, options::ConnectionInfo).is_ok_and(|info| {
-        info.retransmission_count.max(info.probe_count) >= 2
-            && info.acknowledgement_age_ms > info.sent_data_age_ms
-            && u128::from(info.acknowledgement_age_ms) >= crate::limits::REDIAL_SILENCE.as_millis()
-    })
+pub(crate) fn inspect_delivery(socket: &impl AsFd) -> Delivery {
+    let Ok(info) = nix::sys::socket::getsockopt(socket, options::ConnectionInfo) else { return Delivery::Pending };
+    let is_unanswered = info.acknowledgement_age_ms > info.sent_data_age_ms;
+    if is_unanswered
+        && info.retransmission_count.max(info.probe_count) >= 2
+        && u128::from(info.acknowledgement_age_ms) >= crate::limits::REDIAL_SILENCE.as_millis()
+    {
+        Delivery::Stalled
+    } else if is_unanswered || info.unacknowledged_count > 0 {
+        Delivery::Pending
+    } else {
+        Delivery::Complete
+    }
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn is_unacknowledged(_socket: &impl AsFd) -> bool {
-    false
+pub(crate) fn inspect_delivery(_socket: &impl AsFd) -> Delivery {
+    Delivery::Pending
 }
 
 #[cfg(target_os = "linux")]
@@ -92,7 +108,10 @@ mod options {
         pub(super) retransmission_count: u8,
         /// `tcpi_probes`
         pub(super) probe_count: u8,
-        _counters: [u32; 10],
+        _settings: [u32; 5],
+        /// `tcpi_unacked`
+        pub(super) unacknowledged_count: u32,
+        _counters: [u32; 4],
         /// `tcpi_last_data_sent`
         pub(super) sent_data_age_ms: u32,
         _other_ages_ms: [u32; 2],

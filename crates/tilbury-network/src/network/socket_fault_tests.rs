@@ -59,7 +59,10 @@ async fn replaces_a_session_whose_connection_drops_packets() {
     for (priority, route) in [Priority::Consensus, Priority::Gossip, Priority::Sync].map(|it| (it, Route::from(it))) {
         let [(receiver, mut receivers), (sender, _receivers)] = start_pair().await;
         let session = receiver.shared.list_sessions().remove(0);
-        session.inspect_socket(route, |socket| drop_packets_above(socket.into(), 0)).unwrap();
+        // The sender has then stopped inspecting its socket.
+        let get_delivery = || sender.shared.list_sessions()[0].inspect_stream(route, |stream| stream.delivery);
+        wait_until(|| get_delivery() == Some(crate::socket::Delivery::Complete)).await;
+        session.inspect_stream(route, |stream| drop_packets_above(stream.get_socket().into(), 0)).unwrap();
         send_message(&sender, priority, 2 * MAX_DATAGRAM_MESSAGE_SIZE);
         // No silence timeout runs on `route`, so only the missing acknowledgements can end the session.
         let replacement = wait_until(|| [&sender, &receiver].iter().all(|it| it.get_metrics().session_count > 1));
