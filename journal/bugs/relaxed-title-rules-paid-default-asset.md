@@ -7,5 +7,4 @@
 - **Fix:** Each is narrower: a country counts before brackets, a labelled word counts although it ends in the asset's code, `miles` counts after
   `en` or before `de`, `sats` is no weekday, and a homograph in upper case is exempt only after `by`.
 - **Cost:** A title such as `PREPARED FOR MARK` is refused until the file has an asset column.
-- **Open:** The same tester's `USD x 1000`, `USD mn`, `Mio. USD`, `Unit: thousand USD` and `Naira Salaries Acme Limited` are still accepted.
-- **Tests:** `title_whose_unit_resembles_an_ordinary_word_is_refused`, `known_issue_title_with_an_unrecognized_unit_is_paid`.
+- **Tests:** `title_whose_unit_resembles_an_ordinary_word_is_refused`. The same tester's [other titles](title-factor-was-ignored.md) needed another rule.

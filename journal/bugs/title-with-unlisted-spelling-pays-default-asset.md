@@ -18,8 +18,10 @@ had only extended those lists.
 
 **Cost.** `Payroll (NYC)` is refused until the file has an asset column.
 
-**Still open.** Prose that only implies a currency, at none of those positions, such as `Zahlungen vom Eurokonto`:
-`known_issue_title_that_implies_a_currency_pays_the_default_asset`. Only refusing every title would close that.
+**Still open.** Prose that only implies a currency, such as `Salaries as legal tender of Japan`, or names it in an unlisted language at none
+of those positions: `known_issue_title_that_implies_a_currency_pays_the_default_asset`. No rule on words closes that and still pays
+ordinary files. A title must be able to hold a company's name, which is any word, and `Salaries of Japan` can well be in dollars. Refusing
+every title with an unknown word would close it, and refuse `Acme payroll`.
 
 **Test.** `title_with_any_spelling_of_another_currency_is_refused`, `title_that_scales_the_amounts_is_refused`,
 `note_that_is_the_name_of_another_currency_is_refused`, and for the other side `ordinary_title_is_skipped`.

@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 
 use tilbury_types::AssetRecord;
 
+use super::error::{RowProblem, quote_cell};
+
 /// Each ISO 4217 code with a symbol that spreadsheets display for it. Of two symbols, the longer comes first.
 const CURRENCY_SYMBOLS: &str = "AUD A$ AUD $ BDT ৳ BRL R$ CAD CA$ CAD $ CNY CN¥ CNY ¥ COP $ EGP E£ EUR € GBP £ GHS GH₵ \
     GHS ₵ IDR Rp ILS ₪ INR ₹ JPY ¥ JPY ￥ KES KSh KES Ksh KRW ₩ MXN MX$ MXN $ NGN ₦ PHP ₱ PKR Rs PLN zł THB ฿ TRY ₺ \
@@ -36,6 +38,12 @@ pub(super) fn is_currency_sign(character: char) -> bool {
 /// Returns whether `marker` is the code or a symbol of `asset`.
 pub(super) fn is_marker_of(asset: &AssetRecord, marker: &str) -> bool {
     marker.eq_ignore_ascii_case(&asset.code) || iterate_symbols(asset).any(|symbol| symbol == marker)
+}
+
+/// Refuses `labels`, which `origin` shows beside an amount in `asset`, unless each is a marker of that asset.
+pub(super) fn check_markers(origin: &'static str, labels: &[String], asset: &AssetRecord) -> Result<(), RowProblem> {
+    let Some(label) = labels.iter().find(|label| !is_marker_of(asset, label)) else { return Ok(()) };
+    Err(RowProblem::ForeignLabel { origin, label: quote_cell(label), asset_code: asset.code.clone() })
 }
 
 /// Removes the code or symbol of `asset` from either end of `text`.

@@ -18,14 +18,14 @@ use std::io::Read;
 
 pub use amount::{AmountCellError, DecimalSeparator, parse_typed_amount};
 use column::{Column, is_descriptive_name, is_ignored_name, is_note_name, strip_column_name};
-use currency::{is_marker_of, iterate_markers};
+use currency::{check_markers, iterate_markers};
 use error::quote_cell;
 pub use error::{MAX_FILE_SIZE, MAX_ROW_COUNT, PaymentFileError, RowProblem, RowProblems};
 use table::{AmountSplit, Row, RowKind, Table, contains_address};
 use tilbury_types::{
     Address, Amount, AssetId, AssetRecord, Lane, MAX_LANE_COUNT, Reference, Transfer, is_small_order_key,
 };
-use title::Title;
+use title::{Title, find_scale};
 use totals::Totals;
 use workbook::CellType;
 
@@ -105,7 +105,9 @@ pub fn read_payment_file_ignoring(
     })?;
     if parser.problems.is_empty() {
         check_unused_columns(&table, assets, options.default_asset, ignored_names)?;
-        parser.problems = parser.totals.list_problems(assets);
+        parser.check_labels(&table, ignored_names)?;
+        parser.problems.extend(parser.totals.list_problems(assets));
+        parser.problems.sort_by_key(|(line_number, _)| *line_number);
     }
     if !parser.problems.is_empty() {
         return Err(PaymentFileError::InvalidRows(RowProblems(parser.problems)));
@@ -237,23 +239,43 @@ impl<'a> RowParser<'a> {
         self.check_unit(&row.iterate_cells().filter(|cell| !cell.is_empty()).collect::<Vec<_>>().join(", "))
     }
 
+    /// Reads the cells of the header and of the totals that have no other meaning as titles.
+    fn check_labels(&mut self, table: &Table, ignored_names: &[String]) -> Result<(), PaymentFileError> {
+        let columns = table.iterate_unused_columns().filter(|(_, name)| !is_ignored_name(name, ignored_names));
+        let indices: Vec<_> = columns.map(|(index, _)| index).collect();
+        table.visit_rows(|kind, row| {
+            if !matches!(kind, RowKind::Header | RowKind::Total) {
+                return Ok(());
+            }
+            let present_indices = indices.iter().take(row.iterate_cells().count());
+            let mut cells: Vec<_> = present_indices.filter_map(|index| row.get_cell_at(*index)).collect();
+            if kind == RowKind::Total {
+                cells.extend(row.get_cell(Column::Asset).filter(|cell| find_asset(self.assets, cell).is_none()));
+                let columns = [Column::Lane, Column::Invoice, Column::PartnerAddress, Column::Refund];
+                cells.extend(columns.into_iter().filter_map(|column| row.get_cell(column)));
+            }
+            let label = if kind == RowKind::Total { "Total: " } else { "" };
+            self.record_problem(row, cells.iter().try_for_each(|cell| self.check_unit(&format!("{label}{cell}"))));
+            Ok(())
+        })
+    }
+
     /// Refuses the title `text` if it can give the amounts another unit.
     fn check_unit(&self, text: &str) -> Result<(), RowProblem> {
         if text.len() > Title::MAX_SIZE {
             return Err(RowProblem::from_invalid_cell("title", text, format!("exceeds {} bytes", Title::MAX_SIZE)));
         }
-        let title = Title::from_text(text);
-        if let Some(word) = title.find_scale() {
+        if let Some(word) = find_scale(text, self.assets) {
             return Err(RowProblem::from_invalid_cell(
                 "the title's word",
                 word,
-                "scales the amounts; write them in full",
+                "can scale the amounts; write them in full, and remove that word",
             ));
         }
         let Some(default_asset) = self.options.default_asset.filter(|_| self.uses_default_asset) else { return Ok(()) };
         check_encoding("the title", text)?;
         let default_record = &self.assets[usize::from(default_asset.0)];
-        match title.find_other_currency(self.assets, default_record) {
+        match Title::from_text(text).find_other_currency(self.assets, default_record) {
             Some(code) => {
                 Err(RowProblem::TitleAsset { title_code: quote_cell(code), default_code: default_record.code.clone() })
             }
@@ -266,7 +288,13 @@ impl<'a> RowParser<'a> {
         match row.get_cell(Column::Amount) {
             Some(cell) => {
                 let is_grand_total = row.iterate_cells().any(|cell| cell.to_lowercase().starts_with("grand total"));
-                self.totals.add_total(row.line_number, asset, cell, self.get_separator(row), is_grand_total);
+                self.totals.add_total(
+                    row.line_number,
+                    asset,
+                    (cell, get_format_labels(row)),
+                    self.get_separator(row),
+                    is_grand_total,
+                );
             }
             None if row.iterate_cells().any(|cell| cell.contains(char::is_numeric)) => {
                 return Err(RowProblem::MissingCell("the amount of the total"));
@@ -302,19 +330,8 @@ impl<'a> RowParser<'a> {
         check_cell_type(row, Column::Amount, "amount")?;
         let cell = row.get_cell(Column::Amount).ok_or(RowProblem::MissingCell("amount"))?;
         let record = &self.assets[usize::from(asset.0)];
-        let format_labels = match row.get_cell_type(Column::Amount) {
-            Some(CellType::Number(format)) => &format.labels[..],
-            _ => &[],
-        };
-        for (origin, labels) in [("the header", &self.header_labels[..]), ("the number format", format_labels)] {
-            if let Some(label) = labels.iter().find(|label| !is_marker_of(record, label)) {
-                return Err(RowProblem::ForeignLabel {
-                    origin,
-                    label: quote_cell(label),
-                    asset_code: record.code.clone(),
-                });
-            }
-        }
+        check_markers("the header", &self.header_labels, record)?;
+        check_markers("the number format", get_format_labels(row), record)?;
         let is_split = match row.detect_amount_split(self.assets) {
             Some(AmountSplit::Likely) => true,
             Some(AmountSplit::Possible) => !self.is_next_column_filled,
@@ -334,6 +351,11 @@ impl<'a> RowParser<'a> {
             _ => self.options.decimal_separator,
         }
     }
+}
+
+/// Returns the text that the number format adds to the amount of `row`.
+fn get_format_labels<'a>(row: &'a Row) -> &'a [String] {
+    if let Some(CellType::Number(format)) = row.get_cell_type(Column::Amount) { &format.labels } else { &[] }
 }
 
 /// Refuses `text`, the cell with `name`, if it has lost a character, which can be a currency sign.

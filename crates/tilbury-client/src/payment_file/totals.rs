@@ -6,6 +6,7 @@ use tilbury_api::format_amount;
 use tilbury_types::{Amount, AssetId, AssetRecord};
 
 use super::amount::{DecimalSeparator, parse_amount_cell};
+use super::currency::check_markers;
 use super::error::RowProblem;
 
 type Sums = BTreeMap<AssetId, u128>;
@@ -14,6 +15,7 @@ struct Total {
     line_number: u64,
     asset: Option<AssetId>,
     amount_cell: String,
+    format_labels: Vec<String>,
     separator: Option<DecimalSeparator>,
     /// The sums of the payments since the previous totals.
     section_sums: Sums,
@@ -42,13 +44,20 @@ impl Totals {
         &mut self,
         line_number: u64,
         asset: Option<AssetId>,
-        amount_cell: &str,
+        (amount_cell, format_labels): (&str, &[String]),
         separator: Option<DecimalSeparator>,
         is_grand_total: bool,
     ) {
         self.is_section_closed = true;
         let section_sums = if is_grand_total { Sums::new() } else { self.section_sums.clone() };
-        self.totals.push(Total { line_number, asset, amount_cell: amount_cell.into(), separator, section_sums });
+        self.totals.push(Total {
+            line_number,
+            asset,
+            amount_cell: amount_cell.into(),
+            format_labels: format_labels.into(),
+            separator,
+            section_sums,
+        });
     }
 
     /// Returns a problem for each total that is the sum neither of its section nor of the file.
@@ -57,6 +66,7 @@ impl Totals {
             let only_asset = sums.keys().next().copied().filter(|_| sums.len() == 1);
             let asset = total.asset.or(only_asset).ok_or(RowProblem::MissingCell("the asset of the total"))?;
             let (record, sum) = (&assets[usize::from(asset.0)], sums.get(&asset).copied().unwrap_or(0));
+            check_markers("the number format", &total.format_labels, record)?;
             let stated = parse_amount_cell(&total.amount_cell, record, total.separator)
                 .map_err(|cause| RowProblem::from_invalid_cell("total", &total.amount_cell, cause))?;
             if u128::from(stated.0) == sum {

@@ -345,10 +345,28 @@ fn payment_above_the_header_is_refused_in_any_column() {
 }
 
 #[test]
+fn currency_inside_a_word_or_before_a_company_is_refused() {
+    let titles = "Zahlungen vom Eurokonto|Summat euroina|Pfundbeträge|Löhne Schweizerfranken|Hongkongdollar|ユーロ|\
+        Naira Salaries Acme Limited|Naira Löhne Acme GmbH|Euro Payroll Acme Ltd|Acme Sterling Payroll Ltd";
+    assert_eq!(list_accepted_titles(titles.split('|').map(String::from), "\nADDRESS,1"), [""; 0]);
+    let titles: Vec<_> = "Zahlungen vom Dollarkonto|European staff|San Francisco|Franchise fees|France|Neurology|\
+        Compound interest|Eurostar Ltd|Naira Ltd|Frankfurt|Prepared by François"
+        .split('|')
+        .map(String::from)
+        .collect();
+    assert_eq!(list_accepted_titles(titles.clone(), "\nADDRESS,1"), titles);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a currency in the prose of a title is ignored")]
 fn known_issue_title_that_implies_a_currency_pays_the_default_asset() {
-    let result = read_amounts("Zahlungen vom Eurokonto\nto,amount\nADDRESS,1\n");
+    let result = read_amounts("Salaries as legal tender of Japan\nto,amount\nADDRESS,1\n");
     assert!(result.is_err(), "known issue: a currency in the prose of a title is ignored");
+}
+
+/// Returns those of `titles` with which a file is accepted whose text continues with `rest` after two column names.
+fn list_accepted_titles(titles: impl IntoIterator<Item = String>, rest: &str) -> Vec<String> {
+    titles.into_iter().filter(|title| read_amounts(&format!("\"{title}\"\nto,amount{rest}\n")).is_ok()).collect()
 }
 
 #[test]
@@ -368,10 +386,49 @@ fn title_whose_unit_resembles_an_ordinary_word_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the unit of a title is ignored")]
-fn known_issue_title_with_an_unrecognized_unit_is_paid() {
-    let titles = ["USD x 1000", "USD mn", "Mio. USD", "Unit: thousand USD", "Naira Salaries Acme Limited"];
-    let is_refused = |title: &&str| read_amounts(&format!("{title}\nto,amount\nADDRESS,1\n")).is_err();
-    // Each title must be refused. A fix of any one ends this expected failure.
-    assert!(titles.iter().any(is_refused), "known issue: the unit of a title is ignored");
+fn factor_is_refused_in_any_position_beside_any_currency() {
+    let factors =
+        "k|K|m|MM|mn|Mio.|bn|thousand|Tsd.|millions|mil|milliers|тыс.|lakh|cents|'000|000s|1000|1,000|1'000|万";
+    let layouts = "UNIT FACTOR|FACTOR UNIT|UNITFACTOR|FACTORUNIT|Acme 2027 (UNIT FACTOR)|Acme 2027 FACTOR UNIT|\
+        UNIT (FACTOR)|UNIT x FACTOR|Unit: FACTOR UNIT|Total payroll in FACTOR of UNIT|Payroll UNIT FACTOR - January";
+    let titles = layouts.split('|').flat_map(|layout| {
+        let fill_layout =
+            move |unit| factors.split('|').map(move |it| layout.replace("UNIT", unit).replace("FACTOR", it));
+        ["USD", "usd", "$", "€", "NGN"].into_iter().flat_map(fill_layout)
+    });
+    let other_titles = ["TEUR", "Amounts × 100", "Scale: 1000", "Payroll (mn)", "单位：万元", "Mio. US-Dollar"];
+    assert_eq!(list_accepted_titles(titles.chain(other_titles.map(String::from)), ",asset\nADDRESS,1,USD"), [""; 0]);
+}
+
+#[test]
+fn amount_or_name_beside_a_currency_is_no_factor() {
+    let titles: Vec<_> = "Total: 25,000 USD|Total: USD 1,000|Total 1.2 million USD|Budget USD 5k|Bonus $100|USD M-Pesa payouts|\
+        H&M USD payroll|3M USD payroll|January 8th USD|Plan B (USD)|Cost center 1000 (USD)|Stipends: 12 x 100 USD|\
+        Mileage (miles)|Approved by Mark M|Saint Paul, MN|Acme USD disbursements|Date format dd/mm/yyyy|Run 1000|千葉支店|\
+        Exported 2027-01-08T10:00:00.000Z|Office in Mill Valley|Account 000123 USD|Ms Smith|Ahmed bin Ali|Mt Kenya USD"
+        .split('|')
+        .map(String::from)
+        .collect();
+    assert_eq!(list_accepted_titles(titles.clone(), "\nADDRESS,1"), titles);
+}
+
+#[test]
+fn unit_in_the_header_or_a_total_counts_as_in_a_title() {
+    for (text, expected) in [
+        ("to,amount,\nADDRESS,3,\nTotal,3,EUR", "line 3: the title names EUR"),
+        ("to,amount,currency\nADDRESS,3,\nTotal,3,EUR", "line 3: the title names EUR"),
+        ("to,amount,reference\nADDRESS,3,a\nTotal,3,thousands", "line 3: the title's word"),
+        ("Recipient,Amount, EUR\nADDRESS,3", "line 1: the title names EUR"),
+        ("to,amount,,in cents\nADDRESS,3,,", "line 1: the title's word"),
+    ] {
+        assert_refused(text, expected);
+    }
+    for text in [
+        "to,amount,,Status,IBAN\nADDRESS,3,,,\nTotal,3,USD,,",
+        "name,to,amount,ref\nAda,ADDRESS,3,a\nTotal,,3,1000 rows",
+    ] {
+        assert_eq!(read_amounts(text), Ok(vec![300]), "{text}");
+    }
+    let text = fill_addresses("to,amount,EUR\nADDRESS,3,2\nTotal,3,€2\n");
+    assert!(read_payment_file_ignoring(text.as_bytes(), &build_assets(), DEFAULT_OPTIONS, &["EUR".into()]).is_ok());
 }

@@ -184,3 +184,15 @@ fn name_of_the_sheet_is_a_title() {
         assert_eq!(result.is_ok(), is_accepted, "{name}: {result:?}");
     }
 }
+
+#[test]
+fn total_whose_format_shows_another_currency_is_refused() {
+    let [result, dollar_result] = ["0.00 [$€-407]", "[$$-409]0.00"].map(|format_code| {
+        read_workbook(2, |sheet, _| {
+            sheet.write(4, 2, 3).unwrap().write(5, 1, "Total").unwrap();
+            sheet.write_with_format(5, 2, 3, &Format::new().set_num_format(format_code)).unwrap();
+        })
+    });
+    assert!(result.unwrap_err().contains("line 6: the number format shows the amount with \"€\""));
+    assert_eq!(dollar_result.unwrap().len(), 1);
+}

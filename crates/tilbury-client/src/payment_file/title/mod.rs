@@ -3,10 +3,13 @@
 //! No dictionary has every spelling of a currency, so two rules cover each other. A code, symbol or name of ISO 4217
 //! counts anywhere, in any letter case. At the positions of a unit, any word counts that is not known to be harmless.
 
+mod scale;
+
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use iso_currency::Currency;
+pub(super) use scale::find_scale;
 use tilbury_types::AssetRecord;
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
@@ -14,12 +17,13 @@ use unicode_normalization::char::is_combining_mark;
 use super::column::is_descriptive_name;
 use super::currency::{is_currency_sign, iterate_currencies};
 
-/// Each unit as ISO 4217 names it, followed by its other spellings without diacritics.
+/// Each unit as ISO 4217 names it, followed by its other spellings.
 const UNIT_SPELLINGS: &str = "dinar دينار, dirham dhs درهم, dollar dolar dolares dollari доллар долларах доллары دولار, \
-    euro евро يورو, franc franken francos franchi sfr, krone kroner kronen couronnes coronas, lira lire, \
-    pound sterling pfund livres libras sterline stg جنيه, real reais, riyal ريال, ruble rouble rubel руб рубли рублях, \
-    rupee roupie rupia rupien rs, shilling shilingi schilling shs, sol soles, yuan renminbi rmb, \
-    złoty zlotych";
+    euro avro eiro euras evro yuro евро євро ευρώ אירו يورو یورو यूरो ইউরো ዩሮ ยูโร ユーロ 유로, \
+    franc franken francos franchi sfr faranga франк فرنك, krone kroner kronen couronnes coronas, lira lire, \
+    pound sterling pfund funt pund pauni livres libras sterlin sterline esterlina stg фунт جنيه पाउंड ปอนด์ ポンド 파운드 英镑 英鎊, \
+    real reais, riyal ريال, ruble rouble rubel руб рубли рублях, rupee roupie rupia rupien rs рупия रुपया रुपये, \
+    shilling shilingi schilling shs, sol soles, yen iene иена, yuan renminbi rmb, złoty zlotych";
 /// The codes and units that are also words or names. They count only in upper case, or at the position of a unit.
 const HOMOGRAPHS: &str = "afghani balboa bam bob bolivar colon cop cordoba cup dobra dong dram esc florin gel guarani \
     kgs kina kip kuna lari lek leone lev libras lira lire livres mad mark mop pen php real ron rub schilling sol som \
@@ -31,16 +35,18 @@ const HARMLESS_WORDS: &str = "account advance all amount and ap approved apr apr
     mar march may mon net new nov november oct october of old on one only ops order out paid part pay payment payout \
     payroll pdt per progress pst report rev run salaries salary sat sep september sun tax the thu to top total tue \
     two utc vat wage wat web wed week word ytd";
+/// The starts of ordinary words that begin with the name of a currency.
+const UNRELATED_STEMS: &str = "europ европ franca france franch franci franco francs frankf frankl manate manatt";
 /// Legal forms, which end the name of a company.
 const COMPANY_FORMS: &str = "ag bv co corp gmbh inc limited llc llp ltd plc pty pvt sa sarl";
+/// Words that describe a file, and so are no part of a company's name.
+const PURPOSE_WORDS: &str = "account amount batch bonus bonuses by expense for invoice list of pay payment payout \
+    payroll run salaries salary to transfer wage";
 const PREPOSITIONS: &str = "em en i in w в";
 /// Words that a unit follows directly, and words that it follows after a preposition.
 const UNIT_LABELS: &str = "ccy currency denomination devise divisa moeda moneda valuta wahrung";
 const AMOUNT_LABELS: &str = "amount are betrage denominated figure importe montant paid payable price valores value";
 const BRACKETS: [char; 3] = ['(', '[', '（'];
-/// Words that multiply or divide the amounts.
-const SCALE_WORDS: &str = "000 cent centavo centime crore kobo lakh millier million pence tausend thousand tsd \
-    x1000";
 
 /// The codes of the currencies that each normalized code, symbol and unit can mean.
 static DESIGNATIONS: LazyLock<HashMap<String, Vec<&str>>> = LazyLock::new(|| {
@@ -86,6 +92,23 @@ impl Word<'_> {
         let spanish_singular = self.key.strip_suffix("es").filter(|it| it.ends_with("al") || it.ends_with("ar"));
         let singular = spanish_singular.or(self.key.strip_suffix('s')).filter(|it| it.len() > 2);
         DESIGNATIONS.get(&self.key).or_else(|| DESIGNATIONS.get(singular?)).map_or(&[], |codes| codes)
+    }
+
+    /// Returns the codes of a currency whose name starts or ends the word, as in "Eurokonto" and "Hongkongdollar".
+    /// The flag is set if it ends the word, whose start can then name a country.
+    fn list_compound_codes(&self) -> Option<(&'static [&'static str], bool)> {
+        let find_codes = |part: &str, min_length| {
+            let is_name = (part.chars().count() >= min_length || (min_length == 5 && is_listed("euro евро", part)))
+                && !is_listed(HOMOGRAPHS, part);
+            DESIGNATIONS.get(part).filter(|_| is_name).map(Vec::as_slice)
+        };
+        if self.is_harmless() || UNRELATED_STEMS.split(' ').any(|stem| self.key.starts_with(stem)) {
+            return None;
+        }
+        self.key.char_indices().skip(1).find_map(|(offset, _)| {
+            let (start, end) = self.key.split_at(offset);
+            find_codes(start, 5).map(|codes| (codes, false)).or(find_codes(end, 6).map(|codes| (codes, true)))
+        })
     }
 
     fn is_designation_of(&self, asset: &AssetRecord) -> bool {
@@ -156,6 +179,7 @@ impl<'a> Title<'a> {
             word if word.is_qualifier_of(&asset.code) => false,
             _ => {
                 self.is_known_unit(*index, assets)
+                    || self.is_compound_unit(*index, assets, asset)
                     || self.is_unknown_unit(*index)
                     || self.is_other_country(*index, asset)
             }
@@ -171,27 +195,6 @@ impl<'a> Title<'a> {
                 || last.list_codes().iter().any(|code| word.is_qualifier_of(code))
         };
         !last.list_codes().is_empty() && !last.text.contains(char::is_numeric) && words.iter().all(is_part_of_name)
-    }
-
-    /// Returns a word that gives the amounts another scale, as in "USD '000".
-    pub(super) fn find_scale(&self) -> Option<&'a str> {
-        let is_scale = |(index, word): &(usize, &Word)| {
-            let is_currency = |it: &Word| !it.list_codes().is_empty() && !it.text.contains(char::is_numeric);
-            let is_listed_scale = |text: &str| is_listed(SCALE_WORDS, text);
-            // The Spanish word for thousands is also an English one.
-            if word.key == "miles" {
-                return self.follows_word(*index, "en") || self.0.get(index + 1).is_some_and(|it| it.key == "de");
-            }
-            (is_listed_scale(&word.key) || is_listed_scale(word.text.trim_start_matches(is_currency_sign)))
-                && (word.prefix.contains(BRACKETS)
-                    || word.text.starts_with(|it| it == 'x' || is_currency_sign(it))
-                    || self.follows_word(*index, PREPOSITIONS)
-                    || (self.follows_word(*index, "1") && self.follows_word(index - 1, PREPOSITIONS))
-                    || (word.key.ends_with('s')
-                        && self.get_previous_word(*index).is_none_or(|it| !it.text.contains(char::is_numeric)))
-                    || self.get_previous_word(*index).is_some_and(is_currency))
-        };
-        self.0.iter().enumerate().find(is_scale).map(|(_, word)| word.text)
     }
 
     fn get_previous_word(&self, index: usize) -> Option<&Word<'a>> {
@@ -238,14 +241,28 @@ impl<'a> Title<'a> {
                 || self.get_previous_word(index).is_some_and(is_country)
                 || iterate_currencies().any(|(_, symbol)| symbol == text.trim_end_matches('.') && symbol.len() > 1);
         }
+        (is_upper_case && key.len() == 3) || key.ends_with('s') || !self.is_company_name(index, codes, assets)
+    }
+
+    /// Returns whether the word at `index` contains the name of another currency than `asset`.
+    fn is_compound_unit(&self, index: usize, assets: &[AssetRecord], asset: &AssetRecord) -> bool {
+        let word = &self.0[index];
+        word.list_codes().is_empty()
+            && word.list_compound_codes().is_some_and(|(codes, is_end)| {
+                (is_end || !codes.contains(&asset.code.as_str())) && !self.is_company_name(index, codes, assets)
+            })
+    }
+
+    /// Returns whether the word at `index`, which can mean the currencies `codes`, is part of a company's name. If one
+    /// of them is among `assets`, the file can well be in it, so the legal form must follow directly.
+    fn is_company_name(&self, index: usize, codes: &[&str], assets: &[AssetRecord]) -> bool {
         let last_index = (index..self.0.len()).find(|index| self.is_phrase_end(*index)).unwrap_or(index);
-        let is_company_name = is_listed(COMPANY_FORMS, &self.0[last_index].key)
-            && self.0[index..last_index]
-                .iter()
-                .all(|it| it.text.starts_with(char::is_uppercase) && !is_listed("by for of to", &it.key))
+        let is_asset = assets.iter().any(|asset| codes.contains(&asset.code.as_str()));
+        let is_name = |it: &Word| it.text.starts_with(char::is_uppercase) && !is_listed(PURPOSE_WORDS, &it.key);
+        is_listed(COMPANY_FORMS, &self.0[last_index].key)
+            && (!is_asset || last_index == index + 1)
+            && self.0[index..last_index].iter().all(is_name)
             && !self.0[..index].iter().any(|it| is_listed(PREPOSITIONS, &it.key))
-            && !key.ends_with('s');
-        (is_upper_case && key.len() == 3) || !is_company_name
     }
 
     /// Returns whether the word at `index` is labelled as the unit, or is an abbreviation at the position of one.
