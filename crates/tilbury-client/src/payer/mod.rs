@@ -58,7 +58,7 @@ use run::{FinishedBatch, Run, allow_client_error};
 use sender::Sender;
 pub use signer::{SignError, SignFunction, Signer};
 use tilbury_light::LightClient;
-use tilbury_types::{Action, AssetRecord};
+use tilbury_types::{Action, AssetRecord, TransactionId};
 pub use transaction_file::{FileRow, TransactionFile, TransactionFileError};
 
 use crate::GatewayPool;
@@ -117,6 +117,23 @@ impl Payer {
     /// Returns [`PayError::Storage`] if the journal fails.
     pub fn has_first_release_payments(&self) -> Result<bool, PayError> {
         Ok(self.sender.journal.is_from_first_release()?)
+    }
+
+    /// Returns a transaction with which the batch `batch_name` has executed `action` on the chain of an attached journal.
+    ///
+    /// # Errors
+    /// Returns [`PayError::Storage`] if a journal fails.
+    pub fn find_former_success(
+        &self,
+        batch_name: &BatchName,
+        action: &Action,
+    ) -> Result<Option<TransactionId>, PayError> {
+        match batch_name {
+            BatchName::Explicit(name) | BatchName::Derived(name) => {
+                other_journals::find_former_success(&self.sender, name, action)
+            }
+            BatchName::Unnamed => Ok(None),
+        }
     }
 
     /// Returns the trusted state.

@@ -5,16 +5,20 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use tilbury_types::{Action, TransactionId};
+
 use super::adoption::find_own_receipts;
 use super::error::PayError;
 use super::history::History;
 use super::identity::BatchSigner;
-use super::journal::Journal;
+use super::journal::{Attempt, Journal};
 use super::other_payments::{OtherPayments, encode_group_key};
+use super::outcome::Fate;
 use super::plan::{PayableRow, Plan};
 use super::repeats::{Comparison, encode_resemblance};
 use super::review::Review;
 use super::row::{Row, get_redeemed_id, get_refunded_id, is_same_obligation};
+use super::sender::Sender;
 
 /// The first payable row of each resemblance.
 type RowMap<'a> = HashMap<Vec<u8>, &'a Row>;
@@ -105,11 +109,40 @@ fn check_former_payments(
     Ok(())
 }
 
+/// Returns the attempts that the batch `name`, which has `rows`, has made on the chain of `journal`.
+fn load_former_attempts(
+    sender: &Sender,
+    journal: &Journal,
+    name: &str,
+    rows: &[Row],
+) -> Result<Vec<Attempt>, PayError> {
+    let signer = BatchSigner::new(journal.get_chain_id(), &sender.signer, name);
+    let (mut attempts, receipts) = (journal.load_attempts(name)?, journal.list_foreign_receipts(1)?);
+    attempts.extend(find_own_receipts(&signer, rows, &receipts, u64::MAX, &mut HashSet::new()));
+    Ok(attempts)
+}
+
+/// Returns a transaction with which the batch `name` of `sender` has executed `action` on another chain.
+pub(super) fn find_former_success(
+    sender: &Sender,
+    name: &str,
+    action: &Action,
+) -> Result<Option<TransactionId>, PayError> {
+    let (rows, mut id) = ([Row { line_number: 1, action: action.clone() }], None);
+    sender.journal.visit_other_journals(|journal| {
+        if *journal.get_chain_id() != sender.chain_id {
+            let is_success = |it: &Attempt| it.fate.is_some_and(Fate::is_paid) && it.get_action() == action;
+            id =
+                id.or(load_former_attempts(sender, journal, name, &rows)?.into_iter().find(is_success).map(|it| it.id));
+        }
+        Ok::<_, PayError>(())
+    })?;
+    Ok(id)
+}
+
 /// Refuses one of `rows` that the batch `name` has paid on the chain of `journal`, or that a run there would refuse.
 fn check_former_batch(review: &Review, journal: &Journal, name: &str, rows: &RowMap) -> Result<(), PayError> {
-    let signer = BatchSigner::new(journal.get_chain_id(), &review.sender.signer, name);
-    let (mut attempts, receipts) = (journal.load_attempts(name)?, journal.list_foreign_receipts(1)?);
-    attempts.extend(find_own_receipts(&signer, review.rows, &receipts, u64::MAX, &mut HashSet::new()));
+    let attempts = load_former_attempts(review.sender, journal, name, review.rows)?;
     let plan = Plan::new(review.rows, &attempts);
     let mut unpaid_rows = plan.list_payable_rows(review.rows, &attempts);
     unpaid_rows.retain(|payable| rows.contains_key(&encode_resemblance(&payable.row.action)));

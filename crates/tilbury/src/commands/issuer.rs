@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use tilbury_client::parse_reference_text;
-use tilbury_client::payer::{BatchName, PayError, Payer, PayerConfig, PrunedDeposits};
+use tilbury_client::payer::{BatchName, PayError, Payer, PayerConfig, PrunedDeposits, RowResult};
 use tilbury_client::payment_file::PaymentRow;
 use tilbury_client::statement::{PaymentSearch, find_payment};
 use tilbury_types::{
@@ -160,12 +160,28 @@ fn take_deposit(
     let transfer = Transfer { recipient: to, lane, asset, amount, reference: Reference::Invoice(reference.clone()) };
     let mint = build_request(asset, GovernanceAction::Mint(asset, amount))?;
     let config = arguments.issuer.sender.build_config();
-    let transfer_error = find_transfer_error(&sender, config, &transfer_name, &transfer)?;
+    let transfer_state = check_transfer(&sender, config, &transfer_name, &transfer)?;
+    let is_sent = transfer_state.as_ref().is_ok_and(|result| result.id.is_some());
+    // A sent transfer has its mint, whose own batch reports an edit.
+    let transfer_error = transfer_state.err().filter(|error| !matches!(error, PayError::EditedRow { .. }));
     let chain = &arguments.issuer.sender.payer.chain;
     let result = if config.allows_repeats { Ok(()) } else { check_other_issuers(&mut sender, chain, &transfer) };
     let issuer_refusal = result.err().map(|error| format!("{error:#}"));
     sender.refusal = issuer_refusal.clone().or(transfer_error.map(|error| error.to_string()));
-    sender.complete_action(mint_name, mint)?;
+    let find_former_mint = async |payer: &mut Payer| {
+        let transfer_id = payer.find_former_success(&transfer_name, &Action::Transfer(transfer.clone()))?;
+        Ok(payer.find_former_success(&mint_name, &mint)?.filter(|_| transfer_id.is_none()))
+    };
+    let (former_mint_id, _) = sender.run_payer((config, false), find_former_mint)?;
+    match former_mint_id {
+        None => sender.complete_action(mint_name, mint)?,
+        Some(id) => ensure!(
+            config.allows_repeats || is_sent,
+            "transaction {id} has minted this deposit on another chain, whose journal has no proof of its transfer. If \
+             the depositor is unpaid, pass --allow-repeat, which sends only the transfer. If the balances of this chain \
+             lack that mint, run `issuer mint` first"
+        ),
+    }
     sender.refusal = issuer_refusal;
     sender.complete_action(transfer_name, Action::Transfer(transfer)).map_err(|error| {
         let is_unpaid = error.is::<ProvenFailure>()
@@ -175,18 +191,16 @@ fn take_deposit(
     })
 }
 
-/// Returns why the payer would refuse `transfer` as the batch `name` although it is minted.
-fn find_transfer_error(
+/// Returns the state of `transfer` as the batch `name`, or why the payer would refuse it although it is minted.
+fn check_transfer(
     sender: &Sender,
     config: PayerConfig,
     name: &BatchName,
     transfer: &Transfer,
-) -> anyhow::Result<Option<PayError>> {
+) -> anyhow::Result<Result<RowResult, PayError>> {
     let rows = [PaymentRow { line_number: 1, transfer: transfer.clone() }];
-    let check_rows = async |payer: &mut Payer| Ok(payer.check_rows(name, &rows, drop).await.err());
-    let (error, _) = sender.run_payer((PayerConfig { is_balance_checked: false, ..config }, false), check_rows)?;
-    // A sent transfer has its mint, whose own batch reports an edit.
-    Ok(error.filter(|error| !matches!(error, PayError::EditedRow { .. })))
+    let check_rows = async |payer: &mut Payer| Ok(payer.check_rows(name, &rows, drop).await.map(|results| results[0]));
+    Ok(sender.run_payer((PayerConfig { is_balance_checked: false, ..config }, false), check_rows)?.0)
 }
 
 /// Refuses the `transfer` of a deposit that the issuer before a hand-over can have made. Only the depositor's receipts

@@ -44,6 +44,11 @@ pub(super) fn check_output_path(option: &str, path: &Path, inputs: &[(&str, Opti
         let is_input = input_path.and_then(resolve_path).is_some_and(|input_path| input_path == resolved_path);
         ensure!(!is_input, "{option} must not be the same file as {input_option}");
     }
+    // A terminal or a bridge creates these beside its database, perhaps later.
+    if resolved_path.extension().is_some_and(|extension| extension == "position" || extension == "webhook") {
+        let database_path = resolved_path.with_extension("");
+        ensure!(!database_path.is_file(), "{option} {} belongs to {}", path.display(), database_path.display());
+    }
     if resolved_path.exists() {
         ensure!(resolved_path.is_file(), "{option} {} is not a regular file", path.display());
         let mut bytes = Vec::new();

@@ -130,6 +130,9 @@ fn output_options_replace_no_key_or_journal() {
     sender.run_transfer("--file payroll.csv");
     sender.copy_file("payer.key.journal", "backup");
     sender.assert_refused("--to TO --amount 1 --proof backup", "holds a journal or a database");
+    for extension in ["position", "webhook"] {
+        sender.assert_refused(&format!("--to TO --amount 1 --proof backup.{extension}"), "belongs to");
+    }
     let balance = format!("balance --genesis genesis.json --gateway {} {}", sender.get_gateway_url(), sender.address);
     assert!(sender.workspace.run_failing_command(&format!("{balance} --proof payer.key")).contains("holds a key"));
     assert_eq!(sender.fetch_balance(), "1.00");

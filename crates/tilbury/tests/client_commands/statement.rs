@@ -120,6 +120,10 @@ fn statements_cover_exactly_their_periods_and_continue_where_the_last_ended() {
         assert_eq!(format_asset(&second, "USD"), "reconciled 1.00 320.00 0.00 0.00 0.00 0.00 321.00 0.00");
         assert_eq!(second["since"], first["until"]);
     }
+    let read_files = || ["out.json", "first.proof"].map(|name| workspace.read_file(name));
+    let (contents, full_disk) = (read_files(), std::fs::File::options().write(true).open("/dev/full").unwrap());
+    let output = workspace.build_command(&format!("{command} --proof first.proof")).stdout(full_disk).output().unwrap();
+    assert!(output.status.code() == Some(1) && read_files() == contents, "a failed statement has replaced its files");
     workspace.run_command("light init --state light.state --genesis genesis.json");
     workspace.run_command(&format!(
         "light verify --state light.state --any-proof first.proof --gateway {}",

@@ -1,5 +1,7 @@
 //! The payer on a chain that is older than its trusting period and than the gateway's retention.
 
+mod exported_deposits;
+
 use tilbury_api::paths;
 
 use crate::network::Network;

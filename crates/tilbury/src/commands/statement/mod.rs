@@ -5,7 +5,8 @@ mod views;
 mod writer;
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -15,7 +16,7 @@ use tilbury_api::{ValidatorsView, paths};
 use tilbury_client::statement::{
     StatementContext, StatementError, StatementEvent, StatementRequest, fetch_statement_with,
 };
-use tilbury_client::{ClientError, QueryClient, get_unix_time_ms, write_file_atomically};
+use tilbury_client::{ClientError, QueryClient, get_unix_time_ms};
 use tilbury_light::VerifiedAccount;
 use tilbury_types::{Address, PROTOCOL_VERSION_2, Proof};
 use views::{EntryView, SummaryView};
@@ -71,6 +72,18 @@ async fn fetch_closing_account(
     }
 }
 
+/// Replaces `path`, the value of `option`, if `write_content` succeeds.
+fn replace_output_file<T>(
+    option: &str,
+    path: &Path,
+    write_content: impl FnOnce(&File) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let mut is_content_error = false;
+    let result =
+        tilbury_files::replace_file_with(path, |file| write_content(file).inspect_err(|_| is_content_error = true));
+    if is_content_error { result } else { result.with_context(|| format!("{option} {}", path.display())) }
+}
+
 pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Arguments { address, chain, period, output: path, proof: proof_path, earlier_proof: earlier_path } = arguments;
     let (format, period_ms) = (Format::from_path(&path)?, period.get_period_ms()?);
@@ -106,7 +119,12 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
     let progress_bar = if output.is_json { ProgressBar::hidden() } else { ProgressBar::no_length() };
     progress_bar.set_style(ProgressStyle::with_template("{wide_bar} {pos}/{len} receipts verified, {elapsed}")?);
     let request = StatementRequest { account: account.clone(), period_ms, earlier_proof };
-    let write_statement = |file: &File| {
+    let explain_error = |error| match error {
+        StatementError::Client(error) => state.explain_error(error),
+        StatementError::Output(error) => anyhow::Error::new(error).context(format!("--output {}", path.display())),
+        error => error.into(),
+    };
+    let write_statement = |client: &mut QueryClient, file: &File| {
         let mut writer = StatementWriter::start(file, format)?;
         let handle_event = |event: StatementEvent<'_>| match event {
             StatementEvent::Entry(entry) => writer.write_entry(EntryView::new(&assets.records, &entry)),
@@ -116,25 +134,37 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
                 Ok(())
             }
         };
-        let statement = runtime.block_on(fetch_statement_with(&mut client, request, context, handle_event))?;
+        let statement = runtime.block_on(fetch_statement_with(client, request, context, handle_event))?;
         let summary = SummaryView::new(&assets.records, &account, &statement);
         writer.finish(&summary)?;
+        file.sync_all()?;
         Ok((summary, statement.end))
     };
-    let result = tilbury_files::replace_file_with(&path, write_statement);
-    progress_bar.finish_and_clear();
-    state.save_state(client.get_light_client(), output);
-    let (summary, end) = match result {
-        Err(StatementError::Client(error)) => return Err(state.explain_error(error)),
-        Err(StatementError::Output(error)) => return Err(error).context(format!("--output {}", path.display())),
-        result => result?,
+    // Every other step precedes the replacement of the files, so a failure leaves them unchanged.
+    let write_files = |proof_file: Option<&File>| {
+        replace_output_file("--output", &path, |file| {
+            let result = write_statement(&mut client, file);
+            progress_bar.finish_and_clear();
+            state.save_state(client.get_light_client(), output);
+            let (summary, end) = result.map_err(explain_error)?;
+            if (end.time_ms + 1..u64::MAX).contains(&end_ms) {
+                output.print_warning(format_args!(
+                    "--until is in the future, so the statement ends at {}",
+                    summary.until
+                ));
+            }
+            if let Some(mut file) = proof_file {
+                let end = Some(&end).filter(|end| end.time_ms < account.get_block().get_timestamp_ms());
+                file.write_all(&encode_proof_file(&proof, end)).and_then(|()| file.sync_all()).context("--proof")?;
+            }
+            output.print_result(&summary, &summary).context("standard output")?;
+            Ok(summary)
+        })
     };
-    if (end.time_ms + 1..u64::MAX).contains(&end_ms) {
-        output.print_warning(format_args!("--until is in the future, so the statement ends at {}", summary.until));
-    }
-    let end = Some(&end).filter(|end| end.time_ms < account.get_block().get_timestamp_ms());
-    proof_path.iter().try_for_each(|path| write_file_atomically(path, &encode_proof_file(&proof, end)))?;
-    output.print_result(&summary, &summary)?;
+    let summary = match &proof_path {
+        Some(proof_path) => replace_output_file("--proof", proof_path, |file| write_files(Some(file)))?,
+        None => write_files(None)?,
+    };
     if !summary.missing_ranges.is_empty() {
         bail!(ExitError { code: 3, message: "the statement is incomplete, because gateways have pruned receipts" });
     }
