@@ -76,6 +76,14 @@ impl<'a> Batch<'a> {
         })
     }
 
+    /// Stores `marker` if this named batch has no attempt that dates its start.
+    pub(super) fn commit_start_marker(&mut self, marker: Attempt) -> Result<(), StorageError> {
+        if self.record.has_chosen_name() && self.attempts.is_empty() {
+            self.attempts.push(marker);
+        }
+        self.commit_changes()
+    }
+
     /// Adds attempts that another run signed, and whose receipts have their `first_sequence`.
     pub(super) fn adopt_attempts(&mut self, attempts: Vec<Attempt>) {
         (self.record.is_adopted, self.changes.is_adopted) = (true, true);

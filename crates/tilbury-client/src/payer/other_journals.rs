@@ -157,6 +157,7 @@ fn check_former_batch(review: &Review, journal: &Journal, name: &str, rows: &Row
         stopped_batches: &[],
         is_derived: review.is_derived,
         start_sequence: attempts.iter().map(|attempt| attempt.first_sequence).min(),
+        order_sequence: None,
         other_mints: HashSet::new(),
         has_unknown_rows: true,
         unattributed_receipts: Vec::new(),

@@ -2,12 +2,11 @@
 
 use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap};
-use std::path::Path;
 
 use tilbury_types::{Action, Address, GovernanceAction, ResultCode, TransactionId, Transfer, encode};
 
 use super::journal::{BatchRecord, ForeignReceipt, Journal};
-use super::row::get_transfer;
+use super::row::{get_transfer, is_obligation_name};
 use crate::StorageError;
 use crate::guard::Guard;
 
@@ -120,7 +119,9 @@ impl<'a> OtherPayments<'a> {
         row_count: usize,
     ) -> Result<bool, StorageError> {
         let Some(name) = name else { return Ok(true) };
-        let min_count = if Path::new(name).is_absolute() { 1 } else { 2 };
+        let can_be_file =
+            self.journal.find_batch(Some(name))?.is_some_and(|it| it.has_chosen_name()) && !is_obligation_name(name);
+        let min_count = if can_be_file { 1 } else { 2 };
         let is_majority = |action_count: usize| 2 * match_count > row_count.min(action_count.max(min_count));
         Ok(Guard::SimilarBatch.is_enabled() && self.journal.count_actions(name)?.is_none_or(is_majority))
     }

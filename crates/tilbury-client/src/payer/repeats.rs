@@ -9,7 +9,8 @@
 //! | resembles it | the same, and the payment is foreign or its batch is similar to the file |
 //! | equals it | the payment's run stopped without a result |
 //! | resembles it | it followed the row's first attempt, so the user has probably retried under another name |
-//! | equals it | it followed the batch's first attempt |
+//! | equals it | it followed the batch's first attempt, refusal or offline build |
+//! | resembles it, or has its invoice | it has no name, and followed such a refusal or build |
 //! | equals it, but for one field at most | it is foreign, and the signer cannot test whether it belongs to the batch |
 //! | has its invoice, and its recipient or amount | it followed the row's first attempt, or the file is a corrected copy of its batch |
 //! | has its recipient and reference | the row pays a deposit, or pays a request and has its amount too |
@@ -36,6 +37,8 @@ pub(super) struct Comparison<'a> {
     pub(super) is_derived: bool,
     /// The lowest sequence number of an attempt that an earlier run of the batch made.
     pub(super) start_sequence: Option<u64>,
+    /// The sequence number at which the batch was first refused, or built for offline signers.
+    pub(super) order_sequence: Option<u64>,
     /// The foreign receipts that are known to be the mints of other deposits.
     pub(super) other_mints: HashSet<TransactionId>,
     /// Whether an earlier run can have left a row unpaid of which the journal has no attempt.
@@ -100,7 +103,10 @@ impl Comparison<'_> {
         for payable @ PayableRow { row: Row { line_number, action }, .. } in payable_rows {
             let retry_sequence = self.get_retry_sequence(payable);
             similar_rows.entry(encode_resemblance(action)).or_default().add_payable_row(*line_number, retry_sequence);
-            equal_rows.entry(encode(action)).or_default().add_payable_row(*line_number, self.start_sequence);
+            equal_rows
+                .entry(encode(action))
+                .or_default()
+                .add_payable_row(*line_number, self.start_sequence.into_iter().chain(self.order_sequence).min());
         }
         let (mut overlaps, mut retry_error) = (BTreeMap::<Option<String>, Overlap>::new(), None);
         for group_key in rows.iter().map(|row| encode_group_key(&row.action)).collect::<BTreeSet<_>>() {
@@ -161,6 +167,13 @@ impl Comparison<'_> {
         payable.first_sequence.into_iter().chain(self.start_sequence.filter(|_| self.has_unknown_rows)).min()
     }
 
+    /// Returns whether `payment` can have replaced a row that was waiting for funds or signatures. Batches often wait
+    /// together, so one with a name replaces only equal rows.
+    pub(super) fn is_interim_payment(&self, payment: &OtherPayment) -> bool {
+        self.order_sequence.is_some_and(|sequence| payment.sequence >= sequence)
+            && !payment.batch.as_ref().is_some_and(BatchRecord::has_chosen_name)
+    }
+
     /// Returns whether the batch counts as a copy if it repeats `payment`.
     fn can_be_original(&self, payment: &OtherPayment) -> bool {
         self.is_derived
@@ -188,6 +201,7 @@ impl Comparison<'_> {
             }
             (Some(line_number), None) if is_unattributed() => Some(PayError::UnrecognizedReceipt { line_number, id }),
             _ => (equal.into_iter().chain([similar]).find_map(|group| group.find_retried_row(payment)))
+                .or(similar.payable_line_number.filter(|_| self.is_interim_payment(payment)))
                 .map(|line_number| PayError::PaidElsewhere { line_number, id }),
         }
     }

@@ -16,7 +16,7 @@ use super::outcome::Fate;
 use super::plan::{PayableRow, Plan};
 use super::refund::{Originals, check_redemptions, check_repeated_refunds};
 use super::repeats::Comparison;
-use super::row::{Row, describe_action, get_refunded_id};
+use super::row::{Row, describe_action, get_refunded_id, get_transfer};
 use super::sender::Sender;
 use super::signer::Signer;
 use crate::guard::Guard;
@@ -69,12 +69,19 @@ impl Review<'_> {
         let recognizable_sequence = if config.allows_repeats { 0 } else { self.find_recognizable_sequence(&others)? };
         check_redemptions((self.sender, recognizable_sequence), originals, &others, payable_rows)?;
         if !config.allows_repeats {
-            let earlier_attempts = (0..).zip(attempts).filter(|(index, _)| !self.signed_attempts.contains(index));
+            let earlier_attempts = (0..)
+                .zip(attempts)
+                .filter(|(index, it)| !self.signed_attempts.contains(index) && !it.is_start_marker());
             let recognizable_sequence = if record.has_chosen_name() { recognizable_sequence } else { 0 };
             let signer_attempts = journal.read_signer_journals(|it| it.load_attempts(&record.name))?;
             let failed_sequence = self.find_failed_row(&others, recognizable_sequence)?;
             // The start of the batch's runs with other journals.
-            let other_sequence = signer_attempts.iter().map(|it| it.first_sequence).chain(failed_sequence).min();
+            let other_sequence = signer_attempts
+                .iter()
+                .filter(|it| !it.is_start_marker())
+                .map(|it| it.first_sequence)
+                .chain(failed_sequence)
+                .min();
             let start_sequence =
                 earlier_attempts.map(|(_, attempt)| attempt.first_sequence).chain(other_sequence).min();
             let comparison = Comparison {
@@ -82,6 +89,7 @@ impl Review<'_> {
                 stopped_batches: &history.stopped_batches,
                 is_derived: self.is_derived,
                 start_sequence,
+                order_sequence: self.find_order_sequence(attempts.iter().chain(&signer_attempts)),
                 other_mints: find_other_mints(self.sender, &others, self.rows, start_sequence.unwrap_or(u64::MAX)),
                 has_unknown_rows: record.is_adopted || !record.is_reported || other_sequence.is_some(),
                 unattributed_receipts: others
@@ -101,6 +109,16 @@ impl Review<'_> {
         }
         check_gap(history)?;
         config.pruned_deposits.filter(|_| !config.accepts_history_gap).map_or(Ok(()), |it| it.check_issuers(&others))
+    }
+
+    /// Returns the sequence number at which the batch of `attempts` was first refused or built, if it has transfers.
+    fn find_order_sequence<'b>(&self, attempts: impl Iterator<Item = &'b Attempt>) -> Option<u64> {
+        let build_sequence = match &self.sender.signer {
+            Signer::Offline(file) if !file.rows.is_empty() => Some(file.first_sequence),
+            _ => None,
+        };
+        let sequences = attempts.filter(|it| it.is_start_marker()).map(|it| it.first_sequence).chain(build_sequence);
+        sequences.min().filter(|_| self.rows.iter().any(|row| get_transfer(&row.action).is_some()))
     }
 
     /// Returns the first failed receipt below `recognizable_sequence` that equals a row. It can be the batch's attempt.

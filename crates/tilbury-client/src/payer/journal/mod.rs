@@ -227,12 +227,13 @@ impl Journal {
         Ok(body.is_some_and(|body| body.valid_until_ms % EXPIRY_STEP_MS != 0 || !is_single_use_salt(body.salt)))
     }
 
-    /// Returns the number of different actions in the batch `name`, or `None` if it can have rows without an attempt:
-    /// it has also run without this journal, or has not signed its last chunk.
+    /// Returns the number of different live actions in the batch `name`, or `None` if it can have rows without an
+    /// attempt: it has also run without this journal, or has not signed its last chunk.
     pub(super) fn count_actions(&self, name: &str) -> Result<Option<usize>, StorageError> {
         let query = "SELECT nullif(count(DISTINCT action_key), 0) FROM batches JOIN attempts ON id = batch_id \
-                     WHERE name = ? AND NOT is_adopted AND (is_reported OR NOT is_named)";
-        Ok(self.database.query_row(query, [name], |row| row.get(0))?)
+                     WHERE name = ? AND NOT is_adopted AND (is_reported OR NOT is_named) \
+                     AND (height IS NULL OR result_code = ?)";
+        Ok(self.database.query_row(query, params![name, ResultCode::SUCCESS.0], |row| row.get(0))?)
     }
 
     fn read_attempt(&self, row: &rusqlite::Row) -> Result<Attempt, StorageError> {

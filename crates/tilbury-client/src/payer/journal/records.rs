@@ -1,6 +1,9 @@
 //! What the journal stores of a batch.
 
-use tilbury_types::{Action, Authorization, Ed25519Signature, Transaction, TransactionId};
+use tilbury_types::{
+    Action, Address, Amount, AssetId, Authorization, ChainId, Ed25519Signature, Height, Lane, Reference, Transaction,
+    TransactionBody, TransactionId, Transfer, to_single_use_salt,
+};
 
 use crate::payer::chain::FinalReceipt;
 use crate::payer::outcome::Fate;
@@ -26,6 +29,27 @@ impl Attempt {
     /// Returns whether the attempt was signed without this journal. Its `round` is then that of its adoption.
     pub(in crate::payer) fn is_adopted(&self) -> bool {
         self.transaction.authorization == Self::ADOPTED_AUTHORIZATION
+    }
+
+    /// Returns an attempt that only records that its batch was ordered before `first_sequence`. It pays nothing, matches
+    /// no row, and has expired before `height`.
+    pub(in crate::payer) fn create_start_marker(chain_id: &ChainId, first_sequence: u64, height: Height) -> Self {
+        let address = Address([0; 32]);
+        let transfer = Transfer {
+            recipient: address,
+            lane: Lane(0),
+            asset: AssetId(0),
+            amount: Amount(0),
+            reference: Reference::None,
+        };
+        let body = TransactionBody::new(chain_id, address, to_single_use_salt(0), 0, Action::Transfer(transfer));
+        let (id, fate) = (body.compute_id(chain_id), Some(Fate::NeverExecuted { height }));
+        let transaction = Transaction { body, authorization: Self::ADOPTED_AUTHORIZATION };
+        Self { id, transaction, occurrence: 0, round: 0, first_sequence, fate }
+    }
+
+    pub(in crate::payer) fn is_start_marker(&self) -> bool {
+        self.transaction.body.valid_until_ms == 0
     }
 
     pub(in crate::payer) fn get_action(&self) -> &Action {

@@ -561,3 +561,33 @@ fn file_without_references_is_a_copy_only_if_most_rows_of_both_batches_pair() {
     operator.run_payer(&BatchName::Unnamed, &build_rows(&[(1, 1, "")]), Faults::default()).unwrap();
     assert_eq!(pay_batch(&mut operator, "other.csv", &build_rows(&[(1, 100, "")])), Some(vec![true]));
 }
+
+#[test]
+fn extended_copy_of_a_corrected_or_one_row_batch_is_refused() {
+    let copy = build_rows(&[(1, 100, "1"), (2, 200, "2"), (3, 300, "3"), (4, 400, "4"), (5, 500, "5")]);
+    for (name, row_count) in [("/payroll.csv", 2), ("january", 1)] {
+        let mut operator = Operator::new(0);
+        if row_count == 2 {
+            operator.ledger.failure_probability = 1.0;
+            pay_batch(&mut operator, name, &build_rows(&[(6, 1000, "001"), (7, 2000, "002")])).unwrap();
+            operator.ledger.failure_probability = 0.0;
+        }
+        pay_batch(&mut operator, name, &build_rows(&[(1, 100, "001"), (2, 200, "002")][..row_count])).unwrap();
+        assert_eq!(pay_batch(&mut operator, "/copy.csv", &copy), None, "{name}");
+    }
+}
+
+#[test]
+fn token_stops_once_at_a_mint_or_burn_of_the_key_file_with_another_amount() {
+    for build_action in [GovernanceAction::Mint, GovernanceAction::Burn] {
+        let (mut operator, build_row) =
+            (create_slow_operator(0), |units| build_request(build_action(AssetId(0), Amount(units))));
+        operator.pay_with_secret_salts("first", &build_row(50));
+        for (name, units, allows_repeats, is_paid) in
+            [("first", 55, false, false), ("second", 60, true, true), ("third", 70, false, true)]
+        {
+            operator.senders[0].config.allows_repeats = allows_repeats;
+            assert_eq!(pay_batch(&mut operator, name, &build_row(units)).is_some(), is_paid, "{name}");
+        }
+    }
+}

@@ -4,6 +4,7 @@
 
 mod cases;
 mod forks;
+mod interim_payments;
 mod ledger;
 mod operator;
 mod process;

@@ -144,12 +144,14 @@ impl<'a> Run<'a> {
             }
             let revision = self.sender.journal.read_revision()?;
             let attempts = {
-                if !self.check_payable_rows(chain, &history).await? {
+                let result = self.check_payable_rows(chain, &history).await;
+                if !result.or_else(|error| self.record_start(&history).and(Err(error)))? {
                     break history;
                 }
                 let rows = self.list_signable_rows(&self.create_plan());
                 let chunk = &rows[..rows.len().min(max_chunk_length)];
-                sign_chunk(chain, (&self.review, &self.signer), (&self.batch, &history), chunk)?
+                sign_chunk(chain, (&self.review, &self.signer), (&self.batch, &history), chunk)
+                    .or_else(|error| self.record_start(&history).and(Err(error)))?
             };
             let first_index = self.batch.get_attempts().len();
             let (indices, ids) = (first_index..first_index + attempts.len(), attempts.iter().map(|it| it.id).collect());
@@ -214,7 +216,7 @@ impl<'a> Run<'a> {
         terms: &OfflineTerms,
     ) -> Result<TransactionFile, PayError> {
         let (history, Sender { chain_id, signer, journal, .. }) = (self.reconcile_batch(chain).await?, self.sender);
-        self.batch.commit_changes()?;
+        self.record_start(&history)?;
         let plan = self.create_plan();
         let rows = plan.list_payable_rows(self.rows, self.batch.get_attempts());
         if !rows.is_empty() {
@@ -245,6 +247,12 @@ impl<'a> Run<'a> {
             return results;
         }
         vec![results[if results[LOCK_INDEX].fate.is_some_and(Fate::is_paid) { BURN_INDEX } else { LOCK_INDEX }]]
+    }
+
+    /// Records that the rows are due since `history` although none is signed, because the user can now pay one otherwise.
+    fn record_start(&mut self, history: &History) -> Result<(), PayError> {
+        let marker = Attempt::create_start_marker(&self.sender.chain_id, history.next_sequence, history.audit.height);
+        Ok(self.batch.commit_start_marker(marker)?)
     }
 
     fn has_refund_lock(&self) -> bool {
