@@ -18,5 +18,5 @@ behind up to 16,000 messages of each peer. That queue also had strict priority o
 **Cost.** A hash lookup or two and two clock reads per input. During a flood, a gateway has 100 consensus and 500 gossip frames per second. A seat
 whose network key is not its registered one shares the unknown peers' lane.
 
-**Tests.** `seat_overtakes_the_backlog_of_an_unknown_peer` and the scheduler's tests beside it, and
+**Tests.** `seat_overtakes_the_backlog_of_an_unknown_peer_although_the_driver_is_descheduled` and the scheduler's tests beside it, and
 `only_unknown_peers_have_a_lower_frame_rate_above_their_total`. In the tester's case, 40 blocks are now final, and the longest stall is 0.8 s.

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::Sender;
+use flume::Sender;
 use tilbury_api::ErrorCode;
 use tokio::sync::oneshot;
 
@@ -22,7 +22,7 @@ pub(crate) struct ReadQueue(Sender<Box<dyn FnOnce() + Send>>);
 impl ReadQueue {
     /// Starts `thread_count` threads, each of which first calls `initialize_thread`.
     pub(crate) fn start(thread_name: &str, thread_count: usize, initialize_thread: fn()) -> std::io::Result<Self> {
-        let (sender, receiver) = crossbeam_channel::bounded::<Box<dyn FnOnce() + Send>>(READ_QUEUE_CAPACITY);
+        let (sender, receiver) = flume::bounded::<Box<dyn FnOnce() + Send>>(READ_QUEUE_CAPACITY);
         for jobs in std::iter::repeat_n(receiver, thread_count) {
             std::thread::Builder::new().name(thread_name.into()).spawn(move || {
                 initialize_thread();

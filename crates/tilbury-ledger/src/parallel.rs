@@ -2,7 +2,6 @@
 
 use std::sync::LazyLock;
 
-use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 /// Number of transactions or accounts from which a job runs on the worker threads.
@@ -28,8 +27,15 @@ pub(crate) fn map_tasks<T: Send, U: Send>(
     let Some(pool) = (work_count >= MIN_PARALLEL_WORK_COUNT).then(|| THREAD_POOL.as_ref()).flatten() else {
         return tasks.into_iter().map(run_task).collect();
     };
-    let tasks: Vec<T> = tasks.into_iter().collect();
-    pool.install(|| tasks.into_par_iter().with_max_len(1).map(run_task).collect())
+    let (tasks, run_task) = (Vec::from_iter(tasks), &run_task);
+    let mut results = Vec::from_iter(tasks.iter().map(|_| None));
+    // In a parallel iterator, workers wait for each other with `sched_yield`, which takes long on a saturated core.
+    pool.in_place_scope_fifo(|scope| {
+        for (task, result) in tasks.into_iter().zip(&mut results) {
+            scope.spawn_fifo(move |_| *result = Some(run_task(task)));
+        }
+    });
+    results.into_iter().map(|result| result.expect("the scope has run every task")).collect()
 }
 
 /// Performs the independent `loads` in one short loop, so that their cache misses overlap. Unlike a prefetch

@@ -1,6 +1,6 @@
 //! The clocks of the operating system.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rustix::time::{ClockId, clock_gettime};
 use tilbury_types::{ChainParameters, Height, Time};
@@ -32,4 +32,9 @@ pub(crate) fn get_monotonic_us() -> u64 {
 /// Reads both clocks. Consensus uses [`tilbury_consensus::SlotClock`] instead, which ignores short steps of the wall clock.
 pub(crate) fn read_time() -> Time {
     Time { monotonic_us: get_monotonic_us(), slot_clock_ms: get_time_ms() }
+}
+
+/// Returns the CPU time of the calling thread, which excludes its waits for a core.
+pub(crate) fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }

@@ -102,7 +102,7 @@ pub(crate) fn start_transport(
     started_network.get_or_init(|| network.clone());
     let (gossip_sender, gossip) = unbounded_channel();
     let (decoder, (large_sender, large_messages)) =
-        (GossipDecoder { chain_id, decoded: gossip_sender }, crossbeam_channel::unbounded());
+        (GossipDecoder { chain_id, decoded: gossip_sender }, flume::unbounded());
     for _ in 0..DECODER_THREAD_COUNT {
         let (decoder, messages) = (decoder.clone(), large_messages.clone());
         supervisor.spawn_thread("decoder", move || {
@@ -134,7 +134,7 @@ struct GossipDecoder {
 
 impl GossipDecoder {
     /// Decodes the small `messages`, and passes the others to the decoder threads without waiting for them.
-    async fn route_messages(self, mut messages: UnboundedReceiver<Message>, large: crossbeam_channel::Sender<Message>) {
+    async fn route_messages(self, mut messages: UnboundedReceiver<Message>, large: flume::Sender<Message>) {
         while let Some(message) = messages.recv().await {
             match message.payload.len() <= MAX_INLINE_DECODE_SIZE {
                 true => self.decode_message(message),

@@ -4,7 +4,7 @@ mod scheduler;
 #[cfg(test)]
 mod tests;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tilbury_mempool::Gossip;
 use tilbury_network::{Event, Hello, Message, Permit};
@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 
 use self::scheduler::{InputKind, Scheduler, Selection};
 use crate::NodeError;
+use crate::clock::get_thread_cpu_time;
 use crate::peers::HelloVerifier;
 use crate::submission::{ClientRequest, PendingReplies};
 use crate::transport::Inbound;
@@ -51,8 +52,8 @@ pub(crate) struct Inbox {
     inbound: Inbound,
     client_requests: mpsc::Receiver<ClientRequest>,
     scheduler: Scheduler<PeerInput>,
-    /// When the scheduler selected the latest input.
-    selection_time: Instant,
+    /// The thread's CPU time when the scheduler selected the latest input.
+    selection_time: Duration,
     hellos: HelloVerifier,
     pub(super) replies: PendingReplies,
 }
@@ -70,7 +71,7 @@ impl Inbox {
             inbound,
             client_requests,
             scheduler: Scheduler::new(),
-            selection_time: Instant::now(),
+            selection_time: Duration::ZERO,
             hellos,
             replies,
         }
@@ -78,9 +79,10 @@ impl Inbox {
 
     /// Returns the next input, which is [`ReplicaInput::Timer`] after `timeout`.
     ///
-    /// The time until the next call counts as the input's cost in the [`Scheduler`].
+    /// The CPU time until the next call counts as the input's cost in the [`Scheduler`]. By wall time, honest seats would
+    /// lose their priority whenever the machine is saturated.
     pub(super) async fn receive_input(&mut self, timeout: Duration) -> Result<ReplicaInput, NodeError> {
-        self.scheduler.record_cost(self.selection_time.elapsed());
+        self.scheduler.record_cost(get_thread_cpu_time().saturating_sub(self.selection_time));
         if let Some(hello) = self.inbound.open_sessions.pop() {
             return Ok(self.convert_input(PeerInput::Event(Event::Connected(hello))));
         }
@@ -116,8 +118,9 @@ impl Inbox {
         drain_receiver(gossip).for_each(|gossip| PeerInput::Gossip(gossip).add_to(&mut self.scheduler));
         drain_receiver(sync).for_each(|message| PeerInput::Sync(message).add_to(&mut self.scheduler));
         drain_receiver(events).for_each(|event| PeerInput::Event(event).add_to(&mut self.scheduler));
-        self.selection_time = Instant::now();
-        Some(match self.scheduler.select_input(!self.client_requests.is_empty())? {
+        let selection = self.scheduler.select_input(!self.client_requests.is_empty())?;
+        self.selection_time = get_thread_cpu_time();
+        Some(match selection {
             Selection::Peer(input) => self.convert_input(input),
             Selection::Client => self.replies.register_request(self.client_requests.try_recv().ok()?),
         })

@@ -1,6 +1,6 @@
 //! The thread that appends final blocks to the header history and the term archive. It never waits for the block log.
 
-use crossbeam_channel::Receiver;
+use flume::Receiver;
 use tilbury_replica::{Finalization, JobResult};
 
 use super::ResultSender;

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use crossbeam_channel::Receiver;
+use flume::Receiver;
 use tilbury_ledger::Ledger;
 use tilbury_replica::{JobResult, LedgerJob, LedgerResult, run_ledger_job};
 

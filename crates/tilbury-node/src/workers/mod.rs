@@ -1,4 +1,7 @@
 //! The threads that run the replica's jobs. A job that fails stops the node, and is never answered.
+//!
+//! A thread sleeps as soon as its queue is empty. The `recv` of `crossbeam_channel` first calls `sched_yield` four times,
+//! each of which costs the next job a time slice of every other thread on a saturated core. Its `select` does not.
 
 mod archive;
 mod ledger;
@@ -8,7 +11,7 @@ mod verifiers;
 
 use std::thread::JoinHandle;
 
-use crossbeam_channel::{Sender, bounded, unbounded};
+use flume::{Sender, bounded, unbounded};
 use tilbury_ledger::Snapshot;
 use tilbury_replica::{Finalization, Job, JobResult, LedgerJob, StorageJob};
 use tilbury_types::ChainId;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use crossbeam_channel::Receiver;
+use flume::Receiver;
 use futures_executor::block_on;
 use tilbury_ledger::Snapshot;
 use tilbury_replica::JobResult;

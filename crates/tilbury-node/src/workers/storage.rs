@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use crossbeam_channel::Receiver;
+use flume::Receiver;
 use tilbury_replica::{JobResult, Storage, StorageJob, run_storage_jobs};
 use tilbury_storage::{RetentionPolicy, SignerFile, StorageError, StoredBlock};
 use tilbury_types::{BlockId, FinalityProof, Height};

@@ -14,6 +14,7 @@ mod new_network;
 mod node;
 mod old_proofs;
 mod payer_history;
+mod saturation;
 mod signer_recovery;
 mod snapshot_sync;
 mod staking;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use tilbury_types::NetworkKey;
 
-/// Longest time that one input costs its lane. More may be a pause of the process.
+/// Longest time that one input costs its lane. More may be the fault of the host.
 const MAX_COST: Duration = Duration::from_millis(20);
 
 /// A reserved peer's events come first for at most this fraction of the time, after a burst of [`PRIORITY_BURST`].

@@ -1,3 +1,5 @@
+use std::time::Instant;
+
 use tilbury_network::{Network, NetworkConfig, Receivers};
 use tilbury_types::fixtures::derive_network_key;
 use tilbury_types::{Endpoint, Outbound, Priority};
@@ -32,7 +34,7 @@ async fn wait_until(condition: impl Fn() -> bool) {
 }
 
 #[tokio::test]
-async fn seat_overtakes_the_backlog_of_an_unknown_peer() {
+async fn seat_overtakes_the_backlog_of_an_unknown_peer_although_the_driver_is_descheduled() {
     let [(node, Receivers { events, sync, .. }), (unknown, _), (seat, _)] = [0, 1, 2].map(start_network);
     for (dialer, index, listener) in [(&unknown, 0, &node), (&node, 2, &seat)] {
         let address = listener.get_listen_address().to_string();
@@ -41,16 +43,19 @@ async fn seat_overtakes_the_backlog_of_an_unknown_peer() {
     wait_until(|| [&unknown, &seat].iter().all(|peer| peer.get_peers().contains(&get_key(0)))).await;
     let message =
         Outbound { to: vec![get_key(0)], priority: Priority::Consensus, expiry_us: u64::MAX, payload: "".into() };
-    for (peer, message_count) in [(&unknown, 100), (&seat, 1)] {
+    for (peer, message_count) in [(&unknown, 100), (&seat, 10)] {
         let expected_count = events.len() + message_count;
         peer.send_messages(0, vec![(message.clone(), Duration::ZERO); message_count]);
         wait_until(|| events.len() >= expected_count).await;
     }
     let inbound = Inbound { open_sessions: Vec::new(), events, gossip: mpsc::unbounded_channel().1, sync };
     let mut inbox = Inbox::new(ChainId::ZERO, mpsc::unbounded_channel().1, inbound, mpsc::channel(1).1);
-    loop {
+    let mut message_count = 0;
+    while message_count < 10 {
         if let ReplicaInput::Network(NetworkEvent::Consensus(peer, _)) = inbox.receive_input(TIMEOUT).await.unwrap() {
-            return assert_eq!(peer, get_key(2));
+            assert_eq!(peer, get_key(2), "after {message_count} messages of the seat");
+            message_count += 1;
+            std::thread::sleep(Duration::from_millis(20));
         }
     }
 }
