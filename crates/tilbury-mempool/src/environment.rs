@@ -18,6 +18,8 @@ use crate::verification::{Task, VerificationJob};
 const MAX_NORMAL_AGE_SLOTS: u64 = 4;
 /// Number of slots without a finalization from which it does so on a node that follows the head.
 const STALLED_SLOT_COUNT: u64 = 4;
+/// The same as the time since the final block arrived, in percent of a slot. It is at most 300 in normal operation.
+const STALLED_AGE_PERCENT: u64 = 450;
 /// Number of finalizations by which [`FeeCheck::earlier`] precedes the latest.
 const EARLIER_VIEW_DISTANCE: usize = 2;
 /// Time for which a node ignores the gossip of a peer that sent an invalid signature.
@@ -39,6 +41,8 @@ pub(crate) struct Environment {
     pub(crate) next_proposers: Vec<(Slot, NetworkKey)>,
     /// The highest slot that has begun of any block that was pinned.
     pub(crate) newest_block_slot: Slot,
+    /// The monotonic time at which the final block was pinned or imported.
+    pub(crate) final_arrival_us: u64,
     pub(crate) is_caught_up: bool,
     /// It is false while a snapshot loads. Every sender would then seem to have no funds.
     pub(crate) has_accounts: bool,
@@ -47,7 +51,8 @@ pub(crate) struct Environment {
     pub(crate) effects: Vec<MempoolEffect>,
     /// The most recent final states, the latest first. It is never empty.
     views: VecDeque<FinalView>,
-    last_finalization_us: Option<u64>,
+    /// The time from which finality counts as stalled, or `None` until a block has become final at the head.
+    stall_start_us: Option<u64>,
     penalty_end_times_us: BTreeMap<NetworkKey, u64>,
 }
 
@@ -58,13 +63,14 @@ impl Environment {
             peers: Arc::default(),
             next_proposers: Vec::new(),
             newest_block_slot: state.get_header().slot,
+            final_arrival_us: 0,
             is_caught_up: false,
             has_accounts: true,
             random: Xoshiro256PlusPlus::seed_from_u64(config.random_seed),
             metrics: MempoolMetrics::default(),
             effects: Vec::new(),
             views: [FinalView { genesis: config.genesis.clone(), state }].into(),
-            last_finalization_us: None,
+            stall_start_us: None,
             penalty_end_times_us: BTreeMap::new(),
             config,
         }
@@ -82,8 +88,12 @@ impl Environment {
         &self.views[0]
     }
 
-    pub(crate) fn set_finalized_state(&mut self, state: FinalizedState) {
-        self.last_finalization_us = self.is_caught_up.then_some(self.time.monotonic_us);
+    pub(crate) fn set_finalized_state(&mut self, state: FinalizedState, arrival_us: u64) {
+        let (now_us, slot_us) = (self.time.monotonic_us, self.get_parameters().slot_duration_ms * 1000);
+        // However late the votes are, each finalization lets a gateway send one block.
+        let stall_start_us = (arrival_us + slot_us * STALLED_AGE_PERCENT / 100)
+            .clamp(now_us + slot_us, now_us + STALLED_SLOT_COUNT * slot_us);
+        (self.final_arrival_us, self.stall_start_us) = (arrival_us, self.is_caught_up.then_some(stall_start_us));
         self.has_accounts = true;
         self.views.truncate(EARLIER_VIEW_DISTANCE);
         self.views.push_front(FinalView { genesis: self.config.genesis.clone(), state });
@@ -102,9 +112,8 @@ impl Environment {
     /// The age of the final block includes the error of the slot clock and the delay of the votes, so it counts only
     /// until a block has become final at the head.
     pub(crate) fn is_stalled(&self) -> bool {
-        let max_silence_us = STALLED_SLOT_COUNT * self.get_parameters().slot_duration_ms * 1000;
-        match self.last_finalization_us {
-            Some(time_us) => time_us + max_silence_us <= self.time.monotonic_us,
+        match self.stall_start_us {
+            Some(time_us) => time_us <= self.time.monotonic_us,
             None => self.get_slot().0.saturating_sub(self.get_view().state.get_header().slot.0) > MAX_NORMAL_AGE_SLOTS,
         }
     }

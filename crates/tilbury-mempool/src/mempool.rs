@@ -153,7 +153,8 @@ impl Mempool {
                 operations.remove_obsolete(&state);
                 capacity.set_chain_limit(state.get_block_limit() as usize);
                 pool.set_capacity(capacity.get_estimate(), state.get_block_limit() as usize);
-                environment.set_finalized_state(state);
+                let arrival_us = pins.get_arrival_us(&state.get_header().compute_hash());
+                environment.set_finalized_state(state, arrival_us.unwrap_or(environment.time.monotonic_us));
                 pins.finalize_blocks(environment, pool);
                 pool.settle_batches(environment.get_view(), environment.time.monotonic_us);
                 capacity.set_stalled(environment.is_stalled());

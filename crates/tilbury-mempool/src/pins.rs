@@ -146,6 +146,11 @@ impl PinnedBlocks {
         Some((pinned.block.clone(), pinned.executed.clone()?))
     }
 
+    /// Returns the time at which the block `hash` was pinned.
+    pub(crate) fn get_arrival_us(&self, hash: &Hash) -> Option<u64> {
+        self.0.get(hash).map(|pinned| pinned.arrival_range_us.start)
+    }
+
     pub(crate) fn unpin_block(&mut self, environment: &mut Environment, pool: &mut BatchPool, hash: Hash) {
         let Some(pinned) = self.0.remove(&hash) else { return };
         pinned.held.iter().for_each(|digest| pool.update_batch(digest, |pooled| pooled.pin_count -= 1));

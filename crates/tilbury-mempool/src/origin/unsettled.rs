@@ -19,7 +19,7 @@ use crate::rate_limit::{RateLimit, TokenBucket};
 const MAX_NEW_BATCH_LENGTH: usize = 512;
 /// The load above which small batches go through relays too. They precede each proposal, in quick succession.
 const BROADCAST_LIMIT: RateLimit = RateLimit { tokens_per_second: 4000, burst_count: 4 * MIN_RELAYED_COUNT };
-/// Number of slots after a batch's transmission from which a finalization without it causes another transmission.
+/// Number of slots after a batch's transmission from which a new block without it, once final, causes another one.
 const REPEAT_SLOT_COUNT: u64 = 3;
 /// The rate of repeated broadcasts. Under overload a batch waits without being lost, and repeating all would add load.
 const REPEAT_LIMIT: RateLimit = RateLimit { tokens_per_second: 2000, burst_count: MAX_BATCH_TRANSACTION_COUNT };
@@ -156,7 +156,7 @@ impl UnsettledBatches {
         self.batches.retain(|unsettled| {
             let entries = &unsettled.batch.get_entries()[unsettled.settled_count..];
             let may_broadcast = self.repeat_bucket.count_available(REPEAT_LIMIT, now_us) > 0;
-            let is_due = unsettled.sent_us + repeat_delay_us < now_us
+            let is_due = unsettled.sent_us + repeat_delay_us < environment.final_arrival_us
                 && !pool.is_pinned(&unsettled.batch.get_digest())
                 && (may_broadcast || unsettled.count_signatures() >= MIN_RELAYED_COUNT);
             if is_due {

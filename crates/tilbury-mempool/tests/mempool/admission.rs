@@ -184,6 +184,34 @@ fn fast_clock_neither_limits_the_rate_nor_delays_a_repetition() {
 }
 
 #[test]
+fn late_finality_limits_the_rate_from_one_slot_after_each_finalization() {
+    let mut node = Node::start_gateway();
+    node.extend_head(&[]);
+    node.advance_time(5 * SLOT_MS);
+    node.finalize_head();
+    let sent_counts = [1, 2].map(|sender_index| {
+        node.submit_entries(&build_entries(sender_index, 0..1500));
+        node.advance_time(SLOT_MS);
+        node.count_sent_transactions()
+    });
+    assert!(sent_counts[0] == 1500 && sent_counts[1] < 1000, "{sent_counts:?}");
+}
+
+#[test]
+fn late_finality_of_an_earlier_block_repeats_no_batch() {
+    let mut node = Node::start_gateway();
+    node.extend_head(&[]);
+    node.submit_entries(&build_entries(1, 0..10));
+    node.advance_time(5 * SLOT_MS);
+    assert_eq!(node.count_sent_transactions(), 10);
+    node.finalize_head();
+    assert_eq!(node.count_sent_transactions(), 0);
+    node.extend_head(&[]);
+    node.finalize_head();
+    assert_eq!(node.count_sent_transactions(), 10);
+}
+
+#[test]
 fn small_submission_passes_the_large_ones_that_wait_for_verification() {
     let (mut node, entries) = (Node::start_gateway(), build_entries(1, 0..1));
     node.advance_time(2 * SLOT_MS);
