@@ -7,13 +7,14 @@
 
 **Cause:** The list had one limit for all senders.
 
-**Fix:** A holding gets half of the room that the others leave. Of the 4,096 entries, 256 are kept for senders that have an
-account, which has a price, and 768 for accepted transactions that lose their funds. One sender could fill that last part too, and
-another's transfer was then dropped. A full list now drops from the sender that has the most such transactions, and never one that was
-admitted to wait.
+**Fix:** A holding gets half of the room that the others leave. Of the 3,328 entries, 256 are kept for senders that have an
+account, which has a price. Accepted transactions that lose their funds have [a limit of their own](frozen-payer-filled-the-waiting-list.md),
+beyond which the sender with the most loses its newest.
 
 **What remains:** A dozen keys can still fill the rest. A newcomer without an account is then refused, and is accepted as soon as its
-funding is final. Until then it differs in nothing from a free key, so any bounded list must refuse it or drop an accepted transaction.
+funding is final. Until that funding has reached the gateway, it differs in nothing from a free key, so any bounded list must refuse it or
+drop an accepted transaction. A funding that is in flight could tell them apart for the last two seconds. That is not built: it needs an
+index of every pending recipient, and a gateway has verified none of its peers' batches, so anyone could claim such a funding.
 A smaller share per key only raises the number of keys, which cost nothing. Keeping every transaction that loses its funds is
 unbounded too: an account can spend its balance behind 100,000 accepted transfers for one fee.
 

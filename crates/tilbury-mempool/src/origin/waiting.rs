@@ -11,8 +11,9 @@ use tilbury_types::{BatchEntry, TransactionId};
 use super::accepted::hash_signers;
 use crate::fees::{FinalView, Holding, get_fee_holding};
 
-const MAX_WAITING_COUNT: usize = 4096;
-/// The part that new submissions can fill. The rest is for accepted transactions that lose their funds.
+/// Maximum number of transactions that have lost their funds after their acceptance.
+const MAX_DEFUNDED_COUNT: usize = 4096;
+/// Maximum number of those that were submitted without funds. Neither kind takes the other's room.
 const MAX_ADMITTED_COUNT: usize = 3328;
 /// The part of that which senders without an account can fill.
 const MAX_ACCOUNTLESS_COUNT: usize = 3072;
@@ -36,6 +37,8 @@ pub(super) struct WaitingTransactions {
     queues: BTreeMap<Holding, HoldingQueue>,
     /// Each positive [`HoldingQueue::defunded_count`], with its holding.
     defunded_counts: BTreeSet<(usize, Holding)>,
+    /// The sum of those counts.
+    defunded_count: usize,
     copy_keys: HashSet<(TransactionId, u64)>,
 }
 
@@ -51,7 +54,8 @@ impl WaitingTransactions {
 
     /// Returns whether the newly submitted `entry` may wait. A holding gets half of the room that the others leave.
     pub(super) fn has_capacity(&self, view: &FinalView, entry: &BatchEntry) -> bool {
-        let count = self.copy_keys.len() + self.queues.get(&get_fee_holding(entry)).map_or(0, |it| it.entries.len());
+        let count = self.copy_keys.len() - self.defunded_count
+            + self.queues.get(&get_fee_holding(entry)).map_or(0, |it| it.entries.len());
         count < MAX_ACCOUNTLESS_COUNT
             || (count < MAX_ADMITTED_COUNT && view.state.get_account(&entry.get_sender()).is_some())
     }
@@ -66,7 +70,7 @@ impl WaitingTransactions {
         if was_funded {
             self.update_defunded_count(holding, |count| count + 1);
         }
-        if let Some(&(_, holding)) = self.defunded_counts.last().filter(|_| self.copy_keys.len() > MAX_WAITING_COUNT) {
+        if let Some(&(_, holding)) = self.defunded_counts.last().filter(|_| self.defunded_count > MAX_DEFUNDED_COUNT) {
             let entries = &mut self.update_defunded_count(holding, |count| count - 1).entries;
             let dropped = entries.remove(entries.iter().rposition(|it| it.was_funded).expect("the count was positive"));
             self.copy_keys.remove(&compute_copy_key(&dropped.entry));
@@ -76,7 +80,7 @@ impl WaitingTransactions {
     fn update_defunded_count(&mut self, holding: Holding, update: fn(usize) -> usize) -> &mut HoldingQueue {
         let queue = self.queues.entry(holding).or_default();
         self.defunded_counts.remove(&(queue.defunded_count, holding));
-        queue.defunded_count = update(queue.defunded_count);
+        (queue.defunded_count, self.defunded_count) = (update(queue.defunded_count), update(self.defunded_count));
         self.defunded_counts.extend((queue.defunded_count > 0).then_some((queue.defunded_count, holding)));
         queue
     }

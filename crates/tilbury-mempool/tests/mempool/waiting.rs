@@ -193,6 +193,23 @@ fn excess_of_a_sender_that_loses_its_funds_drops_no_other_transaction() {
     }
 }
 
+#[test]
+fn sender_that_loses_its_funds_takes_no_room_from_new_submissions() {
+    let mut node = Node::start_gateway();
+    node.advance_time(2 * SLOT_MS);
+    assert!(node.submit_entries(&build_entries(1, 0..4096)).iter().all(Result::is_ok));
+    spend_balances(&mut node, &[1, 2]);
+    import_empty_blocks(&mut node, 12);
+    for sender_index in [2, FUNDED_COUNT] {
+        assert!(node.submit_entries(&build_entries(sender_index, 0..1000)).iter().all(Result::is_ok));
+    }
+    assert_eq!(node.submit_entries(&build_entries(1, 5000..5001)), [Err(SubmitError::Overloaded)]);
+    node.sent.clear();
+    node.import_block(&[to_batch(&[sign_transfer(4, 0, get_address(1), BALANCE - 1)])]);
+    node.advance_time(10 * SLOT_MS);
+    assert_eq!(node.count_sent_transactions(), 4096);
+}
+
 /// Nothing distinguishes the last sender from the others before its funding is final.
 #[test]
 #[should_panic(expected = "known issue: keys without accounts fill the waiting list")]
