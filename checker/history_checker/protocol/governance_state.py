@@ -19,6 +19,7 @@ MAX_AMOUNT = 2**64 - 1
 ACCOUNT_PRICE_FACTOR = 10
 CONTROLS_TABLE = 5
 FEE_RISE_DELAY_MS = 600_000
+MAX_COUNTED_INTERVAL_MS = 60_000
 
 
 @dataclass
@@ -73,8 +74,14 @@ class GovernanceState:
         fee, self.account_prices[asset] = fees
         self.assets[asset] = self.assets[asset]._replace(fee=fee)
 
-    def remove_expired_caps(self, timestamp_ms: int) -> None:
-        self._fee_caps = {a: cap for a, cap in self._fee_caps.items() if timestamp_ms <= cap[2]}
+    def advance_caps(self, parent_timestamp_ms: int, timestamp_ms: int) -> None:
+        """Extend the caps by the length of a stall, and remove the expired ones."""
+        stall_ms = max(0, timestamp_ms - parent_timestamp_ms - MAX_COUNTED_INTERVAL_MS)
+        self._fee_caps = {
+            asset: (fee, price, min(end_ms + stall_ms, MAX_AMOUNT))
+            for asset, (fee, price, end_ms) in self._fee_caps.items()
+            if timestamp_ms <= end_ms + stall_ms
+        }
 
     def get_controls(self, address: bytes) -> AccountControls:
         return self._controls.get(address, _NO_CONTROLS)

@@ -160,8 +160,9 @@ class Ledger:
             self.governance.block_limit,
         )
         require(count <= limit, f"{count} signatures exceed the block limit of {limit}")
-        staking.timestamp_ms = parameters.get_timestamp_ms(header)
-        self.governance.remove_expired_caps(staking.timestamp_ms)
+        timestamp_ms = parameters.get_timestamp_ms(header)
+        self.governance.advance_caps(staking.timestamp_ms, timestamp_ms)
+        staking.timestamp_ms = timestamp_ms
         executor = StakingExecutor(self.genesis, staking, self.accounts)
         self.applied_operation_count += sum(map(executor.apply_operation, block.operations))
         results = (self._executor.execute_transaction(item, executor) for item in transactions)

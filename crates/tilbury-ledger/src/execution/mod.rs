@@ -78,7 +78,7 @@ pub(crate) fn execute_block(
         action_counts: BTreeMap::new(),
     };
     executor.staking.is_version_2 = is_version_2;
-    executor.governance.remove_expired_caps(time_ms);
+    executor.governance.advance_caps(parent.get_time_ms(), time_ms);
     let proposer_key = parent.staking.validator_set.get_seats()[usize::from(header.proposer.0)].vote_key;
     executor.governance.record_signal(proposer_key, header.extension_hash != Hash::ZERO);
     let applied_operations = body.operations.iter().filter(|operation| executor.apply_operation(operation));

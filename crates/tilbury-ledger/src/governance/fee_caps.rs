@@ -10,6 +10,9 @@ use super::Governance;
 
 /// The longest validity of a transaction, plus as much again for the age of the state that its sender has read.
 const FEE_RISE_DELAY_MS: u64 = 2 * MAX_VALIDITY_MS;
+/// The most that the time between two blocks counts towards that delay. A final header proves a rise at most 5 blocks
+/// later, however long they take, and the longest validity must remain then.
+const MAX_COUNTED_INTERVAL_MS: u64 = MAX_VALIDITY_MS / 5;
 
 /// The most that blocks charge up to the timestamp `end_ms`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,7 +44,10 @@ impl Governance {
         (state.assets[index].fee, state.account_prices[index]) = (fees.fee, fees.account_price);
     }
 
-    pub(crate) fn remove_expired_caps(&mut self, time_ms: u64) {
+    /// Updates the caps for a block with the timestamp `time_ms`, whose parent has `parent_time_ms`.
+    pub(crate) fn advance_caps(&mut self, parent_time_ms: u64, time_ms: u64) {
+        let stall_ms = time_ms.saturating_sub(parent_time_ms).saturating_sub(MAX_COUNTED_INTERVAL_MS);
+        self.fee_caps.values_mut().for_each(|cap| cap.end_ms = cap.end_ms.saturating_add(stall_ms));
         self.fee_caps.retain(|_, cap| time_ms <= cap.end_ms);
     }
 }

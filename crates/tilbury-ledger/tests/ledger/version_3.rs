@@ -24,8 +24,9 @@ fn create_chains() -> [TestChain; 2] {
 }
 
 /// Adds blocks that change the fee and the account price from 10 and 100. Returns what a transfer in each has paid.
-pub(crate) fn change_fees(chain: &mut TestChain) -> [u64; 6] {
-    // The seconds since the previous block, the new fees, and the recipient. Those from 4 on have no account.
+/// The chain stalls for a further `stall_s` after the second change.
+pub(crate) fn change_fees(chain: &mut TestChain, stall_s: u64) -> [u64; 6] {
+    // The seconds since the previous transfer, the new fees, and the recipient. Those from 4 on have no account.
     let blocks = [
         (1, Some((50, 200)), 10),
         (300, Some((60, 20)), 11),
@@ -35,7 +36,12 @@ pub(crate) fn change_fees(chain: &mut TestChain) -> [u64; 6] {
         (1, Some((60, 20)), 1),
     ];
     blocks.map(|(delay_s, fees, recipient_index)| {
-        chain.next_slot += delay_s - 1;
+        chain.next_slot += if delay_s == 600 { stall_s } else { 0 };
+        for _ in 1..delay_s / 60 {
+            chain.next_slot += 59;
+            chain.advance_to(chain.get_height() + 1);
+        }
+        chain.next_slot += u64::min(delay_s, 60) - 1;
         let fees = fees.map(|(fee, price)| AssetFees { fee: Amount(fee), account_price: Amount(price) });
         let mut transactions = Vec::from_iter(fees.map(|fees| chain.sign_as_authority(SetFees(PAYMENT_ASSET, fees))));
         transactions.push(chain.sign_transfer(0, build_transfer(recipient_index, 0, 1)));
@@ -64,10 +70,17 @@ pub(crate) fn repeat_offline_transfer(chain: &mut TestChain) -> [ResultCode; 3] 
 
 #[test]
 fn fee_rise_is_charged_600_seconds_after_the_latest_change_and_a_cut_at_once() {
-    assert_eq!(change_fees(&mut TestChain::with_version_2_genesis()), [250, 80, 60, 60, 5, 60]);
+    assert_eq!(change_fees(&mut TestChain::with_version_2_genesis(), 0), [250, 80, 60, 60, 5, 60]);
     for mut chain in create_chains() {
-        assert_eq!(change_fees(&mut chain), [110, 30, 10, 60, 5, 5]);
+        assert_eq!(change_fees(&mut chain, 0), [110, 30, 10, 60, 5, 5]);
         chain.assert_supplies();
+    }
+}
+
+#[test]
+fn stall_counts_as_60_seconds_of_the_delay_of_a_fee_rise() {
+    for (mut chain, stall_s) in create_chains().into_iter().zip([1, DAY_S]) {
+        assert_eq!(change_fees(&mut chain, stall_s), [110, 30, 10, 60, 5, 5]);
     }
 }
 
@@ -139,6 +152,6 @@ fn known_issue_offline_transaction_cannot_repeat_an_ordinary_one() {
 #[test]
 #[should_panic(expected = "known issue: the fee rose after the signature")]
 fn known_issue_version_2_charges_a_fee_rise_at_once() {
-    let fees = change_fees(&mut TestChain::with_version_2_genesis());
+    let fees = change_fees(&mut TestChain::with_version_2_genesis(), 0);
     assert_eq!(fees[0], 110, "known issue: the fee rose after the signature");
 }

@@ -57,7 +57,7 @@ fn version_3_chain_vectors_are_unchanged() {
     version_3::repeat_offline_transfer(&mut scenario);
     version_3::share_account(&mut scenario);
     version_3::repeat_ordinary_transfer(&mut scenario);
-    version_3::change_fees(&mut scenario);
+    version_3::change_fees(&mut scenario, 3600);
     assert_matches_file("chain-version-3.json", &chain::build_vectors(&scenario));
 }
 
