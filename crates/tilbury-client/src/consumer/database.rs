@@ -80,7 +80,9 @@ impl ConsumerDatabase {
         marker_directory: Option<&Path>,
     ) -> Result<Self, StorageError> {
         let lock = try_lock_file(path)?;
+        let mut is_new = false;
         let connection = Database::open_or_create(path, &FORMAT, |database| {
+            is_new = true;
             WebhookPosition::reset_unbound_position(path)?;
             database.execute_batch(H::SCHEMA)?;
             let ConsumerSetup { light_client, address, lane, .. } = setup;
@@ -112,15 +114,18 @@ impl ConsumerDatabase {
         }
         check_checksum::<H>(&transaction)?;
         // This commit also syncs a file that was copied or restored.
-        record_identity(&transaction, path)?;
+        let is_copy = record_identity(&transaction, path)? && !is_new;
         // The previous process can have had another `marker_directory`.
         let previous_marker = database.markers.find_newer_marker(&transaction)?;
         let directory = marker_directory.map(std::path::absolute).transpose().map_err(StorageError::from_io(path))?;
         let directory_bytes = directory.as_ref().map(|directory| directory.as_os_str().as_bytes());
         transaction.execute("UPDATE consumer SET marker_directory = ?", [directory_bytes])?;
         database.markers = Markers::locate(&transaction, path)?;
-        if setup.first_sequence.is_none() && previous_marker.is_none() && database.read_origin()? == Origin::Confirmed {
-            database.markers.check_other_databases(&transaction)?;
+        // A database that is no copy may list old payments again, if its operator asks for that.
+        let has_history = database.read_origin()? == Origin::Confirmed || ranges::read_next_sequence(&transaction)? > 1;
+        let has_own_marker = previous_marker.is_some() || database.markers.find_newer_marker(&transaction)?.is_some();
+        if setup.first_sequence.map_or((is_copy || has_history) && !has_own_marker, |_| is_copy) {
+            database.markers.check_other_databases(&transaction, setup.first_sequence.unwrap_or(0))?;
         }
         database.markers.compare_other_databases(&transaction)?;
         let newer_markers = previous_marker.into_iter().chain(database.markers.find_newer_marker(&transaction)?);

@@ -71,11 +71,12 @@ pub(super) fn mark_as_copy(database: &Connection) -> rusqlite::Result<()> {
     Ok(())
 }
 
-/// Binds `database` to the file `path`.
-pub(super) fn record_identity(database: &Connection, path: &Path) -> Result<(), StorageError> {
-    if Guard::FileIdentity.is_enabled() && is_copy(database, path)? {
+/// Binds `database` to the file `path`, and returns whether it was not bound to it before.
+pub(super) fn record_identity(database: &Connection, path: &Path) -> Result<bool, StorageError> {
+    let is_unbound = Guard::FileIdentity.is_enabled() && is_copy(database, path)?;
+    if is_unbound {
         mark_as_copy(database)?;
     }
     let file_id = read_file_id(path).map_err(StorageError::from_io(path))?;
-    Ok(database.execute("UPDATE consumer SET file_id = ?", [file_id]).map(drop)?)
+    Ok(database.execute("UPDATE consumer SET file_id = ?", [file_id]).map(|_| is_unbound)?)
 }

@@ -195,11 +195,11 @@ impl Markers {
         Ok(())
     }
 
-    /// Fails if a database at another path has processed the next payment of `database`.
-    pub(super) fn check_other_databases(&self, database: &Connection) -> Result<(), StorageError> {
+    /// Fails if a database at another path has processed the next payment of `database`, and the payment `first_sequence`.
+    pub(super) fn check_other_databases(&self, database: &Connection, first_sequence: u64) -> Result<(), StorageError> {
         let stored = Progress::read(database)?;
         match self.list_further_databases(&stored).into_iter().max() {
-            Some((progress, path)) if progress.next_sequence > stored.next_sequence => {
+            Some((progress, path)) if progress.next_sequence > stored.next_sequence.max(first_sequence) => {
                 let processed_next_sequence = progress.next_sequence;
                 Err(NewerMarker { path, progress: Progress { gaps: None, ..progress }, processed_next_sequence }
                     .into_error())

@@ -227,16 +227,29 @@ fn restart_with_a_corrected_clock_makes_no_old_payment_new() {
 
 #[test]
 fn current_block_in_the_first_run_dates_it_for_a_restart_with_a_corrected_clock() {
+    [1, 2].into_iter().for_each(check_current_block_after_lagging_audits);
+}
+
+/// The second audit confirms the position.
+fn check_current_block_after_lagging_audits(audit_count: usize) {
     let (mut chain, directory) = (Chain::new(), super::create_directory());
-    let (path, audit) = (directory.path().join("till.db"), chain.prove_account(chain.get_finalized_height()));
-    let local_time_ms = chain.get_time_ms();
+    let path = directory.path().join("till.db");
+    let audits = [(); 2].map(|()| {
+        chain.advance_time(2);
+        (chain.get_time_ms(), chain.prove_account(chain.get_finalized_height()))
+    });
     chain.advance_time(20);
     append_payment(&mut chain);
     chain.advance_time(20);
+    let (local_time_ms, lag_ms) = (audits[0].0, chain.get_time_ms() - audits[0].0);
     SIMULATED_TIMES_MS.set(Some((local_time_ms, chain.get_time_ms())));
     let mut process = Process::start(&chain, &path, None).unwrap();
-    let kind = process.verify_message(audit).unwrap();
-    process.commit_event(kind).unwrap();
+    for (time_ms, audit) in audits.into_iter().take(audit_count) {
+        SIMULATED_TIMES_MS.set(Some((time_ms, time_ms + lag_ms)));
+        let kind = process.verify_message(audit).unwrap();
+        process.commit_event(kind).unwrap();
+    }
+    assert_eq!(process.recorder.is_position_proven(), audit_count == 2);
     let proof = chain.blocks.prove_finality(chain.get_finalized_height());
     let block = chain.blocks.create_client().verify_finality(&proof, local_time_ms).unwrap();
     process.recorder.record_later_block(&block).unwrap();

@@ -303,6 +303,52 @@ async fn database_stops_once_a_copy_at_another_path_has_continued_its_lane() {
 }
 
 #[tokio::test]
+async fn backup_at_a_new_path_is_refused_below_the_marker_of_its_original() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let ([path, copy_path, new_path], invoice) =
+        (["till.db", "copy.db", "new.db"].map(|name| directory.path().join(name)), build_invoice("A", 5));
+    let open_till = |path, first_sequence| {
+        let setup = ConsumerSetup { first_sequence, ..build_setup(&chain) };
+        ConsumerDatabase::open_with_marker_directory::<Terminal>(path, &setup, Some(directory.path()))
+    };
+    drop(open_till(&path, Some(1)).unwrap());
+    Checkout::open(&path).unwrap().open_invoice(&invoice, None).unwrap();
+    fs::copy(&path, &copy_path).unwrap();
+    chain.execute_transfers([build_transfer(5, "A")]);
+    assert_eq!(run_consumer(open_till(&path, None).unwrap(), &chain, Terminal::default()).await.unwrap(), [1]);
+    let checkout = Checkout::open(&copy_path).unwrap();
+    for error in [
+        checkout.cancel_invoice(&invoice.reference).err(),
+        open_till(&copy_path, None).err(),
+        open_till(&copy_path, Some(1)).err(),
+    ] {
+        assert!(error.as_ref().is_some_and(|error| error.to_string().contains("it is at least 2")), "{error:?}");
+    }
+    let _database = open_till(&copy_path, Some(2)).unwrap();
+    checkout.open_invoice(&build_invoice("B", 5), None).unwrap();
+    // The runbook lists old payments with a new database.
+    assert_eq!(run_consumer(open_till(&new_path, Some(1)).unwrap(), &chain, Terminal::default()).await.unwrap(), [1]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an invoice that a skipped payment has paid releases its goods again")]
+async fn known_issue_invoice_of_a_skipped_payment_is_released_once() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("till.db");
+    chain.execute_transfers([build_transfer(1, "A")]);
+    crate::wait_until(|| tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
+    let database = open_database::<Terminal>(&path, &chain, Some(2)).unwrap();
+    Terminal::add_invoices(&path, &[build_invoice("A", 1)]).unwrap();
+    chain.execute_transfers([build_transfer(1, "A")]);
+    assert_eq!(run_consumer(database, &chain, Terminal::default()).await.unwrap(), [2]);
+    assert_eq!(
+        list_outcomes(&read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap()),
+        [(2, "invoice_already_paid")],
+        "known issue: an invoice that a skipped payment has paid releases its goods again"
+    );
+}
+
+#[tokio::test]
 async fn only_an_original_marker_names_the_first_sequence() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let [path, copy_path] = ["partner.db", "copy.db"].map(|name| directory.path().join(name));
@@ -484,4 +530,22 @@ async fn listed_invoice_that_a_skipped_payment_can_have_paid_is_not_reported_as_
     run_consumer(open_database::<Terminal>(&path, &chain, None).unwrap(), &chain, Terminal::default()).await.unwrap();
     let statuses = invoices.map(|it| Checkout::open(&path).unwrap().read_invoice(&it.reference).unwrap().status);
     assert_eq!(statuses, [InvoiceStatus::Unknown, InvoiceStatus::Paid { sequence: 2 }, InvoiceStatus::Expired]);
+}
+
+/// The open transaction stands for a process that is suspended within a read.
+#[test]
+#[should_panic(expected = "known issue: a suspended reader blocks the consumer")]
+fn known_issue_suspended_reader_blocks_no_commit() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let (path, (sender, receiver)) = (directory.path().join("till.db"), std::sync::mpsc::channel());
+    drop(open_database::<Terminal>(&path, &chain, None).unwrap());
+    let reader = Connection::open(&path).unwrap();
+    reader.execute_batch("BEGIN").unwrap();
+    assert!(reader.prepare("SELECT 1 FROM consumer").unwrap().exists([]).unwrap());
+    let writer = std::thread::spawn(move || sender.send(open_database::<Terminal>(&path, &chain, Some(1)).is_ok()));
+    let result = receiver.recv_timeout(Duration::from_secs(2));
+    drop(reader);
+    writer.join().unwrap().unwrap();
+    assert_ne!(result, Ok(false));
+    assert!(result.is_ok(), "known issue: a suspended reader blocks the consumer");
 }
