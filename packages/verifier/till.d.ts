@@ -61,7 +61,7 @@ export interface Period {
 /** The invoices and payments of one lane. Every change is saved before it takes effect. */
 export class Till {
   constructor(client: LightClient, options: TillOptions);
-  /** Processes the lane while it is iterated, and yields the new payments. Run one at a time. It throws as `watchPayments` does. */
+  /** Processes the lane while it is iterated, and yields the new payments. It throws as `watchPayments` does, and once a later call runs. */
   followLane(gatewayUrls: (string | URL)[]): AsyncGenerator<{ payments: Payment[]; error?: VerifierError }, never>;
   /** `amount` is a decimal string. Repeating an open invoice returns it. */
   openInvoice(terms: { asset: string; amount: string; reference?: string; expiresInS?: number }): Promise<Invoice>;

@@ -36,6 +36,8 @@ export class Till {
   #clock = new ChainClock();
   /** The gateways of `followLane` while it runs. */
   #gatewayUrls = null;
+  /** The search of the latest `followLane`. Only that call may apply payments. */
+  #activeTask;
   #waitingAcceptanceCount = 0;
   #auditedHeight = 0;
   #provenCount = 0;
@@ -73,10 +75,11 @@ export class Till {
     const isAuditDue = () => this.#waitingAcceptanceCount > 0 || this.#state.invoices.some(isOverdue);
     const search = new ReceiptSearch(this.#client, gatewayUrls, { address: this.#lane.address });
     const task = { search, errors: [], isRunning: false, isStopped: false };
-    this.#gatewayUrls = gatewayUrls;
+    [this.#gatewayUrls, this.#activeTask] = [gatewayUrls, task];
     this.#firstCountDeadline = performance.now() + FIRST_COUNT_TIMEOUT_MS;
     let updateCount = 0;
     try {
+      await this.#lastChange;
       for await (const update of watchPayments(this.#client, gatewayUrls, { ...this.#lane, ...this.#state.position, isAuditDue })) {
         const { payments, position, provenCount, audit, error } = update;
         [this.#provenCount, updateCount] = [provenCount ?? 0, updateCount + 1];
@@ -84,6 +87,7 @@ export class Till {
         if (provenCount !== undefined || updateCount === gatewayUrls.length) this.#firstCountDeadline = 0;
         const records = await this.#changeState((state) => {
           if (this.#client.getStatus().is_frozen) throw new VerifierError({ message: FROZEN_MESSAGE, recovery: "import_checkpoint" });
+          if (this.#activeTask !== task) throw new Error("a later call of followLane has replaced this one");
           state.position = position;
           const newRecords = payments.map((receipt) => applyPayment(state, receipt));
           if (audit) applyAudit(state, audit);
@@ -100,7 +104,8 @@ export class Till {
         }
       }
     } finally {
-      [task.isStopped, this.#gatewayUrls, this.#firstCountDeadline, this.#provenCount] = [true, null, 0, 0];
+      task.isStopped = true;
+      if (this.#activeTask === task) [this.#gatewayUrls, this.#firstCountDeadline, this.#provenCount] = [null, 0, 0];
       // A frozen state holds the evidence.
       await this.#changeState(() => {});
     }

@@ -108,6 +108,19 @@ test("a new till opens invoices at once if its gateways are down, and after 5 s 
   }
 });
 
+test("a second call of followLane replaces the first, so no payment counts twice", async (context) => {
+  const errors = [];
+  const { till, payInvoice, advanceTime, acceptPayment } = await parkOverpayment(context, [{}], 0, (error) => errors.push(error));
+  (async (updates) => {
+    while (!(await updates.next()).done);
+  })(till.followLane([{}]));
+  payInvoice("A", "5.00");
+  await advanceTime(6_000);
+  await assert.rejects(acceptPayment(3), /below the price/);
+  assert.match(errors.join(), /has replaced this one/);
+  assert.equal((await acceptPayment(2)).status, "paid");
+});
+
 test("parked payments are accepted or refunded, and pruning releases nothing again", async (context) => {
   const [{ lane, startTill, payInvoice, refundPayment, advanceTime, waitForResult }, gateway] = [createLane(context), {}];
   const till = startTill([gateway]);

@@ -8,7 +8,8 @@ use alloy::primitives::Address as EvmAddress;
 use alloy::transports::http::reqwest::{Client, ClientBuilder};
 use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
-use tilbury_client::{read_light_client, read_small_file};
+use tilbury_client::{GatewayPool, QueryClient, QueryConfig, read_light_client, read_small_file};
+use tilbury_light::{LightClient, VerifiedAccount};
 use tilbury_relay::{BridgeConfig, Partner, PartnerConfig, Relayer, deploy_bridge, set_asset, trust_header};
 use tilbury_types::{Address, Lane};
 
@@ -63,6 +64,9 @@ enum Command {
         /// The first payment to pay out: 1 for a new lane, and otherwise the one after the last that was paid.
         #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
         first_sequence: u64,
+        /// A gateway that proves the payments before a --first-sequence above 1. Repeat it for failover.
+        #[arg(long = "gateway", value_name = "URL", value_delimiter = ',')]
+        gateway_urls: Vec<String>,
         /// The length of a period of the rate limit.
         #[arg(long, default_value_t = 86_400, value_parser = clap::value_parser!(u64).range(1..))]
         period_s: u64,
@@ -168,9 +172,10 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
             let relayer = Relayer::new(partner, target.contract, gateways.create_pool()?);
             return run_relayer(relayer, Duration::from_millis(poll_interval_ms), output).await;
         }
-        Command::Deploy { partner, state, address, lane, first_sequence, period_s } => {
+        Command::Deploy { partner, state, address, lane, first_sequence, gateway_urls, period_s } => {
             let (mut partner, client) = (partner.create_partner()?, read_light_client(&state)?);
             let config = BridgeConfig { account: address, lane, first_sequence, period_s };
+            check_first_sequence(&config, &client, &gateway_urls).await?;
             let contract = deploy_bridge(&mut partner, client.get_chain_id(), client.get_parameters(), config).await?;
             (trust_header(&mut partner, contract, &client).await)
                 .with_context(|| format!("contract {contract} is deployed; start it with `tilbury relay trust`"))?;
@@ -215,6 +220,38 @@ async fn run_subcommand(command: Command, output: Output) -> anyhow::Result<()> 
         &view,
         format!("contract {contract} is {status} at height {height}; next payment {}", state.next_sequence),
     )
+}
+
+/// Checks that the payments before `config.first_sequence` exist. The contract would otherwise skip future ones.
+async fn check_first_sequence(
+    config: &BridgeConfig,
+    client: &LightClient,
+    gateway_urls: &[String],
+) -> anyhow::Result<()> {
+    let BridgeConfig { account, lane, first_sequence, .. } = *config;
+    if first_sequence == 1 {
+        return Ok(());
+    }
+    ensure!(
+        !gateway_urls.is_empty(),
+        "--first-sequence {first_sequence} needs a --gateway that proves the earlier payments"
+    );
+    let pool = GatewayPool::new(gateway_urls)?;
+    let create_query = |config| QueryClient::new(pool.clone(), client.clone(), config);
+    let count_payments =
+        |account: VerifiedAccount| account.get_record().map_or(0, |record| record.get_incoming_sequence(lane));
+    // An old counter is a lower bound, so a lane can also move during a halt.
+    let max_staleness = Duration::from_millis(client.get_parameters().trusting_period_ms);
+    let mut query = create_query(QueryConfig { max_staleness, ..QueryConfig::default() });
+    let mut payment_count = count_payments(query.fetch_account(&account).await?.0);
+    if payment_count + 1 < first_sequence {
+        payment_count = count_payments(create_query(QueryConfig::default()).fetch_settled_account(&account).await?.0);
+    }
+    ensure!(
+        payment_count + 1 >= first_sequence,
+        "lane {lane} has {payment_count} payments, so a contract with --first-sequence {first_sequence} would skip future ones"
+    );
+    Ok(())
 }
 
 async fn run_relayer(mut relayer: Relayer, poll_interval: Duration, output: Output) -> anyhow::Result<()> {

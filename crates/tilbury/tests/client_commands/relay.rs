@@ -114,6 +114,17 @@ fn evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transac
     assert!(workspace.run_failing_command(&trust_command).contains("--state has height 0, below"));
     drop(relayers);
     assert_eq!(workspace.run_command(&format!("{trust_command} --allow-lower-height"))[0]["status"], "usable");
+
+    let next_sequence = u64::from(ROUND_COUNT) * u64::from(ROW_COUNT) + 1;
+    let deploy_command = format!("relay deploy {}", arguments.strip_suffix(" 1").unwrap());
+    assert!(workspace.run_failing_command(&format!("{deploy_command} {next_sequence}")).contains("needs a --gateway"));
+    // Another gateway than the payer's could be a block behind.
+    let gateway = gateways.split(',').next().unwrap();
+    let next_command = format!("{deploy_command} {} {gateway}", next_sequence + 1);
+    assert!(workspace.run_failing_command(&next_command).contains("would skip future ones"));
+    let payment = format!("--key payer.key --to {bridge_address} --asset USD --amount 1 --finality commit");
+    workspace.run_command(&format!("transfer --genesis genesis.json {gateway} {payment}"));
+    assert_eq!(workspace.run_command(&next_command)[0]["next_sequence"], next_sequence + 1);
 }
 
 #[test]
