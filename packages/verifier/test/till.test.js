@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { createLane } from "./scripted-lane.js";
 
 const HOUR_MS = 3_600_000;
@@ -274,6 +275,8 @@ async function payBelowPosition(context, delayMs, { gateways = [{}, {}, {}], clo
   [oldGateway.isDown, lane.incoming, lane.slotDurationMs, lane.clockErrorMs] = [true, [], 750, clockErrorMs];
   const till = startTill(gateways, lane.savedState, (error) => errors.push(error));
   till.openInvoice({ asset: "USD", amount: "1", reference: "B", expiresInS: 1 });
+  // The watcher starts before any time passes.
+  await setImmediate();
   await advanceTime(delayMs);
   ["B", "C"].forEach((reference) => payInvoice(reference, "1.00"));
   await advanceTime(2_000);
