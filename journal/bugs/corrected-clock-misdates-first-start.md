@@ -19,6 +19,7 @@
 - **Rejected:** Waiting for four blocks at every first start would stop a correct terminal that is killed in its first seconds. Storing the boot
   ID and the uptime helps only without a reboot, which is when clocks are corrected. Requiring `--first-sequence` for every copy would stop the
   ordinary move that 0.2.0 documents.
-- **Limit:** [Gateways that all lag](restored-consumer-acts-behind-lagging-gateways.md) throughout the first run.
+- **Limit:** [Gateways that all lag](restored-consumer-acts-behind-lagging-gateways.md) throughout the first run. A clock that is ahead looks
+  the same, so a bridge, or a terminal with an open invoice, stores no start with it, and asks for the flag if its first payment precedes its restart.
 - **Tests:** `restart_with_a_corrected_clock_makes_no_old_payment_new`, `restart_with_a_corrected_clock_makes_no_new_payment_old`,
   `current_block_in_the_first_run_dates_it_for_a_restart_with_a_corrected_clock`, `every_gateway_dates_the_first_start_for_later_processes`.
