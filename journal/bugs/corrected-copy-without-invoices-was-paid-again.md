@@ -17,3 +17,8 @@ because the refusal sends nothing and names the option, and one unchanged row ha
 
 **Test.** `corrected_copy_without_matching_invoices_is_refused_until_it_is_named`,
 `file_without_references_is_a_copy_only_if_most_rows_of_both_batches_pair`.
+
+**A model tester of the fix found more.** A paid file that was extended in place could reach the threshold, and the error's only advice, a new
+`--batch`, paid its first rows again. A file that has sent a row is now exempt, and the error names `--allow-repeat`:
+`file_without_references_that_is_extended_in_place_is_no_copy`. A batch's size also
+[counted superseded rows](extended-copy-of-corrected-file-was-paid-again.md).

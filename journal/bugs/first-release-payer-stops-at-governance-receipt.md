@@ -9,6 +9,14 @@
 **Fix.** None is possible: receipts are hashed and consecutively numbered, so a gateway can neither omit nor rewrite one. A
 governance command warns if its journal is from 0.1.0.
 
+| a gateway could | but |
+|---|---|
+| omit the receipt | The payer checks that sequence numbers are consecutive, and stops there too. |
+| serve it as a transfer or a staking action | Its hash is then not under the block's receipt root. |
+
+The code that fails is in the released binary.
+
 **Cost.** The account's payers must be upgraded first.
 
-**Test.** `dry_run_leaves_a_released_journal_in_its_format` covers the detection.
+**Test.** `dry_run_leaves_a_released_journal_in_its_format` covers the detection;
+`known_issue_first_release_cannot_decode_a_governance_receipt`.

@@ -60,8 +60,8 @@ pub enum PayError {
     /// Most rows of a file whose name is derived can be corrections of another batch's payments.
     #[error(
         "the file may be a corrected copy of a paid one: most of its rows differ from earlier payments in only one of \
-         recipient, amount and reference, as line {line_number} does from transaction {id}. Use --batch with a new \
-         name if every row is a new payment"
+         recipient, amount and reference, as line {line_number} does from transaction {id}. If the rows are new \
+         payments, pass --allow-repeat, or give each new file its own --batch name"
     )]
     CorrectedCopy {
         /// The first such row.
@@ -264,6 +264,12 @@ pub enum RefundProblem {
          if it has no burn that has succeeded or still can"
     )]
     RedemptionStarted(TransactionId),
+    /// A burn that the signer cannot attribute has the original's amount.
+    #[error(
+        "transaction {0}, which this journal did not send, has burned its amount, and can be its redemption. Use the \
+         journal or the key file that sent it, or pass --allow-repeat if the payment is not redeemed"
+    )]
+    UnattributedBurn(TransactionId),
     /// Another row refunds the original.
     #[error("line {0} refunds it too")]
     RepeatedInInput(u64),

@@ -83,6 +83,9 @@ pub(super) fn check_redemptions(
     for (line_number, original_id, _) in iterate_refunds(payable_rows) {
         let Some(burn) = build_redemption(&originals[&original_id]) else { continue };
         let name = format_redemption_name(original_id);
+        let locks = others.list_payments(&encode_group_key(&build_refund_lock(burn.get_fee_asset(), original_id)))?;
+        let lock = locks.into_iter().filter(|it| it.is_live).min_by_key(|it| it.sequence);
+        let mut uncertain_problem = lock.as_ref().map(|lock| RefundProblem::RedemptionStarted(lock.id));
         for payment in others.list_payments(&encode_group_key(&burn))?.into_iter().filter(|it| it.is_live) {
             let is_redemption = payment.batch.as_ref().map(|batch| batch.name == name).unwrap_or_else(|| {
                 let index = others.foreign_receipts.partition_point(|it| it.summary.sequence < payment.sequence);
@@ -91,22 +94,19 @@ pub(super) fn check_redemptions(
                     .recognize_receipts(&burn, 0, receipts)
                     .is_empty()
             });
-            if is_redemption {
+            let is_unrecognizable = payment.batch.is_none() && payment.sequence < recognizable_sequence;
+            let signer_batch = if is_unrecognizable { others.find_signer_batch(&payment.id)? } else { None };
+            let is_unattributed = is_unrecognizable && signer_batch.is_none();
+            let follows_lock = lock.as_ref().is_some_and(|lock| lock.sequence < payment.sequence);
+            if is_redemption || signer_batch == Some(&name) || (is_unattributed && follows_lock) {
                 let problem = RefundProblem::AlreadyRedeemed(payment.id);
                 return Err(PayError::InvalidRefund { line_number, original_id, problem });
             }
-            if payment.batch.is_none()
-                && payment.sequence < recognizable_sequence
-                && others.find_signer_batch(&payment.id)?.is_none_or(|it| *it == name)
-            {
-                return Err(PayError::UnrecognizedReceipt { line_number, id: payment.id });
+            if is_unattributed {
+                uncertain_problem.get_or_insert(RefundProblem::UnattributedBurn(payment.id));
             }
         }
-        let lock = build_refund_lock(burn.get_fee_asset(), original_id);
-        if let Some(payment) = others.list_payments(&encode_group_key(&lock))?.iter().find(|it| it.is_live)
-            && !sender.config.allows_repeats
-        {
-            let problem = RefundProblem::RedemptionStarted(payment.id);
+        if let Some(problem) = uncertain_problem.filter(|_| !sender.config.allows_repeats) {
             return Err(PayError::InvalidRefund { line_number, original_id, problem });
         }
     }

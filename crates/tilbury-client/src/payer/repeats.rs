@@ -156,7 +156,8 @@ impl Comparison<'_> {
             return Err(PayError::UnrecognizedReceipt { line_number, id: receipt.id });
         }
         check_edited_payments(self, rows, payable_rows, &resemblances)?;
-        if self.is_derived && Guard::EditedPayment.is_enabled() {
+        // A file that has sent rows of its own is extended, and no copy.
+        if self.is_derived && payable_rows.len() == rows.len() && Guard::EditedPayment.is_enabled() {
             check_corrected_copy(self.others, rows, payable_rows)?;
         }
         Ok(())

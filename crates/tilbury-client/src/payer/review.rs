@@ -66,7 +66,7 @@ impl Review<'_> {
             if self.needs_history(batch) { Some(1) } else { attempts.first().map(|first| first.first_sequence) };
         let others = OtherPayments::load(journal, &record.name, first_sequence)?;
         check_repeated_refunds(attempts, &others, payable_rows)?;
-        let recognizable_sequence = if config.allows_repeats { 0 } else { self.find_recognizable_sequence(&others)? };
+        let recognizable_sequence = self.find_recognizable_sequence(&others)?;
         check_redemptions((self.sender, recognizable_sequence), originals, &others, payable_rows)?;
         if !config.allows_repeats {
             let earlier_attempts = (0..)

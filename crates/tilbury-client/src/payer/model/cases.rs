@@ -591,3 +591,13 @@ fn token_stops_once_at_a_mint_or_burn_of_the_key_file_with_another_amount() {
         }
     }
 }
+
+#[test]
+fn file_without_references_that_is_extended_in_place_is_no_copy() {
+    let (mut operator, build_file) = (Operator::new(0), |amount| build_rows(&[1, 2, 3, 4].map(|it| (it, amount, ""))));
+    pay_batch(&mut operator, "january.csv", &build_file(100)).unwrap();
+    for row_count in [2, 4] {
+        assert_eq!(pay_batch(&mut operator, "expenses.csv", &build_file(20)[..row_count]), Some(vec![true; row_count]));
+    }
+    assert_eq!(operator.ledger.receipts.len(), 8);
+}

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use tilbury_types::{Action, Amount, AssetId, GovernanceAction, ReceiptDetail, ResultCode, TransactionId};
 
-use super::cases::{build_request, create_issuer, pay_batch};
+use super::cases::{build_request, create_issuer, create_slow_operator, pay_batch};
 use super::ledger::Faults;
 use super::operator::{Operator, QUIET_BLOCK_COUNT};
 use crate::payer::{BatchName, Signer};
@@ -101,4 +101,26 @@ fn abandoned_redemption_stops_a_refund_until_it_is_confirmed() {
     assert_eq!(pay_batch(&mut operator, "refund", &refund), Some(vec![true]));
     assert_eq!(operator.run_payer(&name, &actions, Faults::default()), Ok(None));
     assert_eq!(count_payouts(&operator), [1, 0]);
+}
+
+#[test]
+fn token_refunds_no_payment_that_the_key_file_has_redeemed() {
+    for (has_lock, has_link) in [(true, false), (true, true), (false, true), (false, false)] {
+        let (mut operator, name) = (create_issuer(), format!("redemption {}", TransactionId([0; 32])));
+        let refund = [operator.receive_payment()];
+        if !has_lock {
+            operator.pay_with_secret_salts(&name, &build_request(BURN));
+        }
+        pay_batch(&mut operator, &name, &build_request(BURN)).unwrap();
+        let key_sender = std::mem::replace(&mut operator.senders[0], create_slow_operator(0).senders.remove(0));
+        operator.senders[0].journal.other_chains.extend(has_link.then_some(key_sender.journal));
+        assert_eq!(pay_batch(&mut operator, "refund", &refund), None);
+        // Without either, the burn can be that of any payment with this amount, so the user decides.
+        operator.senders[0].config.allows_repeats = true;
+        assert_eq!(
+            pay_batch(&mut operator, "refund", &refund).is_none(),
+            has_lock || has_link,
+            "{has_lock} {has_link}"
+        );
+    }
 }
