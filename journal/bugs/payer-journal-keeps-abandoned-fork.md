@@ -13,7 +13,7 @@ looks for a receipt of an attempt that is recorded as expired. At a difference i
 fork continues. The error names the runbook's step: rename the journal, and rerun.
 
 **Cost.** One more request per run. A rerun downloads its batch's receipts, and that of a paid batch waits for an unreachable gateway
-before it answers from the journal, with a warning.
+before it answers from the journal, with a warning. If the last receipt is pruned, a hung spare gateway delays that run by 5 s.
 
 **What no fix can cover.** Once every gateway has pruned a receipt, only the account's counter remains to compare.
 
@@ -21,3 +21,6 @@ before it answers from the journal, with a warning.
 the journal back would follow whichever fork the gateway is on.
 
 **Test.** `journal_of_an_abandoned_fork_stops_the_run_until_it_is_renamed`, and `payer/model/forks.rs`.
+
+**A model tester of the fix found more.** A frozen client counted as an unreachable gateway, so the rerun still reported the rows as paid:
+`frozen_payer_reports_no_row_as_paid`.

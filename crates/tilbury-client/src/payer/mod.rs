@@ -57,12 +57,12 @@ use row::Row;
 use run::{FinishedBatch, Run, allow_client_error};
 use sender::Sender;
 pub use signer::{SignError, SignFunction, Signer};
-use tilbury_light::LightClient;
+use tilbury_light::{LightClient, VerifyError};
 use tilbury_types::{Action, AssetRecord, TransactionId};
 pub use transaction_file::{FileRow, TransactionFile, TransactionFileError};
 
-use crate::GatewayPool;
 use crate::payment_file::PaymentRow;
+use crate::{ClientError, GatewayPool};
 
 /// Pays from one account, and proves the fate of each payment.
 pub struct Payer {
@@ -239,6 +239,10 @@ impl Payer {
                 Ok(results)
             }
             Err(error) => Err(error),
+            // The journal's results can be those of either fork.
+            Ok(()) if self.chain.get_light_client().get_conflict().is_some() => {
+                Err(ClientError::Unusable(VerifyError::Frozen).into())
+            }
             Ok(()) => {
                 self.finished_batch = run.into_finished_batch();
                 if !self.sender.config.defers_report {

@@ -4,7 +4,7 @@ use tilbury_client::payer::{
     BatchName, Fate, Journal, PayError, Payer, PayerConfig, Progress, RowResult, format_results,
 };
 use tilbury_client::payment_file::PaymentRow;
-use tilbury_client::{GatewayPool, StorageError};
+use tilbury_client::{ClientError, GatewayPool, QueryClient, StorageError};
 use tilbury_types::ResultCode;
 use tilbury_types::fixtures::{INITIAL_BALANCE, derive_account_key};
 
@@ -254,4 +254,27 @@ async fn journal_of_an_abandoned_fork_stops_the_run_until_it_is_renamed() {
     std::fs::rename(sender.directory.path().join("journal"), sender.directory.path().join("abandoned")).unwrap();
     assert_eq!(list_statuses(&sender.pay_amounts(&[1]).await.unwrap()), [("paid", false)]);
     assert_eq!(sender.chain.list_paid_amounts(), [1]);
+}
+
+#[tokio::test]
+async fn frozen_payer_reports_no_row_as_paid() {
+    let sender = Sender::start();
+    let fork = sender.chain.create_fork();
+    sender.pay_amounts(&[1]).await.unwrap();
+    let forks = [fork.create_fork(), fork];
+    forks.iter().zip([2, 3]).for_each(|(chain, amount)| chain.execute_transfers([build_transfer(amount, "a")]));
+    let gateways = forks.each_ref().map(|chain| MockGateway::start(chain, Fault::None));
+    let mut config = PayerConfig::default();
+    config.query.max_staleness = crate::TEST_TIMEOUT;
+    let mut client = QueryClient::new(create_pool(&gateways), sender.chain.create_client(), config.query);
+    client.catch_up().await.unwrap();
+    assert!(client.cross_check_gateways().await.is_err());
+
+    let (light_client, assets) =
+        (client.get_light_client().clone(), sender.chain.lock().blocks.get_genesis().assets.clone());
+    let journal = Journal::open(&sender.directory.path().join("journal"), light_client.get_chain_id(), &get_address(0));
+    let pool = create_pool([&sender.gateway]);
+    let mut payer = Payer::new(pool, light_client, assets, derive_account_key(0), journal.unwrap(), config);
+    let result = payer.pay_rows(&get_default_batch(), &build_rows(&[1]), drop).await;
+    assert!(matches!(result, Err(PayError::Client(ClientError::Unusable(_)))), "{result:?}");
 }
