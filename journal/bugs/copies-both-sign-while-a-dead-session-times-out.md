@@ -15,6 +15,5 @@
   `process_that_was_paused_signs_nothing_on_its_old_sessions`.
 - **Rejected:** Holding back after every end of a session would lengthen each ordinary restart to 3 s. Counting a session for only
   0.8 s would suspend signers at every short partition.
-- **Open:** A copy whose watermarks are current, as on a halted chain, sees no foreign signature. If a session is then reset at the
-  seat's end only, both can sign for up to 3 s. Only a unit test shows it:
-  `known_issue_copy_with_current_watermarks_signs_after_a_one_sided_reset`. The first rejected option would close it.
+- **Wrong guess:** These rules left a copy with current watermarks uncovered. The first rejected option
+  [has replaced](copy-signs-after-a-one-sided-reset.md) the first rule.

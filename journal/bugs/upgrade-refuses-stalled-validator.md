@@ -9,7 +9,9 @@ upgraded. The lag also exceeds 3 during the upgrade.
 lag follows from the same watermarks.
 
 **Fix.** The signer file is accepted if the trusted block shows that the watermark's term has ended. The watermark stays, so no
-fence is needed. The lag is open: voting below the version 1 targets could conflict with earlier votes.
+fence is needed. The lag is open: a version 1 signer file holds only its last vote, so any new vote up to that target could
+conflict with an earlier one and be slashed. Finality therefore needs a block above the targets of a quorum, and version 1 let these
+run any distance ahead of the final block. Enforcing the lag limit below them would halt the chain for ever.
 
 **Cost.** The operator must name a block.
 

@@ -61,12 +61,14 @@ pub struct Status {
     pub is_suspended: bool,
     /// The first term in which a fenced node signs again. `None` until its nonce is final.
     pub fence_end_term: Option<Term>,
-    /// Stake of the seats of `term` that are not silent, this node included.
+    /// Stake of the seats of `term` that are not silent and follow the rounds, this node included.
     pub reachable_stake: Stake,
     /// Stake of the set of `term`.
     pub total_stake: Stake,
     /// Whether `reachable_stake` is a quorum.
     pub is_quorum_reachable: bool,
+    /// Whether any seat of `term` is not silent, this node included.
+    pub is_seat_reachable: bool,
     /// Totals since the process started.
     pub counters: Counters,
 }

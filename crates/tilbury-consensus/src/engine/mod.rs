@@ -221,6 +221,7 @@ impl Consensus {
             reachable_stake,
             total_stake: set.set.get_total_stake(),
             is_quorum_reachable: set.set.is_quorum(reachable_stake),
+            is_seat_reachable: own_seat.is_some() || self.peers.has_reachable_seat(self.time.monotonic_us, set),
             counters: self.counters,
         }
     }

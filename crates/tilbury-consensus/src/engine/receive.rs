@@ -191,7 +191,7 @@ impl Consensus {
     }
 
     fn receive_status(&mut self, peer: NetworkKey, status: PeerStatus) -> bool {
-        self.signer.observe_status(self.time.monotonic_us, peer, status.is_signing);
+        self.signer.observe_status(peer, status.is_signing);
         let is_due = |claim: &Claim| {
             status.progress.lacks(&self.tree.parameters, claim)
                 && self.retransmitter.is_quorum_due(self.time.monotonic_us, claim)

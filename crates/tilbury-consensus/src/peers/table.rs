@@ -31,6 +31,8 @@ pub(crate) struct Peer {
     /// The arrival of the latest status that said that it signs, and of the latest one that was late.
     signing_at_us: Option<u64>,
     late_at_us: Option<u64>,
+    /// The arrival of the first status that had the current `stored_round` although a later round had ended.
+    behind_since_us: Option<u64>,
     response_count: usize,
 }
 
@@ -82,6 +84,9 @@ impl Peers {
         let execution_delay_ms = 2 * u64::from(status.execution_ms.saturating_sub(own.execution_ms));
         let is_delayed = peer.status_delay_ms.unsigned_abs() + execution_delay_ms > self.timeouts.rank_us / 1000;
         let is_behind = status.stored_round.is_some() && status.stored_round < own.finished_round;
+        let has_advanced =
+            peer.status.as_ref().is_none_or(|(_, previous)| previous.stored_round != status.stored_round);
+        peer.behind_since_us = is_behind.then(|| peer.behind_since_us.filter(|_| !has_advanced).unwrap_or(now_us));
         let was_timely = peer.late_at_us.is_none_or(|late_at_us| late_at_us + silence_us <= now_us);
         if is_delayed || is_behind {
             peer.late_at_us = Some(now_us);
@@ -157,9 +162,18 @@ impl Peers {
         peers.filter_map(|peer| set.find_seat(peer.vote_key))
     }
 
-    /// Returns the stake in `set` of the peers that are not silent, and of `own_seat`.
+    /// Returns whether any peer with a seat in `set` is not silent.
+    pub(crate) fn has_reachable_seat(&self, now_us: u64, set: &TermSet) -> bool {
+        self.select_seats(now_us, set, |_| true).next().is_some()
+    }
+
+    /// Returns the stake in `set` of `own_seat`, and of the peers that are not silent and follow the rounds.
+    ///
+    /// A suspended seat says that it signs, as does one whose disk hangs. But its round watermark stands still.
     pub(crate) fn sum_reachable_stake(&self, now_us: u64, set: &TermSet, own_seat: Option<SeatIndex>) -> Stake {
-        set.sum_stake(self.select_seats(now_us, set, |_| true).chain(own_seat))
+        let staleness_us = self.timeouts.get_staleness_us();
+        let is_following = |peer: &Peer| peer.behind_since_us.is_none_or(|since_us| now_us < since_us + staleness_us);
+        set.sum_stake(self.select_seats(now_us, set, is_following).chain(own_seat))
     }
 
     /// Returns whether `peer` said last that it signs, and a recent status was late or the next one is overdue.

@@ -44,8 +44,6 @@ pub(crate) struct Process {
     pub(super) is_vouching: bool,
     /// Whether its latest status says that it signs.
     pub(super) is_signing: bool,
-    /// The time of that status.
-    pub(super) status_us: Option<u64>,
     /// Number of unanswered requests to it, up to 2. At most one response is verified per request.
     pub(super) due_response_count: u8,
     pub(super) answer: Option<Answer>,

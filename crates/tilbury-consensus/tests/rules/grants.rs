@@ -62,3 +62,22 @@ fn grant_is_sent_only_once_the_signer_file_says_that_grants_are_open() {
     node.wait_until(7500);
     assert!(!node.disk.signer_state.unwrap().has_open_grants);
 }
+
+#[test]
+fn suspended_seat_leaves_the_reachable_stake_but_one_with_a_slow_disk_stays() {
+    let mut node = TestNode::new(0);
+    let (first_round, total_stake) = (node.get_status().round, node.get_status().total_stake);
+    node.edit_status = Box::new(move |seat, status| match seat {
+        1 => status.stored_round = Some(first_round),
+        2 => status.stored_round.as_mut().unwrap().round.0 -= 3,
+        _ => {}
+    });
+    for round in 4..10 {
+        node.send_quorum(TestBlock::from_genesis().to_certificate(round));
+        node.wait_until(node.get_now_ms() + SLOT_MS);
+    }
+    assert_eq!(node.get_status().reachable_stake.0, total_stake.0 - total_stake.0 / SEAT_COUNT as u64);
+    node.edit_status = Box::new(|_, _| {});
+    node.wait_until(node.get_now_ms() + SLOT_MS);
+    assert_eq!(node.get_status().reachable_stake, total_stake);
+}

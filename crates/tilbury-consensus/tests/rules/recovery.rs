@@ -188,3 +188,19 @@ fn known_issue_recovered_key_conflicts_with_a_hidden_statement() {
     let has_conflict = signatures.any(|signed| signed.statement.conflicts_in_version_2(&hidden_statement));
     assert!(!has_conflict, "known issue: a recovered key can conflict with a statement that no peer has shown");
 }
+
+/// If every seat has such an export and no peer holds the certificate, no round can end.
+#[test]
+#[should_panic(expected = "known issue: a seat without the certificate of its watermark's round signs nothing")]
+fn known_issue_watermark_of_a_format_2_export_lacks_its_certificate() {
+    let mut node = TestNode::new(0);
+    node.send_quorum(TestBlock::from_genesis().to_certificate(4));
+    let disk = RestoredState { state: StateRecord::default(), ..node.disk.clone() };
+    let [with_record, without_record] = [node.disk.clone(), disk].map(|disk| {
+        let mut node = TestNode::load(Some(0), disk, GENESIS_TIME_MS);
+        node.wait_until(20_000);
+        node.iterate_broadcasts().any(|(_, message)| message.get_own_signature().is_some())
+    });
+    assert!(with_record);
+    assert!(without_record, "known issue: a seat without the certificate of its watermark's round signs nothing");
+}

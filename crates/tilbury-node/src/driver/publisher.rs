@@ -147,7 +147,7 @@ impl Publisher {
                 published.is_caught_up &= latest.is_caught_up && !is_disk_behind;
                 published.is_fenced = is_fenced(latest);
                 published.is_quorum_reachable = latest.is_quorum_reachable;
-                published.is_seat_reachable = latest.reachable_stake.0 > 0;
+                published.is_seat_reachable = latest.is_seat_reachable;
             }
         });
     }

@@ -32,13 +32,14 @@ impl Signer {
         if let Some(process) = self.processes.0.remove(&peer) {
             self.grantor.record_session_end(now_us, &process);
         }
+        self.requester.forget_relay(&peer);
         self.connected_term = None;
     }
 
     /// Handles a status in which `peer` says whether it signs.
-    pub fn observe_status(&mut self, now_us: u64, peer: NetworkKey, is_signing: bool) {
+    pub fn observe_status(&mut self, peer: NetworkKey, is_signing: bool) {
         let Some(process) = self.processes.0.get_mut(&peer) else { return };
-        (process.is_signing, process.status_us) = (is_signing, Some(now_us));
+        process.is_signing = is_signing;
         if is_signing && self.processes.iterate_duplicates(&peer).any(|(_, other)| other.is_signing) {
             self.effects.push(SignerEffect::Send { to: peer, message: SignerMessage::DuplicateNotice });
         }
@@ -58,7 +59,11 @@ impl Signer {
             SignerMessage::SignatureRequest { request_id } => {
                 let Some(vote_key) = process.vote_key else { return };
                 let process_id = *process.id.insert(ProcessId::from_request_id(&request_id));
-                let may_vouch = self.grantor.may_vouch(time.monotonic_us, vote_key, process_id);
+                // Only the end of a wait adds a signing process. One that already signs must keep its quorum.
+                let is_early = request_id != process_id.to_request_id(Hash::ZERO)
+                    && self.own_key.is_some()
+                    && self.grantor.has_inherited_sessions(time.monotonic_us);
+                let may_vouch = !is_early && self.grantor.may_vouch(time.monotonic_us, vote_key, process_id);
                 let message = SignerMessage::SignatureResponse {
                     request_id: if may_vouch { request_id } else { Hash::ZERO },
                     statements: witness.get_latest_signatures(&vote_key),
@@ -71,6 +76,8 @@ impl Signer {
                 let Some(due_count) = process.due_response_count.checked_sub(1) else { return };
                 process.due_response_count = due_count;
                 process.is_vouching |= ProcessId::from_request_id(&request_id) == self.process_id;
+                // A peer that still declines the request can already show that the duplicate has gone.
+                process.answer.take_if(|answer| *answer == Answer::Duplicate && !has_duplicate && self.wait.is_some());
                 let answer = if has_duplicate { Answer::Duplicate } else { Answer::Confirmed };
                 let answer = self.observe_shown_statements(&statements).then_some(answer);
                 if self.wait.as_ref().is_some_and(|wait| wait.request_id == request_id) {

@@ -97,12 +97,17 @@ impl Signer {
             let vouching_seats = self.find_peer_seats(set, |process| process.is_vouching);
             let other_seats = (0..).map(SeatIndex).take(seat_count).filter(|seat| !vouching_seats.contains(seat));
             let grantors = (self.open_term, SignerBitmap::from_signers(seat_count, other_seats));
+            let recent_seats = self.requester.iterate_claims(self.now_us).filter_map(|(key, _)| set.find_seat(&key));
+            let recent_seats: BTreeSet<_> = recent_seats.chain(seats.iter().copied()).collect();
             seats.extend(find_seats(set, self.requester.iterate_latest_grantors()));
             // Rounds end only if a seat hears a quorum, so no other relay would help.
             let is_seat = |process: &Process| process.vote_key.is_some_and(|key| set.find_seat(&key).is_some());
-            let peers =
+            let peers: Vec<_> =
                 self.processes.0.iter().filter(|(_, process)| is_seat(process)).map(|(peer, _)| *peer).collect();
-            let relays = self.requester.select_relays(peers, self.process_id, !set.is_quorum(set.sum_stake(seats)));
+            let unasked_relays =
+                self.requester.select_unasked_relays(&peers, set.is_quorum(set.sum_stake(recent_seats)));
+            let mut relays = self.requester.select_relays(peers, self.process_id, !set.is_quorum(set.sum_stake(seats)));
+            relays.extend(unasked_relays);
             let request_id = self.get_request_id();
             self.effects.extend(self.requester.send_request(time, request_id, grantors, &self.config, relays));
         }

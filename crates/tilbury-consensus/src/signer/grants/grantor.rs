@@ -9,11 +9,8 @@ use crate::signer::processes::{Process, ProcessId};
 use crate::signer::timeouts::{SESSION_TIMEOUT_US, SignerTimeouts};
 use crate::signer::{SignerEffect, Witness};
 
-/// Time without a status after which the end of a session may not reach the peer. The network layer lets another process
-/// replace a session only after a longer silence.
-const LINK_FAILURE_SILENCE_US: u64 = 700_000;
-/// The longest time by which the two directions of a failed link carried their last messages apart.
-const LINK_FAILURE_SKEW_US: u64 = 500_000;
+/// Time for which the peer can still count a session that has ended here. It includes the delay of the last message.
+const SESSION_OVERLAP_US: u64 = SESSION_TIMEOUT_US + 200_000;
 /// The largest difference between this node's clock and that of a request. It limits replays of a stopped process.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 30_000;
 
@@ -27,14 +24,6 @@ struct IssuedGrant {
     relays: BTreeMap<NetworkKey, bool>,
 }
 
-/// The times until which an ended session excludes other processes with its key.
-#[derive(Debug)]
-struct EndedSession {
-    grant_end_us: u64,
-    /// Zero if the link was working, as at a restart of the peer.
-    session_end_us: u64,
-}
-
 #[derive(Debug)]
 pub(crate) struct Grantor {
     timeouts: SignerTimeouts,
@@ -42,8 +31,8 @@ pub(crate) struct Grantor {
     /// The time until which a grant of this node's previous process can be open.
     inherited_end_us: u64,
     grants: BTreeMap<BlsPublicKey, IssuedGrant>,
-    /// The processes that can still count an ended session.
-    ended_sessions: BTreeMap<(BlsPublicKey, Option<ProcessId>), EndedSession>,
+    /// The processes that can still count an ended session, each with the time until which it can.
+    ended_sessions: BTreeMap<(BlsPublicKey, Option<ProcessId>), u64>,
     /// Relays by their seated key. All others share one entry.
     excluded_relays: ExcludedPaths<Option<BlsPublicKey>>,
 }
@@ -80,31 +69,28 @@ impl Grantor {
     }
 
     pub(crate) fn record_session_end(&mut self, now_us: u64, process: &Process) {
-        self.ended_sessions.retain(|_, ended| now_us < ended.grant_end_us);
+        self.ended_sessions.retain(|_, end_us| now_us < *end_us);
         if let Some(vote_key) = process.vote_key.filter(|_| process.can_count_session()) {
-            let failure_us = process.status_us.filter(|status_us| now_us >= status_us + LINK_FAILURE_SILENCE_US);
-            let ended = EndedSession {
-                grant_end_us: now_us + SESSION_TIMEOUT_US,
-                session_end_us: failure_us.map_or(0, |time_us| time_us + LINK_FAILURE_SKEW_US + SESSION_TIMEOUT_US),
-            };
-            self.ended_sessions.insert((vote_key, process.id), ended);
+            self.ended_sessions.insert((vote_key, process.id), now_us + SESSION_OVERLAP_US);
         }
     }
 
-    /// Iterates over the ended sessions of the processes with `vote_key` other than `process_id`.
-    fn iterate_ended_sessions(
-        &self,
-        vote_key: BlsPublicKey,
-        process_id: ProcessId,
-    ) -> impl Iterator<Item = &EndedSession> {
-        let sessions = self.ended_sessions.range((vote_key, None)..).take_while(move |((key, _), _)| *key == vote_key);
-        sessions.filter(move |((_, id), _)| *id != Some(process_id)).map(|(_, ended)| ended)
+    /// Returns whether a process with `vote_key` other than `process_id` can still count an ended session.
+    fn has_ended_session(&self, now_us: u64, vote_key: BlsPublicKey, process_id: ProcessId) -> bool {
+        let mut sessions = self.ended_sessions.range((vote_key, None)..).take_while(|((key, _), _)| *key == vote_key);
+        sessions.any(|((_, id), end_us)| *id != Some(process_id) && now_us < *end_us)
     }
 
-    /// Returns whether this node may vouch for `process_id` in its session.
+    /// Returns whether a peer can still count a session with this node's previous process.
+    pub(crate) fn has_inherited_sessions(&self, now_us: u64) -> bool {
+        now_us < self.start_us + SESSION_TIMEOUT_US
+    }
+
+    /// Returns whether this node may vouch for `process_id` in its session. It cannot tell a restart of the peer from a
+    /// reset that the peer has not seen.
     pub(crate) fn may_vouch(&self, now_us: u64, vote_key: BlsPublicKey, process_id: ProcessId) -> bool {
         !self.has_conflicting_grant(now_us, &vote_key, process_id)
-            && self.iterate_ended_sessions(vote_key, process_id).all(|ended| now_us >= ended.session_end_us)
+            && !self.has_ended_session(now_us, vote_key, process_id)
     }
 
     /// Returns whether a process with `vote_key` other than `process_id` can count a session with this node, or with its
@@ -112,9 +98,9 @@ impl Grantor {
     fn has_conflicting_session(&self, arrival: &Arrival<'_>, vote_key: BlsPublicKey, process_id: ProcessId) -> bool {
         let now_us = arrival.time.monotonic_us;
         let mut processes = arrival.processes.iterate_with_key(&vote_key);
-        now_us < self.start_us + SESSION_TIMEOUT_US
+        self.has_inherited_sessions(now_us)
             || processes.any(|process| process.can_count_session() && process.id != Some(process_id))
-            || self.iterate_ended_sessions(vote_key, process_id).any(|ended| now_us < ended.grant_end_us)
+            || self.has_ended_session(now_us, vote_key, process_id)
     }
 
     fn may_grant(&self, arrival: &Arrival<'_>, request: &GrantRequest) -> bool {

@@ -30,6 +30,8 @@ pub(crate) struct Requester {
     /// The requests whose grants have not expired, the latest last, each with its time.
     requests: VecDeque<(u64, GrantRequest)>,
     request_count: u64,
+    /// The connected peers that were asked since the requests began, or since the recent grants last gave a quorum.
+    asked_relays: BTreeSet<NetworkKey>,
     /// Number of relays that requests have tried in turn.
     tried_relay_count: usize,
     /// The latest grant of each grantor.
@@ -44,6 +46,7 @@ impl Requester {
             timeouts,
             requests: VecDeque::new(),
             request_count: 0,
+            asked_relays: BTreeSet::new(),
             tried_relay_count: 0,
             grants: BTreeMap::new(),
             excluded_paths: ExcludedPaths::new(),
@@ -55,6 +58,9 @@ impl Requester {
         let lifetime_us = self.timeouts.grant_lifetime_us / 100 * 99;
         self.requests.retain(|(request_us, _)| now_us < request_us + lifetime_us);
         self.grants.retain(|_, held| now_us < held.request_us + lifetime_us);
+        if self.requests.is_empty() {
+            self.asked_relays.clear();
+        }
     }
 
     /// Iterates over the seats that have granted `request_id`. `None` selects all grants.
@@ -97,6 +103,21 @@ impl Requester {
             self.tried_relay_count += NEW_RELAY_COUNT;
         }
         relays
+    }
+
+    /// Returns those of `peers` that were not asked since `has_recent_quorum` last held, and none while it holds.
+    ///
+    /// So every peer is tried before the held grants expire. Asking all of them each time is cubic in the seat count.
+    pub(crate) fn select_unasked_relays(&mut self, peers: &[NetworkKey], has_recent_quorum: bool) -> Vec<NetworkKey> {
+        if has_recent_quorum {
+            self.asked_relays.clear();
+            return Vec::new();
+        }
+        peers.iter().copied().filter(|peer| self.asked_relays.insert(*peer)).collect()
+    }
+
+    pub(crate) fn forget_relay(&mut self, peer: &NetworkKey) {
+        self.asked_relays.remove(peer);
     }
 
     /// Returns a new request for each of `relays`, which forwards it to `seats` of `term`.

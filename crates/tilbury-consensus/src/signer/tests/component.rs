@@ -28,6 +28,10 @@ impl Network {
 #[test]
 fn waits_for_a_new_final_block_and_then_raises_the_round_watermark() {
     let mut network = Network::new(Some(SignerState::default()));
+    network.set_links(0, 1..4, false);
+    network.run_for(3200);
+    network.restart_process(0, Some(SignerState::default()));
+    network.set_links(0, 1..4, true);
     network.run_for(1000);
     let proposal = RoundProposal(build_subject(0, 10, 1));
     assert_eq!(network.signers[0].authorize(&proposal), Err(SignerError::Inactive));
@@ -171,6 +175,7 @@ fn signing_processes_that_meet_after_a_partition_stop() {
     let mut network = Network::new(Some(SignerState::default()));
     network.run_for(3200);
     network.set_links(0, 1..4, false);
+    network.run_for(3200);
     network.set_links(DUPLICATE, 1..4, true);
     network.run_for(1000);
     assert_eq!(network.get_statuses(), [Active; 2]);
@@ -266,14 +271,16 @@ fn copy_that_has_seen_another_process_sign_waits_until_its_sessions_have_timed_o
 
 /// To the seat, this is a restart. The copy has seen no signature of process 0, as on a halted chain.
 #[test]
-#[should_panic(expected = "known issue: both copies can sign until the reset session has timed out")]
-fn known_issue_copy_with_current_watermarks_signs_after_a_one_sided_reset() {
+fn copy_with_current_watermarks_waits_after_a_one_sided_reset() {
+    assert_takeover_waits(start_with_waiting_copy(), 3150);
+}
+
+#[test]
+fn copy_with_current_watermarks_waits_after_an_unnoticed_restart_of_a_seat() {
     let mut network = start_with_waiting_copy();
     network.set_session(2, 0, false);
-    network.set_links(DUPLICATE, [2], true);
-    network.run_for(2000);
-    let can_both_sign = [0, DUPLICATE].iter().all(|index| network.signers[*index].can_sign(Term(0)));
-    assert!(!can_both_sign, "known issue: both copies can sign until the reset session has timed out");
+    network.restart_process(2, Some(network.read_signer_file(2)));
+    assert_takeover_waits(network, 2950);
 }
 
 #[test]

@@ -113,9 +113,8 @@ fn failed_link_between_two_regions_costs_few_messages_and_verifications_per_pair
     let scheme = Arc::new(HashScheme::default());
     let mut network = Network::start_seats(45, scheme.clone());
     network.set_region_links(0..15, 15..30, false);
-    // The fifth request at the latest reaches the third region.
-    network.run_for(3500);
-    network.assert_during(4000, |network| (0..45).all(|index| network.can_sign(index)));
+    network.run_for(500);
+    network.assert_during(7000, |network| (0..45).all(|index| network.can_sign(index)));
     // Each of 30 seats has sent 10 requests for 15 grants, through at most 3 relays.
     assert!(network.grant_messages.len() <= 30 * 10 * 3 * (1 + 3 * 15), "{}", network.grant_messages.len());
     assert!(scheme.verification_count.load(Ordering::Relaxed) <= 30 * 10 * (3 + 2 * 15));
@@ -156,9 +155,48 @@ fn two_regions_without_a_link_resume_after_a_pause_of_the_third() {
     network.run_for(15_000);
     assert!(network.signers.iter().all(Signer::is_suspended));
     network.set_region_links(0..30, 30..45, true);
-    // Ten requests try all 29 peers.
-    network.run_for(8500);
+    network.run_for(1100);
     network.assert_during(4000, |network| (0..45).all(|index| network.can_sign(index)));
+}
+
+#[test]
+fn failure_of_the_only_used_relay_suspends_nobody_while_one_other_seat_relays() {
+    let mut network = Network::start_seats(45, Arc::default());
+    network.filter_grant_message = Box::new(|sender, _| sender <= 30);
+    network.set_region_links(0..15, 15..30, false);
+    network.run_for(1100);
+    for relay in [44, 37, 30] {
+        network.filter_grant_message = Box::new(move |sender, _| sender < 30 || sender == relay);
+        network.assert_during(5000, |network| (0..45).all(|index| network.can_sign(index)));
+    }
+}
+
+#[test]
+fn seats_without_a_quorum_ask_each_peer_once_and_then_three_per_request() {
+    let mut network = Network::start_seats(45, Arc::default());
+    network.set_region_links(30..45, 0..45, false);
+    network.run_for(7500);
+    assert_eq!(network.grant_messages.len(), 30 * (29 + 9 * 3));
+}
+
+/// No round could end, because no seat hears a quorum.
+#[test]
+fn unseated_node_between_two_halves_ends_no_suspension() {
+    let mut network = Network::start_seats(4, Arc::default());
+    let standby = network.add_process(4);
+    network.set_links(standby, 0..4, true);
+    network.set_region_links(0..2, 2..4, false);
+    network.assert_during(8000, |network| network.signers[..4].iter().all(Signer::is_suspended));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a standby without sessions to a quorum gets no grants")]
+fn known_issue_standby_behind_failed_links_never_ends_its_wait() {
+    let mut network = Network::start_seats(4, Arc::default());
+    let standby = network.add_process(4);
+    network.set_links(standby, 0..2, true);
+    network.run_for(10_000);
+    assert!(network.can_sign(standby), "known issue: a standby without sessions to a quorum gets no grants");
 }
 
 #[test]
@@ -337,7 +375,7 @@ fn relay_that_forges_signatures_causes_few_verifications_and_hides_no_other_rela
         }
         assert_eq!(scheme.verification_count.load(Ordering::Relaxed), verification_count);
         network.set_links(3, [0, 2], true);
-        network.run_for(1500);
+        network.run_for(1100);
         assert!(network.can_sign(0));
     }
 }

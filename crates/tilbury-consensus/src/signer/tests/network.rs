@@ -126,7 +126,7 @@ impl Network {
             self.now_ms += STEP_MS;
             for &(from, to) in self.links.difference(&self.silent_links) {
                 let is_signing = self.signers[from].is_signing(Term(0));
-                self.signers[to].observe_status(1000 * self.now_ms, to_peer(from), is_signing);
+                self.signers[to].observe_status(to_peer(from), is_signing);
             }
             let paused_process = self.paused_process;
             (0..self.signers.len())

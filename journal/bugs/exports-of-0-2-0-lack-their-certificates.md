@@ -1,0 +1,10 @@
+# Validators that all move with exports of 0.2.0 leave the chain halted (open)
+
+- **Found by:** a model tester of the operator's tools.
+- **Symptom:** All four validators exported with 0.2.0 and imported with this release, while the gateway was upgraded too. Every node
+  said `ready`, and no block followed until an old machine was started as a follower.
+- **Cause:** Neither an export nor a gateway of 0.2.0 holds the certificate of the watermarks' round. Only the old disks do.
+- **Fix:** None is possible on the new machines. Signing below the watermark, or entering its round without the certificate, forgets
+  locks and can revert a decided block. Refusing such exports would break each single move, whose old copy is already fenced. The
+  runbook now says to export with this release, and how to end the halt.
+- **Test:** `known_issue_watermark_of_a_format_2_export_lacks_its_certificate` is expected to fail.
