@@ -5,4 +5,5 @@
 - **Cause:** It ignored the result of `fflush`.
 - **Fix:** It exits, and names the sequence numbers that it could not print.
 - **Cost:** None. The example still stores before it prints, so it does not print those payments again.
+- **Wrong guess:** That `fflush` reports every failure. A model tester showed that line-buffered output also needs `ferror`.
 - **Test:** `scripts/check-c-library`.

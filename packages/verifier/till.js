@@ -154,7 +154,11 @@ export class Till {
     return { asset: record.code, amount: formatAmount(baseUnits, record.decimals) };
   }
 
-  async openInvoice({ asset, amount, reference = `INV-${crypto.randomUUID()}`, expiresInS }) {
+  async openInvoice({ asset, amount, reference, expiresInS }) {
+    // No earlier payment can have a generated reference, so those that a proof counts do not keep it from expiring.
+    const isGenerated = reference === undefined;
+    if (isGenerated) reference = `INV-${crypto.randomUUID()}`;
+    while (isGenerated && performance.now() < this.#firstCountDeadline) await sleep(POLL_INTERVAL_MS);
     if (!this.#findAsset(asset) && this.#gatewayUrls) await this.#fetchAssets().catch(() => {});
     const terms = { reference: reference.normalize("NFC"), ...this.#parseAmount(asset, amount) };
     const size = new TextEncoder().encode(terms.reference).length;
@@ -166,29 +170,18 @@ export class Till {
     }
     // A payer's transfer is valid until a whole second.
     const expiresMs = expiresInS ? (Math.ceil(this.#clock.estimateTimeMs() / 1000) + expiresInS) * 1000 : null;
-    const isNew = await this.#changeState((state) => {
+    await this.#changeState((state) => {
       this.#checkUnfrozen();
-      const exists = state.invoices.some((invoice) => invoice.reference === terms.reference);
-      if (!exists) state.invoices.push({ ...terms, expiresMs, status: "open", firstSequence: state.position.fromSequence });
+      if (!state.invoices.some((invoice) => invoice.reference === terms.reference)) {
+        const firstSequence = Math.max(state.position.fromSequence, isGenerated ? this.#provenCount + 1 : 1);
+        state.invoices.push({ ...terms, expiresMs, status: "open", firstSequence });
+      }
       const invoice = findOpenInvoice(state, reference);
       if (invoice.asset !== terms.asset || invoice.amount !== terms.amount || !invoice.expiresMs !== !expiresMs) {
         throw new InvoiceError(`invoice "${reference}" is already open with other terms`);
       }
-      return !exists;
     });
-    if (isNew) await this.#excludeEarlierPayments(reference);
     return this.getInvoice(reference);
-  }
-
-  /**
-   * A payment that was counted before the caller had the invoice does not keep it from expiring, even if no gateway serves it.
-   * @param {string} reference
-   */
-  async #excludeEarlierPayments(reference) {
-    while (performance.now() < this.#firstCountDeadline) await sleep(POLL_INTERVAL_MS);
-    const firstSequence = this.#provenCount + 1;
-    if (firstSequence <= findInvoice(this.#state, reference).firstSequence) return;
-    await this.#changeState((state) => (findInvoice(state, reference).firstSequence = firstSequence));
   }
 
   getInvoice(text) {

@@ -272,7 +272,7 @@ static TilburyCode process_payments(CURL *curl, const char *gateway, Gap *gap, b
         printf("payment %" PRIu64 ": %" PRIu64 " base units of asset %u\n", payment->sequence, payment->amount,
                (unsigned)payment->asset);
     }
-    if (fflush(stdout))
+    if (fflush(stdout) || ferror(stdout))
         err(1, "cannot print payments %" PRIu64 " to %" PRIu64, cursor.next_sequence, range.first_sequence - 1);
     return code;
 }

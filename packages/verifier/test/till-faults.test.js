@@ -2,7 +2,6 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
-import { setImmediate } from "node:timers/promises";
 import { createLane } from "./scripted-lane.js";
 
 const SEED_COUNT = Number(process.env.SEED_COUNT ?? 10);
@@ -20,9 +19,7 @@ async function runSeed(context, seed) {
   const [gateways, references, refundedSequences] = [[{}, {}], [], new Set()];
   const till = startTill(gateways);
   const openInvoice = async () => {
-    const opening = till.openInvoice({ asset: "USD", amount: "5", reference: `I${references.length}`, expiresInS: 40 });
-    // It takes time only before the till's first proof.
-    const { reference } = (await Promise.race([opening, setImmediate()])) ?? (await waitForResult(opening));
+    const { reference } = await till.openInvoice({ asset: "USD", amount: "5", reference: `I${references.length}`, expiresInS: 40 });
     references.push(reference);
     return reference;
   };

@@ -13,11 +13,10 @@ async function measureLifetime(till, lane) {
 }
 
 test("each invoice has one outcome, and expires only once the lane is complete", async (context) => {
-  const [{ startTill, payInvoice, advanceTime, waitForResult }, gateway] = [createLane(context), { isDown: true }];
+  const [{ startTill, payInvoice, advanceTime }, gateway] = [createLane(context), {}];
   const [till, references] = [startTill([gateway]), ["a b", "late", "cancelled"]];
   const openInvoice = (reference) => till.openInvoice({ asset: "usd", amount: "5", reference, expiresInS: 60 });
-  const [{ request, expiresMs, status }] = await waitForResult(Promise.all(references.map(openInvoice)));
-  gateway.isDown = false;
+  const [{ request, expiresMs, status }] = await Promise.all(references.map(openInvoice));
   assert.equal(request, `tilbury:til1shop?chain=c1&lane=0&asset=USD&amount=5.00&reference=a%20b&expires_ms=${expiresMs}`);
   await advanceTime(1_000);
   assert.deepEqual([status, till.getInvoice("late").status], ["unknown", "open"]);
@@ -68,7 +67,7 @@ test("neither a lagging gateway nor a stall shortens an invoice", async (context
 test("a busy lane is audited on a slow link, and leaves a gateway that rations payments", async (context) => {
   const { startTill, payInvoice, advanceTime } = createLane(context);
   const tills = [startTill([{ delayMs: 900 }]), startTill([{ delayMs: 3_000, pageLength: 1 }, {}])];
-  for (const till of tills) till.openInvoice({ asset: "USD", amount: "5", reference: "A", expiresInS: 10 });
+  for (const till of tills) await till.openInvoice({ asset: "USD", amount: "5", reference: "A", expiresInS: 10 });
   for (let count = 0; count < 50; count += 1) {
     payInvoice("other", "1.00");
     await advanceTime(500);
@@ -94,10 +93,12 @@ test("the first invoice of a new till expires although earlier payments are prun
   const { startTill, payInvoice, advanceTime, waitForResult } = createLane(context);
   payInvoice("old", "1.00");
   const tills = [[1], [1, 2]].map((missingIncoming) => startTill([{ isDown: true }, { missingIncoming }]));
-  await waitForResult(Promise.all(tills.map((till) => till.openInvoice({ asset: "USD", amount: "5", reference: "A", expiresInS: 10 }))));
+  const terms = { asset: "USD", amount: "1", expiresInS: 10 };
+  const invoices = await waitForResult(Promise.all(tills.map((till) => till.openInvoice(terms)).concat(tills[0].openInvoice({ ...terms, reference: "old" }))));
   payInvoice("other", "1.00");
   await advanceTime(20_000);
-  assert.deepEqual(tills.map((till) => till.getInvoice("A").status), ["expired", "unknown"]);
+  assert.deepEqual(tills.map((till, index) => till.getInvoice(invoices[index].reference).status), ["expired", "unknown"]);
+  assert.equal(tills[0].getInvoice("old").status, "unknown", "a pruned payment can have the caller's own reference");
 });
 
 test("a new till opens invoices at once if its gateways are down, and after 5 s if they hang", async (context) => {
@@ -125,7 +126,7 @@ test("a second call of followLane replaces the first, so no payment counts twice
 test("parked payments are accepted or refunded, and pruning releases nothing again", async (context) => {
   const [{ lane, startTill, payInvoice, refundPayment, advanceTime, waitForResult }, gateway] = [createLane(context), {}];
   const till = startTill([gateway]);
-  await waitForResult(till.openInvoice({ asset: "USD", amount: "10", reference: "A" }));
+  await till.openInvoice({ asset: "USD", amount: "10", reference: "A" });
   payInvoice("A", "4.00");
   payInvoice("other", "1.00");
   await advanceTime(1_000);
@@ -152,7 +153,7 @@ async function parkOverpayment(context, gateways, clockErrorMs = 0, onError = un
   fixture.lane.clockErrorMs = clockErrorMs;
   fixture.payInvoice("old", "20.00");
   const till = fixture.startTill(gateways, undefined, onError);
-  till.openInvoice({ asset: "USD", amount: "10", reference: "A" });
+  await till.openInvoice({ asset: "USD", amount: "10", reference: "A" });
   await fixture.advanceTime(6_000);
   fixture.payInvoice("A", "100.00");
   await fixture.advanceTime(6_000);
@@ -274,7 +275,7 @@ async function payBelowPosition(context, delayMs, { gateways = [{}, {}, {}], clo
   await advanceTime(6_000);
   [oldGateway.isDown, lane.incoming, lane.slotDurationMs, lane.clockErrorMs] = [true, [], 750, clockErrorMs];
   const till = startTill(gateways, lane.savedState, (error) => errors.push(error));
-  till.openInvoice({ asset: "USD", amount: "1", reference: "B", expiresInS: 1 });
+  await till.openInvoice({ asset: "USD", amount: "1", reference: "B", expiresInS: 1 });
   // The watcher starts before any time passes.
   await setImmediate();
   await advanceTime(delayMs);
