@@ -47,6 +47,8 @@ pub(super) struct ReceiptLog {
     active_first_block: Option<BlockSummary>,
     /// See [`LogView::pruned_count`].
     pruned_count: Arc<AtomicU64>,
+    /// The segments that have left the log, and whose files still exist.
+    undeleted_numbers: Vec<u64>,
 }
 
 impl ReceiptLog {
@@ -68,6 +70,7 @@ impl ReceiptLog {
             active_file: RecordFile::open(&get_segment_path(directory, active_number), FORMAT)?,
             active_first_block: None,
             pruned_count: Arc::default(),
+            undeleted_numbers: Vec::new(),
         })
     }
 
@@ -190,7 +193,7 @@ impl ReceiptLog {
         Ok(())
     }
 
-    /// Deletes the oldest sealed segments while they exceed a retention limit at `timestamp_ms`.
+    /// Removes the oldest sealed segments while they exceed a retention limit at `timestamp_ms`.
     pub(super) fn prune_segments(&mut self, timestamp_ms: u64) -> Result<()> {
         let oldest_timestamp_ms = self.retention.max_age_ms.map_or(0, |age_ms| timestamp_ms.saturating_sub(age_ms));
         while !self.sealed_segments.is_empty() {
@@ -204,14 +207,19 @@ impl ReceiptLog {
         Ok(())
     }
 
-    /// Deletes the oldest sealed segment, and returns whether there was one.
+    /// Removes the oldest sealed segment, and returns whether there was one. [`Self::delete_pruned_files`] must follow.
     pub(super) fn remove_oldest_segment(&mut self) -> Result<bool> {
         let Some(&SealedSegment { number, size, .. }) = self.sealed_segments.front() else { return Ok(false) };
         self.load_first_block(1)?;
-        self.remove_segment(number)?;
+        self.undeleted_numbers.push(number);
         self.sealed_segments.pop_front();
         self.sealed_size -= size;
         Ok(true)
+    }
+
+    /// Deletes the files of the removed segments, after which earlier readers no longer find their receipts.
+    pub(super) fn delete_pruned_files(&mut self) -> Result<()> {
+        std::mem::take(&mut self.undeleted_numbers).into_iter().try_for_each(|number| self.remove_segment(number))
     }
 
     fn remove_segment(&self, number: u64) -> Result<()> {

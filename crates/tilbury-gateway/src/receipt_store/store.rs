@@ -184,7 +184,9 @@ impl ReceiptStore {
     }
 
     fn finish_pruning(&mut self) -> Result<()> {
+        // The heights must count as missing before any reader can miss their receipts.
         self.publish_log();
+        self.log.delete_pruned_files()?;
         self.index.prune_runs(self.log.get_position_range().start);
         self.index.check_maintenance()
     }

@@ -499,3 +499,13 @@ fn blocks_before_a_gap_are_deleted_without_those_after_it() {
     assert!(store.remove_oldest_segment().unwrap());
     assert_eq!(store.get_source().list_ranges(), [HeightRange { first_height: Height(4), last_height: Height(5) }]);
 }
+
+#[test]
+fn heights_count_as_missing_before_their_segment_is_deleted() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [1024, 1024, 1]);
+    // The deletion then fails, which leaves the state that readers see while it runs.
+    std::fs::remove_file(&list_files(directory.path(), "log")[0]).unwrap();
+    assert!(store.remove_oldest_segment().is_err());
+    assert_eq!(store.get_source().list_ranges(), [HeightRange { first_height: Height(2), last_height: Height(3) }]);
+}
