@@ -53,7 +53,8 @@ seed 15. After a stall of 30 s at 3,000 transfers/s, such links need over 30 s f
 
 **Cost:** A slow gateway adds the hop to a relay. Each slow relay delays the replacement of a dead one by 100 ms.
 
-**Test:** `excess_over_the_links_capacity_is_refused`, and `known_issue_overloaded_links_carry_most_of_their_capacity`.
+**Test:** `excess_over_the_links_capacity_is_refused`, `known_issue_overloaded_links_carry_most_of_their_capacity` and
+`known_issue_overloaded_links_delay_the_first_final_block`.
 
 **Wrong guesses:** One seed suggested a third more throughput, which was noise. A limit on relayed repetitions changed nothing.
 Counting echoes made a slow but idle gateway refuse, because its batches of one transfer now had echoes. A limit of 1,024

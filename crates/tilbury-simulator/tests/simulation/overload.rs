@@ -1,6 +1,6 @@
 //! Pacing and admission, in virtual time. A run ends only when every accepted transfer is final.
 
-use tilbury_simulator::{Burst, Fault, FaultKind, Report, Scenario};
+use tilbury_simulator::{Burst, Fault, FaultKind, Report, Scenario, run_scenario};
 
 use crate::{assert_p99_within, build_height_trigger, build_small_scenario, run_passing_scenario};
 
@@ -55,12 +55,16 @@ fn relays_with_nearly_full_uploads_send_no_second_copies() {
     assert_p99_within(&report, 2200);
 }
 
-/// The run itself checks P4, and that every accepted transfer becomes final.
-fn overload_narrow_links(seed: u64) -> Report {
+fn build_overloaded_links(seed: u64) -> Scenario {
     let mut scenario = Scenario { seed, ..build_small_scenario("narrow-links") };
     scenario.set_rate(16_000);
     (scenario.timing.link_mbit_per_second, scenario.clients.empty_region_count) = (30, 0);
-    run_passing_scenario(&scenario)
+    scenario
+}
+
+/// The run itself checks P4, and that every accepted transfer becomes final.
+fn overload_narrow_links(seed: u64) -> Report {
+    run_passing_scenario(&build_overloaded_links(seed))
 }
 
 #[test]
@@ -92,4 +96,12 @@ fn known_issue_overloaded_links_carry_most_of_their_capacity() {
     let report = overload_narrow_links(0);
     let transfers_per_second = report.transfer_count * 1000 / report.virtual_ms;
     assert!(transfers_per_second >= 9300, "known issue: overloaded links carry less than two thirds of their capacity");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an overload from genesis delays the first final block")]
+fn known_issue_overloaded_links_delay_the_first_final_block() {
+    let message = run_scenario(&build_overloaded_links(15), None).err().map(|failure| failure.to_string());
+    assert!(message.as_ref().is_none_or(|it| it.contains("has stayed at 0 for more than 3000 ms")), "{message:?}");
+    assert_eq!(message, None, "known issue: an overload from genesis delays the first final block");
 }
