@@ -9,6 +9,6 @@ two.
 
 **Fix:** Both use the monotonic clock. The age of the block counts only until the node has finalized a block at the head.
 
-**Cost:** None.
+**Cost:** At first, [slow finality no longer limited the load](late-finality-caused-no-back-pressure.md).
 
 **Test:** `fast_clock_neither_limits_the_rate_nor_delays_a_repetition`.

@@ -8,7 +8,8 @@
   validators now accept, keep and propose such evidence only against a retired quorum:
   - Its unslashed signers with a seat hold at most a third of the stake. More could block the evidence if they were dishonest, so it
     would work only against honest ones. Forgers can be accused once enough have left their seats.
-  - Those that have lost their seat exceed a third of the current set's stake or seats. The state has no former sets, so this only estimates a
+  - Those that have lost their seat exceed a third of the current set's stake or seats. The state has no former sets, so this
+    only estimates a
     quorum. Fewer keys than one deceive no client.
 
   Validators no longer make evidence of single signatures. Two checkpoints of one term by one key remain a `Conflict`.

@@ -129,7 +129,7 @@ impl Gateway {
         let (writer_tips, archive, writer_result) = (tips.clone(), receipts.clone(), result_sender.clone());
         let writer_check = fork_check.clone();
         spawn_thread("receipt-writer", move || {
-            tilbury_node::lower_thread_priority();
+            // It keeps the normal priority, because the node's driver waits for it once the queues are full.
             let result = run_writer(store, &writer_check, command_receiver, &writer_tips, &archive, &parameters);
             let _ = writer_result.try_send(result.map_err(Into::into));
         })?;

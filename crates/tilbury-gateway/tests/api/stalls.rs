@@ -112,3 +112,16 @@ async fn subscriber_that_is_far_ahead_gets_heartbeats_until_its_refusal() {
     assert_eq!(subscriber.verify_message().await, "heartbeat");
     subscriber.assert_messages(&["error not_final"]).await;
 }
+
+#[tokio::test]
+async fn threads_that_the_node_waits_for_have_the_priority_of_those_that_serve_clients() {
+    let mut chain = ScriptedChain::start();
+    chain.produce_blocks(1, 1).await;
+    chain.wait_for_subscriber_count(0).await;
+    let tasks = std::fs::read_dir("/proc/self/task").unwrap();
+    let lines = Vec::from_iter(tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("stat")).ok()));
+    // The nice value is field 19, and the name is field 2.
+    let find_nice_value =
+        |name| lines.iter().find_map(|line| line.split_once(name)?.1.split_whitespace().nth(16)).unwrap();
+    assert_eq!(["(gateway-push)", "(receipt-writer)"].map(find_nice_value), [find_nice_value("(gateway-http)"); 2]);
+}
