@@ -10,6 +10,8 @@ use tokio::time::{sleep, timeout};
 
 use super::tests::build_config;
 use super::*;
+use crate::shared_stream::MonitoredStream;
+use crate::socket::Delivery;
 use crate::{DatagramState, Event};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -59,9 +61,11 @@ async fn replaces_a_session_whose_connection_drops_packets() {
     for (priority, route) in [Priority::Consensus, Priority::Gossip, Priority::Sync].map(|it| (it, Route::from(it))) {
         let [(receiver, mut receivers), (sender, _receivers)] = start_pair().await;
         let session = receiver.shared.list_sessions().remove(0);
-        // The sender has then stopped inspecting its socket.
-        let get_delivery = || sender.shared.list_sessions()[0].inspect_stream(route, |stream| stream.delivery);
-        wait_until(|| get_delivery() == Some(crate::socket::Delivery::Complete)).await;
+        // Only a write makes either end inspect its socket again.
+        for session in [&session, &sender.shared.list_sessions()[0]] {
+            let is_idle = |stream: &mut MonitoredStream| !stream.is_stalled() && stream.delivery == Delivery::Complete;
+            wait_until(|| session.inspect_stream(route, is_idle) == Some(true)).await;
+        }
         session.inspect_stream(route, |stream| drop_packets_above(stream.get_socket().into(), 0)).unwrap();
         send_message(&sender, priority, 2 * MAX_DATAGRAM_MESSAGE_SIZE);
         // No silence timeout runs on `route`, so only the missing acknowledgements can end the session.
