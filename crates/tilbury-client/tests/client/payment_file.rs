@@ -405,7 +405,8 @@ fn amount_or_name_beside_a_currency_is_no_factor() {
     let titles: Vec<_> = "Total: 25,000 USD|Total: USD 1,000|Total 1.2 million USD|Budget USD 5k|Bonus $100|USD M-Pesa payouts|\
         H&M USD payroll|3M USD payroll|January 8th USD|Plan B (USD)|Cost center 1000 (USD)|Stipends: 12 x 100 USD|\
         Mileage (miles)|Approved by Mark M|Saint Paul, MN|Acme USD disbursements|Date format dd/mm/yyyy|Run 1000|千葉支店|\
-        Exported 2027-01-08T10:00:00.000Z|Office in Mill Valley|Account 000123 USD|Ms Smith|Ahmed bin Ali|Mt Kenya USD"
+        Exported 2027-01-08T10:00:00.000Z|Office in Mill Valley|Account 000123 USD|Ms Smith|Ahmed bin Ali|Mt Kenya USD|\
+        Bonus USD 1,000 each|Payments below 1000 USD"
         .split('|')
         .map(String::from)
         .collect();

@@ -27,6 +27,8 @@ const FACTOR_CHARACTERS: &str = "千万萬億亿천만억";
 /// The ends of the names of currencies in those scripts.
 const UNIT_ENDINGS: [&str; 9] = ["元", "円", "圓", "币", "幣", "美金", "ドル", "원", "달러"];
 const SCALE_LABELS: &str = "einheit escala factor multiplier scale unidad unidade unit unite 单位 単位 단위";
+/// Words of a title that states an amount.
+const TOTAL_WORDS: &str = "above balance below each limit maximum minimum over sum summe total totale under";
 /// Words between a factor and its currency.
 const CONNECTORS: &str = "american d de di of s u us usa x";
 
@@ -81,7 +83,7 @@ fn split_tokens(text: &str) -> Vec<Token<'_>> {
 /// Returns the word of the title `text` that gives amounts in `assets` another scale.
 pub(in crate::payment_file) fn find_scale<'a>(text: &'a str, assets: &[AssetRecord]) -> Option<&'a str> {
     let tokens = split_tokens(text);
-    let has_total = tokens.iter().any(|token| is_listed("balance limit sum summe total totale", &token.word.key));
+    let has_total = tokens.iter().any(|token| is_listed(TOTAL_WORDS, &token.word.key));
     let title = Tokens { tokens, assets, has_total };
     (0..title.tokens.len()).find(|index| title.is_scale(*index)).map(|index| title.tokens[index].word.text)
 }
