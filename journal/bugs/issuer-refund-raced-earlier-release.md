@@ -13,8 +13,7 @@ refund's salt, and burns only after that has succeeded. The lock's receipt names
 forgotten the salt, and the time between the two steps needs no bound. It also stops a refund of 0.2.0 that is in flight, which nothing did.
 
 **Cost.** A redemption waits for finality twice, and leaves one more receipt and an empty record in table 5, which is never removed. Its
-offline file has two rows. A refund no longer proves who issues its asset. As in 0.2.0, a redemption by 0.2.0 does not stop a
-refund in flight.
+offline file has two rows. A refund no longer proves who issues its asset.
 
 | also considered | why not |
 |---|---|
@@ -24,5 +23,8 @@ refund in flight.
 
 **Test.** `refund_of_an_issuer_has_the_salt_of_version_0_2`, and the others in `payer/model/redemptions.rs`, of which one races both
 commands on several journals for 400 seeds, online and offline.
+
+**Still open.** A redemption by 0.2.0 sends no lock, and never looks for a refund, so it burns a refunded payment as it always has:
+`known_issue_version_0_2_redeems_without_a_lock`. The shared salt had stopped that for 15 minutes after the refund.
 
 **Wrong guesses.** We had recorded that the three needs exclude each other. That assumed one transaction per command.

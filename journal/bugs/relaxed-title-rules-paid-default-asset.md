@@ -7,4 +7,6 @@
 - **Fix:** Each is narrower: a country counts before brackets, a labelled word counts although it ends in the asset's code, `miles` counts after
   `en` or before `de`, `sats` is no weekday, and a homograph in upper case is exempt only after `by`.
 - **Cost:** A title such as `PREPARED FOR MARK` is refused until the file has an asset column.
+- **Open:** A unit that is also a harmless word or is in no list, as in `Currency: SAT` and `Payroll (sats)`, is part of the
+  [remaining issue](title-with-unlisted-spelling-pays-default-asset.md).
 - **Tests:** `title_whose_unit_resembles_an_ordinary_word_is_refused`. The same tester's [other titles](title-factor-was-ignored.md) needed another rule.

@@ -124,3 +124,18 @@ fn token_refunds_no_payment_that_the_key_file_has_redeemed() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: version 0.2.0 burns a payment whose refund is in flight")]
+fn known_issue_version_0_2_redeems_without_a_lock() {
+    let mut operator = create_issuer();
+    operator.ledger.is_version_2 = true;
+    let (refund, faults) = ([operator.receive_payment()], Faults { update_limit: Some(0), ..Faults::default() });
+    operator.run_payer(&BatchName::Unnamed, &refund, faults).unwrap();
+    operator.pay_with_secret_salts(&format!("redemption {}", TransactionId([0; 32])), &build_request(BURN));
+    assert_ne!(
+        count_payouts(&operator),
+        [1, 1],
+        "known issue: version 0.2.0 burns a payment whose refund is in flight"
+    );
+}
