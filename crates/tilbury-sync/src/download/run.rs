@@ -12,11 +12,12 @@ use super::snapshot::SnapshotDownload;
 use super::survey::Survey;
 use crate::interface::HeldBatches;
 use crate::jobs::Write;
-use crate::requests::HEDGE_DELAY_US;
 use crate::retention::HistoryRetention;
 
 /// Maximum number of peers that one stage asks for blocks or headers.
 const MAX_SOURCE_COUNT: usize = 12;
+/// Maximum number of surveys in one sync. The second replaces plans whose blocks the peers have pruned since the first.
+const MAX_SURVEY_COUNT: usize = 2;
 
 #[derive(Debug)]
 enum Stage {
@@ -33,15 +34,16 @@ pub(crate) struct Run {
     claimants: Vec<NetworkKey>,
     target_height: Height,
     start_height: Height,
-    start_us: u64,
     /// The plans that have not been tried. `None` before the survey has ended.
     plans: Option<VecDeque<Plan>>,
+    survey_count: usize,
+    /// The peers that lacked the next block in the latest survey.
+    lacking_peers: Vec<NetworkKey>,
     stage: Stage,
 }
 
 impl Run {
     pub(crate) fn start(session: &mut Session, claimants: Vec<NetworkKey>, target_height: Height) -> Self {
-        let start_height = session.finalized.height;
         // The clock, unlike a peer's claim, cannot understate the distance.
         let slot_count = session.count_elapsed_slots();
         let stage = if claimants.is_empty() || slot_count > 2 * SNAPSHOT_COST {
@@ -50,21 +52,19 @@ impl Run {
             let sources = select_sources(session, claimants.iter().copied());
             Stage::Blocks(Box::new(BlockDownload::start(session, sources)))
         };
-        Self { claimants, target_height, start_height, start_us: session.time.monotonic_us, plans: None, stage }
+        Self::new(session, claimants, target_height, stage)
+    }
+
+    fn new(session: &Session, claimants: Vec<NetworkKey>, target_height: Height, stage: Stage) -> Self {
+        let start_height = session.finalized.height;
+        let (plans, survey_count, lacking_peers) = Default::default();
+        Self { claimants, target_height, start_height, plans, survey_count, lacking_peers, stage }
     }
 
     /// Starts to download the headers and terms that the store lacks below the finalized block, the recent ones first.
     pub(crate) fn start_backfill(session: &mut Session) -> Self {
-        let height = session.finalized.height;
         let stage = start_backfill(session, HistoryRetention::Recent);
-        Self {
-            claimants: Vec::new(),
-            target_height: height,
-            start_height: height,
-            start_us: session.time.monotonic_us,
-            plans: None,
-            stage,
-        }
+        Self::new(session, Vec::new(), session.finalized.height, stage)
     }
 
     /// Returns whether this is a backfill, which any other sync may interrupt.
@@ -88,6 +88,8 @@ impl Run {
                 Stage::Survey(survey) => {
                     let Some(plans) = survey.advance(session) else { return false };
                     self.plans = Some(plans.into());
+                    self.lacking_peers = survey.list_lacking_peers(session.finalized.height.next());
+                    self.survey_count += 1;
                     self.start_next_plan(session)
                 }
                 Stage::Snapshot(download) => {
@@ -95,28 +97,29 @@ impl Run {
                     let peer = download.get_peer();
                     self.follow_snapshot(session, peer, ending)
                 }
-                Stage::Blocks(download) => match download.advance(session, self.target_height) {
-                    // If one peer has pruned the blocks, the others probably have too, and some may never say so.
-                    None if self.plans.is_none()
-                        && !download.has_headers()
-                        && session.requests.has_lacking_source()
-                        && session.wait_until(self.start_us + HEDGE_DELAY_US) =>
-                    {
-                        Some(Stage::Survey(Survey::start(session, &self.claimants)))
-                    }
-                    None if self.plans.is_some() || !download.is_pruning_likely(session) => return false,
-                    // The peers have pruned the blocks meanwhile, so another sync would look for them in vain.
-                    None | Some(Ending::Interrupted) if self.plans.is_none() => {
-                        Some(Stage::Survey(Survey::start(session, &self.claimants)))
-                    }
-                    Some(Ending::Abandoned | Ending::Interrupted) if session.finalized.height == self.start_height => {
-                        match self.plans {
-                            None => Some(Stage::Survey(Survey::start(session, &self.claimants))),
-                            Some(_) => self.start_next_plan(session),
+                Stage::Blocks(download) => {
+                    let ending = download.advance(session, self.target_height);
+                    let has_imported = session.finalized.height > self.start_height;
+                    let is_pruning_likely = match ending {
+                        // If one peer has pruned the blocks, the others probably have too, and some may never say so.
+                        None if self.plans.is_none() && !download.has_headers() => {
+                            session.requests.has_lacking_source()
                         }
+                        None => download.is_pruning_likely(session),
+                        Some(Ending::Interrupted) => true,
+                        // Otherwise the download has reached the tip, and the claimed height was false.
+                        Some(Ending::Abandoned) => self.plans.is_some() || !has_imported,
+                        Some(Ending::Complete | Ending::Overtaken(_)) => false,
+                    };
+                    match ending {
+                        _ if is_pruning_likely && self.survey_count < MAX_SURVEY_COUNT => {
+                            Some(Stage::Survey(Survey::start(session, &self.claimants)))
+                        }
+                        None => return false,
+                        Some(Ending::Abandoned | Ending::Interrupted) if !has_imported => self.start_next_plan(session),
+                        Some(_) => None,
                     }
-                    _ => None,
-                },
+                }
                 Stage::Backfill(download, retention) => match download.get_ending() {
                     None => return false,
                     Some(Ending::Complete) if *retention != session.config.get_history_retention() => {
@@ -161,7 +164,12 @@ impl Run {
         let sources = self.select_sources(session, plan.peer);
         Some(match plan.snapshot_height {
             Some(height) => Stage::Snapshot(SnapshotDownload::start(session, (plan.peer, height), sources)),
-            None => Stage::Blocks(Box::new(BlockDownload::start(session, sources))),
+            None => {
+                let download = BlockDownload::start(session, sources);
+                let now_us = session.time.monotonic_us;
+                self.lacking_peers.iter().for_each(|peer| session.requests.demote_source(*peer, now_us));
+                Stage::Blocks(Box::new(download))
+            }
         })
     }
 

@@ -69,6 +69,13 @@ impl Survey {
         }
     }
 
+    /// Returns the peers that have said that they do not hold the block at `height`.
+    pub(super) fn list_lacking_peers(&self, height: Height) -> Vec<NetworkKey> {
+        let lacks_block =
+            |inventory: &Inventory| !(inventory.first_height..=inventory.finalized_height).contains(&height);
+        self.inventories.iter().filter(|(_, inventory)| lacks_block(inventory)).map(|(peer, _)| *peer).collect()
+    }
+
     /// Returns the plans, the best first, once the survey is over.
     pub(super) fn advance(&mut self, session: &mut Session) -> Option<Vec<Plan>> {
         let is_open = !session.wait_until(self.start_us + PEER_CONNECTION_TIME_US);
@@ -98,7 +105,8 @@ impl Survey {
             return None;
         }
         // The plan that skips the fewest blocks has the oldest snapshot, which its peer may have pruned during the wait.
-        if !self.is_repeated && plans.first().is_some_and(|plan| plan.skipped_count > 0) {
+        let has_waited = session.time.monotonic_us >= self.start_us + HEDGE_DELAY_US;
+        if has_waited && !self.is_repeated && plans.first().is_some_and(|plan| plan.skipped_count > 0) {
             *self = Self { is_repeated: true, ..Self::start(session, &self.peers) };
             return self.advance(session);
         }

@@ -184,6 +184,23 @@ fn blocks_that_every_peer_prunes_during_their_download_cost_few_round_trips() {
     assert_eq!((cluster.wait_for_end(), &cluster.snapshot_heights), (vec![], &vec![30]));
 }
 
+fn count_range_requests(cluster: &Cluster) -> usize {
+    let requests = cluster.peers.iter().flat_map(|peer| &peer.requests);
+    requests.filter(|request| matches!(request, Request::Range { .. })).count()
+}
+
+#[test]
+fn blocks_that_their_last_holder_prunes_after_the_survey_are_requested_from_no_other_peer() {
+    let (node, chain) = build_chains(&[30]);
+    let pruned = chain.prune_blocks(30);
+    let mut cluster = build_cluster(&node, &[[&pruned; 11].as_slice(), &[&chain]].concat(), 100, false);
+    cluster.start_sync();
+    cluster.run_until(|cluster| cluster.peers[11].sent_size > 0);
+    cluster.peers[11].chain = pruned.clone();
+    assert_eq!((cluster.wait_for_end(), &cluster.snapshot_heights), (vec![], &vec![30]));
+    assert_eq!(count_range_requests(&cluster), 2, "one before the survey, and one to the last holder");
+}
+
 #[test]
 fn majority_of_false_heights_does_not_make_a_gateway_skip_blocks() {
     let (node, chain) = build_chains(&[400]);
