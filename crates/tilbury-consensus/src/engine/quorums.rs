@@ -121,8 +121,8 @@ impl Consensus {
             let (progress, tree) = (self.get_progress(), &self.tree);
             let Some(quorum) = self.pending.take_ready(|claim| Readiness::new(claim, &progress, tree)) else { return };
             self.retransmitter.record_quorum(self.time.monotonic_us, quorum.claim);
-            let decided = self.votes.get_decided();
-            match quorum.claim {
+            let (decided, claim) = (self.votes.get_decided(), quorum.claim);
+            match claim {
                 Claim::Certificate(_) => self.finish_round(quorum),
                 Claim::Decision(_) => self.votes.record_decision(&self.tree, quorum),
                 Claim::Attestation(_) => self.apply_attestation(quorum),
@@ -132,8 +132,10 @@ impl Consensus {
                     base_round.record_justification(quorum);
                 }
             }
-            if self.votes.get_decided() != decided {
-                self.rounds.reset_age();
+            match claim {
+                _ if self.votes.get_decided() == decided => {}
+                Claim::Decision(lock) => self.rounds.count_age_from(RoundId::from_statement(&lock)),
+                _ => self.rounds.reset_age(),
             }
         }
     }

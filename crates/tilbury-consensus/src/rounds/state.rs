@@ -120,6 +120,12 @@ impl Rounds {
         self.age = 0;
     }
 
+    /// The same, for a decision of `round`. Counting from that round, and not from the decision's arrival, gives all nodes
+    /// the same kind of next round.
+    pub(crate) fn count_age_from(&mut self, round: RoundId) {
+        self.age = if round.term == self.id.term { self.id.round.0.saturating_sub(round.next().round.0) } else { 0 };
+    }
+
     pub(crate) fn get_id(&self) -> RoundId {
         self.id
     }

@@ -460,3 +460,14 @@ fn an_acked_repeat_is_sent_again_once_its_round_is_overdue() {
         assert_eq!(node.list_messages_to(3).contains(&Message::Proposal(Box::new(repeat.clone()))), is_sent);
     }
 }
+
+#[test]
+fn a_decision_that_arrives_a_round_late_leaves_the_next_round_a_fallback_round() {
+    let (mut node, block) = (start_first_round(0), build_first_block(1));
+    node.serve_blocks(std::slice::from_ref(&block));
+    (1..=2).for_each(|round| node.send_quorum(block.to_certificate(round)));
+    node.send_quorum(block.to_decision(1));
+    node.send_quorum(block.to_certificate(3));
+    let status = node.get_status();
+    assert_eq!((status.round.round, status.counters.fallback_round_count), (Round(4), 2));
+}
