@@ -199,10 +199,12 @@ impl Peers {
     /// Returns whether a quorum of the set of `term` lists `vote_key` as late. Each list refers to the set of its
     /// sender's round, so a slow node keeps yielding during a handoff.
     pub(crate) fn is_listed_by_quorum(&self, now_us: u64, terms: &Terms, term: Term, vote_key: BlsPublicKey) -> bool {
+        let find_seat = |term| terms.find_set(term)?.find_seat(Some(vote_key));
+        let seat = find_seat(term);
         let is_listing = |(_, status): &(u64, PeerStatus)| {
-            let find_seat = || terms.find_set(status.progress.round.term)?.find_seat(Some(vote_key));
-            status.late_seats.iter().next().is_some()
-                && find_seat().is_some_and(|seat| status.late_seats.contains(seat))
+            let status_term = status.progress.round.term;
+            let seat = if status_term == term { seat } else { find_seat(status_term) };
+            seat.is_some_and(|seat| status.late_seats.contains(seat))
         };
         let set = terms.get_set(term);
         let seats = self.select_seats(now_us, set, |peer| peer.status.as_ref().is_some_and(is_listing));

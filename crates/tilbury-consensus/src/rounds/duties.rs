@@ -84,9 +84,9 @@ pub(crate) fn list_contending_blocks(rounds: &Rounds, view: &RoundView<'_>) -> V
     for &seat in rounds.get_order().iter().filter(|seat| !rounds.is_removed(view.tree, **seat)) {
         let block = rounds.iterate_seat_proposals(rounds.get_id(), seat).next().map(|proposal| proposal.content.block);
         blocks.extend(block);
-        earlier_count += u64::from(Some(seat) != view.set.own_seat && planner.find_silence_time_us(seat).is_some());
-        if earlier_count.min(MAX_ACK_DELAY) > max_earlier_count || block.is_some_and(|block| planner.is_accepted(block))
-        {
+        let is_counted = earlier_count < MAX_ACK_DELAY && Some(seat) != view.set.own_seat;
+        earlier_count += u64::from(is_counted && planner.find_silence_time_us(seat).is_some());
+        if earlier_count > max_earlier_count || block.is_some_and(|block| planner.is_accepted(block)) {
             break;
         }
     }

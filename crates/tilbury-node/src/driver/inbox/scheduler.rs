@@ -1,7 +1,7 @@
 //! Shares the driver's time, so that peers starve nothing, however many of them send.
 //!
-//! The events of *reserved* peers (seeds, seats and candidates) come first, up to a share of the time for each. The other
-//! lanes share the remaining time equally, and the peers of a lane take turns.
+//! The events of *reserved* peers (seeds, seats and candidates) come first, up to a share of the time for each and for
+//! all. The other lanes share the remaining time equally, and the peers of a lane take turns.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -14,6 +14,8 @@ const MAX_COST: Duration = Duration::from_millis(20);
 /// A reserved peer's events come first for at most this fraction of the time, after a burst of [`PRIORITY_BURST`].
 const PRIORITY_SHARE_DIVISOR: u32 = 40;
 const PRIORITY_BURST: Duration = Duration::from_millis(50);
+/// While a lane waits, all such events get this many times the time of the lanes, after the same burst.
+const PRIORITY_WEIGHT: u32 = 3;
 
 /// The lanes of peers have the index `kind`, or `kind + 2` for a reserved peer's gossip and sync.
 const PEER_LANE_COUNT: usize = 5;
@@ -33,6 +35,9 @@ pub(super) enum Selection<T> {
     Peer(T),
     Client,
 }
+
+/// An input with the number of selections before its arrival.
+type Numbered<T> = (u64, T);
 
 struct RoundRobinQueue<T> {
     /// None is empty.
@@ -60,12 +65,15 @@ impl<T> RoundRobinQueue<T> {
 
 /// Each peer's receive permits bound its inputs here.
 pub(super) struct Scheduler<T> {
+    selection_count: u64,
     /// The events that are in no lane yet, each with its sender and whether that is reserved.
-    new_events: VecDeque<(NetworkKey, bool, T)>,
+    new_events: VecDeque<(NetworkKey, bool, Numbered<T>)>,
+    /// The time by which reserved peers' events have exceeded their common share.
+    priority_excess: Duration,
     /// The time at which each reserved peer's share has covered the cost of its events.
     priority_end_times: HashMap<NetworkKey, Instant>,
     selected_reserved_peer: Option<NetworkKey>,
-    lanes: [RoundRobinQueue<T>; PEER_LANE_COUNT],
+    lanes: [RoundRobinQueue<Numbered<T>>; PEER_LANE_COUNT],
     /// The time that each lane has used. An idle lane saves none for later.
     used_times: [Duration; PEER_LANE_COUNT + 1],
     selected_lane: Option<usize>,
@@ -75,7 +83,9 @@ impl<T> Scheduler<T> {
     pub(super) fn new() -> Self {
         let lanes = std::array::from_fn(|_| RoundRobinQueue { queues: HashMap::new(), order: VecDeque::new() });
         Self {
+            selection_count: 0,
             new_events: VecDeque::new(),
+            priority_excess: Duration::ZERO,
             priority_end_times: HashMap::new(),
             selected_reserved_peer: None,
             lanes,
@@ -85,6 +95,7 @@ impl<T> Scheduler<T> {
     }
 
     pub(super) fn push_input(&mut self, peer: NetworkKey, is_reserved: bool, kind: InputKind, input: T) {
+        let input = (self.selection_count, input);
         match kind {
             InputKind::Event => self.new_events.push_back((peer, is_reserved, input)),
             _ => self.lanes[kind as usize + 2 * usize::from(is_reserved)].push_input(peer, input),
@@ -93,24 +104,52 @@ impl<T> Scheduler<T> {
 
     /// Returns the next input. The caller reports its cost to [`Self::record_cost`].
     pub(super) fn select_input(&mut self, has_client_request: bool) -> Option<Selection<T>> {
+        self.selection_count += 1;
+        if self.priority_excess > PRIORITY_BURST {
+            match self.select_lane_input(has_client_request) {
+                None => self.priority_excess = Duration::ZERO,
+                selection => return selection,
+            }
+        }
+        self.select_priority_event().or_else(|| {
+            self.priority_excess = Duration::ZERO;
+            self.select_lane_input(has_client_request)
+        })
+    }
+
+    /// Returns the first event that has priority, and moves those before it to their lane.
+    fn select_priority_event(&mut self) -> Option<Selection<T>> {
         let max_end_time = Instant::now() + PRIORITY_BURST * PRIORITY_SHARE_DIVISOR;
         while let Some((peer, is_reserved, event)) = self.new_events.pop_front() {
             let has_share = is_reserved && self.priority_end_times.get(&peer).is_none_or(|time| *time <= max_end_time);
             // A peer's events keep their order.
             if has_share && !self.lanes[EVENT_LANE].queues.contains_key(&peer) {
                 self.selected_reserved_peer = Some(peer);
-                return Some(Selection::Peer(event));
+                return Some(Selection::Peer(event.1));
             }
             self.lanes[EVENT_LANE].push_input(peer, event);
         }
+        None
+    }
+
+    fn select_lane_input(&mut self, has_client_request: bool) -> Option<Selection<T>> {
         let is_ready = |index: &usize| self.lanes.get(*index).map_or(has_client_request, |lane| !lane.order.is_empty());
         let index = (0..=CLIENT_LANE).filter(is_ready).min_by_key(|index| self.used_times[*index])?;
         self.used_times = self.used_times.map(|time| time.max(self.used_times[index]));
         self.selected_lane = Some(index);
         let Some(lane) = self.lanes.get_mut(index) else { return Some(Selection::Client) };
         let peer = lane.order[0];
+        let (number, _) = lane.queues[&peer][0];
         lane.order.rotate_left(1);
-        self.lanes[EVENT_LANE].pop_input(peer).or_else(|| self.lanes[index].pop_input(peer)).map(Selection::Peer)
+        let event = self.lanes[EVENT_LANE].pop_input(peer).or_else(|| self.take_earlier_event(peer, number));
+        event.or_else(|| self.lanes[index].pop_input(peer)).map(|(_, input)| Selection::Peer(input))
+    }
+
+    /// Removes the first new event of `peer`, unless it arrived after the input with `number`.
+    fn take_earlier_event(&mut self, peer: NetworkKey, number: u64) -> Option<Numbered<T>> {
+        let mut earlier_events = self.new_events.iter().take_while(|(_, _, event)| event.0 <= number);
+        let index = earlier_events.position(|(sender, ..)| *sender == peer)?;
+        self.new_events.remove(index).map(|(_, _, event)| event)
     }
 
     pub(super) fn record_cost(&mut self, cost: Duration) {
@@ -121,9 +160,11 @@ impl<T> Scheduler<T> {
             }
             let end_time = self.priority_end_times.entry(peer).or_insert(now);
             *end_time = now.max(*end_time) + cost.min(MAX_COST) * PRIORITY_SHARE_DIVISOR;
+            self.priority_excess += cost.min(MAX_COST);
         }
         if let Some(index) = self.selected_lane.take() {
             self.used_times[index] += cost.min(MAX_COST);
+            self.priority_excess = self.priority_excess.saturating_sub(cost.min(MAX_COST) * PRIORITY_WEIGHT);
         }
     }
 }

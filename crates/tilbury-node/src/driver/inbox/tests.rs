@@ -106,3 +106,25 @@ fn flood_of_one_seat_delays_other_seats_batches_and_clients_only_by_its_burst() 
         assert!(selections.contains(&expected), "{expected:?}");
     }
 }
+
+/// Each of the 400 seats stays within its own share, and the events arrive as fast as they are handled.
+#[test]
+fn lasting_backlog_of_many_seats_leaves_the_lanes_a_quarter_of_the_time() {
+    let mut scheduler = Scheduler::new();
+    for (index, kind, name) in [(0, InputKind::Sync, "block"), (1, InputKind::Gossip, "batch")] {
+        (0..1000).for_each(|_| scheduler.push_input(NetworkKey([index; 32]), true, kind, name));
+    }
+    let mut seats = Vec::from_iter((0..400).map(get_key)).into_iter().cycle();
+    seats.by_ref().take(400).for_each(|seat| scheduler.push_input(seat, true, InputKind::Event, "status"));
+    scheduler.push_input(NetworkKey([0; 32]), true, InputKind::Event, "session");
+    let selections = [(); 1251].map(|()| {
+        scheduler.push_input(seats.next().unwrap(), true, InputKind::Event, "status");
+        let selection = scheduler.select_input(true).unwrap();
+        scheduler.record_cost(Duration::from_millis(1));
+        selection
+    });
+    let [session, block, batch, status] = ["session", "block", "batch", "status"].map(Selection::Peer);
+    assert_eq!(selections.iter().find(|it| [&session, &block].contains(it)), Some(&session));
+    let count_selections = |selection| selections.iter().filter(|it| **it == selection).count();
+    assert_eq!([block, batch, Selection::Client, status].map(count_selections), [99, 100, 100, 951]);
+}
