@@ -25,4 +25,4 @@
 
 `catch_up_leaves_a_gateway_whose_pages_are_short_and_slow` counted all requests to the slow gateway. Under load the second gateway
 can exceed the short timeout too, and the client then rightly returns. Counting only the requests before the failover let a client pass
-that returns at once. The test now allows a return only after that timeout.
+that returns at once. The test now requires a whole timeout between two attempts at the slow gateway.

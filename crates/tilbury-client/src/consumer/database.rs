@@ -8,6 +8,7 @@ use tilbury_files::FileLock;
 use tilbury_light::{LightClient, Settings};
 use tilbury_types::{Address, Lane};
 
+use super::audit_record::AuditRecord;
 use super::effects::{check_checksum, record_unknown_acceptances};
 use super::identity::record_identity;
 use super::marker::{Markers, NewerMarker, Progress};
@@ -121,11 +122,14 @@ impl ConsumerDatabase {
         let directory_bytes = directory.as_ref().map(|directory| directory.as_os_str().as_bytes());
         transaction.execute("UPDATE consumer SET marker_directory = ?", [directory_bytes])?;
         database.markers = Markers::locate(&transaction, path)?;
-        // A database that is no copy may list old payments again, if its operator asks for that.
-        let has_history = database.read_origin()? == Origin::Confirmed || ranges::read_next_sequence(&transaction)? > 1;
+        // Only a database without a history may list old payments again, if its operator asks for that.
+        let has_history = is_copy
+            || ranges::read_next_sequence(&transaction)? > 1
+            || AuditRecord::read(&transaction)?.block_time_ms > 0;
+        let is_confirmed = database.read_origin()? == Origin::Confirmed;
         let has_own_marker = previous_marker.is_some() || database.markers.find_newer_marker(&transaction)?.is_some();
-        if setup.first_sequence.map_or((is_copy || has_history) && !has_own_marker, |_| is_copy) {
-            database.markers.check_other_databases(&transaction, setup.first_sequence.unwrap_or(0))?;
+        if setup.first_sequence.map_or((has_history || is_confirmed) && !has_own_marker, |_| has_history) {
+            database.markers.check_other_databases(&transaction, setup.first_sequence.unwrap_or(0), false)?;
         }
         database.markers.compare_other_databases(&transaction)?;
         let newer_markers = previous_marker.into_iter().chain(database.markers.find_newer_marker(&transaction)?);

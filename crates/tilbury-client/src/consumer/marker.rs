@@ -195,11 +195,18 @@ impl Markers {
         Ok(())
     }
 
-    /// Fails if a database at another path has processed the next payment of `database`, and the payment `first_sequence`.
-    pub(super) fn check_other_databases(&self, database: &Connection, first_sequence: u64) -> Result<(), StorageError> {
+    /// Fails if a database at another path has reached the payment `first_sequence`, and has processed a payment that
+    /// `database` lacks. If it `counts_revision`, an invoice that only the other has ended suffices.
+    pub(super) fn check_other_databases(
+        &self,
+        database: &Connection,
+        first_sequence: u64,
+        counts_revision: bool,
+    ) -> Result<(), StorageError> {
         let stored = Progress::read(database)?;
+        let stored = Progress { revision: if counts_revision { stored.revision } else { u64::MAX }, ..stored };
         match self.list_further_databases(&stored).into_iter().max() {
-            Some((progress, path)) if progress.next_sequence > stored.next_sequence.max(first_sequence) => {
+            Some((progress, path)) if progress.next_sequence >= stored.next_sequence.max(first_sequence + 1) => {
                 let processed_next_sequence = progress.next_sequence;
                 Err(NewerMarker { path, progress: Progress { gaps: None, ..progress }, processed_next_sequence }
                     .into_error())

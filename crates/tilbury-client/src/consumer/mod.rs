@@ -302,6 +302,7 @@ impl<H: PaymentHandler> Consumer<H> {
             write_confirmed_client(&self.recorder.database.connection, Some(confirmed_client))?;
             self.confirmed_term = confirmed_client.get_term();
         }
+        self.recorder.has_pending_heads = self.head_requests.as_ref().is_some_and(|requests| !requests.is_empty());
         self.recorder.commit_events(events, self.subscription.get_light_client(), self.subscription.get_next_sequence())
     }
 

@@ -36,6 +36,8 @@ pub(super) struct Recorder<H> {
     undated_start: Option<FirstStart>,
     /// See [`Start::compute_min_audit_height`]. `None` before the first audit.
     min_audit_height: Option<Height>,
+    /// Whether a gateway has yet to answer the request that dates the first start. No audit confirms the position meanwhile.
+    pub(super) has_pending_heads: bool,
     clock: ChainClock,
     /// The payments that this process may apply. The subscription can yield others before and after them.
     window: Range,
@@ -66,6 +68,7 @@ impl<H: PaymentHandler> Recorder<H> {
             unproven_start: Some(start),
             undated_start: undated_start.filter(|_| Guard::OldPayment.is_enabled() && Guard::ChainTime.is_enabled()),
             min_audit_height: None,
+            has_pending_heads: false,
             clock,
             window: next_sequence..=u64::MAX,
         };
@@ -203,6 +206,7 @@ impl<H: PaymentHandler> Recorder<H> {
             }
             if let Some(start) = unproven_start
                 && (self.check_start(start, &event.kind)? || (is_old && is_current && self.is_unused(start)?))
+                && !(audit.is_some() && self.has_pending_heads)
             {
                 unproven_start = None;
                 self.database.pending_skip.as_ref().map_or(Ok(()), |range| self.database.skip_to(range))?;

@@ -76,7 +76,7 @@ pub(super) type HeadRequests = FuturesUnordered<BoxFuture<'static, QueryClient>>
 pub(super) fn request_heads(client: &QueryClient) -> HeadRequests {
     let request_head = |mut copy: QueryClient| async move {
         // The state of `copy` has any conflict.
-        let _ = copy.catch_up().await;
+        let _ = tokio::time::timeout(copy.get_response_timeout(), copy.catch_up()).await;
         copy
     };
     let indices = 0..client.get_pool().get_gateways().len();

@@ -11,7 +11,6 @@ use super::effects::record_unknown_acceptances;
 use super::identity::{is_copy, record_identity};
 use super::marker::Markers;
 use super::operator_keys::{find_replaced_key, record_replaced_key};
-use super::ranges::read_first_unprocessed_sequence;
 use super::schema::{
     FORMAT, complete_version_3, read_light_client, read_version, write_confirmed_client, write_light_client,
 };
@@ -36,7 +35,8 @@ pub(crate) fn commit_shared_write<T>(
     transaction.execute(update, [default_marker_directory.map(|directory| directory.as_os_str().as_bytes())])?;
     let markers = Markers::locate(&transaction, path)?;
     markers.check_database(&transaction)?;
-    markers.check_other_databases(&transaction, read_first_unprocessed_sequence(&transaction)?)?;
+    let first_sequence = transaction.query_row("SELECT pending_first_sequence FROM consumer", [], |row| row.get(0))?;
+    markers.check_other_databases(&transaction, first_sequence, true)?;
     markers.compare_other_databases(&transaction)?;
     record_identity(&transaction, path)?;
     let result = write(&transaction)?;

@@ -375,7 +375,7 @@ impl QueryClient {
         Ok(())
     }
 
-    fn get_response_timeout(&self) -> Duration {
+    pub(crate) fn get_response_timeout(&self) -> Duration {
         self.selector.scale_timeout(self.config.response_timeout)
     }
 

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tilbury_client::{
     ClientError, GatewayPool, QueryClient, QueryConfig, StateFile, StateStore, get_unix_time_ms, open_state_store,
     read_light_client, write_file_atomically,
@@ -67,7 +67,8 @@ fn pin_operator_key(path: &Path, genesis: &Genesis, key: Address) -> anyhow::Res
     if settings.operator_key == Some(key) || get_replacement_marker_path(path, key).exists() {
         return Ok(());
     }
-    if let Some(replaced_key) = settings.operator_key {
+    let replaced_key = settings.operator_key.unwrap_or(genesis.authority);
+    if replaced_key != key {
         write_file_atomically(&get_replacement_marker_path(path, replaced_key), &[])?;
     }
     Ok(store.save_light_client(&stored.with_settings(Settings { operator_key: Some(key), ..settings }))?)
@@ -89,8 +90,8 @@ impl TrustArguments {
             if marker_path.exists() {
                 operator = None;
                 warning = Some(format!(
-                    "--operator {key} is ignored, because another key has replaced it. Remove the flag, or delete {} to pin \
-                     that key again",
+                    "--operator {key} is not used, because another command has replaced that key. If it is still the \
+                     operator's, delete {} and pass it again",
                     marker_path.display()
                 ));
             } else if let Err(error) = pin_operator_key(path, genesis, key) {
@@ -108,6 +109,8 @@ impl TrustArguments {
             let settings = *light_client.get_settings();
             let operator_key = operator.or(settings.operator_key).unwrap_or(genesis.authority);
             if let Err(VerifyError::Expired { .. }) = light_client.check_usable(get_unix_time_ms()) {
+                // Either key can be the one that has leaked.
+                ensure!(operator == self.operator, "the state needs a checkpoint, and {}", warning.unwrap_or_default());
                 // The first request of a client whose genesis block has expired fetches the operator's checkpoint.
                 light_client = LightClient::from_genesis(genesis)?;
             }

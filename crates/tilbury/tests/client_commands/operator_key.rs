@@ -1,6 +1,11 @@
 //! The operator key of the default trusted state.
 
+use tilbury_light::test_chain::{Churn, TestChain};
+use tilbury_types::ChainParameters;
+use tilbury_types::fixtures::derive_account_key;
+
 use crate::sender::Sender;
+use crate::workspace::Workspace;
 
 #[test]
 fn default_state_ignores_a_replaced_operator_key() {
@@ -23,4 +28,16 @@ fn default_state_ignores_a_replaced_operator_key() {
     assert_eq!(pin_key(old_key), *new_key);
     std::fs::remove_file(path.with_extension(format!("{old_key}.replaced"))).unwrap();
     assert_eq!(pin_key(old_key), *old_key);
+}
+
+#[test]
+fn expired_state_imports_no_checkpoint_of_another_key_than_the_named_one() {
+    let (workspace, key) = (Workspace::create(), derive_account_key(1).get_address());
+    let genesis = TestChain::new(ChainParameters::new(1_000_000_000_000, 4), Churn::Pool).get_genesis().clone();
+    workspace.write_file("genesis.json", serde_json::to_vec(&genesis).unwrap());
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let command = format!("balance --genesis genesis.json --gateway http://{} {key}", listener.local_addr().unwrap());
+    workspace.run_failing_command(&format!("{command} --operator {key}"));
+    let error = workspace.run_failing_command(&format!("{command} --operator {}", genesis.authority));
+    assert!(error.starts_with("the state needs a checkpoint, and --operator"), "{error}");
 }

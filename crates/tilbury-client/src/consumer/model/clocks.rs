@@ -230,6 +230,18 @@ fn current_block_in_the_first_run_dates_it_for_a_restart_with_a_corrected_clock(
     [1, 2].into_iter().for_each(check_current_block_after_lagging_audits);
 }
 
+#[test]
+fn no_audit_confirms_a_first_start_before_every_gateway_has_answered() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    set_clock(&chain, 0);
+    let mut process = Process::start(&chain, &directory.path().join("till.db"), None).unwrap();
+    for has_pending_heads in [true, false] {
+        process.recorder.has_pending_heads = has_pending_heads;
+        (0..3).for_each(|_| audit_later_block(&mut process, &mut chain, 0));
+        assert_eq!(process.recorder.is_position_proven(), !has_pending_heads);
+    }
+}
+
 /// The second audit confirms the position.
 fn check_current_block_after_lagging_audits(audit_count: usize) {
     let (mut chain, directory) = (Chain::new(), super::create_directory());

@@ -311,12 +311,15 @@ async fn backup_at_a_new_path_is_refused_below_the_marker_of_its_original() {
         let setup = ConsumerSetup { first_sequence, ..build_setup(&chain) };
         ConsumerDatabase::open_with_marker_directory::<Terminal>(path, &setup, Some(directory.path()))
     };
-    drop(open_till(&path, Some(1)).unwrap());
+    chain.append_blocks(3);
+    run_consumer(open_till(&path, Some(1)).unwrap(), &chain, Terminal::default()).await.unwrap();
     Checkout::open(&path).unwrap().open_invoice(&invoice, None).unwrap();
     fs::copy(&path, &copy_path).unwrap();
     chain.execute_transfers([build_transfer(5, "A")]);
     assert_eq!(run_consumer(open_till(&path, None).unwrap(), &chain, Terminal::default()).await.unwrap(), [1]);
     let checkout = Checkout::open(&copy_path).unwrap();
+    // As `light sync` does, this binds the copy to its file.
+    open_state_store(&copy_path).unwrap().save_light_client(&read_light_client(&path).unwrap()).unwrap();
     for error in [
         checkout.cancel_invoice(&invoice.reference).err(),
         open_till(&copy_path, None).err(),
@@ -346,6 +349,34 @@ async fn known_issue_invoice_of_a_skipped_payment_is_released_once() {
         [(2, "invoice_already_paid")],
         "known issue: an invoice that a skipped payment has paid releases its goods again"
     );
+}
+
+#[tokio::test]
+async fn backup_at_a_new_path_is_refused_if_its_original_has_filled_a_gap_or_ended_an_invoice() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let ([path, copy_path], invoice) =
+        (["till.db", "copy.db"].map(|name| directory.path().join(name)), build_invoice("A", 5));
+    let open_till = |path, first_sequence| {
+        let setup = ConsumerSetup { first_sequence, ..build_setup(&chain) };
+        ConsumerDatabase::open_with_marker_directory::<Terminal>(path, &setup, Some(directory.path()))
+    };
+    let assert_outdated = |error: Option<StorageError>| {
+        assert!(error.as_ref().is_some_and(|error| error.to_string().contains("it is at least 2")), "{error:?}");
+    };
+    chain.execute_transfers([build_transfer(6, "A")]);
+    run_consumer(open_till(&path, Some(1)).unwrap(), &chain, Terminal::default()).await.unwrap();
+    Checkout::open(&path).unwrap().open_invoice(&invoice, None).unwrap();
+    fs::copy(&path, &copy_path).unwrap();
+    Checkout::open(&path).unwrap().cancel_invoice(&invoice.reference).unwrap();
+    assert_outdated(Checkout::open(&copy_path).unwrap().cancel_invoice(&invoice.reference).err());
+
+    let script =
+        "DELETE FROM payments; INSERT INTO gaps VALUES (1, 1, 'missing'); UPDATE consumer_effects SET checksum = 0";
+    Connection::open(&copy_path).unwrap().execute_batch(script).unwrap();
+    [None, Some(1)].into_iter().for_each(|first_sequence| assert_outdated(open_till(&copy_path, first_sequence).err()));
+    let database = open_till(&copy_path, Some(2)).unwrap();
+    assert_eq!(run_consumer(database, &chain, Terminal::default()).await.unwrap(), [0; 0]);
+    Checkout::open(&copy_path).unwrap().open_invoice(&build_invoice("B", 5), None).unwrap();
 }
 
 #[tokio::test]
