@@ -29,7 +29,8 @@ shared cores, that target is itself saturation. Rounds then time out, and up to 
 falls with the driver's delay was not built: the small cluster is at the minimum of 4,096 already, so it cannot validate one.
 
 **Cost:** Two system calls more per input of the driver, and one dependency. The receipt writer competes with pushes. Neither was measured
-at high rates.
+at high rates. A block of 100,000 transfers on 3 busy cores executes in a median of 40, 49 and 48 ms, against 69, 47 and 47 ms before,
+alternately.
 
 **Tests:** `worker_threads_wait_for_jobs_without_yielding_their_time_slices`,
 `seat_overtakes_the_backlog_of_an_unknown_peer_although_the_driver_is_descheduled` and
