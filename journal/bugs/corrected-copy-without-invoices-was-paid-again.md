@@ -11,8 +11,8 @@ recipient alone would refuse every small file to a known recipient. Such matches
 **Fix.** `payer/corrected_copies.rs` counts them at a threshold of their own. It pairs rows and payments one to one, and refuses a file without
 `--batch` if the pairs are most rows of the *larger* batch. A bonus for half of the staff is paid, and so is a file after a single payment.
 
-**Cost.** Two ordinary files cannot be told from such a copy, and now need `--batch`: the next period's wages without references, and the second
-half of a list whose rows share an amount and a reference. Without the journal, all earlier payments count as one batch. We accept that,
+**Cost.** The next period's wages without references cannot be told from such a copy, and now need `--batch`.
+Without the journal, all earlier payments count as one batch. We accept that,
 because the refusal sends nothing and names the option, and one unchanged row has always stopped such a file.
 
 **Test.** `corrected_copy_without_matching_invoices_is_refused_until_it_is_named`,
@@ -22,3 +22,6 @@ because the refusal sends nothing and names the option, and one unchanged row ha
 `--batch`, paid its first rows again. A file that has sent a row is now exempt, and the error names `--allow-repeat`:
 `file_without_references_that_is_extended_in_place_is_no_copy`. A batch's size also
 [counted superseded rows](extended-copy-of-corrected-file-was-paid-again.md).
+
+**Still open.** Rows with one amount and reference whose recipients have all changed: `known_issue_corrected_copy_with_only_new_recipients_is_paid`.
+We first counted them too, and undid that: it refused the second of two departments' payrolls, which is the same input. No recipient is paid twice.

@@ -6,9 +6,9 @@
 
 **Cause.** A signer that cannot test the key file's salts compared only transfers for edits.
 
-**Fix.** On the same machine, it [adopts the batch from the key file's journal](token-ignored-linked-journal-for-paid-rows.md). Elsewhere, a named
-mint or burn stops at such a receipt of the same kind and asset. Deposits and redemptions have their own comparisons.
+**Fix.** On the same machine, it [adopts the batch from the key file's journal](token-ignored-linked-journal-for-paid-rows.md).
 
-**Cost.** One `--allow-repeat` for the first named mint, and one for the first named burn, without the key file's journal.
+**Still open.** On another machine, nothing tells that receipt from any other mint. We built a stop at every foreign mint or burn of the asset, and
+undid it: a model tester showed that it refuses every offline mint that another machine submits.
 
-**Test.** `token_stops_once_at_a_mint_or_burn_of_the_key_file_with_another_amount`.
+**Test.** `known_issue_edited_mint_executes_without_the_journal_of_the_key_file`, whose first assertion is the fixed case.

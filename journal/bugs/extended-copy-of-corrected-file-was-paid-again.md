@@ -13,3 +13,6 @@ unless its name was a path.
 **Cost.** A file without `--batch` is also refused if one row matches a single payment that had `--batch`.
 
 **Test.** `extended_copy_of_a_corrected_or_one_row_batch_is_refused`.
+
+**A model tester of the fix found more.** It also refused a file that was extended in place, and advised a new name, which pays its first rows again.
+Such a file is now exempt, and never gets that advice: `extended_file_is_no_copy_of_a_named_single_payment`.

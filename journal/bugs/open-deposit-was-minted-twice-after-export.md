@@ -13,3 +13,5 @@ transfer. It still needs that confirmation, because a client cannot prove which 
 **Cost.** If the export precedes the mint, the issuer runs `issuer mint` first.
 
 **Test.** `deposit_that_is_open_at_an_export_is_minted_once`.
+
+**A model tester of the fix found more.** A mint without a result in the old journal was minted again. It now counts like a proven one.

@@ -27,3 +27,6 @@ asset of the chain, the legal form must follow it directly.
 **Rejected fixes.** Refusing every unknown word beside a currency needs no list, but refuses `Acme USD disbursements`.
 
 **Wrong guesses.** The first draft passed the reported titles. The product found `thousandUSD` and `USD k - January`.
+
+**A model tester of the fix found more.** Five titles that the old conditions refused were paid, such as `(000 omitted)` and `Jan 27 x1000`:
+a number had to end its phrase, and a date counted as a number of rows. A year likewise made `2027 Mio. USD` an amount.

@@ -12,3 +12,5 @@
 **Cost.** An empty column named `EUR equivalent` needs `--ignore-column`.
 
 **Test.** `unit_in_the_header_or_a_total_counts_as_in_a_title`, `total_whose_format_shows_another_currency_is_refused`.
+
+**A model tester of the fix found more.** The rule for unknown abbreviations refused an empty column `Paid (Y/N)`. In these cells, brackets no longer mark a unit.

@@ -17,3 +17,7 @@ that it matches.
 references, and two deposits their mint.
 
 **Test.** `payer/model/interim_payments.rs`.
+
+**A model tester of the fix found more.** A paid file that was extended and then refused got no marker. A foreign receipt counted as a payment
+without a name, which refused two departments' payrolls on two machines, so it must now equal the row. And a marker made its batch the latest,
+which ended the resumption of an interrupted single payment. The same file tests each.

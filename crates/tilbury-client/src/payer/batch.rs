@@ -76,9 +76,9 @@ impl<'a> Batch<'a> {
         })
     }
 
-    /// Stores `marker` if this named batch has no attempt that dates its start.
+    /// Stores `marker` if this batch is named, and has none since its last transaction.
     pub(super) fn commit_start_marker(&mut self, marker: Attempt) -> Result<(), StorageError> {
-        if self.record.has_chosen_name() && self.attempts.is_empty() {
+        if self.record.has_chosen_name() && !self.attempts.last().is_some_and(Attempt::is_start_marker) {
             self.attempts.push(marker);
         }
         self.commit_changes()

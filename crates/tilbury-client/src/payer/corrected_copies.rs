@@ -1,7 +1,7 @@
 //! The comparison of a whole file with the batches of which it can be a corrected copy.
 //!
-//! One row without an invoice says little: it is also the next payment to its recipient. So does one of many rows with the
-//! same amount and reference. Such rows count only together, if they pair with most rows of the larger of the two batches.
+//! One row without an invoice says little: it is also the next payment to its recipient. Such rows count only together,
+//! if they pair with most rows of the larger of the two batches.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -13,13 +13,9 @@ use super::other_payments::OtherPayments;
 use super::plan::PayableRow;
 use super::row::{Row, get_transfer};
 
-/// Iterates over what `transfer` has in common with each of its edits. An amount alone identifies nothing.
+/// Iterates over what `transfer` has in common with each edit that keeps its recipient.
 fn iterate_keys(transfer: &Transfer) -> impl Iterator<Item = EditKey> + use<> {
-    let key_count = match transfer.reference {
-        Reference::Refund(_) => 0,
-        Reference::None => 2,
-        _ => 3,
-    };
+    let key_count = if matches!(transfer.reference, Reference::Refund(_)) { 0 } else { 2 };
     [encode_reference_edit(transfer, transfer.amount.0)].into_iter().chain(list_edit_keys(transfer)).take(key_count)
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use tilbury_types::{Action, Amount, GovernanceAction, Reference, Transfer, encode};
+use tilbury_types::{Amount, Reference, Transfer, encode};
 
 use super::error::PayError;
 use super::journal::{ForeignReceipt, ReceiptSummary};
@@ -28,16 +28,6 @@ pub(super) fn encode_reference_edit(transfer: &Transfer, amount: u64) -> EditKey
     encode(&(2u8, transfer.recipient, transfer.asset, Amount(amount)))
 }
 
-/// Returns what `action` has in common with an edit of its amount, if it is a mint or a burn.
-fn encode_supply_edit(action: &Action) -> Option<EditKey> {
-    let Action::Governance(request) = action else { return None };
-    match request.action {
-        GovernanceAction::Mint(asset, _) => Some(encode(&(3u8, asset))),
-        GovernanceAction::Burn(asset, _) => Some(encode(&(4u8, asset))),
-        _ => None,
-    }
-}
-
 /// Iterates over those of `receipts` of which one of `payable_rows` can be an edit, each with that row's line number.
 /// The signer cannot test whether `receipts` belong to the batch `batch_name`.
 pub(super) fn iterate_edited_receipts(
@@ -47,9 +37,6 @@ pub(super) fn iterate_edited_receipts(
 ) -> impl Iterator<Item = (u64, ReceiptSummary)> {
     let mut line_numbers = HashMap::new();
     for Row { line_number, action } in payable_rows.iter().rev().map(|it| it.row).filter(|_| !receipts.is_empty()) {
-        // The transfer of a deposit reveals an edit, and a redemption has none.
-        let supply_key = encode_supply_edit(action).filter(|_| !is_obligation_name(batch_name));
-        line_numbers.extend(supply_key.map(|key| (key, *line_number)));
         let Some(transfer @ &Transfer { amount: Amount(units), .. }) = get_transfer(action) else { continue };
         // Version 0.2.0 could read an amount wrongly by a factor of 1,000, and its reference too.
         let amounts = [Some(units), units.checked_mul(1000), units.is_multiple_of(1000).then_some(units / 1000)];
@@ -60,9 +47,6 @@ pub(super) fn iterate_edited_receipts(
     }
     receipts.iter().filter(|receipt| !receipt.is_confirmed).filter_map(move |receipt| {
         let action = receipt.to_action()?;
-        if let Some(key) = encode_supply_edit(&action) {
-            return Some((*line_numbers.get(&key)?, receipt.summary));
-        }
         // The salt of a refund does not name its batch.
         let transfer = get_transfer(&action).filter(|it| !matches!(it.reference, Reference::Refund(_)))?;
         let keys = list_edit_keys(transfer).into_iter().chain([encode_reference_edit(transfer, transfer.amount.0)]);
@@ -122,6 +106,7 @@ pub(super) fn check_edited_payments(
                 batch_name.as_deref(),
                 ids.len() + resemblances.get(&batch_name).unwrap_or(&0),
                 row_count,
+                payable_rows.len() < rows.len(),
             )?
         {
             return Err(PayError::EditedPayment { line_number, id });

@@ -59,8 +59,8 @@ pub enum PayError {
     },
     /// Most rows of a file whose name is derived can be corrections of another batch's payments.
     #[error(
-        "the file may be a corrected copy of a paid one: most of its rows differ from earlier payments in only one of \
-         recipient, amount and reference, as line {line_number} does from transaction {id}. If the rows are new \
+        "the file may be a corrected copy of a paid one: most of its rows differ from earlier payments only in their \
+         amount or reference, as line {line_number} does from transaction {id}. If the rows are new \
          payments, pass --allow-repeat, or give each new file its own --batch name"
     )]
     CorrectedCopy {

@@ -58,7 +58,7 @@ use run::{FinishedBatch, Run, allow_client_error};
 use sender::Sender;
 pub use signer::{SignError, SignFunction, Signer};
 use tilbury_light::{LightClient, VerifyError};
-use tilbury_types::{Action, AssetRecord, TransactionId};
+use tilbury_types::{Action, AssetRecord};
 pub use transaction_file::{FileRow, TransactionFile, TransactionFileError};
 
 use crate::payment_file::PaymentRow;
@@ -119,20 +119,16 @@ impl Payer {
         Ok(self.sender.journal.is_from_first_release()?)
     }
 
-    /// Returns a transaction with which the batch `batch_name` has executed `action` on the chain of an attached journal.
+    /// Returns the transactions with which the batch `batch_name` can have executed `action` on other chains.
     ///
     /// # Errors
     /// Returns [`PayError::Storage`] if a journal fails.
-    pub fn find_former_success(
-        &self,
-        batch_name: &BatchName,
-        action: &Action,
-    ) -> Result<Option<TransactionId>, PayError> {
+    pub fn list_former_results(&self, batch_name: &BatchName, action: &Action) -> Result<Vec<RowResult>, PayError> {
         match batch_name {
             BatchName::Explicit(name) | BatchName::Derived(name) => {
-                other_journals::find_former_success(&self.sender, name, action)
+                other_journals::list_former_results(&self.sender, name, action)
             }
-            BatchName::Unnamed => Ok(None),
+            BatchName::Unnamed => Ok(Vec::new()),
         }
     }
 

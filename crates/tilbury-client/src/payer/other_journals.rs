@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use tilbury_types::{Action, TransactionId};
+use tilbury_types::Action;
 
 use super::adoption::find_own_receipts;
 use super::error::PayError;
@@ -13,7 +13,7 @@ use super::history::History;
 use super::identity::BatchSigner;
 use super::journal::{Attempt, Journal};
 use super::other_payments::{OtherPayments, encode_group_key};
-use super::outcome::Fate;
+use super::outcome::RowResult;
 use super::plan::{PayableRow, Plan};
 use super::repeats::{Comparison, encode_resemblance};
 use super::review::Review;
@@ -122,22 +122,18 @@ fn load_former_attempts(
     Ok(attempts)
 }
 
-/// Returns a transaction with which the batch `name` of `sender` has executed `action` on another chain.
-pub(super) fn find_former_success(
-    sender: &Sender,
-    name: &str,
-    action: &Action,
-) -> Result<Option<TransactionId>, PayError> {
-    let (rows, mut id) = ([Row { line_number: 1, action: action.clone() }], None);
+/// Returns the transactions with which the batch `name` of `sender` can have executed `action` on other chains.
+pub(super) fn list_former_results(sender: &Sender, name: &str, action: &Action) -> Result<Vec<RowResult>, PayError> {
+    let (rows, mut results) = ([Row { line_number: 1, action: action.clone() }], Vec::new());
     sender.journal.visit_other_journals(|journal| {
         if *journal.get_chain_id() != sender.chain_id {
-            let is_success = |it: &Attempt| it.fate.is_some_and(Fate::is_paid) && it.get_action() == action;
-            id =
-                id.or(load_former_attempts(sender, journal, name, &rows)?.into_iter().find(is_success).map(|it| it.id));
+            let attempts = load_former_attempts(sender, journal, name, &rows)?.into_iter();
+            let to_result = |it: Attempt| RowResult { id: Some(it.id), fate: it.fate, is_from_earlier_run: true };
+            results.extend(attempts.filter(|it| it.is_live() && it.get_action() == action).map(to_result));
         }
         Ok::<_, PayError>(())
     })?;
-    Ok(id)
+    Ok(results)
 }
 
 /// Refuses one of `rows` that the batch `name` has paid on the chain of `journal`, or that a run there would refuse.

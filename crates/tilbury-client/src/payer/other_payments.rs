@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap};
+use std::path::Path;
 
 use tilbury_types::{Action, Address, GovernanceAction, ResultCode, TransactionId, Transfer, encode};
 
@@ -109,7 +110,8 @@ impl<'a> OtherPayments<'a> {
 
     /// Returns whether a file with `row_count` different rows, of which the batch `name` has `match_count`, is its copy.
     ///
-    /// Most of the smaller batch must match. One row does not make a file the copy of a single payment. Of foreign
+    /// Most of the smaller batch must match. One row does not make a file the copy of a single payment, unless that has a
+    /// name and the file is new: one that `is_extended` has sent rows of its own. Of foreign
     /// receipts, which have no `name`, and of a batch that has run elsewhere, the expired rows are unknown, so one
     /// match counts.
     pub(super) fn is_similar_batch(
@@ -117,11 +119,12 @@ impl<'a> OtherPayments<'a> {
         name: Option<&str>,
         match_count: usize,
         row_count: usize,
+        is_extended: bool,
     ) -> Result<bool, StorageError> {
         let Some(name) = name else { return Ok(true) };
         let can_be_file =
             self.journal.find_batch(Some(name))?.is_some_and(|it| it.has_chosen_name()) && !is_obligation_name(name);
-        let min_count = if can_be_file { 1 } else { 2 };
+        let min_count = if Path::new(name).is_absolute() || (can_be_file && !is_extended) { 1 } else { 2 };
         let is_majority = |action_count: usize| 2 * match_count > row_count.min(action_count.max(min_count));
         Ok(Guard::SimilarBatch.is_enabled() && self.journal.count_actions(name)?.is_none_or(is_majority))
     }

@@ -84,9 +84,9 @@ pub(super) fn encode_resemblance(action: &Action) -> Vec<u8> {
     get_payment_key(action).map_or_else(|| encode(action), |key| encode(&key))
 }
 
-/// Returns the error for a row of a file that can be a copy of `payment`.
-fn report_copy(line_number: u64, payment: &OtherPayment) -> PayError {
-    match payment.batch.as_ref().filter(|batch| batch.is_named) {
+/// Returns the error for a row of a file that can be a copy of `payment`. One that `is_extended` must keep its name.
+fn report_copy(line_number: u64, payment: &OtherPayment, is_extended: bool) -> PayError {
+    match payment.batch.as_ref().filter(|batch| batch.is_named && !is_extended) {
         Some(batch) => PayError::RepeatedRow { line_number, batch_name: batch.name.clone() },
         None => PayError::PaidElsewhere { line_number, id: payment.id },
     }
@@ -95,6 +95,7 @@ fn report_copy(line_number: u64, payment: &OtherPayment) -> PayError {
 impl Comparison<'_> {
     /// Refuses `payable_rows`, which are among the batch's `rows`, if another payment can have paid one of them.
     pub(super) fn check_rows(&self, rows: &[Row], payable_rows: &[PayableRow]) -> Result<(), PayError> {
+        let is_extended = payable_rows.len() < rows.len();
         let (mut similar_rows, mut row_actions) = (HashMap::<_, RowGroup>::new(), HashSet::new());
         for row in rows.iter().filter(|row| row_actions.insert(encode(&row.action))) {
             similar_rows.entry(encode_resemblance(&row.action)).or_default().action_count += 1;
@@ -127,7 +128,7 @@ impl Comparison<'_> {
                     continue;
                 }
                 if let Some(line_number) = equal.and_then(|group| group.payable_line_number) {
-                    return Err(report_copy(line_number, &payment));
+                    return Err(report_copy(line_number, &payment, is_extended));
                 }
                 let overlap = overlaps.entry(payment.batch.as_ref().map(|batch| batch.name.clone())).or_default();
                 overlap.actions.entry(key).or_default().insert(encode(&payment.action));
@@ -144,10 +145,10 @@ impl Comparison<'_> {
             let match_count = actions.iter().map(|(key, it)| it.len().min(similar_rows[key].action_count)).sum();
             resemblances.insert(batch_name.clone(), match_count);
             let Some((line_number, payment)) = repeated_row else { continue };
-            if self.others.is_similar_batch(batch_name.as_deref(), actions.len(), similar_rows.len())?
-                || self.others.is_similar_batch(batch_name.as_deref(), match_count, row_actions.len())?
+            if self.others.is_similar_batch(batch_name.as_deref(), actions.len(), similar_rows.len(), is_extended)?
+                || self.others.is_similar_batch(batch_name.as_deref(), match_count, row_actions.len(), is_extended)?
             {
-                return Err(report_copy(line_number, &payment));
+                return Err(report_copy(line_number, &payment, is_extended));
             }
         }
         retry_error.map_or(Ok(()), Err)?;
@@ -157,7 +158,7 @@ impl Comparison<'_> {
         }
         check_edited_payments(self, rows, payable_rows, &resemblances)?;
         // A file that has sent rows of its own is extended, and no copy.
-        if self.is_derived && payable_rows.len() == rows.len() && Guard::EditedPayment.is_enabled() {
+        if self.is_derived && !is_extended && Guard::EditedPayment.is_enabled() {
             check_corrected_copy(self.others, rows, payable_rows)?;
         }
         Ok(())
@@ -169,10 +170,10 @@ impl Comparison<'_> {
     }
 
     /// Returns whether `payment` can have replaced a row that was waiting for funds or signatures. Batches often wait
-    /// together, so one with a name replaces only equal rows.
+    /// together, so one that can have a name replaces only equal rows.
     pub(super) fn is_interim_payment(&self, payment: &OtherPayment) -> bool {
         self.order_sequence.is_some_and(|sequence| payment.sequence >= sequence)
-            && !payment.batch.as_ref().is_some_and(BatchRecord::has_chosen_name)
+            && payment.batch.as_ref().is_some_and(|batch| !batch.has_chosen_name())
     }
 
     /// Returns whether the batch counts as a copy if it repeats `payment`.

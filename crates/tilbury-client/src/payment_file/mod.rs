@@ -255,7 +255,9 @@ impl<'a> RowParser<'a> {
                 cells.extend(columns.into_iter().filter_map(|column| row.get_cell(column)));
             }
             let label = if kind == RowKind::Total { "Total: " } else { "" };
-            self.record_problem(row, cells.iter().try_for_each(|cell| self.check_unit(&format!("{label}{cell}"))));
+            // Here, brackets hold the unit of another column, as in "Hours (OT)".
+            let mut texts = cells.iter().map(|cell| format!("{label}{}", cell.replace(['(', '['], " ")));
+            self.record_problem(row, texts.try_for_each(|text| self.check_unit(&text)));
             Ok(())
         })
     }

@@ -396,7 +396,21 @@ fn factor_is_refused_in_any_position_beside_any_currency() {
             move |unit| factors.split('|').map(move |it| layout.replace("UNIT", unit).replace("FACTOR", it));
         ["USD", "usd", "$", "€", "NGN"].into_iter().flat_map(fill_layout)
     });
-    let other_titles = ["TEUR", "Amounts × 100", "Scale: 1000", "Payroll (mn)", "单位：万元", "Mio. US-Dollar"];
+    let other_titles = [
+        "TEUR",
+        "Payroll (000 omitted)",
+        "Amounts in 1,000 unless stated",
+        "Payroll 2027-01 x1000",
+        "Payroll Jan 27 x1000",
+        "Total payroll 2027 thousands USD",
+        "Summe Januar 2027 Mio. USD",
+        "in hundreds of USD",
+        "Amounts × 100",
+        "Scale: 1000",
+        "Payroll (mn)",
+        "单位：万元",
+        "Mio. US-Dollar",
+    ];
     assert_eq!(list_accepted_titles(titles.chain(other_titles.map(String::from)), ",asset\nADDRESS,1,USD"), [""; 0]);
 }
 
@@ -425,6 +439,7 @@ fn unit_in_the_header_or_a_total_counts_as_in_a_title() {
         assert_refused(text, expected);
     }
     for text in [
+        "to,amount,Paid (Y/N),Date (mm/dd/yyyy),Hours (OT)\nADDRESS,3,,,",
         "to,amount,,Status,IBAN\nADDRESS,3,,,\nTotal,3,USD,,",
         "name,to,amount,ref\nAda,ADDRESS,3,a\nTotal,,3,1000 rows",
     ] {

@@ -164,20 +164,24 @@ fn take_deposit(
     let is_sent = transfer_state.as_ref().is_ok_and(|result| result.id.is_some());
     // A sent transfer has its mint, whose own batch reports an edit.
     let transfer_error = transfer_state.err().filter(|error| !matches!(error, PayError::EditedRow { .. }));
+    let has_transfer_error = matches!(transfer_error, Some(PayError::EditedPayment { .. }));
     let chain = &arguments.issuer.sender.payer.chain;
     let result = if config.allows_repeats { Ok(()) } else { check_other_issuers(&mut sender, chain, &transfer) };
     let issuer_refusal = result.err().map(|error| format!("{error:#}"));
     sender.refusal = issuer_refusal.clone().or(transfer_error.map(|error| error.to_string()));
     let find_former_mint = async |payer: &mut Payer| {
-        let transfer_id = payer.find_former_success(&transfer_name, &Action::Transfer(transfer.clone()))?;
-        Ok(payer.find_former_success(&mint_name, &mint)?.filter(|_| transfer_id.is_none()))
+        let transfers = payer.list_former_results(&transfer_name, &Action::Transfer(transfer.clone()))?;
+        let is_open = transfers.iter().all(|result| result.fate.is_none());
+        Ok(payer.list_former_results(&mint_name, &mint)?.first().and_then(|result| result.id).filter(|_| is_open))
     };
     let (former_mint_id, _) = sender.run_payer((config, false), find_former_mint)?;
     match former_mint_id {
         None => sender.complete_action(mint_name, mint)?,
+        // The transfer reports its own refusal.
+        Some(_) if has_transfer_error => {}
         Some(id) => ensure!(
             config.allows_repeats || is_sent,
-            "transaction {id} has minted this deposit on another chain, whose journal has no proof of its transfer. If \
+            "transaction {id} may have minted this deposit on another chain, whose journal has no proof of its transfer. If \
              the depositor is unpaid, pass --allow-repeat, which sends only the transfer. If the balances of this chain \
              lack that mint, run `issuer mint` first"
         ),

@@ -118,11 +118,12 @@ impl Journal {
         Ok(stopped_batches)
     }
 
-    /// Returns the batch `name`, or the newest one without a `name`.
+    /// Returns the batch `name`, or without a `name` the newest one that has more than a start marker.
     pub(super) fn find_batch(&self, name: Option<&str>) -> Result<Option<BatchRecord>, StorageError> {
         let query = format!(
             "SELECT {BATCH_COLUMNS} FROM batches \
-                     WHERE name = coalesce(?, (SELECT name FROM batches ORDER BY id DESC LIMIT 1))"
+                     WHERE name = coalesce(?, (SELECT name FROM batches WHERE EXISTS (SELECT 1 FROM attempts \
+                     WHERE batch_id = id AND substr(action_key, 1, 32) != zeroblob(32)) ORDER BY id DESC LIMIT 1))"
         );
         Ok(self.database.query_row(&query, [name], |row| read_batch(row, 0)).optional()?)
     }

@@ -68,3 +68,32 @@ fn files_that_are_signed_together_are_all_paid() {
         assert_eq!(pay_batch(&mut operator, name, actions), Some(vec![true]), "{name}");
     }
 }
+
+#[test]
+fn refused_extension_repeats_no_later_single_payment() {
+    let mut operator = Operator::new(0);
+    pay_batch(&mut operator, "january", &build_invoices()[1..]).unwrap();
+    operator.senders[0].refusal = Some("a signer is absent".into());
+    assert_eq!(pay_batch(&mut operator, "january", &build_invoices()), None);
+    operator.senders[0].refusal = None;
+    operator.run_payer(&BatchName::Unnamed, &build_rows(&[(1, 100, "")]), Faults::default()).unwrap();
+    assert_eq!(pay_batch(&mut operator, "january", &build_invoices()), None);
+}
+
+#[test]
+fn interrupted_single_payment_is_continued_after_a_refused_batch() {
+    let (mut operator, actions) = (Operator::new(0), build_rows(&[(7, 1, "")]));
+    operator.run_payer(&BatchName::Unnamed, &actions, Faults { is_output_lost: true, ..Faults::default() }).unwrap();
+    operator.senders[0].refusal = Some("a signer is absent".into());
+    assert_eq!(pay_batch(&mut operator, "january", &build_invoices()), None);
+    assert_eq!(operator.run_payer(&BatchName::Unnamed, &actions, Faults::default()), Ok(Some(vec![true])));
+}
+
+#[test]
+fn payroll_of_another_department_and_machine_is_no_interim_payment() {
+    let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 100, "salary")]));
+    operator.build_signed_file(&to_batch_name("sales"), &actions).unwrap();
+    operator.pay_with_secret_salts("support", &build_rows(&[(2, 100, "salary")]));
+    operator.senders[0].signer = Operator::new(0).senders.remove(0).signer;
+    assert_eq!(pay_batch(&mut operator, "sales", &actions), Some(vec![true]));
+}

@@ -17,8 +17,8 @@ const FACTOR_STEMS: &str = "bilhao bilhoe bilion biliyan billion billon bilyon c
     tysiac tysiec εκατομμυρ χιλιαδ милиард милијард милион миллиард миллион мільион мільярд тисяч тысяч хиляд хиљад \
     مليار مليون ملايين بالملايين بالالاف بالاف میلیارد میلیون מיליארד מיליון אלפי באלפי";
 /// Other words for factors and minor units.
-const FACTOR_WORDS: &str = "cent elfu ezer juta kobo kopeck kopek nghin paisa paise pence pennies pesewa rappen ribu \
-    trieu tsd الاف هزار ہزار لاکھ کروڑ हजर लख करड হজর লখ কট พน ลาน";
+const FACTOR_WORDS: &str = "cent elfu ezer hundreds juta kobo kopeck kopek nghin paisa paise pence pennies pesewa \
+    rappen ribu trieu tsd الاف هزار ہزار لاکھ کروڑ हजर लख करड হজর লখ কট พน ลาน";
 /// Those that are also words, names or initials.
 const SHORT_FACTOR_WORDS: &str = "bil bin bln bn cr cts k lac m md mds mi mia mii mil mila miles milj mill mille mio mld \
     mln mlrd mm mn mrd rb jt th thou thous thsd tis tys χιλ млн млрд тис тыс хил الف אלף";
@@ -40,6 +40,12 @@ struct Token<'a> {
 }
 
 impl Token<'_> {
+    /// Returns whether this is a number that is no year, and no later part of a date.
+    fn is_count(&self) -> bool {
+        let is_short = self.word.key.len() < 4 || self.word.text.contains(['.', ',']);
+        self.is_number() && is_short && !matches!(self.separator, "-" | "/" | ".")
+    }
+
     fn is_number(&self) -> bool {
         self.word.text.starts_with(char::is_numeric)
     }
@@ -141,11 +147,10 @@ impl Tokens<'_, '_> {
             return true;
         }
         // "USD 5k" and "Total: 2 million" are amounts.
-        if previous.is_some_and(Token::is_number)
+        if previous.is_some_and(Token::is_count)
+            && !key.ends_with('s')
             && prefix.is_empty()
-            && (token.separator.is_empty()
-                || self.has_total
-                || (self.find_currencies(index - 1, true)[0] && self.tokens[index - 1].word.key.len() < 4))
+            && (token.separator.is_empty() || self.has_total || self.find_currencies(index - 1, true)[0])
         {
             return false;
         }
@@ -191,15 +196,11 @@ impl Tokens<'_, '_> {
         let [follows_currency, precedes_currency] = self.find_currencies(index, false);
         let follows_operator = prefix.ends_with(['×', '*']) || (*prefix == "/" && follows_currency);
         if follows_operator || self.follows_word(index, &["x"]) {
-            // "12 x 100" counts the rows.
+            // "12 x 100 USD" counts the rows.
             let operator_index = index - usize::from(!follows_operator);
-            let is_count = |it: &Token| {
-                it.is_number()
-                    && it.word.key.len() < 4
-                    && !it.separator.is_empty()
-                    && !it.word.suffix.contains(BRACKETS)
-            };
-            return !self.tokens[..operator_index].last().is_some_and(is_count);
+            let has_count =
+                self.tokens[..operator_index].last().is_some_and(|it| it.is_count() && !it.separator.is_empty());
+            return !(has_count && precedes_currency && self.tokens[index].separator.ends_with(' '));
         }
         let is_plural = self.tokens.get(index + 1).is_some_and(|it| {
             it.word.text.strip_prefix(['s', 'S']).is_some_and(|rest| rest.is_empty() || self.is_code(rest))
@@ -210,14 +211,14 @@ impl Tokens<'_, '_> {
         let is_alone = self.is_unit_position(index) && self.is_phrase_end(index);
         if zeros == key {
             return is_plural
-                || is_alone
+                || self.is_unit_position(index)
                 || follows_currency
                 || precedes_currency
                 || prefix.ends_with(['\'', '’', '‘']);
         }
         let follows_preposition = self.follows_word(index - usize::from(follows_currency), &[PREPOSITIONS]);
         zeros.len().is_multiple_of(3)
-            && (is_plural || is_alone || (is_beside_currency && (follows_preposition || !self.has_total)))
+            && (is_plural || is_alone || follows_preposition || (is_beside_currency && !self.has_total))
     }
 }
 

@@ -41,16 +41,23 @@ fn deposit_that_is_open_at_an_export_is_minted_once() {
     let deposit = format!("issuer deposit {options} --amount 50 --to {holder} --reference W1");
     workspace.run_command(&format!("issuer freeze {options} --holder {holder}"));
     assert!(workspace.run_failing_command(&deposit).starts_with("the deposit is minted but not paid"));
+    workspace.run_failing_command(&deposit.replace("W1", "W3"));
     workspace.run_command(&format!("issuer unfreeze {options} --holder {holder}"));
+    // This is the journal of a run that was killed before the result of its mint.
+    let query = "UPDATE attempts SET height = NULL, result_code = NULL \
+                 WHERE batch_id = (SELECT id FROM batches WHERE name = 'mint for deposit W3')";
+    let journal = tilbury_client::rusqlite::Connection::open(workspace.get_path("issuer.key.journal")).unwrap();
+    assert_eq!(journal.execute(query, []), Ok(1));
     start_exported_chain(&workspace, &mut network);
 
+    workspace.run_command(&deposit.replace("W1", "W3 --allow-repeat"));
     let error = workspace.run_failing_command(&deposit);
     for command in [format!("{deposit} --allow-repeat"), deposit.clone(), deposit.replace("W1", "W2")] {
         workspace.run_command(&command);
     }
-    network.wait_for_balance(&holder, "EUR", "100.00", "");
+    network.wait_for_balance(&holder, "EUR", "150.00", "");
     let governance = workspace.run_command(&format!("governance {}", network.format_chain_arguments()));
-    assert_eq!(governance[0]["assets"][2]["supply"], "100.00");
+    assert_eq!(governance[0]["assets"][2]["supply"], "150.00");
     assert!(error.contains("which sends only the transfer"), "{error}");
 }
 
