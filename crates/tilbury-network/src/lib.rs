@@ -7,6 +7,7 @@
 
 mod address;
 mod address_book;
+mod arrival_bound;
 mod coalescing;
 mod conditions;
 mod connection;

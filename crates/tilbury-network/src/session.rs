@@ -10,6 +10,7 @@ use tilbury_types::{NetworkKey, Priority};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::arrival_bound::ArrivalBound;
 use crate::conditions::FaultInjector;
 use crate::datagram::path::{Path, REPEAT_DELAY, SEND_BURST};
 use crate::datagram::shards::{Layout, MessageHeader, Shard};
@@ -115,6 +116,7 @@ pub(crate) struct Session {
     /// When each connection last received bytes, or `None` while this node itself has paused reading.
     receive_times: [Mutex<Option<Instant>>; Route::COUNT],
     datagram_receive_time: Mutex<Option<Instant>>,
+    arrival_bound: Mutex<ArrivalBound>,
     /// The frames that each route has received, and its messages that arrived as datagrams.
     frame_buckets: [Mutex<TokenBucket>; Route::COUNT],
     /// When a datagram without extra delay was last queued.
@@ -147,6 +149,7 @@ impl Session {
             closed,
             version: introduction.version.chars().filter(char::is_ascii_graphic).take(MAX_VERSION_LENGTH).collect(),
             start_time,
+            arrival_bound: Mutex::new(ArrivalBound::new(start_time)),
             is_replacement,
             receive_times: Route::ALL.map(|_| Mutex::new(Some(start_time))),
             datagram_receive_time: Mutex::new(None),
@@ -282,8 +285,10 @@ impl Session {
         (!self.is_replacement || now - self.start_time >= MIN_REPLACEMENT_AGE) && Route::ALL.into_iter().any(is_stalled)
     }
 
+    /// It must be called once per maintenance interval. Signers rely on the timeout being no longer than stated.
     pub(crate) fn has_timed_out(&self, now: Instant) -> bool {
-        self.get_peer_silence(now) > CONSENSUS_LIMITS.silence_timeout
+        let silence = self.arrival_bound.lock().record_check(now - self.get_peer_silence(now), now);
+        silence > CONSENSUS_LIMITS.silence_timeout
             || Route::ALL.into_iter().any(|route| self.get_silence(route, now) > BULK_LIMITS.silence_timeout)
     }
 
