@@ -7,7 +7,7 @@
   waited only if it saw a signature above its watermarks.
 - **Fix:** After any end of a session, a seat vouches for no other process with that key for 3.2 s. During its own first 3 s it confirms
   no wait, but still vouches for the processes that already sign, so that a rolling restart suspends nobody.
-- **Cost:** A restarted validator signs no sooner than 3.2 s after its stop. With 750 ms slots, a halted chain waited 3 s anyway, and
+- **Cost:** A restarted validator signs no sooner than 3.2 s after its stop, and 3 s after its start. With 750 ms slots, a halted chain waited 3 s anyway, and
   resumes up to 200 ms later. With shorter slots, it now waits 3 s too.
 - **Limit:** The margin assumes that the seat's last message to the original takes at most 200 ms longer than its answer to the copy.
   A restarted seat has only the time of its restart as a margin.

@@ -353,7 +353,9 @@ impl Signer {
         }
         wait.send_requests(self.now_us, view, &mut self.processes, &mut self.effects);
         let stake = self.sum_vouching_stake(view.validator_set);
+        // A seat that signs must also confirm waits, because suspended seats can need it for their quorum.
         let is_complete = !self.has_duplicate
+            && !self.grantor.has_inherited_sessions(self.now_us)
             && self.takeover_end_us.is_none()
             && self.wait.as_ref().is_some_and(|wait| wait.is_complete(self.now_us, view, &self.processes, stake));
         self.is_recovery_due = is_complete && self.is_recovery_requested;

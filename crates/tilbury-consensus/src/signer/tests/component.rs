@@ -37,7 +37,10 @@ fn waits_for_a_new_final_block_and_then_raises_the_round_watermark() {
     assert_eq!(network.signers[0].authorize(&proposal), Err(SignerError::Inactive));
     assert_eq!(network.signers[0].get_state(), SignerState::default());
     network.finalized_height = Height(6);
-    network.run_for(150);
+    network.run_for(1950);
+    assert_eq!(network.signers[0].get_status(), Starting, "it cannot confirm a suspended seat yet");
+    // Without the final block, its first requests would leave only now.
+    network.run_for(50);
     let signer = &mut network.signers[0];
     assert_eq!(signer.sign(&build_vote(0, 7, 1, 1)), None);
     assert_eq!(signer.authorize(&proposal), Ok(()));
