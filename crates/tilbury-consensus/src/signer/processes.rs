@@ -38,6 +38,8 @@ pub(super) enum Answer {
 #[derive(Debug, Default)]
 pub(crate) struct Process {
     pub(super) vote_key: Option<BlsPublicKey>,
+    /// The time of the last poll before the session began.
+    pub(super) connection_us: u64,
     /// The ID in its latest request.
     pub(super) id: Option<ProcessId>,
     /// Whether it has repeated a request ID of this process. It then gives no other one a grant during the session.
@@ -66,8 +68,8 @@ impl Process {
 pub(crate) struct Processes(pub(super) BTreeMap<NetworkKey, Process>);
 
 impl Processes {
-    pub(super) fn insert(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
-        self.0.insert(peer, Process { vote_key, ..Process::default() });
+    pub(super) fn insert(&mut self, connection_us: u64, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
+        self.0.insert(peer, Process { vote_key, connection_us, ..Process::default() });
         if self.iterate_duplicates(&peer).next().is_some() {
             tracing::warn!(?vote_key, %peer, "two connected processes have one vote key");
         }

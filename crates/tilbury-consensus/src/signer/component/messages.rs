@@ -15,7 +15,7 @@ impl Signer {
     ///
     /// Every new peer is asked for the key's statements, also before and after the wait: its set can be out of date.
     pub fn connect_peer(&mut self, peer: NetworkKey, vote_key: Option<BlsPublicKey>) {
-        self.processes.insert(peer, vote_key);
+        self.processes.insert(self.now_us, peer, vote_key);
         self.connected_term = None;
         // A duplicate that waits could otherwise collect a quorum of confirmations, each from another reconnection.
         let waiting_duplicates = self.processes.iterate_duplicates(&peer).filter(|(_, other)| !other.is_signing);

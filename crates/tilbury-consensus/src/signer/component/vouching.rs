@@ -104,8 +104,13 @@ impl Signer {
             let is_seat = |process: &Process| process.vote_key.is_some_and(|key| set.find_seat(&key).is_some());
             let peers: Vec<_> =
                 self.processes.0.iter().filter(|(_, process)| is_seat(process)).map(|(peer, _)| *peer).collect();
+            // While sessions or their answers arrive, every relay would forward the request to most seats.
+            let is_new = |process: &Process| self.now_us < process.connection_us + self.timeouts.response_us;
+            let is_connecting = self.processes.0.values().any(|process| is_new(process) && is_seat(process))
+                || set.is_quorum(set.sum_stake(self.find_peer_seats(set, |_| true)));
+            let candidates = if is_connecting { &[] } else { &peers[..] };
             let unasked_relays =
-                self.requester.select_unasked_relays(&peers, set.is_quorum(set.sum_stake(recent_seats)));
+                self.requester.select_unasked_relays(candidates, set.is_quorum(set.sum_stake(recent_seats)));
             let mut relays = self.requester.select_relays(peers, self.process_id, !set.is_quorum(set.sum_stake(seats)));
             relays.extend(unasked_relays);
             let request_id = self.get_request_id();

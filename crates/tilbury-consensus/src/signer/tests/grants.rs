@@ -179,6 +179,23 @@ fn seats_without_a_quorum_ask_each_peer_once_and_then_three_per_request() {
     assert_eq!(network.grant_messages.len(), 30 * (29 + 9 * 3));
 }
 
+#[test]
+fn seats_ask_three_relays_per_request_while_their_sessions_return() {
+    let mut network = Network::start_seats(45, Arc::default());
+    network.set_region_links(30..45, 0..45, false);
+    network.run_for(2 * STEP_MS);
+    network.set_region_links(0..30, 0..30, false);
+    network.grant_messages.clear();
+    for distance in 1..=15 {
+        (0..45).for_each(|index| network.set_links(index, [(index + distance) % 45], true));
+        network.run_for(100);
+    }
+    network.run_for(1000);
+    assert!((0..45).all(|index| network.can_sign(index)));
+    let request_count = network.grant_messages.iter().filter(|it| matches!(it, GrantMessage::Request { .. })).count();
+    assert!(request_count <= 45 * 2 * 3, "{request_count}");
+}
+
 /// No round could end, because no seat hears a quorum.
 #[test]
 fn unseated_node_between_two_halves_ends_no_suspension() {
