@@ -5,12 +5,14 @@
 **How it showed.** On an idle 32-core machine, all three runs of each violated P4 at eceaaf0, as did those of 0.2.0. Single
 validators trailed for up to 13 s. docs/performance.md has the runs.
 
-**Cause.** Unconfirmed. The terminals' verification queued for seconds, and every node verifies every transfer, so the machine was
-probably saturated. With cores of their own for the terminals, two of three runs of `stall` still failed at 9b37d59, and one of
-0.2.0, so they are not the only cause.
+**Cause.** The machine is 62 % busy before the stall, and 96 % for about 25 s after it, without any wait for the disk. Rounds then
+have many rival proposals. With cores of their own for the terminals, two of three runs of `stall` still failed at 9b37d59, and one
+of 0.2.0, so they are not the only cause.
 
-**Fix.** Two regressions that these runs and `restart-all` showed are fixed: [refusals after a
-stall](slow-recovery-counted-as-a-full-upload.md) and [requests for grants](requests-for-grants-slow-a-restart-of-all-nodes.md).
-The runs above precede both fixes.
+**Fix.** These runs and `restart-all` showed five bugs, which are fixed: [refusals after a
+stall](slow-recovery-counted-as-a-full-upload.md), [requests for grants](requests-for-grants-slow-a-restart-of-all-nodes.md),
+[yielding threads](threads-lost-their-share-of-a-saturated-machine.md), [lost back-pressure](late-finality-caused-no-back-pressure.md)
+and [a starved sync](consensus-backlog-starved-the-sync.md). The longest gaps of `stall` fell from 5.4 to 9.4 s at 5a6546f to
+3.3 to 5.9 s at e63fdaa, so every run still violates P4.
 
 **Test.** None, because it needs the whole machine. The simulator gives each node its own processor.

@@ -3,7 +3,7 @@
 //! A change to the replica changes the course of a run, so a seed keeps its scenario but not its exact failure. A new
 //! finding therefore becomes a scripted scenario.
 
-use tilbury_simulator::{Scenario, run_seeds};
+use tilbury_simulator::{Scenario, Violation, run_scenario, run_seeds};
 
 const SEEDS: &[u64] = &[
     734, 1535, 1978, 2414, 2485, 3627, 4802, 4969, 5159, 5503, 7130, 7395, 8549, 9367, 10075, 11313, 11319, 12496,
@@ -19,9 +19,9 @@ const SEEDS: &[u64] = &[
     114494, 115960, 120418, 123627, 126472, 128958, 130638, 131552, 134690, 135139, 141027, 142685, 144357, 145154,
     150507, 153125, 156351, 156749, 156764, 159094, 161821, 167734, 174120, 174196, 175100, 175254, 183224, 192391,
     193453, 223591, 231379, 255913, 300070, 300211, 301844, 302153, 303259, 304729, 310308, 311409, 321063, 330571,
-    413658, 413936, 466324, 483549, 525999, 1004587, 1028684, 1097862, 2020631, 2040312, 2041412, 2049840, 2081093,
-    3034990, 3058949, 3066388, 3077114, 3079700, 4023475, 4104282, 4296153, 4524656, 5000805, 6002167, 6023696,
-    6047020, 6099627, 7039124, 91000163,
+    413658, 413936, 428008, 466324, 483549, 525999, 1004587, 1028684, 1097862, 2020631, 2040312, 2041412, 2049840,
+    2081093, 3034990, 3058949, 3066388, 3077114, 3079700, 4023475, 4104282, 4296153, 4524656, 5000805, 6002167,
+    6023696, 6047020, 6099627, 7039124, 91000163,
 ];
 
 #[test]
@@ -29,4 +29,14 @@ fn passes_the_seeds_that_once_failed() {
     let build_scenario = |index| Scenario::generate(SEEDS[index as usize]);
     let (_, failures) = run_seeds(0..SEEDS.len() as u64, 0, build_scenario, |_| {}).unwrap();
     assert_eq!(failures, []);
+}
+
+/// Any change of timing can make this seed pass without a fix.
+#[test]
+#[should_panic(expected = "known issue: the catch-up is late")]
+fn known_issue_withholding_snapshot_sources_delay_a_catch_up() {
+    if let Err(failure) = run_scenario(&Scenario::generate(329714), None) {
+        assert!(matches!(failure.violation, Violation::StartupStalled(_)), "{failure}");
+        panic!("known issue: the catch-up is late: {failure}");
+    }
 }

@@ -37,7 +37,8 @@ pub(crate) struct Run {
     /// The plans that have not been tried. `None` before the survey has ended.
     plans: Option<VecDeque<Plan>>,
     survey_count: usize,
-    /// The peers that lacked the next block in the latest survey.
+    /// The peers whose blocks the latest survey planned with, and those that lacked the next block.
+    holders: Vec<NetworkKey>,
     lacking_peers: Vec<NetworkKey>,
     stage: Stage,
 }
@@ -57,8 +58,8 @@ impl Run {
 
     fn new(session: &Session, claimants: Vec<NetworkKey>, target_height: Height, stage: Stage) -> Self {
         let start_height = session.finalized.height;
-        let (plans, survey_count, lacking_peers) = Default::default();
-        Self { claimants, target_height, start_height, plans, survey_count, lacking_peers, stage }
+        let (plans, survey_count, holders, lacking_peers) = Default::default();
+        Self { claimants, target_height, start_height, plans, survey_count, holders, lacking_peers, stage }
     }
 
     /// Starts to download the headers and terms that the store lacks below the finalized block, the recent ones first.
@@ -87,6 +88,7 @@ impl Run {
             let next_stage = match &mut self.stage {
                 Stage::Survey(survey) => {
                     let Some(plans) = survey.advance(session) else { return false };
+                    self.holders = plans.iter().filter(|it| it.snapshot_height.is_none()).map(|it| it.peer).collect();
                     self.plans = Some(plans.into());
                     self.lacking_peers = survey.list_lacking_peers(session.finalized.height.next());
                     self.survey_count += 1;
@@ -111,8 +113,11 @@ impl Run {
                         Some(Ending::Abandoned) => self.plans.is_some() || !has_imported,
                         Some(Ending::Complete | Ending::Overtaken(_)) => false,
                     };
+                    // Only the next sync asks a failed holder again, and any other plan may skip its blocks.
+                    let has_lost_holder =
+                        has_imported && self.holders.iter().any(|peer| session.requests.has_failed(peer));
                     match ending {
-                        _ if is_pruning_likely && self.survey_count < MAX_SURVEY_COUNT => {
+                        _ if is_pruning_likely && !has_lost_holder && self.survey_count < MAX_SURVEY_COUNT => {
                             Some(Stage::Survey(Survey::start(session, &self.claimants)))
                         }
                         None => return false,

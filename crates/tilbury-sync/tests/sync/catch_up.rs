@@ -202,6 +202,19 @@ fn blocks_that_their_last_holder_prunes_after_the_survey_are_requested_from_no_o
 }
 
 #[test]
+fn gateway_continues_with_the_only_holder_after_its_timeout() {
+    let (node, chain) = build_chains(&[60]);
+    let mut cluster = build_cluster(&node, &[&chain.prune_blocks(60), &chain], 100, false);
+    cluster.start_sync();
+    cluster.run_until(|cluster| cluster.imported_block_count > 0);
+    cluster.peers[1].tamper = Box::new(|_, _| false);
+    cluster.wait_for_end();
+    assert_eq!(cluster.snapshot_heights, [0; 0]);
+    cluster.peers[1].tamper = Box::new(|_, _| true);
+    assert_eq!((cluster.run_sync(), cluster.imported_block_count), (vec![], 60));
+}
+
+#[test]
 fn majority_of_false_heights_does_not_make_a_gateway_skip_blocks() {
     let (node, chain) = build_chains(&[400]);
     let mut cluster = build_cluster(&node, &[&chain; 3], 1000, false);
