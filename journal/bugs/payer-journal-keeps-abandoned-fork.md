@@ -23,4 +23,4 @@ the journal back would follow whichever fork the gateway is on.
 **Test.** `journal_of_an_abandoned_fork_stops_the_run_until_it_is_renamed`, and `payer/model/forks.rs`.
 
 **A model tester of the fix found more.** A frozen client counted as an unreachable gateway, so the rerun still reported the rows as paid:
-`frozen_payer_reports_no_row_as_paid`.
+`frozen_payer_reports_no_row_as_paid`. The next tester found that a dry run lacked this check. It now has it.

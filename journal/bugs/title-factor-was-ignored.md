@@ -19,7 +19,8 @@ asset of the chain, the legal form must follow it directly.
 **Cost.** `Bonus USD 1,000` is refused until the title is edited, unless it has a word such as "total". `Eurostar expenses` needs an asset column.
 
 **Measured.** Of 91 further model-written titles that were chosen to be confusable, the first version newly refused 17, such as
-`Baltimore, MD (USD)` and `Shillington College`. Two of them, such as `Payments below 1000 USD`, are accepted again.
+`Baltimore, MD (USD)` and `Shillington College`.
+Accepting `Payments below 1000 USD` by its word "below" also paid `Figures below (USD 1,000)` in whole dollars, so that was undone.
 
 **Test.** `factor_is_refused_in_any_position_beside_any_currency` takes the product of 21 factors, 11 layouts and 5 currencies.
 `amount_or_name_beside_a_currency_is_no_factor`, `currency_inside_a_word_or_before_a_company_is_refused`.

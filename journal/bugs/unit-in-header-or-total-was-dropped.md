@@ -13,4 +13,6 @@
 
 **Test.** `unit_in_the_header_or_a_total_counts_as_in_a_title`, `total_whose_format_shows_another_currency_is_refused`.
 
-**A model tester of the fix found more.** The rule for unknown abbreviations refused an empty column `Paid (Y/N)`. In these cells, brackets no longer mark a unit.
+**A model tester of the fix found more.** The rule for unknown abbreviations refused an empty column `Paid (Y/N)`. Ignoring all brackets in these cells then paid
+files with `(000)` or `(NIS)` in whole USD. Now a bracket is ignored only between a column's name and one or two letters that are no factor, or a
+date format: `bracketed_unit_in_the_header_or_a_total_is_refused`.

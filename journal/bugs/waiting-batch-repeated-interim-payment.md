@@ -19,5 +19,8 @@ references, and two deposits their mint.
 **Test.** `payer/model/interim_payments.rs`.
 
 **A model tester of the fix found more.** A paid file that was extended and then refused got no marker. A foreign receipt counted as a payment
-without a name, which refused two departments' payrolls on two machines, so it must now equal the row. And a marker made its batch the latest,
+without a name, which refused two departments' payrolls on two machines, so it had to equal the row. And a marker made its batch the latest,
 which ended the resumption of an interrupted single payment. The same file tests each.
+
+**That exemption lost money, and was undone.** The next tester paid a waiting row singly from another journal, without its reference, and the batch
+paid it again: `waiting_batch_repeats_no_payment_of_another_journal`. The false refusal is [open again](waiting-batch-refuses-unrelated-payments.md).

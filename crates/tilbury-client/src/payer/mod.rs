@@ -178,7 +178,16 @@ impl Payer {
         let rows = convert_rows(rows);
         let mut run = Run::start(&self.sender, batch_name, &rows)?;
         allow_client_error(run.check_rows(&mut self.chain).await, &mut report_progress)?;
+        self.check_conflict()?;
         Ok(run.list_results())
+    }
+
+    /// Fails if the light client is frozen, because the journal's results can be those of either fork.
+    fn check_conflict(&self) -> Result<(), PayError> {
+        match self.get_light_client().get_conflict() {
+            Some(_) => Err(ClientError::Unusable(VerifyError::Frozen).into()),
+            None => Ok(()),
+        }
     }
 
     /// Returns `rows`, each a line number and an action, as unsigned offline transactions of the batch `batch_name`. Rows
@@ -235,11 +244,8 @@ impl Payer {
                 Ok(results)
             }
             Err(error) => Err(error),
-            // The journal's results can be those of either fork.
-            Ok(()) if self.chain.get_light_client().get_conflict().is_some() => {
-                Err(ClientError::Unusable(VerifyError::Frozen).into())
-            }
             Ok(()) => {
+                self.check_conflict()?;
                 self.finished_batch = run.into_finished_batch();
                 if !self.sender.config.defers_report {
                     self.mark_reported()?;

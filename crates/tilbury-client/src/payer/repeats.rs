@@ -170,10 +170,10 @@ impl Comparison<'_> {
     }
 
     /// Returns whether `payment` can have replaced a row that was waiting for funds or signatures. Batches often wait
-    /// together, so one that can have a name replaces only equal rows.
+    /// together, so one with a name replaces only equal rows. A foreign receipt can be a single payment.
     pub(super) fn is_interim_payment(&self, payment: &OtherPayment) -> bool {
         self.order_sequence.is_some_and(|sequence| payment.sequence >= sequence)
-            && payment.batch.as_ref().is_some_and(|batch| !batch.has_chosen_name())
+            && !payment.batch.as_ref().is_some_and(BatchRecord::has_chosen_name)
     }
 
     /// Returns whether the batch counts as a copy if it repeats `payment`.

@@ -255,11 +255,24 @@ impl<'a> RowParser<'a> {
                 cells.extend(columns.into_iter().filter_map(|column| row.get_cell(column)));
             }
             let label = if kind == RowKind::Total { "Total: " } else { "" };
-            // Here, brackets hold the unit of another column, as in "Hours (OT)".
-            let mut texts = cells.iter().map(|cell| format!("{label}{}", cell.replace(['(', '['], " ")));
+            let mut texts = cells.iter().map(|cell| format!("{label}{}", self.strip_column_brackets(cell)));
             self.record_problem(row, texts.try_for_each(|text| self.check_unit(&text)));
             Ok(())
         })
+    }
+
+    /// Returns `cell` without a bracket that describes another column, as in "Hours (OT)" and "Date (mm/dd/yyyy)".
+    fn strip_column_brackets(&self, cell: &str) -> String {
+        if let Some((name, unit)) = cell.split_once(['(', '['])
+            && !name.trim().is_empty()
+            && matches!(unit.chars().take_while(char::is_ascii_alphabetic).count(), 1 | 2)
+            && (unit.to_lowercase().contains("yy")
+                || unit.to_lowercase().contains("dd")
+                || find_scale(cell, self.assets).is_none())
+        {
+            return format!("{name} {unit}");
+        }
+        cell.into()
     }
 
     /// Refuses the title `text` if it can give the amounts another unit.

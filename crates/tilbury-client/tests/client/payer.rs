@@ -277,4 +277,6 @@ async fn frozen_payer_reports_no_row_as_paid() {
     let mut payer = Payer::new(pool, light_client, assets, derive_account_key(0), journal.unwrap(), config);
     let result = payer.pay_rows(&get_default_batch(), &build_rows(&[1]), drop).await;
     assert!(matches!(result, Err(PayError::Client(ClientError::Unusable(_)))), "{result:?}");
+    let result = payer.check_rows(&get_default_batch(), &build_rows(&[1]), drop).await;
+    assert!(matches!(result, Err(PayError::Client(ClientError::Unusable(_)))), "{result:?}");
 }

@@ -28,7 +28,7 @@ const FACTOR_CHARACTERS: &str = "千万萬億亿천만억";
 const UNIT_ENDINGS: [&str; 9] = ["元", "円", "圓", "币", "幣", "美金", "ドル", "원", "달러"];
 const SCALE_LABELS: &str = "einheit escala factor multiplier scale unidad unidade unit unite 单位 単位 단위";
 /// Words of a title that states an amount.
-const TOTAL_WORDS: &str = "above balance below each limit maximum minimum over sum summe total totale under";
+const TOTAL_WORDS: &str = "balance limit sum summe total totale";
 /// Words between a factor and its currency.
 const CONNECTORS: &str = "american d de di of s u us usa x";
 
