@@ -408,6 +408,9 @@ fn factor_is_refused_in_any_position_beside_any_currency() {
         "Figures below (USD 1,000)",
         "Salary of each employee ($1,000)",
         "Each unit = 1,000 USD",
+        "Summe KW 12 Tsd. USD",
+        "Total Q1 Mio. USD",
+        "Payroll Jan 27 x 1000 USD",
         "Amounts × 100",
         "Scale: 1000",
         "Payroll (mn)",
@@ -427,13 +430,6 @@ fn amount_or_name_beside_a_currency_is_no_factor() {
         .map(String::from)
         .collect();
     assert_eq!(list_accepted_titles(titles.clone(), "\nADDRESS,1"), titles);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a scaled title is accepted")]
-fn known_issue_factor_after_a_period_number_is_ignored() {
-    let titles = ["Summe KW 12 Tsd. USD", "Total Q1 Mio. USD", "Payroll Jan 27 x 1000 USD"].map(String::from);
-    assert!(list_accepted_titles(titles, "\nADDRESS,1").is_empty(), "known issue: a scaled title is accepted");
 }
 
 #[test]

@@ -150,7 +150,9 @@ impl Tokens<'_, '_> {
         if previous.is_some_and(Token::is_count)
             && !key.ends_with('s')
             && prefix.is_empty()
-            && (token.separator.is_empty() || self.has_total || self.find_currencies(index - 1, true)[0])
+            && (token.separator.is_empty()
+                || self.follows_word(index - 1, &[TOTAL_WORDS])
+                || self.find_currencies(index - 1, true)[0])
         {
             return false;
         }
@@ -196,10 +198,10 @@ impl Tokens<'_, '_> {
         let [follows_currency, precedes_currency] = self.find_currencies(index, false);
         let follows_operator = prefix.ends_with(['×', '*']) || (*prefix == "/" && follows_currency);
         if follows_operator || self.follows_word(index, &["x"]) {
-            // "12 x 100 USD" counts the rows.
+            // "Stipends: 12 x 100 USD" counts the rows, but "Jan 27 x 1000 USD" does not.
             let operator_index = index - usize::from(!follows_operator);
             let has_count =
-                self.tokens[..operator_index].last().is_some_and(|it| it.is_count() && !it.separator.is_empty());
+                self.tokens[..operator_index].last().is_some_and(|it| it.is_count() && it.separator == ": ");
             return !(has_count && precedes_currency && self.tokens[index].separator.ends_with(' '));
         }
         let is_plural = self.tokens.get(index + 1).is_some_and(|it| {
