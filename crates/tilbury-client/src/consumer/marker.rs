@@ -129,6 +129,16 @@ impl MarkerFile {
     }
 }
 
+/// Returns the path of the file that [`Markers::write_start_sequence`] writes beside the second marker `marker_path`.
+fn get_start_path(marker_path: &Path) -> PathBuf {
+    marker_path.with_extension("start")
+}
+
+/// Returns the sequence number below which no database with the marker `marker_path` has processed a payment.
+fn read_start_sequence(marker_path: &Path) -> Option<u64> {
+    decode(&std::fs::read(get_start_path(marker_path)).ok()?).ok()
+}
+
 /// The markers of one database.
 pub(super) struct Markers {
     first: MarkerFile,
@@ -205,7 +215,13 @@ impl Markers {
     ) -> Result<(), StorageError> {
         let stored = Progress::read(database)?;
         let stored = Progress { revision: if counts_revision { stored.revision } else { u64::MAX }, ..stored };
-        match self.list_further_databases(&stored).into_iter().max() {
+        let gaps = ranges::read_ranges(database, MISSING)?;
+        let has_processed_more = |(progress, path): &(Progress, PathBuf)| {
+            let start = read_start_sequence(path).unwrap_or(1);
+            let skipped_count: u64 = gaps.iter().map(|gap| start.min(gap.end() + 1).saturating_sub(*gap.start())).sum();
+            progress.is_ahead_of(&Progress { settled_count: stored.settled_count + skipped_count, ..stored.clone() })
+        };
+        match self.list_further_databases(&stored).into_iter().filter(has_processed_more).max() {
             Some((progress, path)) if progress.next_sequence >= stored.next_sequence.max(first_sequence + 1) => {
                 let processed_next_sequence = progress.next_sequence;
                 Err(NewerMarker { path, progress: Progress { gaps: None, ..progress }, processed_next_sequence }
@@ -238,6 +254,17 @@ impl Markers {
     /// Fails if a marker is ahead of `database`, which must hold its write lock.
     pub(super) fn check_database(&self, database: &Connection) -> Result<(), StorageError> {
         self.find_newer_marker(database)?.map_or(Ok(()), |marker| Err(marker.into_error()))
+    }
+
+    /// Records that the first database at this path starts at `first_sequence`. A marker counts the payments before it as
+    /// settled, so it cannot show that this database has filled no gap among them.
+    pub(super) fn write_start_sequence(&self, first_sequence: u64) {
+        let Some(path) = self.second.as_ref().map(|file| get_start_path(&file.path)) else { return };
+        // `write_progress` reports a directory that is not writable.
+        let _ = match first_sequence {
+            0 | 1 => std::fs::remove_file(&path),
+            _ => tilbury_files::replace_file(&path, &encode(&first_sequence)),
+        };
     }
 
     /// Records the progress that `database` has committed.

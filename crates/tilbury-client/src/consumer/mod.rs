@@ -75,6 +75,8 @@ pub struct Consumer<H> {
     delayed_event: Option<BoxFuture<'static, DelayedEvent>>,
     /// They date the first start of a new or copied database, whose first gateway can lag. `None` before they are sent.
     head_requests: Option<HeadRequests>,
+    /// The event with the first payment, while it waits for [`Self::head_requests`].
+    undated_payment: Option<Event>,
     /// An error that followed the payments of the last returned event.
     deferred_error: Option<ClientError>,
     is_always_expecting: bool,
@@ -113,6 +115,7 @@ impl<H: PaymentHandler> Consumer<H> {
             stream,
             delayed_event: None,
             head_requests: None,
+            undated_payment: None,
             gap_search: None,
             refund_search: None,
             deferred_error,
@@ -169,7 +172,15 @@ impl<H: PaymentHandler> Consumer<H> {
             return Err(error);
         }
         loop {
-            let is_delaying = self.delayed_event.is_some();
+            if !self.has_pending_heads()
+                && let Some(event) = self.undated_payment.take()
+            {
+                if !self.recorder.needs_later_block(&event.kind)? {
+                    return self.commit_group(Ok(event));
+                }
+                self.delay_event(event);
+            }
+            let is_delaying = self.delayed_event.is_some() || self.undated_payment.is_some();
             tokio::select! {
                 biased;
                 () = sleep_until(self.next_demand_time) => self.update_demand()?,
@@ -194,6 +205,7 @@ impl<H: PaymentHandler> Consumer<H> {
                 }
                 result = self.subscription.receive_event(), if !is_delaying => {
                     match result.inspect(|event| self.start_head_requests(&event.kind)) {
+                        Ok(event) if self.needs_heads(&event.kind) => self.undated_payment = Some(event),
                         Ok(event) if self.recorder.needs_later_block(&event.kind)? => self.delay_event(event),
                         Ok(event) if self.recorder.refutes_position(&event.kind) => self.delay_audit(event),
                         result => return self.commit_group(result),
@@ -209,6 +221,15 @@ impl<H: PaymentHandler> Consumer<H> {
         if has_block && self.head_requests.is_none() && self.recorder.is_first_start() {
             self.head_requests = Some(request_heads(&self.subscription.create_query_client()));
         }
+    }
+
+    fn has_pending_heads(&self) -> bool {
+        self.head_requests.as_ref().is_some_and(|requests| !requests.is_empty())
+    }
+
+    /// Returns whether the event `kind` is a first payment that a pending head request can still date before this database.
+    fn needs_heads(&self, kind: &EventKind) -> bool {
+        matches!(kind, EventKind::Receipts(_)) && self.recorder.is_first_start() && self.has_pending_heads()
     }
 
     fn delay_event(&mut self, event: Event) {
@@ -302,7 +323,7 @@ impl<H: PaymentHandler> Consumer<H> {
             write_confirmed_client(&self.recorder.database.connection, Some(confirmed_client))?;
             self.confirmed_term = confirmed_client.get_term();
         }
-        self.recorder.has_pending_heads = self.head_requests.as_ref().is_some_and(|requests| !requests.is_empty());
+        self.recorder.has_pending_heads = self.has_pending_heads();
         self.recorder.commit_events(events, self.subscription.get_light_client(), self.subscription.get_next_sequence())
     }
 

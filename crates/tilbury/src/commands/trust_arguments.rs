@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tilbury_client::{
     ClientError, GatewayPool, QueryClient, QueryConfig, StateFile, StateStore, get_unix_time_ms, open_state_store,
     read_light_client, write_file_atomically,
@@ -108,13 +108,24 @@ impl TrustArguments {
         if self.state.is_none() {
             let settings = *light_client.get_settings();
             let operator_key = operator.or(settings.operator_key).unwrap_or(genesis.authority);
+            // The marker outlives a deleted state file, whose key is then the authority's again.
+            let marker_path =
+                path.as_ref().map(|path| get_replacement_marker_path(path, operator_key)).filter(|path| path.exists());
             if let Err(VerifyError::Expired { .. }) = light_client.check_usable(get_unix_time_ms()) {
                 // Either key can be the one that has leaked.
                 ensure!(operator == self.operator, "the state needs a checkpoint, and {}", warning.unwrap_or_default());
+                if let Some(marker_path) = &marker_path {
+                    bail!(
+                        "the state needs a checkpoint, and its operator key {operator_key} has been replaced. Pass the \
+                         current key with --operator, or delete {} if that key is still the operator's",
+                        marker_path.display()
+                    );
+                }
                 // The first request of a client whose genesis block has expired fetches the operator's checkpoint.
                 light_client = LightClient::from_genesis(genesis)?;
             }
-            light_client = light_client.with_settings(Settings { operator_key: Some(operator_key), ..settings });
+            let operator_key = marker_path.is_none().then_some(operator_key);
+            light_client = light_client.with_settings(Settings { operator_key, ..settings });
         }
         Ok(TrustedState { path, pool: pool.clone(), light_client, warning: Mutex::new(warning) })
     }

@@ -40,4 +40,8 @@ fn expired_state_imports_no_checkpoint_of_another_key_than_the_named_one() {
     workspace.run_failing_command(&format!("{command} --operator {key}"));
     let error = workspace.run_failing_command(&format!("{command} --operator {}", genesis.authority));
     assert!(error.starts_with("the state needs a checkpoint, and --operator"), "{error}");
+
+    std::fs::remove_file(workspace.get_path(&format!("state/tilbury/{}.state", genesis.compute_chain_id()))).unwrap();
+    let error = workspace.run_failing_command(&command);
+    assert!(error.contains(&format!("operator key {} has been replaced", genesis.authority)), "{error}");
 }

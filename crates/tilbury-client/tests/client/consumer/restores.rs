@@ -4,12 +4,12 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tilbury_client::rusqlite::Connection;
 use tilbury_client::{
-    Bridge, Checkout, ClientError, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceStatus, PaymentFilter,
-    PaymentHandler, PositionError, QueryClient, QueryConfig, StorageError, SubscriptionConfig, Terminal,
+    Bridge, Checkout, ClientError, Consumer, ConsumerDatabase, ConsumerSetup, GatewayPool, InvoiceStatus,
+    PaymentFilter, PaymentHandler, PositionError, QueryClient, QueryConfig, StorageError, SubscriptionConfig, Terminal,
     open_state_store, prune_payment_records, read_light_client, read_payment_records,
 };
 use tilbury_types::{Address, Amount, Lane};
@@ -380,6 +380,23 @@ async fn backup_at_a_new_path_is_refused_if_its_original_has_filled_a_gap_or_end
 }
 
 #[tokio::test]
+async fn listing_with_a_new_database_leaves_an_earlier_gap_open() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let [path, listing_path] = ["till.db", "list.db"].map(|name| directory.path().join(name));
+    let open_till = |path, first_sequence| {
+        let setup = ConsumerSetup { first_sequence: Some(first_sequence), ..build_setup(&chain) };
+        ConsumerDatabase::open_with_marker_directory::<Terminal>(path, &setup, Some(directory.path())).unwrap()
+    };
+    chain.execute_transfers([build_transfer(5, "A"), build_transfer(5, "B")]);
+    drop(open_till(&path, 1));
+    let script = "UPDATE consumer SET next_sequence = 3; INSERT INTO gaps VALUES (1, 1, 'missing'), (2, 2, 'skipped')";
+    Connection::open(&path).unwrap().execute_batch(script).unwrap();
+    assert_eq!(run_consumer(open_till(&listing_path, 2), &chain, Terminal::default()).await.unwrap(), [2]);
+    Checkout::open(&path).unwrap().open_invoice(&build_invoice("C", 5), None).unwrap();
+    assert_eq!(run_consumer(open_till(&path, 1), &chain, Terminal::default()).await.unwrap(), [1]);
+}
+
+#[tokio::test]
 async fn only_an_original_marker_names_the_first_sequence() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let [path, copy_path] = ["partner.db", "copy.db"].map(|name| directory.path().join(name));
@@ -505,6 +522,22 @@ async fn every_gateway_dates_the_first_start_for_later_processes() {
     drop(bridge);
     let database = open_database::<Bridge>(&path, &chain, None).unwrap();
     assert_unconfirmed(run_consumer(database, &later_chain.start_blocks(), Bridge).await);
+}
+
+#[tokio::test]
+async fn first_payment_waits_for_the_head_request_of_every_gateway() {
+    let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
+    let (gateway, silent_listener) =
+        (MockGateway::start(&chain, Fault::None), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let pool =
+        GatewayPool::new([gateway.get_url(), format!("http://{}", silent_listener.local_addr().unwrap())]).unwrap();
+    let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
+    let database = open_database::<Bridge>(&directory.path().join("partner.db"), &chain, None).unwrap();
+    let (mut bridge, start_time) = (Consumer::new(database, Bridge, pool, config).unwrap(), Instant::now());
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    chain.execute_transfers([build_payout(1, b"A")]);
+    limit_time(wait_for_payout(&mut bridge)).await.unwrap();
+    assert!(start_time.elapsed() >= QueryConfig::default().response_timeout);
 }
 
 #[tokio::test]
