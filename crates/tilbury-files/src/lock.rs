@@ -45,3 +45,25 @@ impl FileLock {
         }
     }
 }
+
+impl Drop for FileLock {
+    fn drop(&mut self) {
+        // Closing does not unlock while a child of another thread has a copy of the descriptor, as it does until its `exec`.
+        let _ = self.file.unlock();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::FileLock;
+
+    #[test]
+    fn drop_releases_a_lock_whose_descriptor_is_duplicated() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file.lock");
+        let lock = FileLock::acquire(&path).unwrap();
+        let _duplicate = lock.file.try_clone().unwrap();
+        drop(lock);
+        assert!(FileLock::try_acquire(&path).unwrap().is_some());
+    }
+}
