@@ -14,6 +14,4 @@ survey instead of the outdated plans. A survey is repeated for its age only if i
 
 **Test.** `blocks_that_their_last_holder_prunes_after_the_survey_are_requested_from_no_other_peer`, and the four seeds.
 
-**Wrong guesses.** Seed 303259 showed the same violation, and passes now, but probably by chance. There five lying seats kept a
-restarted validator waiting for over 6 s, within the 60 s of P4. A withheld proof of the next block may have renewed the time to
-prove their claims; that is unconfirmed.
+**Wrong guesses.** Seed 303259 showed the same violation, but had [another cause](false-claims-doubled-the-wait-at-start.md).

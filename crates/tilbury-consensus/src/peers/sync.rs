@@ -172,10 +172,11 @@ impl SyncTracker {
             self.stale_claims_end_us = view.now_us + self.timeouts.get_silence_us();
         }
         let is_far_claim = |(_, peer)| view.find_claim(peer).is_some_and(|height| view.is_far_ahead(height));
+        // The time for a proof runs from the first claim, also while the finalized block is current.
         let has_open_claim = (is_starting || !self.is_caught_up)
-            && !view.is_finalized_block_current(slot_clock_ms)
             && view.peers.iter().any(is_far_claim)
-            && self.wait_for_proof(view.now_us);
+            && self.wait_for_proof(view.now_us)
+            && !view.is_finalized_block_current(slot_clock_ms);
         let is_confirmed_by_set = if self.is_caught_up {
             let stake_ahead = view.set.sum_stake(view.select_seats(|height| view.is_far_ahead(height)));
             !view.is_far_ahead(view.proven_height) && !view.set.is_third(stake_ahead)

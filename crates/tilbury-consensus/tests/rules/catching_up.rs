@@ -59,6 +59,15 @@ fn lying_seats_and_reconnecting_peers_delay_a_start_by_one_timeout_in_total() {
 }
 
 #[test]
+fn claim_timeout_runs_while_the_finalized_block_is_still_current() {
+    let start_ms = 8 * SLOT_MS;
+    let mut node = TestNode::load(Some(0), TestNode::build_disk(LagState::NEW_CHAIN), GENESIS_TIME_MS + start_ms);
+    node.edit_status = Box::new(|seat, status| status.progress.finalized_height.0 += if seat >= 5 { 90 } else { 0 });
+    run_with_lying_peers(&mut node, start_ms + 3250);
+    assert_eq!((node.get_status().signing, node.get_status().is_caught_up), (SigningStatus::Active, true));
+}
+
+#[test]
 fn proof_from_the_sync_ends_the_caught_up_state() {
     let mut node = load_node(None);
     for (height, is_caught_up) in [(3, true), (4, false)] {
