@@ -3,7 +3,7 @@
 //! A change to the replica changes the course of a run, so a seed keeps its scenario but not its exact failure. A new
 //! finding therefore becomes a scripted scenario.
 
-use tilbury_simulator::{Scenario, Violation, run_scenario, run_seeds};
+use tilbury_simulator::{Scenario, run_seeds};
 
 const SEEDS: &[u64] = &[
     734, 1535, 1978, 2414, 2485, 3627, 4802, 4969, 5159, 5503, 7130, 7395, 8549, 9367, 10075, 11313, 11319, 12496,
@@ -29,14 +29,4 @@ fn passes_the_seeds_that_once_failed() {
     let build_scenario = |index| Scenario::generate(SEEDS[index as usize]);
     let (_, failures) = run_seeds(0..SEEDS.len() as u64, 0, build_scenario, |_| {}).unwrap();
     assert_eq!(failures, []);
-}
-
-/// Any change of timing can make this seed pass without a fix.
-#[test]
-#[should_panic(expected = "known issue: the catch-up is late")]
-fn known_issue_withholding_snapshot_sources_delay_a_catch_up() {
-    if let Err(failure) = run_scenario(&Scenario::generate(329714), None) {
-        assert!(matches!(failure.violation, Violation::StartupStalled(_)), "{failure}");
-        panic!("known issue: the catch-up is late: {failure}");
-    }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use siphasher::sip::SipHasher13;
 use tilbury_storage::SNAPSHOT_CHUNK_SIZE;
 use tilbury_types::{Height, NetworkKey};
 
@@ -55,8 +56,8 @@ pub(super) struct Transfer {
     initial_size: u64,
     /// When the source last sent a byte or owed none, and the number of bytes that it had sent.
     progress: (u64, u64),
-    /// Selects the peer of the next probe.
-    probe_count: usize,
+    /// Number of probes of each peer.
+    probe_counts: BTreeMap<NetworkKey, u32>,
     probe: Probe,
     /// The time for which probes have shared the link, in total and since `progress`. It does not count against the source.
     probing_us: u64,
@@ -82,7 +83,7 @@ impl Transfer {
             start_us,
             initial_size,
             progress: (start_us, initial_size),
-            probe_count: 0,
+            probe_counts: BTreeMap::new(),
             probing_us: 0,
             silent_probing_us: 0,
             probe: Probe::Waiting { since_us: start_us, start_us: start_us + SILENCE_TIMEOUT_US },
@@ -163,14 +164,17 @@ impl Transfer {
     fn start_due_probe(&mut self, session: &mut Session) {
         let Probe::Waiting { since_us, start_us } = self.probe else { return };
         let is_candidate = |peer: &&NetworkKey| **peer != self.source.0 && !session.requests.is_excluded(peer);
-        let mut candidates = Vec::from_iter(session.connected_peers.iter().filter(is_candidate).copied());
-        candidates.sort_by_key(|peer| session.requests.has_failed(peer));
-        let due_us = start_us.min(self.get_silence_start_us().max(since_us + HEDGE_DELAY_US));
-        if candidates.is_empty() {
-            self.schedule_probe(session.time.monotonic_us);
-        } else if session.wait_until(due_us) {
-            session.requests.add_query(Query::Inventory, Target::Peer(candidates[self.probe_count % candidates.len()]));
-            (self.probe, self.probe_count) = (Probe::Inventory, self.probe_count + 1);
+        // Each probe of a withholding peer costs a timeout, so the peers must not determine the order.
+        let hasher = SipHasher13::new_with_keys(self.start_us, 0);
+        let get_rank =
+            |peer: &NetworkKey| (self.probe_counts.get(peer), session.requests.has_failed(peer), hasher.hash(&peer.0));
+        let Some(peer) = session.connected_peers.iter().filter(is_candidate).copied().min_by_key(get_rank) else {
+            return self.schedule_probe(session.time.monotonic_us);
+        };
+        if session.wait_until(start_us.min(self.get_silence_start_us().max(since_us + HEDGE_DELAY_US))) {
+            session.requests.add_query(Query::Inventory, Target::Peer(peer));
+            *self.probe_counts.entry(peer).or_default() += 1;
+            self.probe = Probe::Inventory;
         }
     }
 

@@ -166,6 +166,35 @@ fn silent_peer_does_not_delay_a_snapshot_that_the_others_offer() {
     assert!(cluster.get_elapsed_ms() < 2000, "{} ms", cluster.get_elapsed_ms());
 }
 
+/// Returns the duration of a catch-up that starts at `start_ms`. The first `withholder_count` peers send no chunk.
+fn measure_catch_up_ms(peer_count: usize, withholder_count: usize, start_ms: u64) -> u64 {
+    let (node, chain) = build_chains(&[30]);
+    let mut cluster = Cluster::new(&node, &vec![&chain.prune_blocks(30); peer_count]);
+    for peer in &mut cluster.peers[..withholder_count] {
+        peer.tamper = Box::new(|request, _| !matches!(request, Request::Chunk { .. }));
+    }
+    cluster.run_for(start_ms);
+    while cluster.node.get_tip() != chain.get_tip() {
+        cluster.run_sync();
+    }
+    cluster.get_elapsed_ms() - start_ms
+}
+
+/// The limit is that of P4.
+#[test]
+fn catches_up_within_60_s_if_14_peers_that_withhold_their_snapshots_connect_first() {
+    let durations_ms = Vec::from_iter((0..10).map(|index| measure_catch_up_ms(44, 14, 10 * index)));
+    assert!(durations_ms.iter().all(|duration_ms| *duration_ms <= 60_000), "{durations_ms:?}");
+}
+
+/// The limit is the simulator's for a restart.
+#[test]
+#[should_panic(expected = "known issue: the catch-up takes")]
+fn known_issue_withholding_snapshot_sources_cost_one_timeout_each() {
+    let duration_ms = (0..10).map(|index| measure_catch_up_ms(4, 3, 10 * index)).max().unwrap();
+    assert!(duration_ms <= 6000, "known issue: the catch-up takes {duration_ms} ms");
+}
+
 #[test]
 fn lost_request_to_the_only_peer_costs_one_hedge_delay() {
     let (node, chain) = build_chains(&[12]);
