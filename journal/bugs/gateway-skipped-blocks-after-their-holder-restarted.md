@@ -9,6 +9,11 @@ two thirds of the receipts.
 
 **Fix.** A sync that has imported blocks ends if a holder has failed, so the next one asks it again.
 
-**Cost.** None. A holder that is still down in the next sync is skipped, as in 0.2.0, and the gateway lists the range as missing.
+**Cost.** None.
 
-**Test.** `gateway_continues_with_the_only_holder_after_its_timeout`.
+**Still open.** A holder that is silent in the next survey is skipped, as in 0.2.0, and the gateway lists the range as missing. A
+paused holder and a lost one look alike, and a gateway that waited for a lost one would serve nothing. A longer timeout would only
+move the limit. `receipt_sources` fills the range later.
+
+**Test.** `gateway_continues_with_the_only_holder_after_its_timeout`. `known_issue_gateway_skips_the_blocks_of_a_paused_holder` is
+expected to fail.

@@ -8,5 +8,6 @@
 - **Fix:** Opening deletes only what a snapshot's first segment has replaced. The next pruning removes such an index. An archive that
   finds one stops, and names the segment.
 - **Cost:** A node that crashed within a pruning and is restarted as an archive stops too, until that index is deleted.
-- **Limit:** If both files of the oldest segment are lost, the directory equals that of a pruned node that became an archive.
+- **Still open:** If both files of the oldest segment are lost, the directory equals that of a pruned node that became an archive.
+  `known_issue_archive_opens_without_both_files_of_its_oldest_segment` is expected to fail.
 - **Test:** `archive_refuses_a_lost_first_segment_and_is_complete_once_that_is_restored` and `pruned_log_can_become_an_archive`.

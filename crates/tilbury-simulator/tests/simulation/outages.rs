@@ -1,7 +1,7 @@
 //! Outages of the whole network at each step of a handoff, and overload. Every run also checks P1 to P4.
 
 use tilbury_simulator::Direction::Both;
-use tilbury_simulator::FaultKind::{Crash, DelayExecution, DelayFsync, DelayMessages, Partition};
+use tilbury_simulator::FaultKind::{Crash, DelayExecution, DelayFsync, DelayMessages, Partition, Pause};
 use tilbury_simulator::{DiskDamage, Fault, Report, Scenario, Trigger};
 use tilbury_types::{Stake, Term};
 
@@ -57,6 +57,25 @@ fn resumes_after_a_partition_during_which_every_node_restarted() {
             crash,
         ];
     }));
+}
+
+/// The paused seat sees the end of the old process's session only when it resumes, and excludes the new one from then.
+#[test]
+#[should_panic(expected = "known issue: finality resumes")]
+fn known_issue_restart_during_a_pause_of_a_peer_prolongs_the_stall() {
+    let mut scenario = Scenario { swap_count: 0, handoff_count: 1, ..Scenario::new(0, 4) };
+    let crash = build_fault(build_height_trigger(5), 1, [0], Crash(DiskDamage::None));
+    scenario.faults = vec![
+        build_fault(crash.trigger, 7000, [1], Pause),
+        Fault { duration_ms: None, nodes: vec![3], ..crash.clone() },
+        Fault { delay_ms: 200, ..crash },
+    ];
+    let events = record_events(&scenario);
+    let end_s = events.iter().find(|(_, text)| text.contains("Pause ends on")).unwrap().0;
+    let (final_s, _) = events.iter().find(|(time_s, text)| *time_s > end_s && text.contains("n2 finalizes")).unwrap();
+    let delay_s = final_s - end_s;
+    assert!(delay_s <= 3.2 + 3.0, "{delay_s} s exceed the exclusion and the stall limit");
+    assert!(delay_s <= 3.0, "known issue: finality resumes {delay_s} s after the pause");
 }
 
 #[test]

@@ -281,6 +281,18 @@ fn pruned_log_can_become_an_archive() {
     open_log(directory.path(), 1).0.mark_as_archive().unwrap();
 }
 
+/// The directory equals that of `pruned_log_can_become_an_archive`.
+#[test]
+#[should_panic(expected = "known issue: the archive opens")]
+fn known_issue_archive_opens_without_both_files_of_its_oldest_segment() {
+    let directory = tempdir().unwrap();
+    write_chain(&mut open_log(directory.path(), 1).0, &build_chain(6));
+    for name in ["000000000000.log", "000000000000.index"] {
+        fs::remove_file(directory.path().join(name)).unwrap();
+    }
+    assert!(open_log(directory.path(), 1).0.mark_as_archive().is_err(), "known issue: the archive opens");
+}
+
 #[test]
 fn segments_before_a_lost_file_count_against_the_size_limit_and_are_pruned_first() {
     let (directory, chain) = (tempdir().unwrap(), build_chain(20));

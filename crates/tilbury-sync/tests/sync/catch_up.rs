@@ -4,7 +4,7 @@ use tilbury_sync::{ChainSync, Inventory, Request, SyncConfig, SyncInput, SyncSto
 use tilbury_types::{Height, Term, encode};
 
 use crate::chain::{Chain, EPOCH_LENGTH, SLOT_MS};
-use crate::cluster::{Cluster, build_config};
+use crate::cluster::{Cluster, UNLIMITED_RATE, build_config};
 
 /// Returns a new node, and its chain with a snapshot at each of `snapshot_heights`.
 pub(crate) fn build_chains(snapshot_heights: &[u64]) -> (Chain, Chain) {
@@ -212,6 +212,21 @@ fn gateway_continues_with_the_only_holder_after_its_timeout() {
     assert_eq!(cluster.snapshot_heights, [0; 0]);
     cluster.peers[1].tamper = Box::new(|_, _| true);
     assert_eq!((cluster.run_sync(), cluster.imported_block_count), (vec![], 60));
+}
+
+/// A paused holder and a lost one are both silent, and a gateway that waited for a lost one would serve nothing.
+#[test]
+#[should_panic(expected = "known issue: the gateway skips blocks")]
+fn known_issue_gateway_skips_the_blocks_of_a_paused_holder() {
+    let (node, chain) = build_chains(&[60]);
+    let mut cluster = build_cluster(&node, &[&chain.prune_blocks(60), &chain], 100, false);
+    cluster.peers[1].bytes_per_second = 0;
+    cluster.start_sync();
+    cluster.run_for(5000);
+    cluster.peers[1].bytes_per_second = UNLIMITED_RATE;
+    cluster.wait_for_end();
+    assert_eq!(cluster.node.get_tip(), chain.get_tip());
+    assert_eq!(cluster.imported_block_count, 60, "known issue: the gateway skips blocks");
 }
 
 #[test]
