@@ -8,7 +8,22 @@
 
 **Fix.** On the same machine, it [adopts the batch from the key file's journal](token-ignored-linked-journal-for-paid-rows.md).
 
-**Still open.** On another machine, nothing tells that receipt from any other mint. We built a stop at every foreign mint or burn of the asset, and
-undid it: a model tester showed that it refuses every offline mint that another machine submits.
+On another machine, the receipt has no reference and a secret salt, so nothing proves that it belongs to the batch. The signer now stops at
+every foreign mint or burn of the asset, unless its salt proves that it belongs to *another* batch. That test needs the other batch's name:
 
-**Test.** `known_issue_edited_mint_executes_without_the_journal_of_the_key_file`, whose first assertion is the fixed case.
+| the receipt | its name comes from |
+|---|---|
+| an offline file that another machine submitted | the start marker that the build left in this journal |
+| the mint of a deposit | the reference of a later transfer of that amount |
+| the burn of a redemption | an earlier refund lock |
+
+`transaction submit` compares only the receipts since the file's build, which has compared the others.
+
+**The first attempt** stopped at every foreign mint or burn, and was undone: a model tester showed that it refuses every offline mint that
+another machine submits. We had wrongly concluded that no such receipt can be attributed.
+
+**Cost.** One `--allow-repeat` after a named or unnamed mint or burn that the journal neither sent nor built under a name. An issuer that
+alternates between two machines with one token, or keeps no journal, needs it each time. A staking batch already has that cost. A key
+file and, from its `set-signers` on, a shared account do not.
+
+**Tests.** Those of `payer/model/supply_edits.rs`, starting with `edited_mint_or_burn_is_refused_with_or_without_the_journal_of_the_key_file`.

@@ -40,6 +40,7 @@ mod sender;
 mod settlement;
 mod signer;
 mod signing;
+mod supply_edits;
 mod transaction_file;
 
 pub use config::PayerConfig;

@@ -19,6 +19,7 @@ use super::repeats::Comparison;
 use super::row::{Row, describe_action, get_refunded_id, get_transfer};
 use super::sender::Sender;
 use super::signer::Signer;
+use super::supply_edits::{check_supply_edits, list_supply_edits};
 use crate::guard::Guard;
 
 /// Refuses a `row` that gives funds or a right to an account for which anyone can sign.
@@ -97,6 +98,7 @@ impl Review<'_> {
             };
             check_other_journals(self, &others, history, payable_rows)?;
             comparison.check_rows(self.rows, payable_rows)?;
+            check_supply_edits(self.sender, &others, &comparison.unattributed_receipts, payable_rows)?;
             payable_rows.iter().try_for_each(|payable| check_hidden_execution(record, &others, payable))?;
         } else if !record.is_named && Guard::InterruptedRepeat.is_enabled() {
             // The confirmation of a stopped run is part of its command, so its rerun confirms nothing new.
@@ -173,7 +175,9 @@ impl Review<'_> {
         let end_sequence = if config.allows_repeats { self.find_recognizable_sequence(&others)? } else { 0 };
         let receipts = others.select_unattributed_receipts(&others.foreign_receipts, end_sequence)?;
         iterate_edited_receipts(&record.name, &receipts, payable_rows)
-            .try_for_each(|(_, receipt)| journal.confirm_receipt(receipt.sequence))?;
+            .map(|(_, receipt)| receipt)
+            .chain(list_supply_edits(&record.name, &receipts, payable_rows).into_iter().map(|it| it.summary))
+            .try_for_each(|receipt| journal.confirm_receipt(receipt.sequence))?;
         pruned_deposits.map_or(Ok(()), |it| it.record_confirmation(&others))
     }
 

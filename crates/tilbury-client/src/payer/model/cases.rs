@@ -573,21 +573,6 @@ fn extended_copy_of_a_corrected_or_one_row_batch_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a token mints an edited batch of the key file")]
-fn known_issue_edited_mint_executes_without_the_journal_of_the_key_file() {
-    let [linked_results, results] = [true, false].map(|has_link| {
-        let (mut operator, build_mint) =
-            (Operator::new(0), |units| build_request(GovernanceAction::Mint(AssetId(0), Amount(units))));
-        pay_batch(&mut operator, "reserve", &build_mint(50)).unwrap();
-        let key_sender = std::mem::replace(&mut operator.senders[0], create_slow_operator(0).senders.remove(0));
-        operator.senders[0].journal.other_chains.extend(has_link.then_some(key_sender.journal));
-        pay_batch(&mut operator, "reserve", &build_mint(55))
-    });
-    assert_eq!(linked_results, None);
-    assert_eq!(results, None, "known issue: a token mints an edited batch of the key file");
-}
-
-#[test]
 #[should_panic(expected = "known issue: a corrected copy is paid again")]
 fn known_issue_corrected_copy_with_only_new_recipients_is_paid() {
     let (mut operator, build_salaries) =

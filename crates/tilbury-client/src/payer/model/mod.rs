@@ -11,6 +11,7 @@ mod process;
 mod redemptions;
 mod scenarios;
 mod signers;
+mod supply_edits;
 
 use operator::Operator;
 use rayon::prelude::*;

@@ -1,0 +1,76 @@
+//! Named mints and burns of signers that do not share a journal.
+
+use tilbury_types::{Action, Amount, AssetId, GovernanceAction, TransactionId};
+
+use super::cases::{build_request, build_rows, create_slow_operator, pay_batch, to_batch_name};
+use super::ledger::Faults;
+use super::operator::Operator;
+use crate::payer::sender::Sender;
+use crate::payer::{BatchName, Signer};
+
+fn create_token_sender() -> Sender {
+    create_slow_operator(0).senders.remove(0)
+}
+
+fn build_mint(units: u64) -> [Action; 1] {
+    build_request(GovernanceAction::Mint(AssetId(0), Amount(units)))
+}
+
+fn build_burn(units: u64) -> [Action; 1] {
+    build_request(GovernanceAction::Burn(AssetId(0), Amount(units)))
+}
+
+#[test]
+fn edited_mint_or_burn_is_refused_with_or_without_the_journal_of_the_key_file() {
+    for (build_action, has_link) in [build_mint, build_burn].into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut operator = Operator::new(0);
+        pay_batch(&mut operator, "reserve", &build_action(50)).unwrap();
+        let key_sender = std::mem::replace(&mut operator.senders[0], create_token_sender());
+        operator.senders[0].journal.other_chains.extend(has_link.then_some(key_sender.journal));
+        assert_eq!(pay_batch(&mut operator, "reserve", &build_action(55)), None);
+        for (name, units, allows_repeats) in [("second", 60, !has_link), ("third", 70, false)] {
+            operator.senders[0].config.allows_repeats = allows_repeats;
+            assert_eq!(pay_batch(&mut operator, name, &build_action(units)), Some(vec![true]), "{name}");
+        }
+    }
+}
+
+#[test]
+fn offline_mint_is_compared_with_the_receipts_before_and_after_its_build() {
+    let (mut operator, name) = (create_slow_operator(0), to_batch_name("reserve"));
+    let file = operator.build_signed_file(&name, &build_mint(55)).unwrap();
+    operator.senders[0] = Operator::new(0).senders.remove(0);
+    pay_batch(&mut operator, "reserve", &build_mint(50)).unwrap();
+    operator.senders[0] = Sender { signer: Signer::Offline(file), ..create_token_sender() };
+    assert_eq!(pay_batch(&mut operator, "reserve", &build_mint(55)), None);
+    assert!(operator.build_signed_file(&name, &build_mint(55)).is_none());
+}
+
+#[test]
+fn offline_mints_that_other_machines_submit_need_no_confirmation() {
+    let mut operator = create_slow_operator(0);
+    for units in 1..4 {
+        let name = format!("reserve-{units}");
+        let file = operator.build_signed_file(&to_batch_name(&name), &build_mint(units)).unwrap();
+        operator.senders.insert(0, Sender { signer: Signer::Offline(file), ..create_token_sender() });
+        assert_eq!(pay_batch(&mut operator, &name, &build_mint(units)), Some(vec![true]));
+        operator.senders.remove(0);
+    }
+}
+
+#[test]
+fn deposit_and_redemption_of_another_machine_are_no_edits() {
+    let mut operator = create_slow_operator(0);
+    operator.receive_payment();
+    let [mint_name, transfer_name] = BatchName::from_deposit(b"W1");
+    for (name, actions) in [
+        (mint_name, build_mint(50).into()),
+        (transfer_name, build_rows(&[(1, 50, "W1")])),
+        (BatchName::from_redemption(TransactionId([0; 32])), build_burn(50).into()),
+    ] {
+        assert_eq!(operator.run_payer(&name, &actions, Faults::default()), Ok(Some(vec![true])));
+    }
+    operator.senders[0] = create_token_sender();
+    assert_eq!(pay_batch(&mut operator, "fees", &build_mint(5)), Some(vec![true]));
+    assert_eq!(pay_batch(&mut operator, "correction", &build_burn(5)), Some(vec![true]));
+}
