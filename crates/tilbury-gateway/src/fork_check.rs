@@ -12,7 +12,7 @@ use tilbury_storage::{FileFormat, HistoryStore, StorageError, read_atomic_file, 
 use tilbury_types::{BlockId, Hash, Height, decode, encode};
 
 use crate::GatewayError;
-use crate::receipt_store::ReceiptStore;
+use crate::receipt_store::{ReceiptSource, ReceiptStore};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TLBYRBLK", version: 1 };
 const FILE_NAME: &str = "block-hashes";
@@ -37,21 +37,29 @@ pub(crate) struct ForkCheck {
 }
 
 impl ForkCheck {
-    /// Reads the expected values of `store`, which is open in `directory`. They also cover the imported blocks.
-    pub(crate) fn open(store: &ReceiptStore, directory: &Path, has_imports: bool) -> Result<Self, StorageError> {
+    /// Reads the expected values of `store`, which is open in `directory`. They also cover the lower blocks of `imports`.
+    pub(crate) fn open(
+        store: &ReceiptStore,
+        directory: &Path,
+        imports: &[ReceiptSource],
+    ) -> Result<Self, StorageError> {
         let (path, ranges) = (directory.join(FILE_NAME), store.get_source().list_ranges());
         let mut unconfirmed: Vec<(Height, ExpectedHash)> = Vec::new();
-        let first_height = if has_imports { Some(Height(1)) } else { ranges.first().map(|range| range.first_height) };
+        let first_height =
+            if imports.is_empty() { ranges.first().map(|range| range.first_height) } else { Some(Height(1)) };
         if let Some(first_height) = first_height
             && let Some(bytes) = read_atomic_file(&path, FORMAT)?
         {
             unconfirmed = decode(&bytes).map_err(|cause| StorageError::new_corrupt(&path, 0, cause))?;
             unconfirmed.retain(|(height, _)| *height >= first_height);
         }
-        if let Some(last) = ranges.last() {
+        let get_last_height = |source: &ReceiptSource| source.list_ranges().last().map(|range| range.last_height);
+        let highest_import = imports.iter().max_by_key(|source| get_last_height(source));
+        for source in [store.get_source()].into_iter().chain(highest_import) {
+            let Some(last_height) = get_last_height(source) else { continue };
             let recorded_height = unconfirmed.iter().map(|(height, _)| *height).max().unwrap_or_default();
-            let start_height = recorded_height.max(Height(last.last_height.0.saturating_sub(MAX_ROOT_COUNT))).next();
-            let roots = store.list_receipt_roots(start_height)?;
+            let start_height = recorded_height.max(Height(last_height.0.saturating_sub(MAX_ROOT_COUNT))).next();
+            let roots = source.list_receipt_roots(start_height)?;
             unconfirmed.extend(roots.into_iter().map(|(height, root)| (height, ExpectedHash::ReceiptsRoot(root))));
         }
         unconfirmed.sort_by_key(|(height, _)| *height);

@@ -113,8 +113,7 @@ impl Gateway {
             max_size: retention.max_total_size,
         });
         let imported_stores = Some(ImportedStores::open(&receipt_directory, retention, receipts.clone())?);
-        let has_imports = !receipts.imported.read().is_empty();
-        let fork_check = Arc::new(ForkCheck::open(&store, &receipt_directory, has_imports)?);
+        let fork_check = Arc::new(ForkCheck::open(&store, &receipt_directory, &receipts.imported.read())?);
         let checkpoints = Arc::new(CheckpointStore::open(
             &data_directory.join("checkpoints"),
             genesis.compute_chain_id(),

@@ -69,6 +69,13 @@ impl ReceiptSource {
         self.log.read().ranges.to_vec()
     }
 
+    /// Returns the `receipts_root` of each readable block from `first_height` on, in ascending order.
+    pub(crate) fn list_receipt_roots(&self, first_height: Height) -> Result<Vec<(Height, Hash)>> {
+        let log = self.log.read();
+        let has_blocks = log.ranges.last().is_some_and(|range| range.last_height >= first_height);
+        if has_blocks { log.view.list_receipt_roots(first_height) } else { Ok(Vec::new()) }
+    }
+
     pub(crate) fn has_sealed_segment(&self) -> bool {
         self.log.read().view.numbers.len() > 1
     }
@@ -128,12 +135,6 @@ impl ReceiptStore {
     /// Returns the height and the timestamp of the last block.
     pub fn get_last_block(&self) -> Option<(Height, u64)> {
         self.range_ends.last().map(|block| (block.height, block.timestamp_ms))
-    }
-
-    /// Returns the `receipts_root` of each readable block from `first_height` on, in ascending order.
-    pub(crate) fn list_receipt_roots(&self, first_height: Height) -> Result<Vec<(Height, Hash)>> {
-        let has_blocks = self.get_last_block().is_some_and(|(height, _)| height >= first_height);
-        if has_blocks { self.log.get_view().list_receipt_roots(first_height) } else { Ok(Vec::new()) }
     }
 
     /// Appends `block` and applies the retention limits. A height that is not above the last one has no effect.

@@ -486,7 +486,7 @@ fn lists_the_receipt_roots_across_segments() {
     let (_directory, mut store, mut history) = create_store(ARCHIVE);
     history.append_blocks(&mut store, [5, 0, 1, 17, 1024, 1025, 3073, 0]);
     let expected = (2..=8).map(Height).map(|height| (height, history.get_block(height).tree.compute_root()));
-    assert_eq!(store.list_receipt_roots(Height(2)).unwrap(), Vec::from_iter(expected));
+    assert_eq!(store.get_source().list_receipt_roots(Height(2)).unwrap(), Vec::from_iter(expected));
 }
 
 #[test]

@@ -103,4 +103,6 @@ async fn imported_receipts_of_another_fork_are_refused_without_executed_ones() {
     std::fs::create_dir(get_path("000000000001.imported")).unwrap();
     std::fs::rename(get_path("000000000000.log"), get_path("000000000001.imported/000000000000.log")).unwrap();
     assert_fork_is_refused(&chain, "imported").await;
+    std::fs::remove_file(get_path("block-hashes")).unwrap();
+    assert_fork_is_refused(&chain, "imported by an earlier release").await;
 }
