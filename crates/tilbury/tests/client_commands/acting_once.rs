@@ -1,11 +1,18 @@
 //! Ordinary accidents with a terminal's or bridge's database, none of which may repeat or skip a payment.
 
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 use tilbury_client::rusqlite::Connection;
 use tilbury_types::Genesis;
 
 use crate::sender::Sender;
-use crate::workspace::wait_until;
+use crate::workspace::{Process, wait_until};
 
 fn list_events<'a>(lines: &'a [Value], event: &str) -> Vec<&'a Value> {
     lines.iter().filter(|line| line["event"] == event).collect()
@@ -157,4 +164,34 @@ fn invoice_file_without_a_row_for_the_terminal_is_refused() {
     sender.workspace.write_file("invoices.csv", format!("recipient,amount,asset,reference\n{row}\n"));
     let terminal = sender.format_consumer("terminal --state till.db --lane 1 --invoices invoices.csv --until-current");
     assert!(sender.workspace.run_failing_command(&terminal).contains("no row is for --address"));
+}
+
+#[test]
+fn ctrl_z_suspends_invoice_only_outside_a_transaction() {
+    let sender = Sender::create();
+    drop(sender.start_consumer("terminal --state till.db", "terminal.out"));
+    let (workspace, command) =
+        (&sender.workspace, "invoice --genesis genesis.json --state till.db --amount 1 --asset USD");
+    // This removes any journal of the killed terminal.
+    workspace.run_command(command);
+    // A reader keeps the next command within its transaction.
+    let reader = Connection::open(workspace.get_path("till.db")).unwrap();
+    reader.execute_batch("BEGIN").unwrap();
+    assert!(reader.prepare("SELECT 1 FROM consumer").unwrap().exists([]).unwrap());
+    // The test's parent can ignore SIGTSTP, and so does an orphaned process group.
+    let invoice = workspace.build_command(&format!("{command} --wait --timeout-s 600"));
+    let mut command = Command::new("env");
+    command.arg("--default-signal=TSTP").arg(invoice.get_program()).args(invoice.get_args());
+    command.current_dir(workspace.get_path("")).env("XDG_STATE_HOME", workspace.get_path("state"));
+    let invoice = Process(command.process_group(0).stdout(Stdio::null()).spawn().unwrap());
+    let pid = Pid::from_raw(invoice.0.id().cast_signed());
+    wait_until("the command writes", || workspace.get_path("till.db-journal").exists());
+    kill(pid, Signal::SIGTSTP).unwrap();
+    reader.execute_batch("COMMIT").unwrap();
+    let flags = WaitPidFlag::WUNTRACED | WaitPidFlag::WNOHANG;
+    wait_until("the command is suspended", || {
+        waitpid(pid, Some(flags)) == Ok(WaitStatus::Stopped(pid, Signal::SIGTSTP))
+    });
+    reader.busy_timeout(Duration::ZERO).unwrap();
+    reader.execute_batch("BEGIN EXCLUSIVE").unwrap();
 }
