@@ -5,5 +5,5 @@
 - **Cause:** Only audits waited for the requests that [date a first start](corrected-clock-misdates-first-start.md).
 - **Fix:** The first payment waits for them too.
 - **Cost:** With a hung gateway, a payment in the first seconds of a new or copied database waits up to 5 s.
-- **Limit:** A request that fails is not repeated, and a process that is killed before the answer keeps the lagging date.
+- **Variants:** [A request that fails](failed-head-request-was-not-repeated.md), and [a process that is killed before the answer](killed-first-run-kept-lagging-date.md).
 - **Test:** `first_payment_waits_for_the_head_request_of_every_gateway`.

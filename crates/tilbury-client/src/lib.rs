@@ -39,8 +39,8 @@ pub use bridge::{Bridge, PartnerBalance};
 pub use clock::get_unix_time_ms;
 pub use consumer::{
     AssetTotals, Completeness, Consumer, ConsumerDatabase, ConsumerSetup, Demand, Outcome, Payment, PaymentFilter,
-    PaymentHandler, PaymentRecord, Refund, Total, add_to_checksum, prune_payment_records, read_consumer_role,
-    read_gaps, read_payment_records, read_pruned_ranges, read_skipped_ranges,
+    PaymentHandler, PaymentRecord, Refund, RepeatRule, Total, add_to_checksum, prune_payment_records,
+    read_consumer_role, read_gaps, read_payment_records, read_pruned_ranges, read_skipped_ranges,
 };
 pub use error::{ClientError, GatewayConfigError, GatewayError, PositionError, StorageError, describe_failures};
 pub use gateway::{Gateway, GatewayPool, ProbingResolver, limit_response_time};

@@ -17,6 +17,7 @@ mod refunds;
 mod schema;
 mod search;
 mod shared_writer;
+mod skipped;
 mod start;
 
 use std::time::Duration;
@@ -27,7 +28,7 @@ pub use effects::add_to_checksum;
 pub(crate) use effects::{is_acceptance_unknown, raise_revision};
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt};
-pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
+pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund, RepeatRule};
 use ranges::Range;
 pub(crate) use ranges::{read_first_complete_sequence, read_first_unprocessed_sequence};
 use recorder::Recorder;
@@ -41,8 +42,9 @@ use schema::{read_confirmed_client, write_confirmed_client};
 pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges};
 use search::{Finding, HeadRequests, request_heads, search_receipts, wait_for_later_block};
 pub(crate) use shared_writer::{ConsumerState, commit_shared_write};
+use skipped::SkippedPayments;
 use tilbury_api::ReceiptStream;
-use tilbury_light::VerifiedHeader;
+use tilbury_light::{VerifiedHeader, VerifiedReceipts};
 use tilbury_types::Term;
 use tokio::time::{Instant, sleep_until};
 
@@ -58,6 +60,16 @@ const DEMAND_INTERVAL: Duration = Duration::from_millis(200);
 
 /// An event, the client that has waited for a later block, and that block unless the chain has stalled.
 type DelayedEvent = (Event, QueryClient, Result<Option<VerifiedHeader>, ClientError>);
+
+/// The verified input of one commit.
+enum Input {
+    /// Events of the subscription, and the error that followed them.
+    Group(Vec<Event>, Option<ClientError>),
+    Finding(Box<Finding>),
+}
+
+/// An input, the client that has fetched the skipped payments that it can repeat, and those payments.
+type DelayedInput = (Input, QueryClient, Result<SkippedPayments, ClientError>);
 
 /// Applies each final payment of one lane to a [`PaymentHandler`] exactly once, across crashes.
 ///
@@ -77,6 +89,8 @@ pub struct Consumer<H> {
     head_requests: Option<HeadRequests>,
     /// The event with the first payment, while it waits for [`Self::head_requests`].
     undated_payment: Option<Event>,
+    /// Yields the next input, once the skipped payments that it can repeat are fetched.
+    delayed_input: Option<BoxFuture<'static, DelayedInput>>,
     /// An error that followed the payments of the last returned event.
     deferred_error: Option<ClientError>,
     is_always_expecting: bool,
@@ -116,6 +130,7 @@ impl<H: PaymentHandler> Consumer<H> {
             delayed_event: None,
             head_requests: None,
             undated_payment: None,
+            delayed_input: None,
             gap_search: None,
             refund_search: None,
             deferred_error,
@@ -171,12 +186,64 @@ impl<H: PaymentHandler> Consumer<H> {
         if let Some(error) = self.deferred_error.take() {
             return Err(error);
         }
+        let delayed_input = match &mut self.delayed_input {
+            Some(delayed_input) => delayed_input,
+            None => {
+                let input = self.receive_input().await?;
+                let ranges = self.recorder.list_unexamined_ranges(&self.list_blocks(&input))?;
+                if ranges.is_empty() {
+                    return self.commit_input(input);
+                }
+                let delayed_input = self.fetch_skipped_payments(input, ranges);
+                self.delayed_input.insert(delayed_input)
+            }
+        };
+        let (input, client, result) = delayed_input.await;
+        self.delayed_input = None;
+        self.compare_copy(&client)?;
+        self.recorder.skipped_payments = result?;
+        self.commit_input(input)
+    }
+
+    /// Returns the lane's payments in `input`.
+    fn list_blocks<'a>(&self, input: &'a Input) -> Vec<&'a VerifiedReceipts> {
+        let get_block =
+            |event: &'a Event| if let EventKind::Receipts(block) = &event.kind { Some(block) } else { None };
+        match input {
+            Input::Group(events, _) => events.iter().filter_map(get_block).collect(),
+            Input::Finding(finding) => {
+                finding.page.iter().flatten().filter(|_| finding.stream == self.stream).collect()
+            }
+        }
+    }
+
+    fn fetch_skipped_payments(&mut self, input: Input, ranges: Vec<Range>) -> BoxFuture<'static, DelayedInput> {
+        let mut client = self.subscription.create_query_client().with_default_retries();
+        let (mut payments, stream) = (std::mem::take(&mut self.recorder.skipped_payments), self.stream);
+        Box::pin(async move {
+            for range in ranges {
+                if let Err(error) = payments.fetch_range(&mut client, stream, range).await {
+                    return (input, client, Err(error));
+                }
+            }
+            (input, client, Ok(payments))
+        })
+    }
+
+    fn commit_input(&mut self, input: Input) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
+        match input {
+            Input::Group(events, error) => self.commit_group(events, error),
+            Input::Finding(finding) => self.commit_finding(*finding),
+        }
+    }
+
+    async fn receive_input(&mut self) -> Result<Input, ClientError> {
         loop {
             if !self.has_pending_heads()
                 && let Some(event) = self.undated_payment.take()
             {
                 if !self.recorder.needs_later_block(&event.kind)? {
-                    return self.commit_group(Ok(event));
+                    return self.collect_group(Ok(event));
                 }
                 self.delay_event(event);
             }
@@ -187,28 +254,31 @@ impl<H: PaymentHandler> Consumer<H> {
                 Some(Some(client)) = OptionFuture::from(self.head_requests.as_mut().map(StreamExt::next)) => {
                     self.compare_copy(&client)?;
                     self.record_later_block(Some(client.get_light_client().get_finalized().clone()))?;
+                    if !self.has_pending_heads() {
+                        self.subscription.request_audit(Duration::ZERO);
+                    }
                 }
                 Some(finding) = OptionFuture::from(self.gap_search.as_mut()) => {
                     self.gap_search = None;
-                    return self.commit_finding(finding);
+                    return Ok(Input::Finding(finding.into()));
                 }
                 Some(finding) = OptionFuture::from(self.refund_search.as_mut()) => {
                     self.refund_search = None;
-                    return self.commit_finding(finding);
+                    return Ok(Input::Finding(finding.into()));
                 }
                 Some(result) = OptionFuture::from(self.delayed_event.as_mut()) => {
                     self.delayed_event = None;
                     let (event, client, result) = result;
                     self.compare_copy(&client)?;
                     self.record_later_block(result?)?;
-                    return self.commit_group(Ok(event));
+                    return self.collect_group(Ok(event));
                 }
                 result = self.subscription.receive_event(), if !is_delaying => {
                     match result.inspect(|event| self.start_head_requests(&event.kind)) {
                         Ok(event) if self.needs_heads(&event.kind) => self.undated_payment = Some(event),
                         Ok(event) if self.recorder.needs_later_block(&event.kind)? => self.delay_event(event),
                         Ok(event) if self.recorder.refutes_position(&event.kind) => self.delay_audit(event),
-                        result => return self.commit_group(result),
+                        result => return self.collect_group(result),
                     }
                 }
             }
@@ -281,10 +351,7 @@ impl<H: PaymentHandler> Consumer<H> {
         Ok(())
     }
 
-    fn commit_group(
-        &mut self,
-        first_result: Result<Event, ClientError>,
-    ) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
+    fn collect_group(&mut self, first_result: Result<Event, ClientError>) -> Result<Input, ClientError> {
         let (mut events, mut next_result) = (Vec::new(), Some(first_result));
         while let Some(Ok(event)) = next_result.take_if(|result| result.is_ok()) {
             let can_extend = matches!(event.kind, EventKind::Receipts(_)) && events.len() + 1 < MAX_GROUP_EVENT_COUNT;
@@ -298,11 +365,18 @@ impl<H: PaymentHandler> Consumer<H> {
             self.recorder.database.save_light_client(self.subscription.get_light_client())?;
             return Err(error);
         }
+        Ok(Input::Group(events, next_result.and_then(Result::err)))
+    }
+
+    fn commit_group(
+        &mut self,
+        mut events: Vec<Event>,
+        error: Option<ClientError>,
+    ) -> Result<(Event, Vec<PaymentRecord>), ClientError> {
         let records = match events.first().map(|event| &event.kind) {
             Some(EventKind::Subscribed | EventKind::Disconnected(_)) => Vec::new(),
             _ => self.commit_events(&events)?,
         };
-        let error = next_result.and_then(Result::err);
         let Some(mut event) = events.pop() else {
             return Err(error.expect("the first result is an event or an error"));
         };

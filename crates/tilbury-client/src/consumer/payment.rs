@@ -77,6 +77,15 @@ pub struct Demand {
     pub deadline_ms: Option<u64>,
 }
 
+/// The skipped payments whose effect a payment repeats if it has an equal transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RepeatRule {
+    /// The rule covers each range of skipped payments that ends at this sequence number or later.
+    pub first_sequence: u64,
+    /// The reason with which the consumer parks such a repeat.
+    pub parked_reason: &'static str,
+}
+
 /// The effect of a payment on an application's own tables.
 pub trait PaymentHandler {
     /// The name of the application. A database belongs to one role.
@@ -90,6 +99,15 @@ pub trait PaymentHandler {
     /// # Errors
     /// A database error rolls the transaction back and stops the consumer.
     fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome>;
+
+    /// Returns a rule if `payment` would have an effect that only the first of several equal transfers may have. The consumer
+    /// then fetches the skipped payments, and does not pass a repeat to [`Self::handle_payment`].
+    ///
+    /// # Errors
+    /// As [`Self::handle_payment`].
+    fn find_repeat_rule(&self, _database: &Connection, _payment: &Payment) -> rusqlite::Result<Option<RepeatRule>> {
+        Ok(None)
+    }
 
     /// Applies the result of an audit, as [`Self::handle_payment`] applies a payment.
     ///

@@ -13,9 +13,10 @@ use super::chain_clock::{ChainClock, MIN_CLOCK_OFFSET_MS};
 use super::database::{ConsumerDatabase, Origin};
 use super::identity::mark_as_copy;
 use super::payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord};
-use super::ranges::{self, MISSING, Range, intersect_ranges};
+use super::ranges::{self, MISSING, Range, SKIPPED, intersect_ranges};
 use super::refunds;
 use super::schema::check_role;
+use super::skipped::SkippedPayments;
 use super::start::{FirstStart, Start};
 use crate::database::begin_write;
 use crate::guard::Guard;
@@ -36,8 +37,10 @@ pub(super) struct Recorder<H> {
     undated_start: Option<FirstStart>,
     /// See [`Start::compute_min_audit_height`]. `None` before the first audit.
     min_audit_height: Option<Height>,
-    /// Whether a gateway has yet to answer the request that dates the first start. No audit confirms the position meanwhile.
+    /// Whether a gateway has yet to answer the request that dates the first start. Meanwhile no audit confirms the position,
+    /// or stores that date.
     pub(super) has_pending_heads: bool,
+    pub(super) skipped_payments: SkippedPayments,
     clock: ChainClock,
     /// The payments that this process may apply. The subscription can yield others before and after them.
     window: Range,
@@ -69,6 +72,7 @@ impl<H: PaymentHandler> Recorder<H> {
             undated_start: undated_start.filter(|_| Guard::OldPayment.is_enabled() && Guard::ChainTime.is_enabled()),
             min_audit_height: None,
             has_pending_heads: false,
+            skipped_payments: SkippedPayments::default(),
             clock,
             window: next_sequence..=u64::MAX,
         };
@@ -144,6 +148,30 @@ impl<H: PaymentHandler> Recorder<H> {
     pub(super) fn read_refund_gaps(&self, sequence: u64) -> Result<Vec<Range>, StorageError> {
         let gaps = refunds::read_refund_gaps(&self.database.connection, Height(0))?;
         Ok(gaps.into_iter().filter(|gap| *gap.start() > sequence).collect())
+    }
+
+    /// Returns the skipped ranges that [`Self::skipped_payments`] lacks, and whose payments one in `blocks` can repeat.
+    pub(super) fn list_unexamined_ranges(&self, blocks: &[&VerifiedReceipts]) -> Result<Vec<Range>, StorageError> {
+        if blocks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let transaction = self.database.connection.unchecked_transaction()?;
+        let mut skipped = ranges::read_ranges(&transaction, SKIPPED)?;
+        let pending_skip = self.database.pending_skip.clone().filter(|_| !self.is_position_proven());
+        if let Some(range) = pending_skip {
+            skipped.extend(ranges::read_ranges(&transaction, MISSING)?.into_iter().chain([range]));
+        }
+        skipped.retain(|range| !self.skipped_payments.is_examined(range));
+        let mut first_sequence = u64::MAX;
+        for payment in blocks.iter().filter(|_| !skipped.is_empty()).flat_map(|verified| list_payments(verified)) {
+            if !skipped.iter().any(|range| range.contains(&payment.sequence))
+                && let Some(rule) = self.handler.find_repeat_rule(&transaction, &payment)?
+            {
+                first_sequence = first_sequence.min(rule.first_sequence);
+            }
+        }
+        skipped.retain(|range| *range.end() >= first_sequence);
+        Ok(skipped)
     }
 
     /// Returns whether the event `kind` must wait for [`Self::record_later_block`]. That is a payment that only the local
@@ -280,7 +308,8 @@ impl<H: PaymentHandler> Recorder<H> {
                 Err(PositionError::Unconfirmed { next_sequence: start.next_sequence }.into())
             }
             EventKind::Audited(account) | EventKind::Stalled(_, Some(account))
-                if self.is_first_start() && Some(account.get_block().get_height()) < self.min_audit_height =>
+                if self.is_first_start()
+                    && (self.has_pending_heads || Some(account.get_block().get_height()) < self.min_audit_height) =>
             {
                 Ok(self.check_counter(start, start_time_ms, account).map(|_| false)?)
             }
@@ -351,11 +380,12 @@ impl<H: PaymentHandler> Recorder<H> {
     /// Applies the payments of `verified` that are in `range`, inside the open transaction.
     fn apply_payments(&self, verified: &VerifiedReceipts, range: &Range) -> Result<Vec<PaymentRecord>, StorageError> {
         let (database, block) = (&self.database.connection, verified.get_block().get_id());
-        let timestamp_ms = Some(verified.get_block().get_timestamp_ms());
-        let apply_receipt = |receipt: &Receipt| {
-            let payment =
-                Payment::from_receipt(receipt, block, timestamp_ms).expect("an incoming stream yields only payments");
-            let outcome = self.handler.handle_payment(database, &payment)?;
+        let timestamp_ms = verified.get_block().get_timestamp_ms();
+        let apply_receipt = |(payment, receipt): (Payment, &Receipt)| {
+            let outcome = match self.find_repeat_reason(&payment)? {
+                Some(reason) => Outcome::Parked(reason.into()),
+                None => self.handler.handle_payment(database, &payment)?,
+            };
             let parked_reason = match &outcome {
                 Outcome::Fulfilled => None,
                 Outcome::Parked(reason) => Some(reason),
@@ -368,9 +398,27 @@ impl<H: PaymentHandler> Recorder<H> {
             Ok(PaymentRecord { payment, outcome, accepted_reference: None, refund: None })
         };
         add_to_checksum(database, range.end() + 1 - range.start())?;
-        let receipts = get_range(verified).zip(verified.get_receipts());
-        receipts.filter(|(sequence, _)| range.contains(sequence)).map(|(_, receipt)| apply_receipt(receipt)).collect()
+        let receipts = list_payments(verified).zip(verified.get_receipts());
+        receipts.filter(|(payment, _)| range.contains(&payment.sequence)).map(apply_receipt).collect()
     }
+
+    /// Returns the reason to park `payment`, if it repeats one of [`Self::skipped_payments`].
+    fn find_repeat_reason(&self, payment: &Payment) -> rusqlite::Result<Option<&'static str>> {
+        if !self.skipped_payments.contains_transfer(&payment.transfer) {
+            return Ok(None);
+        }
+        let database = &self.database.connection;
+        let last_skipped_sequence = ranges::read_ranges(database, SKIPPED)?.last().map(|range| *range.end());
+        let rule = self.handler.find_repeat_rule(database, payment)?;
+        Ok(rule.filter(|rule| Some(rule.first_sequence) <= last_skipped_sequence).map(|rule| rule.parked_reason))
+    }
+}
+
+fn list_payments(verified: &VerifiedReceipts) -> impl Iterator<Item = Payment> {
+    let (block, timestamp_ms) = (verified.get_block().get_id(), Some(verified.get_block().get_timestamp_ms()));
+    verified.get_receipts().iter().map(move |receipt| {
+        Payment::from_receipt(receipt, block, timestamp_ms).expect("an incoming stream yields only payments")
+    })
 }
 
 /// Returns the sequence numbers of the consecutive payments in `verified`.

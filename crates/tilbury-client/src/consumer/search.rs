@@ -72,11 +72,13 @@ async fn cross_check_page(client: &mut QueryClient, page: &[VerifiedReceipts]) -
 /// One request for each gateway. It yields a client that has followed that gateway as far as it could.
 pub(super) type HeadRequests = FuturesUnordered<BoxFuture<'static, QueryClient>>;
 
-/// Asks each gateway of `client` for its finalized block.
+/// Asks each gateway of `client` for its finalized block, until it answers or one response timeout has passed.
 pub(super) fn request_heads(client: &QueryClient) -> HeadRequests {
     let request_head = |mut copy: QueryClient| async move {
-        // The state of `copy` has any conflict.
-        let _ = tokio::time::timeout(copy.get_response_timeout(), copy.catch_up()).await;
+        let response_timeout = copy.get_response_timeout();
+        // Each call after a failure starts with a backoff. The state of `copy` has any conflict.
+        let requests = async { while let Err(ClientError::Unavailable(_)) = copy.catch_up().await {} };
+        let _ = tokio::time::timeout(response_timeout, requests).await;
         copy
     };
     let indices = 0..client.get_pool().get_gateways().len();

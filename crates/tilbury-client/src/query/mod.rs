@@ -137,6 +137,11 @@ impl QueryClient {
         Self { earlier_client, ..self }
     }
 
+    /// Sets the default [`QueryConfig::retry_timeout`].
+    pub(crate) fn with_default_retries(self) -> Self {
+        Self { config: QueryConfig { retry_timeout: QueryConfig::default().retry_timeout, ..self.config }, ..self }
+    }
+
     /// Returns the trusted state.
     pub fn get_light_client(&self) -> &LightClient {
         &self.light_client
@@ -186,6 +191,8 @@ impl QueryClient {
         loop {
             let gateway = self.selector.start_attempt().await;
             let result = self.apply_pages(&gateway).await;
+            let result =
+                result.and_then(|()| Ok(self.check_timestamp(self.light_client.get_finalized().get_timestamp_ms())?));
             if let Some(()) = self.finish_attempt(&mut attempts, &gateway, result).await? {
                 return Ok(());
             }
@@ -330,7 +337,8 @@ impl QueryClient {
         }
     }
 
-    /// Catches up, and raises `catch_up_count`. A catch-up that yields no set is the last.
+    /// Catches up, and raises `catch_up_count`. A catch-up that yields no set is the last. Its head can be of any age,
+    /// because a caller that needs a current proof checks the block of that proof.
     async fn catch_up_for_proof(&mut self, gateway: &Gateway, catch_up_count: &mut usize) -> Result<(), Failure> {
         let known_term = self.light_client.get_known_term();
         self.apply_pages(gateway).await?;
@@ -353,7 +361,7 @@ impl QueryClient {
             let progress = self.light_client.verify_page(&page, get_unix_time_ms())?;
             self.statistics.signature_check_count += progress.signature_count;
             if progress.is_complete {
-                return Ok(self.check_timestamp(self.light_client.get_finalized().get_timestamp_ms())?);
+                return Ok(());
             }
             self.save_state().map_err(Failure::Client)?;
             if start_time.elapsed() > response_timeout && self.get_pool().has_available_alternative(gateway) {

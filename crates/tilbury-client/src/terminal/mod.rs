@@ -13,13 +13,15 @@ pub use checkout::{Checkout, InvoiceState, InvoiceStatus, generate_reference};
 pub use invoices::Invoice;
 use invoices::{Phase, insert_invoice, read_invoice};
 use rusqlite::{Connection, params};
-use tilbury_types::Reference;
+use tilbury_types::{Reference, Transfer};
 
 use crate::consumer::{
     add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_first_unprocessed_sequence,
 };
 use crate::guard::Guard;
-use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, StorageError};
+use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, RepeatRule, StorageError};
+
+const ALREADY_PAID_REASON: &str = "invoice_already_paid";
 
 /// The [`PaymentHandler`] of a merchant terminal. A release is the payment's record with [`Outcome::Fulfilled`].
 /// [`Checkout`] runs its sales.
@@ -58,7 +60,7 @@ impl PaymentHandler for Terminal {
         let Some(stored) = read_invoice(database, reference)? else { return handle_unknown("unknown_invoice") };
         let is_late = stored.expiry_ms.is_some_and(|expiry_ms| payment.timestamp_ms > Some(expiry_ms));
         match stored.phase {
-            Phase::Paid(_) => park_payment("invoice_already_paid"),
+            Phase::Paid(_) => park_payment(ALREADY_PAID_REASON),
             Phase::Cancelled if Guard::Cancellation.is_enabled() => park_payment("invoice_cancelled"),
             Phase::Expired => park_payment("invoice_expired"),
             _ if is_late && Guard::LatePayment.is_enabled() => park_payment("invoice_expired"),
@@ -66,6 +68,15 @@ impl PaymentHandler for Terminal {
             _ if stored.invoice.amount != payment.transfer.amount => park_payment("wrong_amount"),
             _ => invoices::set_phase(database, reference, Phase::Paid(payment.sequence)).map(|()| Outcome::Fulfilled),
         }
+    }
+
+    fn find_repeat_rule(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Option<RepeatRule>> {
+        let Transfer { reference: Reference::Invoice(reference), asset, amount, .. } = &payment.transfer else {
+            return Ok(None);
+        };
+        Ok(read_invoice(database, reference)?
+            .filter(|it| it.phase == Phase::Open && (it.invoice.asset, it.invoice.amount) == (*asset, *amount))
+            .map(|stored| RepeatRule { first_sequence: stored.first_sequence, parked_reason: ALREADY_PAID_REASON }))
     }
 
     fn handle_audit(&self, database: &Connection, completeness: Completeness) -> rusqlite::Result<()> {

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
+use tilbury_api::ReceiptStream;
 use tilbury_client::{
-    ClientError, GatewayConfigError, GatewayError, GatewayPool, QueryClient, QueryConfig, StateFile, StorageError,
-    open_state_store, write_file_atomically,
+    ClientError, GatewayConfigError, GatewayError, GatewayPool, QueryClient, QueryConfig, ReceiptsResult, StateFile,
+    StorageError, open_state_store, write_file_atomically,
 };
 use tilbury_light::{StateError, VerifyError};
 use tilbury_types::fixtures::{FEE, INITIAL_BALANCE};
@@ -181,4 +182,19 @@ fn refuses_invalid_gateway_urls() {
         assert_eq!(GatewayPool::new([url]).err(), Some(GatewayConfigError::InvalidUrl { position: 1 }));
     }
     assert_eq!(GatewayPool::new(Vec::<String>::new()).err(), Some(GatewayConfigError::NoGateways));
+}
+
+/// The page of receipts needs validator sets that the client lacks.
+#[tokio::test]
+async fn stall_fails_a_current_query_and_no_page_of_receipts() {
+    let chain = MockChain::new();
+    chain.execute_transfers([build_transfer(1, "A")]);
+    crate::wait_until(|| tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms() + 200).await;
+    let (gateway, config) =
+        (MockGateway::start(&chain, Fault::None), QueryConfig { max_staleness: Duration::ZERO, ..SINGLE_ATTEMPT });
+    let create_client = || QueryClient::new(create_pool([&gateway]), chain.create_client(), config);
+    assert!(matches!(get_only_error(create_client().catch_up().await), GatewayError::Stale { .. }));
+    assert!(matches!(get_only_error(create_client().fetch_account(&get_address(0)).await), GatewayError::Stale { .. }));
+    let result = create_client().fetch_receipts(ReceiptStream::Outgoing { address: get_address(0) }, 1, None).await;
+    assert!(matches!(&result, Ok(ReceiptsResult::Page(page)) if page.len() == 1), "{result:?}");
 }

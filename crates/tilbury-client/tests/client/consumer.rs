@@ -2,6 +2,7 @@ mod acceptance;
 mod forks;
 mod links;
 mod restores;
+mod skipped_payments;
 mod webhook;
 
 use std::path::Path;

@@ -13,6 +13,7 @@ use tilbury_client::{
     open_state_store, prune_payment_records, read_light_client, read_payment_records,
 };
 use tilbury_types::{Address, Amount, Lane};
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::timeout;
 
 use super::{build_invoice, build_payout, build_setup, list_outcomes, open_consumer, process_until_audit};
@@ -334,24 +335,6 @@ async fn backup_at_a_new_path_is_refused_below_the_marker_of_its_original() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an invoice that a skipped payment has paid releases its goods again")]
-async fn known_issue_invoice_of_a_skipped_payment_is_released_once() {
-    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
-    let path = directory.path().join("till.db");
-    chain.execute_transfers([build_transfer(1, "A")]);
-    crate::wait_until(|| tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
-    let database = open_database::<Terminal>(&path, &chain, Some(2)).unwrap();
-    Terminal::add_invoices(&path, &[build_invoice("A", 1)]).unwrap();
-    chain.execute_transfers([build_transfer(1, "A")]);
-    assert_eq!(run_consumer(database, &chain, Terminal::default()).await.unwrap(), [2]);
-    assert_eq!(
-        list_outcomes(&read_payment_records::<Terminal>(&path, 1, u32::MAX).unwrap()),
-        [(2, "invoice_already_paid")],
-        "known issue: an invoice that a skipped payment has paid releases its goods again"
-    );
-}
-
-#[tokio::test]
 async fn backup_at_a_new_path_is_refused_if_its_original_has_filled_a_gap_or_ended_an_invoice() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let ([path, copy_path], invoice) =
@@ -381,6 +364,20 @@ async fn backup_at_a_new_path_is_refused_if_its_original_has_filled_a_gap_or_end
 
 #[tokio::test]
 async fn listing_with_a_new_database_leaves_an_earlier_gap_open() {
+    assert_eq!(fill_gap_after_listing(false).await.unwrap(), [1]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a converted listing counts as having filled a gap")]
+async fn known_issue_converted_listing_leaves_an_earlier_gap_open() {
+    let result = fill_gap_after_listing(true).await;
+    let is_refused = matches!(result, Err(StorageError::Position(PositionError::Outdated { .. })));
+    assert!(!is_refused, "known issue: a converted listing counts as having filled a gap");
+}
+
+/// Returns the payments that a till with a gap at 1 processes after another database has listed payment 2. If that one
+/// `is_converted`, its first run has no second marker, as with version 0.2.0.
+async fn fill_gap_after_listing(is_converted: bool) -> Result<Vec<u64>, StorageError> {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
     let [path, listing_path] = ["till.db", "list.db"].map(|name| directory.path().join(name));
     let open_till = |path, first_sequence| {
@@ -391,9 +388,14 @@ async fn listing_with_a_new_database_leaves_an_earlier_gap_open() {
     drop(open_till(&path, 1));
     let script = "UPDATE consumer SET next_sequence = 3; INSERT INTO gaps VALUES (1, 1, 'missing'), (2, 2, 'skipped')";
     Connection::open(&path).unwrap().execute_batch(script).unwrap();
-    assert_eq!(run_consumer(open_till(&listing_path, 2), &chain, Terminal::default()).await.unwrap(), [2]);
-    Checkout::open(&path).unwrap().open_invoice(&build_invoice("C", 5), None).unwrap();
-    assert_eq!(run_consumer(open_till(&path, 1), &chain, Terminal::default()).await.unwrap(), [1]);
+    let listing = match is_converted {
+        true => open_database::<Terminal>(&listing_path, &chain, Some(2)).unwrap(),
+        false => open_till(&listing_path, 2),
+    };
+    assert_eq!(run_consumer(listing, &chain, Terminal::default()).await.unwrap(), [2]);
+    drop(is_converted.then(|| open_till(&listing_path, 2)));
+    Checkout::open(&path).unwrap().open_invoice(&build_invoice("C", 5), None)?;
+    Ok(run_consumer(open_till(&path, 1), &chain, Terminal::default()).await.unwrap())
 }
 
 #[tokio::test]
@@ -538,6 +540,64 @@ async fn first_payment_waits_for_the_head_request_of_every_gateway() {
     chain.execute_transfers([build_payout(1, b"A")]);
     limit_time(wait_for_payout(&mut bridge)).await.unwrap();
     assert!(start_time.elapsed() >= QueryConfig::default().response_timeout);
+}
+
+/// The clock and the first gateway can both be behind, so the silent gateway can have had the payment before the first start.
+#[tokio::test]
+async fn first_process_that_ends_before_a_head_request_stores_no_date() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    chain.append_blocks(3);
+    crate::wait_until(|| tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms() + 25).await;
+    let (gateway, path) = (MockGateway::start(&chain, Fault::None), directory.path().join("partner.db"));
+    let silent_listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let pool =
+        GatewayPool::new([gateway.get_url(), format!("http://{}", silent_listener.local_addr().unwrap())]).unwrap();
+    let config =
+        SubscriptionConfig { max_staleness: TEST_TIMEOUT, response_timeout: TEST_TIMEOUT, ..Default::default() };
+    let mut bridge =
+        Consumer::new(open_database::<Bridge>(&path, &chain, None).unwrap(), Bridge, pool, config).unwrap();
+    // The head request follows the commit of the first audit.
+    tokio::select! {
+        result = wait_for_payout(&mut bridge) => panic!("{result:?}"),
+        _ = limit_time(accept_head_request(&silent_listener)) => {}
+    }
+    drop(bridge);
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    chain.execute_transfers([build_payout(1, b"A")]);
+    crate::wait_until(|| tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
+    let database = open_database::<Bridge>(&path, &chain, None).unwrap();
+    assert_unconfirmed(run_consumer(database, &chain, Bridge).await);
+}
+
+/// Returns the first connection to `listener` that requests a catch-up page, and closes those before it.
+async fn accept_head_request(listener: &tokio::net::TcpListener) -> impl Sized + use<> {
+    loop {
+        let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+        if lines.next_line().await.is_ok_and(|line| line.is_some_and(|it| it.contains(tilbury_api::paths::CATCH_UP))) {
+            return lines;
+        }
+    }
+}
+
+#[tokio::test]
+async fn failed_head_request_is_repeated_before_the_position_is_confirmed() {
+    let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
+    let (gateway, listener) =
+        (MockGateway::start(&chain, Fault::None), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let pool = GatewayPool::new([gateway.get_url(), format!("http://{}", listener.local_addr().unwrap())]).unwrap();
+    let config =
+        SubscriptionConfig { max_staleness: TEST_TIMEOUT, response_timeout: TEST_TIMEOUT, ..Default::default() };
+    let database = open_database::<Bridge>(&directory.path().join("partner.db"), &chain, None).unwrap();
+    let mut bridge = Consumer::new(database, Bridge, pool, config).unwrap();
+    let fail_requests = async {
+        for _ in 0..3 {
+            drop(accept_head_request(&listener).await);
+        }
+    };
+    tokio::select! {
+        result = process_until_audit(&mut bridge) => panic!("{result:?}"),
+        () = limit_time(fail_requests) => {}
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,65 @@
+//! A till that continues after the payments of a lost database.
+
+use std::time::Duration;
+
+use tilbury_client::{
+    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, PaymentRecord, SubscriptionConfig, Terminal, get_unix_time_ms,
+};
+
+use super::{build_invoice, build_setup, list_outcomes};
+use crate::mock_chain::{MockChain, build_transfer};
+use crate::mock_gateway::{Fault, MockGateway, create_pool};
+use crate::{TEST_TIMEOUT, limit_time, wait_until};
+
+/// The lost database has released A, D and E, and parked a payment for B. Returns the records of its successor, whose gateways
+/// have `faults`, after a payment for each of A to E. It lists A to D, and opens E as a new sale.
+async fn pay_after_skipped_payments(faults: &[Fault]) -> Vec<PaymentRecord> {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("till.db");
+    for (amount, reference) in [(1, "A"), (2, "B"), (1, "D"), (1, "E")] {
+        chain.execute_transfers([build_transfer(amount, reference)]);
+    }
+    wait_until(|| get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
+    let setup = ConsumerSetup { first_sequence: Some(5), ..build_setup(&chain) };
+    let gateways: Vec<_> = faults.iter().map(|fault| MockGateway::start(&chain, *fault)).collect();
+    let (config, mut records) = (SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() }, Vec::new());
+    for references in [&["A", "B"][..], &["C", "D", "E"]] {
+        let database = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap();
+        Terminal::add_invoices(&path, &["A", "B", "C", "D"].map(|name| build_invoice(name, 1))).unwrap();
+        Checkout::open(&path).unwrap().open_invoice(&build_invoice("E", 1), None).unwrap();
+        let mut terminal = Consumer::new(database, Terminal::default(), create_pool(&gateways), config).unwrap();
+        chain.execute_transfers(references.iter().map(|reference| build_transfer(1, reference)));
+        let expected_count = records.len() + references.len();
+        limit_time(async {
+            // A cancelled call must lose neither the payments nor the search.
+            while records.len() < expected_count {
+                let result = tokio::time::timeout(Duration::ZERO, terminal.process_event()).await;
+                records.extend(result.into_iter().flat_map(|result| result.unwrap().1));
+            }
+        })
+        .await;
+    }
+    records
+}
+
+#[tokio::test]
+async fn invoice_is_released_once_if_a_gateway_retains_its_skipped_payment() {
+    for faults in [&[Fault::None][..], &[Fault::PrunedBelow(4), Fault::None]] {
+        let reason = "invoice_already_paid";
+        let expected = [(5, reason), (6, "fulfilled"), (7, "fulfilled"), (8, reason), (9, "fulfilled")];
+        assert_eq!(list_outcomes(&pay_after_skipped_payments(faults).await), expected);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an invoice that a pruned, skipped payment has paid releases its goods again")]
+async fn known_issue_invoice_of_a_skipped_payment_is_released_once() {
+    let records = pay_after_skipped_payments(&[Fault::PrunedBelow(2)]).await;
+    let outcomes = list_outcomes(&records);
+    assert_eq!(outcomes[1..], [(6, "fulfilled"), (7, "fulfilled"), (8, "invoice_already_paid"), (9, "fulfilled")]);
+    assert_eq!(
+        outcomes[0],
+        (5, "invoice_already_paid"),
+        "known issue: an invoice that a pruned, skipped payment has paid releases its goods again"
+    );
+}
