@@ -30,25 +30,3 @@ impl ArrivalBound {
         now - self.arrival_time
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns the first check after a pause from 1,000 to 3,400 ms that finds a silence above 3 s.
-    fn find_timeout_ms(last_read_ms: u64) -> Option<u64> {
-        let start_time = Instant::now();
-        let to_time = |time_ms| start_time + Duration::from_millis(time_ms);
-        let mut bound = ArrivalBound::new(start_time);
-        (0..=1000).step_by(100).chain((3400..10_000).step_by(100)).find(|time_ms| {
-            bound.record_check(to_time(last_read_ms.min(*time_ms)), to_time(*time_ms)) > Duration::from_secs(3)
-        })
-    }
-
-    #[test]
-    fn frames_that_were_buffered_during_a_pause_do_not_prolong_a_session() {
-        // The backlog is read before or after the first check.
-        assert_eq!([3399, 3450].map(find_timeout_ms), [Some(4000), Some(4100)]);
-        assert_eq!([3750, 10_000].map(find_timeout_ms), [Some(6700), None]);
-    }
-}

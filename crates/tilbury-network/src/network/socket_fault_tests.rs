@@ -76,6 +76,26 @@ async fn replaces_a_session_whose_connection_drops_packets() {
     }
 }
 
+/// Returns the first check at which a session times out, if its process is paused from 1,000 to 3,400 ms.
+async fn find_timeout_ms(last_read_ms: u64) -> Option<u64> {
+    let [(network, _receivers), _peer] = start_pair().await;
+    // Nothing below yields, so the network's own tasks neither read nor check the session.
+    let (session, start_time) = (network.shared.list_sessions().remove(0), Instant::now());
+    let to_time = |time_ms| start_time + Duration::from_millis(time_ms);
+    (0..=1000).step_by(100).chain((3400..10_000).step_by(100)).find(|time_ms| {
+        session.record_datagram_receipt(to_time(last_read_ms.min(*time_ms)));
+        session.has_timed_out(to_time(*time_ms))
+    })
+}
+
+#[tokio::test]
+async fn frames_that_were_buffered_during_a_pause_do_not_prolong_a_session() {
+    // In the first two cases, the backlog is read before and after the first check.
+    for (last_read_ms, expected) in [(3399, Some(4000)), (3450, Some(4100)), (3750, Some(6700)), (10_000, None)] {
+        assert_eq!(find_timeout_ms(last_read_ms).await, expected, "last read at {last_read_ms} ms");
+    }
+}
+
 /// Forwards TCP and UDP to `target`. Once `stall` is cancelled, the existing connections forward nothing.
 async fn run_proxy((listener, socket): (TcpListener, UdpSocket), target: SocketAddr, stall: CancellationToken) {
     let (mut buffer, mut dialer_address) = ([0; 2048], target);

@@ -1,7 +1,7 @@
 use tilbury_types::ChainParameters;
 use tilbury_types::Statement::{Lock, RoundAck, RoundProposal};
 
-use super::network::Network;
+use super::network::{Network, to_peer};
 use super::*;
 use crate::BlsScheme;
 use crate::signer::SigningStatus::{Active, DuplicateKey, Fenced, Starting};
@@ -34,11 +34,15 @@ fn waits_for_a_new_final_block_and_then_raises_the_round_watermark() {
     network.set_links(0, 1..4, true);
     network.run_for(1000);
     let proposal = RoundProposal(build_subject(0, 10, 1));
+    let list_answers = |network: &Network| [1, 2, 3].map(|index| network.signers[0].has_answer(&to_peer(index)));
+    assert_eq!(list_answers(&network), [false; 3], "no answer counts before a new final block");
+    network.finalized_height = Height(6);
+    network.run_for(50);
+    assert_eq!(list_answers(&network), [true; 3]);
+    network.run_for(1900);
+    assert_eq!(network.signers[0].get_status(), Starting, "it cannot confirm a suspended seat yet");
     assert_eq!(network.signers[0].authorize(&proposal), Err(SignerError::Inactive));
     assert_eq!(network.signers[0].get_state(), SignerState::default());
-    network.finalized_height = Height(6);
-    network.run_for(1950);
-    assert_eq!(network.signers[0].get_status(), Starting, "it cannot confirm a suspended seat yet");
     // Without the final block, its first requests would leave only now.
     network.run_for(50);
     let signer = &mut network.signers[0];
@@ -178,9 +182,10 @@ fn signing_processes_that_meet_after_a_partition_stop() {
     let mut network = Network::new(Some(SignerState::default()));
     network.run_for(3200);
     network.set_links(0, 1..4, false);
-    network.run_for(3200);
     network.set_links(DUPLICATE, 1..4, true);
-    network.run_for(1000);
+    network.run_for(3200);
+    assert_eq!(network.get_statuses(), [Active, Starting], "process 0 can count its sessions until now");
+    network.run_for(50);
     assert_eq!(network.get_statuses(), [Active; 2]);
     network.set_links(0, 1..4, true);
     network.run_for(100);

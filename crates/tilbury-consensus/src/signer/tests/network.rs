@@ -36,7 +36,7 @@ pub(super) struct Network {
     now_ms: u64,
 }
 
-fn to_peer(index: usize) -> NetworkKey {
+pub(super) fn to_peer(index: usize) -> NetworkKey {
     NetworkKey([index as u8; 32])
 }
 
