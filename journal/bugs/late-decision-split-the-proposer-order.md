@@ -10,7 +10,8 @@ as one, and both rounds had two first seats.
 
 **Fix.** The count starts at the decision's round.
 
-**Cost.** The first of those rounds can still differ, because a node must enter it before it can know.
+**Cost.** The first of those rounds can still differ, because a node must enter it before it can know. A very late decision
+can raise a node's count, and with it the timeouts, but only to the count of a node that received the decision in time.
 
 **Test.** `a_decision_that_arrives_a_round_late_leaves_the_next_round_a_fallback_round`, and the seed.
 
