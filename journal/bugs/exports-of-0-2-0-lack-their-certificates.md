@@ -6,5 +6,6 @@
 - **Cause:** Neither an export nor a gateway of 0.2.0 holds the certificate of the watermarks' round. Only the old disks do.
 - **Fix:** None is possible on the new machines. Signing below the watermark, or entering its round without the certificate, forgets
   locks and can revert a decided block. Refusing such exports would break each single move, whose old copy is already fenced. The
-  runbook now says to export with this release, and how to end the halt.
+  runbook now says to export with this release, and how to end the halt. The validators [no longer say `ready`](ready-without-the-certificate-of-its-round.md),
+  and name the missing certificate.
 - **Test:** `known_issue_watermark_of_a_format_2_export_lacks_its_certificate` is expected to fail.

@@ -59,9 +59,11 @@ pub struct Status {
     pub signing: SigningStatus,
     /// Whether an active signer has lost the quorum that vouched for it or its trusted state, and so signs nothing.
     pub is_suspended: bool,
+    /// Whether the round watermark is above `round`, so that the node signs in no round until it has a later certificate.
+    pub is_behind_watermark: bool,
     /// The first term in which a fenced node signs again. `None` until its nonce is final.
     pub fence_end_term: Option<Term>,
-    /// Stake of the seats of `term` that are not silent and follow the rounds, this node included.
+    /// Stake of the seats of `term` that are neither silent nor suspended and follow the rounds, this node included.
     pub reachable_stake: Stake,
     /// Stake of the set of `term`.
     pub total_stake: Stake,

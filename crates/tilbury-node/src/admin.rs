@@ -80,7 +80,8 @@ async fn check_health(State(node): NodeState) -> (StatusCode, String) {
 }
 
 async fn check_readiness(State(node): NodeState, gateway_check: Option<GatewayCheck>) -> (StatusCode, &'static str) {
-    let is_suspended = node.view.sample.lock().is_some_and(|sample| sample.consensus.is_suspended);
+    let consensus = node.view.sample.lock().map(|sample| sample.consensus);
+    let is_suspended = consensus.is_some_and(|status| status.is_suspended);
     match node.view.get_status() {
         NodeStatus { needs_trusted_block: true, .. } => {
             (StatusCode::SERVICE_UNAVAILABLE, "expired state; set sync.trusted_block or sync.checkpoint_file\n")
@@ -90,6 +91,9 @@ async fn check_readiness(State(node): NodeState, gateway_check: Option<GatewayCh
         }
         NodeStatus { is_caught_up: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "not caught up\n"),
         NodeStatus { is_fenced: true, .. } => (StatusCode::SERVICE_UNAVAILABLE, "fenced\n"),
+        _ if consensus.is_some_and(|status| status.is_behind_watermark) => {
+            (StatusCode::SERVICE_UNAVAILABLE, "not caught up; waiting for the certificate of the signer's round\n")
+        }
         NodeStatus { is_seat_reachable: false, .. } => (StatusCode::SERVICE_UNAVAILABLE, "no seat is reachable\n"),
         _ if is_suspended => (StatusCode::SERVICE_UNAVAILABLE, "suspended; no quorum is connected\n"),
         NodeStatus { finalized, .. } if gateway_check.is_some_and(|is_serving| !is_serving(finalized.height)) => {

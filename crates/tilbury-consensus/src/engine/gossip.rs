@@ -18,7 +18,7 @@ impl Consensus {
     pub(super) fn record_own_silence(&mut self) {
         if !self.statuses.has_announced_signing() {
             let (now_us, set) = (self.time.monotonic_us, self.terms.get_set(self.rounds.get_id().term));
-            let has_backup = set.is_third(self.peers.sum_reachable_stake(now_us, set, None));
+            let has_backup = set.is_third(self.peers.sum_following_stake(now_us, set));
             self.statuses.record_silence(now_us, has_backup);
         }
     }

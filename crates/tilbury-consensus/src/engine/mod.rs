@@ -217,6 +217,7 @@ impl Consensus {
             is_yielding: self.is_yielding(),
             signing,
             is_suspended: self.signer.is_suspended(),
+            is_behind_watermark: self.writer.get_stored_round() > Some(self.rounds.get_id()),
             fence_end_term: self.signer.get_fence_end_term(),
             reachable_stake,
             total_stake: set.set.get_total_stake(),

@@ -13,6 +13,7 @@ use crate::quorum::{Claim, Quorum, RoundId};
 use crate::quorums::MAX_ACK_COUNT_PER_SEAT;
 use crate::rounds::{ProposalError, check_proposal};
 use crate::signature_scheme::StatementSignature;
+use crate::signer::{SignerMessage, is_wait_request};
 use crate::terms::TermSet;
 use crate::verification::{Sender, SignatureError, Verified};
 
@@ -47,7 +48,10 @@ impl Consensus {
         let sender = Sender { peer, vote_key, is_seated: self.terms.is_seated(vote_key) };
         let outcome = match message {
             Message::Proposal(proposal) => self.receive_proposal(sender, *proposal),
-            Message::Signature(signed) => self.receive_signature(sender, &signed),
+            Message::Signature(signed) => {
+                self.peers.set_waiting(peer, false);
+                self.receive_signature(sender, &signed)
+            }
             Message::Quorum(quorum) => self.receive_quorum(sender, quorum),
             Message::Status(status) => Ok(self.receive_status(peer, *status)),
             Message::Retransmission(retransmission) => self.receive_retransmission(sender, *retransmission),
@@ -57,6 +61,9 @@ impl Consensus {
             }
             Message::Block(block) => self.receive_block(peer, block),
             Message::Signer(message) => {
+                if let SignerMessage::SignatureRequest { request_id } = &message {
+                    self.peers.set_waiting(peer, is_wait_request(request_id));
+                }
                 self.signer.receive_message(self.time, peer, message, &self.terms, &self.witness);
                 Ok(true)
             }

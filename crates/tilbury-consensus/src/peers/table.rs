@@ -31,8 +31,11 @@ pub(crate) struct Peer {
     /// The arrival of the latest status that said that it signs, and of the latest one that was late.
     signing_at_us: Option<u64>,
     late_at_us: Option<u64>,
-    /// The arrival of the first status that had the current `stored_round` although a later round had ended.
+    /// The arrival of the first status that had the current `stored_round` although a later round had ended. Once it is
+    /// stale, only a status that is not behind clears it.
     behind_since_us: Option<u64>,
+    /// Whether it has sent the signature request of a wait, and nothing has shown the end of that wait.
+    is_waiting: bool,
     response_count: usize,
 }
 
@@ -86,7 +89,10 @@ impl Peers {
         let is_behind = status.stored_round.is_some() && status.stored_round < own.finished_round;
         let has_advanced =
             peer.status.as_ref().is_none_or(|(_, previous)| previous.stored_round != status.stored_round);
-        peer.behind_since_us = is_behind.then(|| peer.behind_since_us.filter(|_| !has_advanced).unwrap_or(now_us));
+        let is_kept = |since_us: &u64| !has_advanced || now_us >= since_us + self.timeouts.get_staleness_us();
+        peer.behind_since_us = is_behind.then(|| peer.behind_since_us.filter(is_kept).unwrap_or(now_us));
+        // The statuses show the end of a wait at start, but not that of a suspension.
+        peer.is_waiting &= peer.status.as_ref().is_none_or(|(_, previous)| previous.is_signing);
         let was_timely = peer.late_at_us.is_none_or(|late_at_us| late_at_us + silence_us <= now_us);
         if is_delayed || is_behind {
             peer.late_at_us = Some(now_us);
@@ -101,6 +107,10 @@ impl Peers {
         });
         peer.status = Some((now_us, status));
         has_changed || (was_silent && is_signing) || (was_timely && (is_delayed || is_behind))
+    }
+
+    pub(crate) fn set_waiting(&mut self, key: NetworkKey, is_waiting: bool) {
+        self.peers.entry(key).and_modify(|peer| peer.is_waiting = is_waiting);
     }
 
     fn is_recent(&self, now_us: u64, time_us: Option<u64>) -> bool {
@@ -167,13 +177,21 @@ impl Peers {
         self.select_seats(now_us, set, |_| true).next().is_some()
     }
 
-    /// Returns the stake in `set` of `own_seat`, and of the peers that are not silent and follow the rounds.
-    ///
-    /// A suspended seat says that it signs, as does one whose disk hangs. But its round watermark stands still.
+    /// Returns whether the round watermark of `peer` follows the rounds. It does not in a suspension, or if a disk hangs.
+    fn is_following(&self, now_us: u64, peer: &Peer) -> bool {
+        peer.behind_since_us.is_none_or(|since_us| now_us < since_us + self.timeouts.get_staleness_us())
+    }
+
+    /// Returns the stake in `set` of the peers that are not silent and follow the rounds. While no round ends, it
+    /// includes suspended seats, which resume as soon as a quorum answers them.
+    pub(crate) fn sum_following_stake(&self, now_us: u64, set: &TermSet) -> Stake {
+        set.sum_stake(self.select_seats(now_us, set, |peer| self.is_following(now_us, peer)))
+    }
+
+    /// The same with `own_seat`, and without the seats that have signed nothing since their suspension.
     pub(crate) fn sum_reachable_stake(&self, now_us: u64, set: &TermSet, own_seat: Option<SeatIndex>) -> Stake {
-        let staleness_us = self.timeouts.get_staleness_us();
-        let is_following = |peer: &Peer| peer.behind_since_us.is_none_or(|since_us| now_us < since_us + staleness_us);
-        set.sum_stake(self.select_seats(now_us, set, is_following).chain(own_seat))
+        let is_active = |peer: &Peer| !peer.is_waiting && self.is_following(now_us, peer);
+        set.sum_stake(self.select_seats(now_us, set, is_active).chain(own_seat))
     }
 
     /// Returns whether `peer` said last that it signs, and a recent status was late or the next one is overdue.

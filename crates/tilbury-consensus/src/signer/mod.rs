@@ -22,6 +22,7 @@ mod witness;
 pub use component::Signer;
 pub use grants::{Grant, GrantMessage, GrantRequest};
 pub use interface::*;
+pub(crate) use processes::is_wait_request;
 pub use rule::{SignerError, SignerRule};
 pub use state::*;
 pub use version_1::*;

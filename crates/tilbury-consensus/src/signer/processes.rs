@@ -26,6 +26,11 @@ impl ProcessId {
     }
 }
 
+/// Returns whether `request_id` is that of a wait. Outside a wait, its second half is zero.
+pub(crate) fn is_wait_request(request_id: &Hash) -> bool {
+    *request_id != ProcessId::from_request_id(request_id).to_request_id(Hash::ZERO)
+}
+
 /// A peer's answer to this node's current signature request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Answer {

@@ -81,3 +81,55 @@ fn suspended_seat_leaves_the_reachable_stake_but_one_with_a_slow_disk_stays() {
     node.wait_until(node.get_now_ms() + SLOT_MS);
     assert_eq!(node.get_status().reachable_stake, total_stake);
 }
+
+fn count_reachable_seats(node: &mut TestNode) -> usize {
+    node.wait_until(node.get_now_ms() + SLOT_MS);
+    let Status { reachable_stake, total_stake, .. } = node.get_status();
+    (reachable_stake.0 / (total_stake.0 / SEAT_COUNT as u64)) as usize
+}
+
+fn send_signature_request(node: &mut TestNode, seat: usize, request_id: Hash) {
+    node.send_message(seat, Message::Signer(SignerMessage::SignatureRequest { request_id }));
+}
+
+#[test]
+fn suspended_seats_leave_the_reachable_stake_while_no_round_ends() {
+    for own_seat in [Some(0), None] {
+        let mut node = TestNode::start(own_seat, TestNode::build_disk(LagState::NEW_CHAIN), 0);
+        (1..4).for_each(|seat| send_signature_request(&mut node, seat, Hash([1; 32])));
+        let ack = Statement::RoundAck(TestBlock::from_genesis().in_round(1));
+        let retransmission = Retransmission { certificate: None, signatures: vec![sign_statement(1, ack)] };
+        node.send_message(1, Message::Retransmission(Box::new(retransmission)));
+        for _ in 0..20 {
+            assert_eq!(count_reachable_seats(&mut node), SEAT_COUNT - 3);
+            assert!(!node.get_status().is_quorum_reachable && node.get_status().is_seat_reachable);
+        }
+        node.send_signatures(&[1], ack);
+        assert_eq!(count_reachable_seats(&mut node), SEAT_COUNT - 2);
+        send_signature_request(&mut node, 2, Hash::ZERO);
+        assert_eq!(count_reachable_seats(&mut node), SEAT_COUNT - 1);
+    }
+}
+
+#[test]
+fn restarted_seat_is_reachable_once_its_status_says_that_it_signs() {
+    let mut node = TestNode::new(0);
+    node.edit_status = Box::new(|seat, status| status.is_signing = seat != 1);
+    assert_eq!(count_reachable_seats(&mut node), SEAT_COUNT - 1);
+    send_signature_request(&mut node, 1, Hash([1; 32]));
+    node.edit_status = Box::new(|_, _| {});
+    assert_eq!(count_reachable_seats(&mut node), SEAT_COUNT);
+}
+
+#[test]
+fn seat_whose_writes_each_take_6_s_is_not_reachable_between_them() {
+    let mut node = TestNode::new(0);
+    node.edit_status = Box::new(|seat, status| {
+        let round = &mut status.stored_round.as_mut().unwrap().round.0;
+        *round = if seat == 1 { *round / 8 * 8 - 8 } else { *round };
+    });
+    for round in 15..40 {
+        node.send_quorum(TestBlock::from_genesis().to_certificate(round));
+        assert!(count_reachable_seats(&mut node) == SEAT_COUNT - 1 || round < 19, "round {round}");
+    }
+}

@@ -189,6 +189,19 @@ fn known_issue_recovered_key_conflicts_with_a_hidden_statement() {
     assert!(!has_conflict, "known issue: a recovered key can conflict with a statement that no peer has shown");
 }
 
+#[test]
+fn seat_is_behind_its_watermark_until_it_has_the_certificate_of_that_round() {
+    let (mut node, certificate) = (TestNode::new(0), TestBlock::from_genesis().to_certificate(4));
+    node.send_quorum(certificate.clone());
+    node.restart_node(&[]);
+    assert!(!node.get_status().is_behind_watermark);
+    node.disk.state = StateRecord::default();
+    node.restart_node(&[]);
+    assert!(node.get_status().is_behind_watermark);
+    node.send_quorum(certificate);
+    assert!(!node.get_status().is_behind_watermark);
+}
+
 /// If every seat has such an export and no peer holds the certificate, no round can end.
 #[test]
 #[should_panic(expected = "known issue: a seat without the certificate of its watermark's round signs nothing")]

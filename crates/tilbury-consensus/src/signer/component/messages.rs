@@ -5,7 +5,7 @@ use tilbury_types::{BlsPublicKey, Hash, NetworkKey, Time};
 use super::Signer;
 use crate::StatementSignature;
 use crate::signer::grants::Arrival;
-use crate::signer::processes::{Answer, ProcessId};
+use crate::signer::processes::{Answer, ProcessId, is_wait_request};
 use crate::signer::witness::verify_signature;
 use crate::signer::{GrantMessage, SignerEffect, SignerMessage, WITNESSED_KIND_COUNT, Witness};
 use crate::terms::Terms;
@@ -60,7 +60,7 @@ impl Signer {
                 let Some(vote_key) = process.vote_key else { return };
                 let process_id = *process.id.insert(ProcessId::from_request_id(&request_id));
                 // Only the end of a wait adds a signing process. One that already signs must keep its quorum.
-                let is_early = request_id != process_id.to_request_id(Hash::ZERO)
+                let is_early = is_wait_request(&request_id)
                     && self.own_key.is_some()
                     && self.grantor.has_inherited_sessions(time.monotonic_us);
                 let may_vouch = !is_early && self.grantor.may_vouch(time.monotonic_us, vote_key, process_id);
