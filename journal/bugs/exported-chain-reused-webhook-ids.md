@@ -4,7 +4,18 @@
 - **Symptom:** A terminal moved to an exported chain, and kept its webhook URL. The new chain's first payment had `webhook-id: 1`, on which
   the receiver had already acted.
 - **Cause:** The ID is the sequence number, which starts at 1 on each chain. The manual asked for a URL per lane, but not per chain.
-- **Fix:** The manual and the procedure of an export now require a new URL and secret, or a receiver that compares the body's `id`, which
-  includes the chain.
-- **Rejected:** A chain ID in the header would break the receivers of 0.2.0, which read it as a number, and repeat a delivery in flight at the upgrade.
-- **Test:** None, because no code changed.
+- **Fix:** A webhook records digests of its URL and secret for each chain, beside its database and in the user's state directory. If either has
+  served the lane on another chain, and the database has processed nothing, its IDs get an offset that is 10^12 above the earlier ones. They stay
+  rising integers, so a receiver with a set or with a highest number works unchanged. A recorded offset never changes. A database that has payments
+  and no record gets none, because 0.2.0 can have delivered them.
+- **Cost:** One new file in each of those directories, which earlier versions ignore. It must move with a database that has an offset.
+- **Open:** Without the files, the IDs are the sequence numbers: on a new machine, or if only 0.2.0 ran on the old chain. If a database with an
+  offset loses both, its repeated deliveries also change their IDs. Such a terminal has the inputs of one whose predecessor was 0.2.0, which must
+  keep the plain numbers. A new URL and secret for the new chain avoid both. `known_issue_new_chain_repeats_ids_without_the_webhook_ids_file` shows it.
+- **Rejected:**
+  - A sentence in the manual, which was the first answer.
+  - The chain ID in every ID breaks receivers that read a number, and repeats a delivery that is in flight at the upgrade.
+  - An offset for every new database changes the IDs of payments that its lost predecessor has delivered.
+  - A mark in the genesis document would need no file. But it changes the ceremony's ID, and a client cannot recognize an export without one.
+  - Refusing a reused URL stops a merchant who follows the procedure of 0.2.0.
+- **Tests:** `receiver_of_another_chain_gets_new_ids_which_never_change`, `payment_from_before_the_upgrade_keeps_its_id`.

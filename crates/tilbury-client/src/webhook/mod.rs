@@ -1,8 +1,9 @@
 //! Delivers a consumer's durable records to an HTTP endpoint: in order, at least once, and signed as in Standard Webhooks.
 //!
 //! The database is the queue. A file beside it holds the next sequence number, and is written after the deliveries. So a
-//! crash or the loss of that file repeats deliveries, which the receiver recognizes by their sequence numbers.
+//! crash or the loss of that file repeats deliveries, which the receiver recognizes by their IDs.
 
+mod id_offset;
 mod position;
 
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use base64::prelude::BASE64_STANDARD;
 use hmac::{Hmac, KeyInit, Mac};
 pub(crate) use position::WebhookPosition;
 use reqwest::{Client, Url, header, redirect};
-use sha2::Sha256;
+use sha2::{Digest, Sha256};
 
 use crate::consumer::open_any_database;
 use crate::gateway::ProbingResolver;
@@ -54,6 +55,7 @@ pub struct Webhook {
     database_path: PathBuf,
     position: WebhookPosition,
     next_sequence: u64,
+    id_offset: u64,
 }
 
 impl Webhook {
@@ -72,6 +74,10 @@ impl Webhook {
             Err(StorageError::Io { .. }) => return Err(WebhookError::Position(position.path)),
             result => result?.unwrap_or(1),
         };
+        let signer = Hmac::<Sha256>::new_from_slice(&key).expect("HMAC takes a key of any size");
+        // The hash of a long key is equivalent to that key in HMAC, so the secret's digest is a tag.
+        let digests = [Sha256::digest(url.as_str()), signer.clone().finalize().into_bytes()].map(hex::encode);
+        let id_offset = id_offset::assign_id_offset(&database, database_path, digests.into())?;
         // From now on, pruning waits for the deliveries.
         position.write_sequence(next_sequence)?;
         // A redirect would turn the request into a GET, whose success says nothing about the payment.
@@ -81,10 +87,11 @@ impl Webhook {
         Ok(Self {
             client: builder.timeout(RESPONSE_TIMEOUT).build().expect("a preconfigured backend loads no resources"),
             url,
-            signer: Hmac::new_from_slice(&key).expect("HMAC takes a key of any size"),
+            signer,
             database_path: database_path.into(),
             position,
             next_sequence,
+            id_offset,
         })
     }
 
@@ -108,10 +115,10 @@ impl Webhook {
     }
 
     async fn send_body(&self, sequence: u64, body: &str) -> Result<(), String> {
-        let timestamp_s = get_unix_time_ms() / 1000;
-        let tag = self.signer.clone().chain_update(format!("{sequence}.{timestamp_s}.{body}")).finalize().into_bytes();
+        let (id, timestamp_s) = (self.id_offset + sequence, get_unix_time_ms() / 1000);
+        let tag = self.signer.clone().chain_update(format!("{id}.{timestamp_s}.{body}")).finalize().into_bytes();
         let request = (self.client.post(self.url.clone()).header(header::CONTENT_TYPE, "application/json"))
-            .header("webhook-id", sequence)
+            .header("webhook-id", id)
             .header("webhook-timestamp", timestamp_s)
             .header("webhook-signature", format!("v1,{}", BASE64_STANDARD.encode(tag)));
         // The URL can contain a credential.

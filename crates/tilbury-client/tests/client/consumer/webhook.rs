@@ -2,10 +2,14 @@
 
 use std::cell::RefCell;
 use std::path::Path;
+use std::sync::mpsc;
 
-use tilbury_client::{Checkout, PaymentRecord, Terminal, Webhook, prune_payment_records};
+use tilbury_client::{
+    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, PaymentRecord, SubscriptionConfig, Terminal, Webhook,
+    prune_payment_records,
+};
 
-use super::{build_invoice, open_consumer, process_until_audit};
+use super::{build_invoice, build_setup, open_consumer, process_until_audit};
 use crate::mock_chain::{MockChain, build_transfer};
 use crate::mock_gateway::{Fault, MockGateway, create_pool};
 
@@ -62,4 +66,87 @@ async fn position_of_an_earlier_database_suppresses_no_delivery() {
         assert_eq!(deliver_records(&path).await, []);
         std::fs::remove_file(&path).unwrap();
     }
+}
+
+/// An endpoint that records the ID of each request.
+struct IdReceiver {
+    url: String,
+    ids: mpsc::Receiver<u64>,
+}
+
+impl IdReceiver {
+    async fn start_server() -> Self {
+        let (listener, (sender, ids)) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), mpsc::channel());
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let record_id = async move |headers: axum::http::HeaderMap| {
+            sender.send(headers["webhook-id"].to_str().unwrap().parse().unwrap()).unwrap();
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(record_id)).into_future());
+        Self { url, ids }
+    }
+
+    /// Runs the till `directory/till.db` for one new payment, and returns the IDs that it delivers without a stored
+    /// position. The parent of `directory` has the machine's second markers.
+    async fn deliver_payment(&self, directory: &Path, chain: &MockChain, secret_digit: &str) -> Vec<u64> {
+        std::fs::create_dir_all(directory).unwrap();
+        delete_files(directory, "webhook");
+        let (path, gateway) = (directory.join("till.db"), MockGateway::start(chain, Fault::None));
+        let setup = ConsumerSetup { first_sequence: (!path.exists()).then_some(1), ..build_setup(chain) };
+        let database = ConsumerDatabase::open_with_marker_directory::<Terminal>(&path, &setup, directory.parent());
+        let mut webhook = Webhook::open(&path, &self.url, &secret_digit.repeat(32)).unwrap();
+        let config = SubscriptionConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() };
+        let mut terminal =
+            Consumer::new(database.unwrap(), Terminal::default(), create_pool([&gateway]), config).unwrap();
+        chain.execute_transfers([build_transfer(6, "A")]);
+        process_until_audit(&mut terminal).await.unwrap();
+        webhook.deliver_records::<Terminal>(|_| String::new(), drop).await.unwrap();
+        self.ids.try_iter().collect()
+    }
+}
+
+fn delete_files(directory: &Path, extension: &str) {
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == extension)).try_for_each(std::fs::remove_file).unwrap();
+}
+
+const ID_OFFSET: u64 = 1_000_000_000_000;
+
+#[tokio::test]
+async fn receiver_of_another_chain_gets_new_ids_which_never_change() {
+    let (machine, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server().await);
+    let [old, new, third, fourth] = ["a", "b", "c", "d"].map(|name| (machine.path().join(name), MockChain::start()));
+    assert_eq!(receiver.deliver_payment(&old.0, &old.1, "A").await, [1]);
+    assert_eq!(receiver.deliver_payment(&new.0, &new.1, "B").await, [ID_OFFSET + 1]);
+    assert_eq!(receiver.deliver_payment(&old.0, &old.1, "A").await, [1, 2]);
+
+    // Either copy of the offset suffices, also with another URL and secret.
+    let moved_receiver = IdReceiver::start_server().await;
+    for (directory, payment_count) in [(machine.path(), 2), (&new.0, 3)] {
+        delete_files(directory, "webhook-ids");
+        let expected_ids = Vec::from_iter(ID_OFFSET + 1..=ID_OFFSET + payment_count);
+        assert_eq!(moved_receiver.deliver_payment(&new.0, &new.1, "C").await, expected_ids);
+    }
+    assert_eq!(IdReceiver::start_server().await.deliver_payment(&third.0, &third.1, "B").await, [2 * ID_OFFSET + 1]);
+    assert_eq!(IdReceiver::start_server().await.deliver_payment(&fourth.0, &fourth.1, "D").await, [1]);
+}
+
+#[tokio::test]
+async fn payment_from_before_the_upgrade_keeps_its_id() {
+    let (machine, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server().await);
+    let [upgraded, other] = ["a", "b"].map(|name| (machine.path().join(name), MockChain::start()));
+    assert_eq!(receiver.deliver_payment(&upgraded.0, &upgraded.1, "A").await, [1]);
+    // Version 0.2.0 stored no offset.
+    [machine.path(), &upgraded.0].into_iter().for_each(|directory| delete_files(directory, "webhook-ids"));
+    receiver.deliver_payment(&other.0, &other.1, "A").await;
+    assert_eq!(receiver.deliver_payment(&upgraded.0, &upgraded.1, "A").await, [1, 2]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a new payment has the ID of an old one")]
+async fn known_issue_new_chain_repeats_ids_without_the_webhook_ids_file() {
+    let (machines, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server().await);
+    let old_ids = receiver.deliver_payment(&machines.path().join("old/till"), &MockChain::start(), "A").await;
+    let new_ids = receiver.deliver_payment(&machines.path().join("new/till"), &MockChain::start(), "A").await;
+    assert_eq!(old_ids, [1]);
+    assert_ne!(new_ids, old_ids, "known issue: a new payment has the ID of an old one");
 }
