@@ -68,6 +68,11 @@ library Proofs {
         return proof.readUint64(CERTIFICATE_OFFSET + 1);
     }
 
+    /// @notice Returns the unverified header that a finality or handoff proof certifies, or a checkpoint's root.
+    function readCertifiedHeader(bytes calldata proof) internal view returns (Header memory header) {
+        (header, ) = Headers.takeHeader(proof[proof.readUint8(0) == CHECKPOINT_TAG ? 9 : 1:]);
+    }
+
     /// @notice Verifies `proof` against the set of `witness`, which the caller has checked.
     function verifyProof(
         ChainParameters memory chain,

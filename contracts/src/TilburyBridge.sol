@@ -115,7 +115,7 @@ contract TilburyBridge is TilburyLightClient, ReentrancyGuardTransient {
         Witness calldata witness,
         Headers.BlockReceipts[] calldata blocks
     ) external nonReentrant {
-        (Header memory proven, bool isFrozen) = _applyProof(proof, witness);
+        (Header memory proven, bool isFrozen) = _proveAnchor(proof, witness);
         if (isFrozen) return;
         uint256 firstSequence = nextSequence;
         (uint256 sequence, bool isLimited) = (firstSequence, false);

@@ -213,6 +213,20 @@ contract TilburyLightClient is AccessControl {
         return (update.proven, false);
     }
 
+    /// @dev As `_applyProof`, but a dropped set's proof of the finalized header yields that header, whose hash is
+    /// trusted already. After a checkpoint, no held set proves it until the chain continues.
+    function _proveAnchor(
+        bytes calldata proof,
+        Witness calldata witness
+    ) internal returns (Header memory anchor, bool isFrozen) {
+        _checkUsable();
+        if (Proofs.readSignerTerm(proof) < _progress.term) {
+            anchor = Proofs.readCertifiedHeader(proof);
+            if (anchor.hash == _finalized.hash) return (anchor, false);
+        }
+        return _applyProof(proof, witness);
+    }
+
     function _checkUsable() internal view {
         _checkUsable(_progress);
     }

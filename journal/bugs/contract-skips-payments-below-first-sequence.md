@@ -6,5 +6,6 @@
 - **Fix:** An account proof must count the earlier payments before the deployment. A block of any age can confirm the number. Only a
   settled one refutes it.
 - **Cost:** A `--first-sequence` above 1 needs `--gateway`. In a halt, a payment of the last final block is not counted yet. A number that is
-  too low stays undetected, because only the previous bridge knows what it has paid.
+  too low stays undetected, because only the previous bridge knows what it has paid. So does one that is too high, if new payments
+  reach it before the settled block, which follows the command's start by seconds.
 - **Test:** The end of `evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transaction_and_a_reorganization`.

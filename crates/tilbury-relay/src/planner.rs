@@ -15,6 +15,7 @@ use tilbury_types::{
 };
 
 use crate::calldata::{build_witness, encode_receipts, get_certificate, get_signature};
+use crate::contract::Headers::BlockReceipts;
 use crate::contract::TilburyBridge::{Witness, payOutCall, submitConflictCall, submitProofCall};
 use crate::{BridgeState, RelayError};
 
@@ -47,6 +48,13 @@ fn leads_to_anchor(proof: &PaymentProof, anchor: &Header) -> bool {
     (root == Ok(anchor.history_root) || (header == anchor && path.is_empty()))
         && !proof.receipts.is_empty()
         && proof.receipts.iter().all(is_in_block)
+}
+
+fn encode_payments(payments: &[PaymentProof], anchor: &Header) -> Result<Vec<BlockReceipts>, RelayError> {
+    if !payments.iter().all(|proof| leads_to_anchor(proof, anchor)) {
+        return Err(RelayError::UnexpectedAnswer("valid path from each payment to the final block"));
+    }
+    Ok(payments.iter().map(|proof| encode_receipts(proof, anchor)).collect())
 }
 
 /// What one gateway offers to the contract in `state`.
@@ -202,12 +210,29 @@ impl Planner<'_> {
         head: &FinalityProof,
         payments: &[PaymentProof],
     ) -> Result<Vec<u8>, RelayError> {
-        if !payments.iter().all(|proof| leads_to_anchor(proof, head.get_proven_header())) {
-            return Err(RelayError::UnexpectedAnswer("valid path from each payment to the final block"));
-        }
+        let blocks = encode_payments(payments, head.get_proven_header())?;
         let (proof, witness) = self.encode_proof(&Proof::Finality(head.clone())).await?;
-        let blocks = payments.iter().map(|proof| encode_receipts(proof, head.get_proven_header())).collect();
         Ok(payOutCall { proof, witness, blocks }.abi_encode())
+    }
+
+    /// Returns the payout of up to `payment_count` payments up to the contract's finalized block, if there are any and a
+    /// dropped set proves that block. The contract compares its hash, and reads no witness.
+    pub(crate) async fn fetch_trusted_payout(&self, payment_count: u64) -> Result<Option<Vec<u8>>, RelayError> {
+        let height = self.state.finalized.height;
+        let payments = self.fetch_payments(payment_count, height).await?;
+        if payments.is_empty() {
+            return Ok(None);
+        }
+        let finality = self.fetch_finality(height).await?;
+        let header = finality.get_proven_header().clone();
+        if header.compute_id() != self.state.finalized
+            || finality.get_signer_term(&self.state.parameters) >= self.state.get_oldest_term()
+        {
+            return Ok(None);
+        }
+        let blocks = encode_payments(&payments, &header)?;
+        let proof = encode(&Proof::Finality(FinalityProof { header, ancestor: None, ..finality })).into();
+        Ok(Some(payOutCall { proof, witness: Witness::default(), blocks }.abi_encode()))
     }
 
     pub(crate) async fn encode_conflict(&self, first: &Proof, second: &Proof) -> Result<Vec<u8>, RelayError> {

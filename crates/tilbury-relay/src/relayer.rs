@@ -111,18 +111,24 @@ impl Relayer {
         for (index, cause) in sources.into_iter().filter_map(|(index, source)| Some((index, source.err()?))) {
             tracing::warn!(gateway = %gateways[index], %cause, "gateway failed");
         }
-        let (source, planner) = (source?, Planner { state, gateway: &gateways[index] });
+        let planner = Planner { state, gateway: &gateways[index] };
+        // After a checkpoint, no gateway can prove its head until the new set signs. The root itself is trusted.
+        if source.is_err() && state.finalized.height == state.parameters.get_root_height(state.get_oldest_term()) {
+            let result = match planner.fetch_trusted_payout(self.batch_sizes[index]).await {
+                Ok(Some(calldata)) => self.send_call("payout", calldata).await,
+                Ok(None) => source.map(|_| None),
+                Err(cause) => Err(cause),
+            };
+            self.adjust_batch_size(index, &result);
+            return result;
+        }
+        let source = source?;
         // The chain of a gateway that is behind the contract was not compared with the contract's.
         if source.head.get_proven_header().height < state.finalized.height {
             return Ok(None);
         }
         let result = self.relay_payments(&planner, &source, self.batch_sizes[index]).await;
-        self.batch_sizes[index] = match result {
-            Err(RelayError::SimulationFailed(_) | RelayError::Gateway(GatewayError::Timeout(_))) => {
-                self.batch_sizes[index].div_ceil(2)
-            }
-            _ => (self.batch_sizes[index] * 2).min(MAX_BATCH_PAYMENT_COUNT),
-        };
+        self.adjust_batch_size(index, &result);
         let result = match result {
             Ok(Some(_)) | Err(RelayError::NotMined { .. }) => result,
             // A lane that cannot advance must not let the contract expire.
@@ -133,6 +139,15 @@ impl Relayer {
         };
         self.views.fork = source.fork.into_inner();
         result
+    }
+
+    fn adjust_batch_size(&mut self, index: usize, result: &Result<Option<Step>, RelayError>) {
+        self.batch_sizes[index] = match result {
+            Err(RelayError::SimulationFailed(_) | RelayError::Gateway(GatewayError::Timeout(_))) => {
+                self.batch_sizes[index].div_ceil(2)
+            }
+            _ => (self.batch_sizes[index] * 2).min(MAX_BATCH_PAYMENT_COUNT),
+        };
     }
 
     /// Pays the next payments if a held set proves them, and otherwise relays the next set that they need.

@@ -3,7 +3,9 @@
 use alloy::primitives::Address as EvmAddress;
 use alloy::providers::Provider;
 use tilbury_relay::calldata::encode_receipts;
-use tilbury_relay::contract::TilburyBridge::{Parked, cancelPaymentCall, redirectPaymentCall, retryPaymentCall};
+use tilbury_relay::contract::TilburyBridge::{
+    Parked, cancelPaymentCall, freezeClientCall, redirectPaymentCall, retryPaymentCall,
+};
 use tilbury_types::*;
 
 use crate::support::*;
@@ -207,4 +209,30 @@ async fn known_issue_evm_one_sender_can_exhaust_the_rate_limit() {
     fixture.send_call(&call).await.unwrap();
     let balance = fetch_balance(&token, RECIPIENT).await;
     assert_eq!(balance, 1, "known issue: one sender's payment of the limit delays all others");
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
+async fn evm_dropped_set_pays_only_from_the_finalized_header_of_a_usable_contract() {
+    let mut fixture = Fixture::create().await;
+    let token = fixture.add_token(0, 2).await;
+    let root_height = fixture.chain.get_genesis().parameters.get_root_height(Term(3));
+    fixture.chain.extend_to(Height(root_height.0 - 1));
+    let mut fork = fixture.chain.clone();
+    fork.append_block(vec![build_valid_payment(1, 100)]);
+    fork.append_block(Vec::new());
+    let payout = fixture.append_payments(vec![build_valid_payment(1, 1), build_valid_payment(2, 2)], &[0]);
+    let checkpoint = Proof::Checkpoint(fixture.chain.prove_checkpoint(Term(0), Term(3)));
+    fixture.send_call(&build_update(&fixture.chain, &checkpoint)).await.unwrap();
+
+    let forged_payout = build_payout(&fork, fork.prove_finality(root_height), &[0]);
+    assert_eq!(get_error_name(fixture.send_call(&forged_payout).await), "SetDropped");
+    fixture.send_call(&payout).await.unwrap();
+    assert_eq!(get_error_name(fixture.send_call(&payout).await), "AlreadyProcessed");
+    let next_payout = build_payout(&fixture.chain, fixture.chain.prove_finality(root_height), &[1]);
+    fixture.advance_time(fixture.chain.get_genesis().parameters.trusting_period_ms / 1000 + 3600).await;
+    assert_eq!(get_error_name(fixture.send_call(&next_payout).await), "ClientExpired");
+    fixture.send_as_admin(&freezeClientCall).await.unwrap();
+    assert_eq!(get_error_name(fixture.send_call(&next_payout).await), "ClientFrozen");
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 1);
 }

@@ -123,22 +123,12 @@ async fn evm_relayer_pays_in_a_halt_although_a_gateway_offers_the_checkpoint_of_
 
 #[tokio::test]
 #[ignore = "needs anvil"]
-#[should_panic(expected = "known issue: a final payment waits for the end of the halt")]
-async fn known_issue_evm_early_checkpoint_delays_payouts_in_a_halt() {
+async fn evm_relayer_pays_in_a_halt_after_an_early_checkpoint() {
     let (Setup { mut fixture, token, lane, gateways: _gateways, mut relayer }, checkpoint) =
         create_halted_setup().await;
     fixture.send_call(&build_update(&lane.chain, &Proof::Checkpoint(checkpoint))).await.unwrap();
-    run_steps(&mut relayer, 2).await;
-    let balance = fetch_balance(&token, RECIPIENT).await;
-
-    let mut client = lane.chain.create_client();
-    client.verify_checkpoint(&lane.chain.prove_checkpoint(Term(0), Term(2)), get_unix_time_ms()).unwrap();
-    client.verify_finality(&lane.chain.prove_finality(lane.positions[0].0), get_unix_time_ms()).unwrap();
-    fixture.send_as_admin(&freezeClientCall).await.unwrap();
-    trust_header(&mut fixture.admin, *fixture.bridge.address(), &client).await.unwrap();
-    run_steps(&mut relayer, 2).await;
-    assert_eq!(fetch_balance(&token, RECIPIENT).await, 1, "the documented remedy pays");
-    assert_eq!(balance, 1, "known issue: a final payment waits for the end of the halt");
+    assert_eq!(run_steps(&mut relayer, 4).await, ["payout"]);
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 1);
 }
 
 #[tokio::test]
