@@ -1,4 +1,4 @@
-// Finds the refunds of a till's parked payments among its account's outgoing receipts. It is internal to the package.
+// Finds the refunds of a till's payments among its account's outgoing receipts. It is internal to the package.
 import { subtractRange } from "./search.js";
 
 /**
@@ -30,7 +30,7 @@ export function findUnexaminedRange({ unexaminedRanges }, { timestampMs }) {
  * @param {State} state
  */
 export function matchRefunds(state) {
-  const isRefundable = (payment) => payment.parkedReason !== null && !payment.refund;
+  const isRefundable = (payment) => !payment.refund;
   const payments = new Map(state.payments.filter(isRefundable).map((payment) => [payment.id, payment]));
   state.unmatchedRefunds = state.unmatchedRefunds.filter(({ id, paymentId, recipient, asset, amount }) => {
     const payment = payments.get(paymentId);

@@ -80,7 +80,7 @@ export class Till {
   listPayments(period?: Period): Payment[];
   /** Returns the first and last sequence number of each range that no gateway has served. Lists and totals lack those payments. */
   listGaps(): [number, number][];
-  /** Returns the amounts by asset code. `refunded` counts only the refunds of parked payments. */
+  /** Returns the amounts by asset code. `refunded` counts the refunds that `followLane` has found among the outgoing receipts that gateways serve. */
   computeTotals(period?: Period): Record<string, { released: string; parked: string; refunded: string }>;
   /** Deletes earlier payments, except unresolved parked ones, and returns their number. Nothing is released again. */
   prunePayments(beforeMs: number): Promise<number>;

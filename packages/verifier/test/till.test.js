@@ -101,6 +101,39 @@ test("the first invoice of a new till expires although earlier payments are prun
   assert.equal(tills[0].getInvoice("old").status, "unknown", "a pruned payment can have the caller's own reference");
 });
 
+test("a first invoice with the caller's reference expires, unless a missing payment can have paid it", async (context) => {
+  const { startTill, payInvoice, advanceTime, waitForResult } = createLane(context);
+  payInvoice("old", "1.00");
+  const tills = [[], [1], [1, 2]].map((missingIncoming) => startTill([{ isDown: true }, { missingIncoming }]));
+  const openInvoice = (till) => waitForResult(till.openInvoice({ asset: "USD", amount: "5", reference: "A", expiresInS: 10 }));
+  await openInvoice(tills[0]);
+  await openInvoice(tills[2]);
+  await advanceTime(5_000);
+  assert.deepEqual(tills[1].listGaps(), [[1, 1]]);
+  await openInvoice(tills[1]);
+  payInvoice("other", "1.00");
+  await advanceTime(20_000);
+  assert.deepEqual(tills.map((till) => till.getInvoice("A").status), ["expired", "expired", "unknown"]);
+});
+
+test("the wait for the first count shortens no invoice", async (context) => {
+  const { lane, startTill, waitForResult } = createLane(context);
+  const { expiresMs } = await waitForResult(startTill([{ delayMs: 6_000 }]).openInvoice({ asset: "USD", amount: "5", expiresInS: 10 }));
+  assert.equal(Math.floor((expiresMs - lane.timeMs) / 1000), 10);
+});
+
+test("the totals count the refund of a sale", async (context) => {
+  const { startTill, payInvoice, refundPayment, advanceTime } = createLane(context);
+  const till = startTill([{}]);
+  await till.openInvoice({ asset: "USD", amount: "5", reference: "A" });
+  payInvoice("A", "5.00");
+  await advanceTime(10_000);
+  refundPayment(1, "4.00");
+  await advanceTime(10_000);
+  assert.deepEqual(till.computeTotals(), { USD: { released: "5.00", parked: "0.00", refunded: "4.00" } });
+  assert.equal(till.getInvoice("A").status, "paid");
+});
+
 test("a new till opens invoices at once if its gateways are down, and after 5 s if they hang", async (context) => {
   const { lane, startTill, waitForResult } = createLane(context);
   for (const [delayMs, expectedDelayS] of [[25, 0], [5_000, 5]]) {

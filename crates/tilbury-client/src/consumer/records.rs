@@ -10,13 +10,14 @@ use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, ShortBytes, Transact
 
 use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
 use super::ranges;
-use super::schema::{open_shared_database, read_listed_since_ms, read_version};
+use super::refunds::{RefundReceipts, fetch_refunds, is_refund_of};
+use super::schema::{open_shared_database, read_lane_id, read_listed_since_ms, read_version};
 use super::{add_to_checksum, commit_shared_write};
-use crate::StorageError;
 use crate::database::read_amount;
 use crate::guard::Guard;
 use crate::storage::try_lock_file;
 use crate::webhook::WebhookPosition;
+use crate::{QueryClient, StorageError};
 
 /// Number of records that one statement reads or deletes, so that it holds the database's lock briefly.
 const PAGE_LENGTH: u32 = 10_000;
@@ -47,7 +48,7 @@ pub struct AssetTotals {
     pub fulfilled: Total,
     /// The other payments.
     pub parked: Total,
-    /// The refunds of payments of the period that were parked.
+    /// The refunds of the payments of the period. [`PaymentFilter::compute_totals`] knows only those of parked payments.
     pub refunded: Total,
 }
 
@@ -143,13 +144,56 @@ impl PaymentFilter {
         }
     }
 
-    /// Returns the totals of the selected records of the application `H` at `path`.
+    /// Returns the totals of the selected records of the application `H` at `path`, with the refunds that its gateways
+    /// prove. If further refunds can exist, it also returns the cause, and `refunded` is a lower bound.
+    ///
+    /// # Errors
+    /// As [`Self::compute_totals`].
+    pub async fn fetch_totals<H: PaymentHandler>(
+        &self,
+        path: &Path,
+    ) -> Result<(BTreeMap<AssetId, AssetTotals>, Option<String>), StorageError> {
+        let (mut min_height, mut refunds) = (None, RefundReceipts::new());
+        let stored_totals = self.sum_records::<H>(path, |payment| {
+            min_height.get_or_insert(payment.block.height);
+            None
+        })?;
+        let Some(min_height) = min_height else { return Ok((stored_totals, None)) };
+        let (client, (_, address, _)) = {
+            let database = open_shared_database::<H>(path)?;
+            (QueryClient::from_consumer(&database)?, read_lane_id(&database)?)
+        };
+        let Some(mut client) = client else {
+            return Ok((stored_totals, Some(format!("the database names no gateway until the {} starts", H::ROLE))));
+        };
+        let failure_cause = match fetch_refunds(&mut client, address, min_height, &mut refunds).await {
+            Ok(true) => None,
+            Ok(false) => Some("the gateways prove no new block, or lack outgoing receipts of the account".into()),
+            Err(error) => Some(error.to_string()),
+        };
+        let find_refund = |payment: &Payment| {
+            let receipts = refunds.get(&payment.id)?.iter().filter(|receipt| is_refund_of(receipt, payment));
+            Some(receipts.min_by_key(|receipt| receipt.outgoing_sequence)?.get_payment()?.0.amount)
+        };
+        Ok((self.sum_records::<H>(path, find_refund)?, failure_cause))
+    }
+
+    /// As [`Self::fetch_totals`] without a request, so it counts only the stored refunds, which are of parked payments.
     ///
     /// # Errors
     /// As [`Self::visit_records`], and [`StorageError::TotalOverflow`].
     pub fn compute_totals<H: PaymentHandler>(
         &self,
         path: &Path,
+    ) -> Result<BTreeMap<AssetId, AssetTotals>, StorageError> {
+        self.sum_records::<H>(path, |_| None)
+    }
+
+    /// `find_refund` returns the refunded amount of a payment that has no stored refund.
+    fn sum_records<H: PaymentHandler>(
+        &self,
+        path: &Path,
+        mut find_refund: impl FnMut(&Payment) -> Option<Amount>,
     ) -> Result<BTreeMap<AssetId, AssetTotals>, StorageError> {
         let mut all_totals = BTreeMap::<_, AssetTotals>::new();
         self.visit_records::<H, StorageError>(
@@ -159,7 +203,8 @@ impl PaymentFilter {
                 let is_fulfilled = outcome == Outcome::Fulfilled || accepted_reference.is_some();
                 (if is_fulfilled { &mut totals.fulfilled } else { &mut totals.parked })
                     .add_amount(payment.transfer.amount)?;
-                refund.map_or(Ok(()), |refund| totals.refunded.add_amount(refund.amount))
+                let refunded_amount = refund.map(|refund| refund.amount).or_else(|| find_refund(&payment));
+                refunded_amount.map_or(Ok(()), |amount| totals.refunded.add_amount(amount))
             },
         )?;
         Ok(all_totals)

@@ -3,17 +3,37 @@
 //! An audit proves the number of those receipts. New ones form a *refund gap*, whose receipts are in blocks up to its
 //! `last_height`. A receipt leaves its gap only when it is verified, when the operator skips it, or when it cannot refund
 //! anything. A payment in a gap of the lane can turn out to be parked, so meanwhile all unmatched refunds are kept.
+//!
+//! The consumer downloads nothing for a payment that it has fulfilled. [`fetch_refunds`] finds those refunds on demand.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use rusqlite::{Connection, params};
+use tilbury_api::ReceiptStream;
 use tilbury_light::{VerifiedAccount, VerifiedReceipts};
-use tilbury_types::{Height, Receipt, Reference, decode, encode};
+use tilbury_types::{Address, Height, Receipt, Reference, TransactionId, decode, encode};
 
 use super::ranges::{self, MISSING, Range};
 use super::records::read_unrefunded_payments;
+use super::schema::{read_light_client, read_version};
 use crate::guard::Guard;
-use crate::{Payment, StorageError};
+use crate::{ClientError, GatewayPool, Payment, QueryClient, ReceiptsResult, StorageError, SubscriptionConfig};
+
+/// Number of outgoing receipts by which [`fetch_refunds`] steps back.
+const SEARCH_PAGE_LENGTH: u64 = 256;
+/// Time beyond four slots for which [`fetch_refunds`] waits for a block that follows its call.
+const LATER_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Successful refunds, by the ID of the payment that they name.
+pub(super) type RefundReceipts = HashMap<TransactionId, Vec<Receipt>>;
+
+fn get_refunded_id(receipt: &Receipt) -> Option<TransactionId> {
+    match receipt.get_payment()?.0.reference {
+        Reference::Refund(id) => Some(id),
+        _ => None,
+    }
+}
 
 /// Returns the refund gaps that can have receipts from `height` on, in ascending order.
 pub(crate) fn read_refund_gaps(database: &Connection, height: Height) -> rusqlite::Result<Vec<Range>> {
@@ -66,10 +86,7 @@ pub(super) fn record_outgoing_page(database: &Connection, page: &[VerifiedReceip
         remove_examined_range(database, &range)?;
         let update = "UPDATE refund_gaps SET last_height = min(last_height, ?) WHERE first_sequence < ?";
         database.prepare_cached(update)?.execute([verified.get_block().get_height().0, *range.start()])?;
-        let is_refund = |receipt: &&Receipt| {
-            receipt.get_payment().is_some_and(|(transfer, _)| matches!(transfer.reference, Reference::Refund(_)))
-        };
-        for receipt in receipts.iter().filter(is_refund) {
+        for receipt in receipts.iter().filter(|receipt| get_refunded_id(receipt).is_some()) {
             let insert = "INSERT OR IGNORE INTO unmatched_refunds VALUES (?, ?)";
             database.prepare_cached(insert)?.execute(params![receipt.outgoing_sequence, encode(receipt)])?;
         }
@@ -115,4 +132,65 @@ pub(super) fn has_recent_parked_payment(database: &Connection, since_ms: u64) ->
     let query = "SELECT 1 FROM payments WHERE parked_reason IS NOT NULL AND refund_id IS NULL AND timestamp_ms > ? \
                  AND accepted_reference IS NULL";
     database.prepare_cached(query)?.exists([since_ms])
+}
+
+impl QueryClient {
+    /// Returns a client with the trusted state and the latest gateways of a consumer's `database`, if that names any.
+    pub(crate) fn from_consumer(database: &Connection) -> Result<Option<Self>, StorageError> {
+        if read_version(database)? < 3 {
+            return Ok(None);
+        }
+        let urls: String = database.query_row("SELECT gateway_urls FROM consumer", [], |row| row.get(0))?;
+        let Ok(pool) = GatewayPool::new(urls.lines()) else { return Ok(None) };
+        // The local clock can be wrong, so the caller decides what is stale.
+        Ok(Some(Self::new(pool, read_light_client(database)?, SubscriptionConfig::default().to_query_config())))
+    }
+}
+
+/// Adds the refunds that `address` has sent from the block at `min_height` on to `refunds`, newest page first. Returns
+/// whether it is proven that no other preceded the call.
+pub(super) async fn fetch_refunds(
+    client: &mut QueryClient,
+    address: Address,
+    min_height: Height,
+    refunds: &mut RefundReceipts,
+) -> Result<bool, ClientError> {
+    let slot_duration = Duration::from_millis(client.get_light_client().get_parameters().slot_duration_ms);
+    let (account, mut is_complete) =
+        match client.fetch_later_account(&address, 0, LATER_BLOCK_TIMEOUT + 4 * slot_duration).await? {
+            Some(account) => (account, true),
+            None => (client.fetch_account(&address).await?.0, false),
+        };
+    let stream = ReceiptStream::Outgoing { address };
+    for last_sequence in (1..=stream.get_counter(account.get_record())).rev().step_by(SEARCH_PAGE_LENGTH as usize) {
+        let mut sequence = last_sequence.saturating_sub(SEARCH_PAGE_LENGTH) + 1;
+        let (mut has_gap, mut has_older_receipt) = (false, false);
+        while sequence <= last_sequence {
+            match client.fetch_receipts(stream, sequence, Some(last_sequence)).await? {
+                ReceiptsResult::Page(page) if !page.is_empty() => {
+                    for block in &page {
+                        // The pruned receipts before this block are too old as well.
+                        if block.get_block().get_height() < min_height {
+                            (has_gap, has_older_receipt) = (false, true);
+                        }
+                        for receipt in block.get_receipts() {
+                            if let Some(id) = get_refunded_id(receipt) {
+                                refunds.entry(id).or_default().push(receipt.clone());
+                            }
+                            sequence += 1;
+                        }
+                    }
+                }
+                ReceiptsResult::Pruned { first_retained_sequence } if first_retained_sequence <= last_sequence => {
+                    (sequence, has_gap) = (first_retained_sequence, true);
+                }
+                _ => return Ok(false),
+            }
+        }
+        is_complete &= !has_gap;
+        if has_older_receipt {
+            break;
+        }
+    }
+    Ok(is_complete)
 }

@@ -9,11 +9,11 @@ use tilbury_types::{Address, Height, Reference};
 
 use super::invoices::Invoice;
 use crate::consumer::{
-    AuditRecord, is_acceptance_unknown, is_refund_of, read_lane_id, read_light_client, read_next_outgoing_sequence,
-    read_refund_gaps, read_unrefunded_payments,
+    AuditRecord, is_acceptance_unknown, is_refund_of, read_lane_id, read_next_outgoing_sequence, read_refund_gaps,
+    read_unrefunded_payments,
 };
 use crate::guard::Guard;
-use crate::{GatewayPool, InvoiceError, Payment, QueryClient, ReceiptsResult, StorageError, SubscriptionConfig};
+use crate::{InvoiceError, Payment, QueryClient, ReceiptsResult, StorageError};
 
 /// Age of the latest audit above which the lane's state is unknown. It exceeds the longest time between two audits.
 pub(super) const MAX_AUDIT_AGE_MS: u64 = 9_500;
@@ -75,12 +75,9 @@ pub(super) struct RefundSearch {
 impl RefundSearch {
     /// Creates a search for the refunds of payments from `height` on, unless `database` names no usable gateway.
     pub(super) fn create(database: &Connection, height: Height) -> Result<Option<Self>, StorageError> {
-        let urls: String = database.query_row("SELECT gateway_urls FROM consumer", [], |row| row.get(0))?;
-        let Ok(pool) = GatewayPool::new(urls.lines()) else { return Ok(None) };
-        // The local clock can be wrong. The caller's time, which is corrected by the stored offset, decides what is stale.
-        let config = SubscriptionConfig::default().to_query_config();
+        let Some(client) = QueryClient::from_consumer(database)? else { return Ok(None) };
         Ok(Some(Self {
-            client: QueryClient::new(pool, read_light_client(database)?, config),
+            client,
             address: read_lane_id(database)?.1,
             gaps: read_refund_gaps(database, height)?,
             next_sequence: read_next_outgoing_sequence(database)?,

@@ -10,7 +10,7 @@ use tilbury_client::{
 };
 use tilbury_types::{AssetId, AssetRecord};
 
-use super::client_arguments::{GenesisArguments, check_chain};
+use super::client_arguments::{GenesisArguments, check_chain, create_runtime};
 use super::record_view::{RecordView, print_gap};
 use super::time_arguments::{PeriodArguments, parse_time_ms};
 use crate::output::Output;
@@ -31,7 +31,7 @@ pub(crate) struct Arguments {
     from_sequence: u64,
     #[command(flatten)]
     period: PeriodArguments,
-    /// Print the totals of the selected payments in each asset instead.
+    /// Print the totals of the selected payments in each asset instead. It asks the database's gateways for their refunds.
     #[arg(long)]
     totals: bool,
     /// List the balances of the bridge's partner ledger instead.
@@ -84,8 +84,10 @@ fn print_records<H: PaymentHandler>(
         }
     }
     if arguments.totals {
-        let mut all_totals = filter.compute_totals::<H>(path)?.into_iter();
-        return all_totals.try_for_each(|(asset, totals)| print_totals::<H>(assets, asset, totals, output));
+        let (all_totals, failure_cause) = create_runtime()?.block_on(filter.fetch_totals::<H>(path))?;
+        return (all_totals.into_iter()).try_for_each(|(asset, totals)| {
+            print_totals::<H>(assets, asset, totals, failure_cause.as_deref(), output)
+        });
     }
     filter.visit_records::<H, _>(path, |record| {
         let view = RecordView::new(H::ROLE, assets, &record);
@@ -93,10 +95,12 @@ fn print_records<H: PaymentHandler>(
     })
 }
 
+/// `failure_cause` states why further refunds can exist.
 fn print_totals<H: PaymentHandler>(
     assets: &[AssetRecord],
     asset: AssetId,
     totals: AssetTotals,
+    failure_cause: Option<&str>,
     output: Output,
 ) -> anyhow::Result<()> {
     let code = AmountView::new(assets, asset, totals.parked.amount).asset;
@@ -106,12 +110,13 @@ fn print_totals<H: PaymentHandler>(
         [(fulfilled_name, totals.fulfilled), ("parked", totals.parked), ("refunded", totals.refunded)]
     {
         let value = AmountView::new(assets, asset, amount).value;
-        parts.push(format!("{name} {value} in {count} payments"));
+        let bound = if name == "refunded" && failure_cause.is_some() { " at least" } else { "" };
+        parts.push(format!("{name}{bound} {value} in {count} payments"));
         (fields[format!("{name}_count")], fields[format!("{name}_amount")]) = (count.into(), value.into());
     }
-    fields["refund_scope"] = "parked_payments".into();
-    let scope = format!("refunds of {fulfilled_name} payments are not counted; `tilbury statement` lists them");
-    output.print_result(&fields, format_args!("{code}: {} ({scope})", parts.join(", ")))
+    fields["refund_error"] = failure_cause.into();
+    let remark = failure_cause.map(|cause| format!(" (further refunds can exist: {cause})")).unwrap_or_default();
+    output.print_result(&fields, format_args!("{code}: {}{remark}", parts.join(", ")))
 }
 
 fn print_balances(path: &Path, assets: &[AssetRecord], output: Output) -> anyhow::Result<()> {

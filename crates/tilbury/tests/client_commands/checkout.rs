@@ -105,7 +105,7 @@ fn parts_are_accepted_totalled_and_pruned_without_a_second_release() {
     assert_eq!(run_invoice(&sender, "--reference A --accept")["status"], "paid");
     let list_totals = |arguments: &str| {
         let totals = sender.workspace.run_command(&format!("{PAYMENTS} --totals {arguments}")).pop().unwrap();
-        assert_eq!(totals["refund_scope"], "parked_payments");
+        assert_eq!(totals["refunded_amount"], "0.00");
         json!([totals["asset"], totals["released_amount"], totals["parked_amount"]])
     };
     assert_eq!(list_totals("--since 2020-01-01"), json!(["USD", "11.00", "1.00"]));
@@ -209,8 +209,7 @@ fn restored_directory_of_an_earlier_release_cancels_no_paid_invoice() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the totals omit the refund of a released payment")]
-fn known_issue_totals_count_the_refund_of_a_sale() {
+fn totals_count_the_refund_of_a_sale() {
     let (sender, terminal) = start_till();
     run_invoice(&sender, "--reference A --amount 5 --asset USD");
     let ids = ["5 --reference A", "2"].map(|it| sender.run_transfer(&format!("--to TO --amount {it}"))["id"].take());
@@ -221,10 +220,7 @@ fn known_issue_totals_count_the_refund_of_a_sale() {
     let read_totals = || sender.workspace.run_command(&format!("{PAYMENTS} --totals")).pop().unwrap();
     wait_until("the later refund is found", || !list_payments(&sender, 2, &["refund_id"])[1][0].is_null());
     drop(terminal);
-    assert_eq!(read_totals()["released_amount"], "5.00");
-    assert_eq!(
-        read_totals()["refunded_amount"],
-        "5.00",
-        "known issue: the totals omit the refund of a released payment"
-    );
+    let totals = read_totals();
+    assert_eq!([&totals["released_amount"], &totals["refunded_amount"]], ["5.00", "5.00"], "{totals}");
+    assert_eq!(totals.get("refund_error"), Some(&json!(null)));
 }

@@ -1,12 +1,12 @@
-//! The search for refunds that an acceptance makes in place of the terminal.
+//! The search for refunds that an acceptance and the totals make in place of the terminal.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
 use tempfile::TempDir;
 use tilbury_client::{
-    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceError, InvoiceState, StorageError, SubscriptionConfig,
-    Terminal, read_light_client,
+    Checkout, Consumer, ConsumerDatabase, ConsumerSetup, InvoiceError, InvoiceState, PaymentFilter, StorageError,
+    SubscriptionConfig, Terminal, read_light_client,
 };
 use tilbury_types::{Reference, ShortBytes, Transfer};
 
@@ -147,4 +147,43 @@ async fn blocking_acceptance_on_the_thread_of_the_terminal_finds_a_recent_refund
         let error = get_error(till.checkout.accept_payments(&till.reference, &[1]));
         assert_eq!(error, is_refunded.then_some(InvoiceError::Unacceptable(1)));
     }
+}
+
+#[tokio::test]
+async fn totals_count_refunds_across_pages_and_report_an_incomplete_search() {
+    let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
+    let (path, gateway) = (directory.path().join("till.db"), MockGateway::start(&chain, Fault::None));
+    let setup = ConsumerSetup { address: get_address(0), ..build_setup(&chain) };
+    let database = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap();
+    let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
+    let mut terminal = Consumer::new(database, Terminal::default(), create_pool([&gateway]), config).unwrap();
+    let sales = ["A", "B"].map(|reference| {
+        Checkout::open(&path).unwrap().open_invoice(&build_invoice(reference, 5), None).unwrap();
+        Transfer { recipient: get_address(0), ..build_transfer(5, reference) }
+    });
+    chain.execute_transfers(vec![build_transfer(1, ""); 2]);
+    chain.execute_transfers(sales);
+    let records = process_until_audit(&mut terminal).await.unwrap();
+    let build_refund = |sale_index: usize, recipient_index, amount| Transfer {
+        recipient: get_address(recipient_index),
+        reference: Reference::Refund(records[sale_index].payment.id),
+        ..build_transfer(amount, "")
+    };
+    chain.execute_transfers([build_refund(0, 1, 4), build_refund(0, 0, 1)]);
+    let fetch_totals = async || {
+        let (mut all_totals, failure_cause) = PaymentFilter::default().fetch_totals::<Terminal>(&path).await.unwrap();
+        let totals = all_totals.pop_first().unwrap().1;
+        assert_eq!(totals.fulfilled.amount.0, 10);
+        (totals.refunded.amount.0, failure_cause.is_none())
+    };
+    gateway.set_fault(Fault::PrunedBelow(2));
+    assert_eq!(fetch_totals().await, (1, true));
+
+    gateway.set_fault(Fault::None);
+    chain.execute_transfers(std::iter::repeat_n(build_transfer(1, ""), 255).chain([build_refund(1, 0, 2)]));
+    assert_eq!(fetch_totals().await, (3, true));
+    gateway.set_fault(Fault::PrunedBelow(10));
+    assert_eq!(fetch_totals().await, (2, false));
+    drop(gateway);
+    assert_eq!(fetch_totals().await, (0, false));
 }
