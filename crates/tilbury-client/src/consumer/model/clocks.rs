@@ -301,6 +301,17 @@ fn restart_with_a_corrected_clock_makes_no_new_payment_old() {
     }
 }
 
+#[test]
+fn restart_with_an_open_invoice_and_a_corrected_clock_makes_no_new_payment_old() {
+    let (mut chain, directory) = (Chain::new(), super::create_directory());
+    let path = directory.path().join("till.db");
+    drop(start_with_old_audits(&mut chain, &path));
+    append_payment(&mut chain);
+    chain.advance_time(20);
+    set_clock(&chain, 0);
+    assert_eq!(restart_and_deliver_payment(&chain, &path).unwrap().len(), 1);
+}
+
 /// Starts a process on the database at `path`, whose gateway is current, and delivers payment 1.
 fn restart_and_deliver_payment(chain: &Chain, path: &std::path::Path) -> Result<Vec<PaymentRecord>, StorageError> {
     deliver_dated_payment(Process::start(chain, path, None).unwrap(), chain)
