@@ -13,9 +13,11 @@ the lost run had is unknown.
 | validators, for 3 s | 1 of 19 | The test audited a payment in its own block, whose account proof does not count it yet. |
 
 **Fix.** `signPayment` repeats a round of gateways that had a temporary failure, for 60 s. `settlePayment` repeats a submission
-at each poll while the answer is `not_caught_up`. The test waits for a later block.
+at each poll while the answer is `not_caught_up`.
 With the same pauses, 12 of 12 and 38 of 38 runs then passed. In those runs the test also repeated four of its own requests after a
-temporary refusal. That would hide a gateway that refuses without cause, so it was removed again.
+temporary refusal. Those requests no longer depend on the cluster: the lying gateways replay recorded answers, the order of two
+signatures replaces the wait for a block, and a new client's single request for a new asset uses a fixture in `verifier.test.js`.
+On the cluster, `watchPayments` makes that request, and may report only `not_caught_up` or `no_answer`.
 
 **Cost.** With a silent gateway and no other, `signPayment` fails after 60 s instead of 5 s.
 

@@ -10,8 +10,9 @@ use tilbury_api::{ReceiptPage, ServerMessage};
 use tilbury_light::test_chain::{Churn, TestChain};
 use tilbury_light::{CatchUpPage, CatchUpPlanner, CatchUpStep};
 use tilbury_types::{
-    AccountRecord, Address, Amount, AssetId, ChainParameters, Ed25519SecretKey, Hash, HeaderProof, Height, Lane, Proof,
-    Receipt, ReceiptDetail, Reference, ResultCode, ShortBytes, Term, TransactionId, Transfer, encode,
+    AccountRecord, Address, Amount, AssetId, AssetRecord, ChainParameters, Ed25519SecretKey, GovernancePath,
+    GovernanceProof, GovernanceState, Hash, HeaderProof, Height, Lane, Proof, Receipt, ReceiptDetail, Reference,
+    ResultCode, ShortBytes, Term, TransactionId, Transfer, encode,
 };
 
 const MERCHANT: Address = Address([2; 32]);
@@ -29,6 +30,29 @@ fn build_receipt(sequence: u64, amount: u64) -> Result<Receipt, Box<dyn Error>> 
         code: ResultCode::SUCCESS,
         detail: ReceiptDetail::Transfer { transfer, incoming_sequence: sequence },
     })
+}
+
+/// Appends payment 3 in an asset that the genesis document lacks, and returns its page and the proof of that asset.
+fn prove_new_asset(mut chain: TestChain) -> Result<(ReceiptPage, Proof), Box<dyn Error>> {
+    let (mut assets, mut receipt) = (chain.get_genesis().assets.clone(), build_receipt(3, 250)?);
+    if let ReceiptDetail::Transfer { transfer, .. } = &mut receipt.detail {
+        transfer.asset = AssetId(assets.len().try_into()?);
+    }
+    assets.push(AssetRecord { code: "EUR".into(), ..assets[0].clone() });
+    let governance = GovernanceState {
+        protocol_version: 2,
+        schedule: None,
+        authority: chain.get_genesis().authority,
+        block_limit: 1,
+        account_prices: vec![Amount(0); assets.len()],
+        assets,
+    };
+    let path = GovernancePath { accounts_root: Hash::ZERO, summary_hash: Hash::ZERO, governance };
+    let height = chain.append_edited_block(vec![receipt], |header| header.state_root = path.compute_state_root());
+    chain.append_block(Vec::new());
+    let header = HeaderProof::Finality(chain.prove_finality(height));
+    let page = ReceiptPage { proofs: vec![chain.prove_payment(header.clone(), &[0])], finalized_height: height };
+    Ok((page, Proof::Governance(GovernanceProof { header, path })))
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -65,6 +89,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let conflicting_page = ReceiptPage { proofs: vec![anchored_page.proofs[0].clone(), fork_payment], ..anchored_page };
     let mut later_chain = chain.clone();
     later_chain.append_block(Vec::new());
+    let (new_asset_page, governance_proof) = prove_new_asset(chain.clone())?;
     let addresses = serde_json::json!({ "merchant": MERCHANT, "operator": operator_key.get_address() });
     for (name, content) in [
         ("genesis.json", serde_json::to_vec(chain.get_genesis())?),
@@ -77,6 +102,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("receipt-page-2", encode(&second_page)),
         ("anchored-receipt-page", encode(&anchored_page)),
         ("conflicting-receipt-page", encode(&conflicting_page)),
+        ("new-asset-page", encode(&new_asset_page)),
+        ("governance-proof", encode(&governance_proof)),
         ("later-proof", encode(&Proof::Finality(later_chain.prove_finality(PAYMENT_HEIGHT.next())))),
         ("failure-proof", encode(&Proof::Payment(failure.clone()))),
         ("failure-message", encode(&ServerMessage::Payment(failure))),

@@ -22,16 +22,29 @@ function saveState() {
   closeSync(directory);
 }
 
+/**
+ * Rejects if the write fails, which `console.log` would ignore.
+ * @param {import("@tilbury/verifier").Receipt[]} payments
+ */
+function printPayments(payments) {
+  const transfers = payments.map(({ transfer }) => transfer);
+  const formatLine = ({ incoming_sequence, amount, reference }) =>
+    `payment ${incoming_sequence}: ${amount.value} ${amount.asset} for ${JSON.stringify(reference?.text)}\n`;
+  const message = `cannot print payments ${transfers[0].incoming_sequence} to ${transfers.at(-1).incoming_sequence}`;
+  return new Promise((resolve, reject) => {
+    process.stdout.write(transfers.map(formatLine).join(""), (cause) => (cause ? reject(new Error(message, { cause })) : resolve()));
+  });
+}
+
+// `printPayments` reports the error.
+process.stdout.on("error", () => {});
 try {
   for await (const update of watchPayments(client, gatewayUrls, { address, lane: 0, ...position })) {
     const hasNewGap = update.position.gaps.length > position.gaps.length;
     position = update.position;
     // A real terminal stores the release of goods in this same write.
     saveState();
-    for (const { transfer } of update.payments) {
-      const { incoming_sequence, amount, reference } = transfer;
-      console.log(`payment ${incoming_sequence}: ${amount.value} ${amount.asset} for ${JSON.stringify(reference?.text)}`);
-    }
+    if (update.payments.length > 0) await printPayments(update.payments);
     if (hasNewGap) console.error(`no gateway retains the payments ${JSON.stringify(position.gaps)}`);
     if (update.error) console.error(update.error.message);
   }

@@ -11,20 +11,31 @@ import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { LightClient } from "@tilbury/verifier";
 import { importKeyFile, settlePayment, signPayment } from "@tilbury/verifier/pay";
+import { watchPayments } from "@tilbury/verifier/watch";
+
+/** A page of receipts without a proof, from a gateway at height 0. */
+const EMPTY_PAGE = Buffer.alloc(12);
 
 const [recipient, gatewayUrl] = process.argv.slice(2);
-const client = await LightClient.create({ genesis: readFileSync("genesis.json", "utf8") });
+const genesis = readFileSync("genesis.json", "utf8");
+const client = await LightClient.create({ genesis });
 const signer = await importKeyFile(readFileSync("payer.key", "utf8"));
 const signDollars = (options) => signPayment(client, [gatewayUrl], signer, { recipient, asset: "USD", amount: "1", ...options });
 
-/** Starts a proxy of the gateway. `editPath` returns the path to request instead, or `null` to deny the request. */
+/** The latest successful answer of the gateway to a proxy, by path without the query. */
+const recordedBodies = new Map();
+
+/** Starts a proxy of the gateway. `editPath` returns the path to request instead, `null` to deny the request, or the answer's body. */
 async function startProxy(context, editPath) {
   const server = createServer(async (request, response) => {
     const path = editPath(request.url);
     if (!path) return response.writeHead(404).end('{"code":"not_found"}');
+    if (Buffer.isBuffer(path)) return response.end(path);
     const body = request.method === "POST" ? await buffer(request) : undefined;
     const answer = await fetch(gatewayUrl + path, { method: request.method, headers: { "content-type": "application/json" }, body });
-    response.writeHead(answer.status).end(await buffer(answer.body));
+    const answerBody = await buffer(answer.body);
+    if (answer.ok) recordedBodies.set(path.split("?")[0], answerBody);
+    response.writeHead(answer.status).end(answerBody);
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close());
@@ -33,13 +44,14 @@ async function startProxy(context, editPath) {
 
 /**
  * Asserts that `proxyUrl` proves no result of `payment`, and that the last error matches `pattern`.
+ * @param {LightClient} settlingClient
  * @param {string} proxyUrl
  * @param {object} payment
  * @param {RegExp} pattern
  */
-async function assertUnknown(proxyUrl, payment, pattern) {
+async function assertUnknown(settlingClient, proxyUrl, payment, pattern) {
   const errors = [];
-  const { status } = await settlePayment(client, [proxyUrl], payment, { timeoutMs: 1_000, onError: (error) => errors.push(error.message) });
+  const { status } = await settlePayment(settlingClient, [proxyUrl], payment, { timeoutMs: 1_000, onError: (error) => errors.push(error.message) });
   assert.equal(status, "unknown");
   assert.match(errors.at(-1), pattern);
 }
@@ -64,26 +76,34 @@ test("pays an asset that was added after genesis, past a gateway that denies eve
   const { status, receipt } = await settlePayment(client, gatewayUrls, await signPayment(client, gatewayUrls, issuer, options));
   const { amount, lane, reference } = receipt.transfer;
   assert.deepEqual([status, amount, lane, reference.text], ["paid", { asset: "EUR", value: "2.50" }, 3, "caf\u00e9"]);
-  const newClient = await LightClient.create({ genesis: readFileSync("genesis.json", "utf8") });
-  const [payment] = await newClient.fetchPayments(gatewayUrl, { address: recipient, lane, fromSequence: 1 });
-  assert.deepEqual(payment.transfer.amount, amount);
+  const newClient = await LightClient.create({ genesis });
+  for await (const { payments, error } of watchPayments(newClient, [gatewayUrl], { address: recipient, lane, maxAgeMs: Infinity })) {
+    // A gateway that has paused must refuse requests until it has caught up.
+    if (error && !["not_caught_up", "no_answer"].includes(error.code)) throw error;
+    if (!error) return assert.deepEqual(payments[0].transfer.amount, amount);
+  }
 });
 
+// The lying gateways replay recorded answers, so their errors do not depend on the cluster's progress.
 test("a lying gateway makes no payment appear paid or expired", async (context) => {
-  const [paidPayment, lostPayment] = [await signDollars(), await signDollars({ validityMs: 1 })];
-  const { status, receipt } = await settlePayment(client, [gatewayUrl], paidPayment);
+  const paidPayment = await signDollars();
+  const { status } = await settlePayment(client, [await startProxy(context, (path) => path)], paidPayment);
   assert.equal(status, "paid");
-  const swappingUrl = await startProxy(context, (path) => path.replace(lostPayment.id, paidPayment.id));
-  await assertUnknown(swappingUrl, lostPayment, /is not the receipt of/);
+  const [paymentProof, paidState] = [recordedBodies.get(`/v1/proofs/payment/${paidPayment.id}`), client.getState()];
+  const lostPayment = await signDollars({ validityMs: 1 });
+  const swappingUrl = await startProxy(context, (path) => path.endsWith(lostPayment.id) && paymentProof);
+  await assertUnknown(await LightClient.create({ genesis, state: paidState }), swappingUrl, lostPayment, /is not the receipt of/);
   assert.equal((await settlePayment(client, [swappingUrl, gatewayUrl], lostPayment)).status, "expired");
 
-  // The audit of a payment that has executed, as after its expiry. An account proof counts it only from the next block on.
-  while ((await client.fetchAccount(gatewayUrl, paidPayment.sender)).timestamp_ms <= receipt.timestamp_ms);
+  // The audit of a payment that has executed, as after its expiry, which follows the payment's block.
   const oldPayment = { ...paidPayment, validUntilMs: lostPayment.validUntilMs };
   const denyProof = (path) => (path.startsWith("/v1/proofs/payment") ? null : path);
   assert.equal((await settlePayment(client, [await startProxy(context, denyProof)], oldPayment)).status, "paid");
-  const withholdingUrl = await startProxy(context, (path) => denyProof(path.replace("from_sequence=", "from_sequence=99")));
-  await assertUnknown(withholdingUrl, oldPayment, /withheld receipt/);
+  const withholdingUrl = await startProxy(context, (path) => (path.startsWith("/v1/proofs/receipts") ? EMPTY_PAGE : recordedBodies.get(denyProof(path))));
+  // This settlement ends with an account proof, so the client still holds the set that has signed it.
+  const recordingUrl = await startProxy(context, denyProof);
+  assert.equal((await settlePayment(client, [recordingUrl], { ...lostPayment, fromSequence: Infinity })).status, "expired");
+  await assertUnknown(client, withholdingUrl, oldPayment, /withheld receipt/);
 });
 
 test("signs and submits although its gateway is at first not caught up", async (context) => {

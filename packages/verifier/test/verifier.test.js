@@ -7,6 +7,7 @@ import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { LightClient } from "@tilbury/verifier";
@@ -125,6 +126,14 @@ test("catches up on demand, and refuses payments of another lane or sequence", a
   for (const change of [{ fromSequence: 2 }, { lane: 1 }, { address: operator }]) {
     await assert.rejects(client.fetchPayments(replayingGateway, { ...lane, ...change }), /receipt is not payment/);
   }
+});
+
+test("a new client learns the asset of a payment that genesis lacks", async (context) => {
+  const fileNames = { "/v1/proofs/receipts": "new-asset-page", "/v1/proofs/governance": "governance-proof" };
+  const gatewayUrl = await startGateway(context, ({ pathname }) => readTestFile(fileNames[pathname] ?? "catch-up-page"));
+  const client = await LightClient.create({ genesis });
+  const [payment] = await client.fetchPayments(gatewayUrl, { address: merchant, lane: 0, fromSequence: 3 });
+  assert.deepEqual(payment.transfer.amount, { asset: "EUR", value: "2.50" });
 });
 
 test("verifies a page whose anchor a concurrent call has passed, and keeps the newer state", async (context) => {
@@ -297,4 +306,14 @@ test("the terminal example fails over and prints each payment", { timeout: 60_00
   await once(terminal, "exit");
   assert.deepEqual(lines, ['payment 1: 12.50 USD for "order-1"', 'payment 2: 184467440737095516.15 USD for "order-2"']);
   assert.equal(JSON.parse(readFileSync(files[1])).fromSequence, 3);
+});
+
+test("the terminal example exits if it cannot print a payment", { timeout: 60_000 }, async (context) => {
+  const files = [join(directory, "genesis.json"), join(directory, "unprinted.json")];
+  const parameters = ["examples/terminal.js", ...files, merchant, await startGateway(context, getHonestBody)];
+  const terminal = spawn("sh", ["-c", 'exec "$@" >/dev/full', "sh", process.execPath, ...parameters], { cwd: packageDirectory });
+  context.after(() => terminal.kill());
+  const [message, [exitCode]] = await Promise.all([text(terminal.stderr), once(terminal, "exit")]);
+  assert.match(message, /cannot print payments 1 to 2/);
+  assert.equal(exitCode, 1);
 });
