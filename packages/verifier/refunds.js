@@ -30,17 +30,27 @@ export function findUnexaminedRange({ unexaminedRanges }, { timestampMs }) {
  * @param {State} state
  */
 export function matchRefunds(state) {
-  const isRefundable = (payment) => !payment.refund;
+  const isRefundable = ({ refund }) => !refund || refund.precedesFreeze;
   const payments = new Map(state.payments.filter(isRefundable).map((payment) => [payment.id, payment]));
   state.unmatchedRefunds = state.unmatchedRefunds.filter(({ id, paymentId, recipient, asset, amount }) => {
     const payment = payments.get(paymentId);
-    if (payment?.sender === recipient && payment.asset === asset) payment.refund ??= { id, amount };
+    if (payment?.sender === recipient && payment.asset === asset && isRefundable(payment)) payment.refund = { id, amount };
     return !payment;
   });
   if (state.position.gaps.length > 0) return;
   const sinceMs = state.payments.filter(isRefundable).reduce((timeMs, it) => Math.min(timeMs, it.timestampMs), Infinity);
   state.unexaminedRanges = state.unexaminedRanges.filter(([, , untilMs]) => sinceMs <= untilMs);
   state.unmatchedRefunds = [];
+}
+
+/**
+ * Deletes each refund from before a freeze that a complete search has not found again. An audit must have followed that freeze.
+ * @param {State} state
+ */
+export function deleteAbandonedRefunds(state) {
+  for (const payment of state.payments) {
+    if (payment.refund?.precedesFreeze && !findUnexaminedRange(state, payment)) delete payment.refund;
+  }
 }
 
 /**

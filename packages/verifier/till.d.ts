@@ -29,8 +29,8 @@ export interface Payment {
   acceptedFor?: string;
   /** It was parked when the client froze, so it cannot be accepted. Refund it if the chain that continued has it. */
   precedesFreeze?: true;
-  /** Its proven refund. */
-  refund?: { id: string; amount: string };
+  /** Its proven refund. After a freeze, it has `precedesFreeze` until the chain that continued is proven to have or to lack it. */
+  refund?: { id: string; amount: string; precedesFreeze?: true };
 }
 
 export interface Invoice {

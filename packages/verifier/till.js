@@ -2,7 +2,7 @@
 import { formatAmount, parseAmount, toBaseUnits } from "./amounts.js";
 import { ChainClock } from "./clock.js";
 import { VerifierError } from "./index.js";
-import { countOutgoingReceipts, createRefundState, examinePage, findUnexaminedRange, matchRefunds } from "./refunds.js";
+import { countOutgoingReceipts, createRefundState, deleteAbandonedRefunds, examinePage, findUnexaminedRange, matchRefunds } from "./refunds.js";
 import { ReceiptSearch, isGatewayError, sleep, subtractRange, tryGateways } from "./search.js";
 import { watchPayments } from "./watch.js";
 
@@ -30,6 +30,7 @@ export class Till {
   #client;
   #lane;
   #assets;
+  #genesisAssets;
   #saveState;
   #state;
   #lastChange = Promise.resolve();
@@ -46,7 +47,7 @@ export class Till {
 
   constructor(client, { genesis, address, lane, state, saveState }) {
     [this.#client, this.#lane, this.#saveState] = [client, { address: address.toLowerCase(), lane }, saveState];
-    this.#assets = JSON.parse(genesis).assets;
+    this.#assets = this.#genesisAssets = JSON.parse(genesis).assets;
     const identity = `${client.getStatus().chain_id}/${this.#lane.address}/${lane}`;
     const position = { fromSequence: 1, gaps: [] };
     this.#state = state ?? { identity, position, invoices: [], payments: [], listedSinceMs: 0, ...createRefundState() };
@@ -60,7 +61,10 @@ export class Till {
     const result = this.#lastChange.then(async () => {
       const state = structuredClone(this.#state);
       const value = change(state);
-      if (this.#client.getStatus().is_frozen) recordFreeze(state);
+      if (this.#client.getStatus().is_frozen) {
+        recordFreeze(state);
+        this.#assets = this.#genesisAssets;
+      }
       await this.#saveState(state, this.#client.getState());
       this.#state = state;
       return value;
@@ -331,9 +335,13 @@ function selectPayments(state, reference, sequences) {
   return payments;
 }
 
-/** The chain that continues after a freeze can lack the parked payments, and have other outgoing receipts. */
+/** The chain that continues after a freeze can have other payments below the position, and other outgoing receipts. */
 function recordFreeze(state) {
-  for (const payment of state.payments.filter(isUnresolved)) payment.precedesFreeze = true;
+  for (const payment of state.payments) {
+    if (payment.parkedReason !== null && !payment.acceptedFor) payment.precedesFreeze = true;
+    if (payment.refund) payment.refund.precedesFreeze = true;
+  }
+  for (const invoice of state.invoices.filter(({ status }) => status === "open")) invoice.firstSequence = 0;
   Object.assign(state, createRefundState());
 }
 
@@ -347,7 +355,8 @@ function convertBaseUnits({ payments }, assets) {
   }
 }
 
-const isCompleteFrom = ({ position }, sequence) => position.gaps.every(([, last]) => last < sequence);
+/** An invoice that was open at a freeze has the `sequence` 0. */
+const isCompleteFrom = ({ position }, sequence) => sequence > 0 && position.gaps.every(([, last]) => last < sequence);
 
 function findParkedReason(invoice, { reference, asset, amount, timestampMs }) {
   if (!invoice) return reference === null ? "no_invoice_reference" : "unknown_invoice";
@@ -375,4 +384,5 @@ function applyAudit(state, audit) {
     if (hasExpired && isCompleteFrom(state, invoice.firstSequence)) invoice.status = "expired";
   }
   countOutgoingReceipts(state, audit);
+  deleteAbandonedRefunds(state);
 }

@@ -88,7 +88,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let fork_payment = fork.prove_payment(HeaderProof::Finality(fork.prove_finality(PAYMENT_HEIGHT)), &[0]);
     let conflicting_page = ReceiptPage { proofs: vec![anchored_page.proofs[0].clone(), fork_payment], ..anchored_page };
     let mut later_chain = chain.clone();
-    later_chain.append_block(Vec::new());
+    later_chain.extend_to(Height(PAYMENT_HEIGHT.0 + 4));
+    let mut later_client = operator_client.clone();
+    let rival_proof = later_chain.prove_finality(Height(PAYMENT_HEIGHT.0 + 3));
+    later_client.verify_finality(&rival_proof, now_ms)?;
     let (new_asset_page, governance_proof) = prove_new_asset(chain.clone())?;
     let addresses = serde_json::json!({ "merchant": MERCHANT, "operator": operator_key.get_address() });
     for (name, content) in [
@@ -104,6 +107,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("conflicting-receipt-page", encode(&conflicting_page)),
         ("new-asset-page", encode(&new_asset_page)),
         ("governance-proof", encode(&governance_proof)),
+        ("proof-without-new-asset", encode(&Proof::Finality(rival_proof))),
+        ("later-checkpoint-file", later_client.export_checkpoint(&operator_key, now_ms)?.to_bytes()),
         ("later-proof", encode(&Proof::Finality(later_chain.prove_finality(PAYMENT_HEIGHT.next())))),
         ("failure-proof", encode(&Proof::Payment(failure.clone()))),
         ("failure-message", encode(&ServerMessage::Payment(failure))),

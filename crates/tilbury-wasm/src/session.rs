@@ -13,6 +13,8 @@ use crate::payment::{build_payment, format_address};
 pub(crate) struct Session {
     client: LightClient,
     assets: Vec<AssetRecord>,
+    /// The later `assets` are from governance proofs, which can be of an abandoned fork.
+    genesis_asset_count: usize,
     /// The option `operatorKey`. It replaces the key of a restored state, which can have leaked.
     operator_key: Option<Address>,
 }
@@ -46,7 +48,11 @@ pub(crate) fn call_method(
         b"merge_state" => session.merge_state(input)?,
         b"import_checkpoint" => {
             let file = CheckpointFile::from_bytes(input).map_err(CallError::from_input)?;
+            let was_frozen = session.client.get_conflict().is_some();
             session.client.import_checkpoint(&file, now_ms).map_err(CallError::from_input)?;
+            if was_frozen {
+                session.assets.truncate(session.genesis_asset_count);
+            }
             session.describe_status()
         }
         b"verify_proof" => session.verify_proof(&decode(input).map_err(VerifyError::Decode)?, now_ms)?,
@@ -75,7 +81,12 @@ impl Session {
             operator_key: options.operator_key.or(Some(genesis.authority)),
         };
         let client = LightClient::from_genesis(&genesis).map_err(CallError::from_input)?.with_settings(settings);
-        Ok(Self { client, assets: genesis.assets, operator_key: options.operator_key })
+        Ok(Self {
+            client,
+            genesis_asset_count: genesis.assets.len(),
+            assets: genesis.assets,
+            operator_key: options.operator_key,
+        })
     }
 
     fn restore_state(&mut self, input: &[u8]) -> Result<Value, CallError> {

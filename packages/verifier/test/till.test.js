@@ -247,6 +247,26 @@ test("a frozen till opens and releases nothing, and never accepts the payments t
   await assert.rejects(acceptPayment(2), /abandoned fork/);
 });
 
+for (const [name, isAbandoned, missingOutgoing] of [["forgets an abandoned", true, []], ["keeps a common", false, []], ["keeps a pruned", false, [1]]]) {
+  test(`a recovered till ${name} refund, and expires only new invoices`, async (context) => {
+    const { lane, till, startTill, refundPayment, advanceTime, waitForResult } = await parkOverpayment(context, [{}], 0, () => {});
+    const terms = { asset: "USD", amount: "1", expiresInS: 30 };
+    await till.openInvoice({ ...terms, reference: "old" });
+    refundPayment(2, "100.00");
+    await advanceTime(10_000);
+    assert.equal(till.computeTotals().USD.refunded, "100.00");
+    lane.isFrozen = true;
+    await advanceTime(6_000);
+    [lane.isFrozen, lane.outgoing] = [false, isAbandoned ? [] : lane.outgoing];
+    const recoveredTill = startTill([{ missingOutgoing }], lane.savedState);
+    await recoveredTill.openInvoice({ ...terms, reference: "new" });
+    await advanceTime(60_000);
+    assert.equal(recoveredTill.computeTotals().USD.refunded, isAbandoned ? "0.00" : "100.00");
+    assert.deepEqual(["old", "new"].map((reference) => recoveredTill.getInvoice(reference).status), ["unknown", "expired"]);
+    await assert.rejects(waitForResult(recoveredTill.acceptPayments("old", [2])), isAbandoned ? /abandoned fork/ : /is resolved/);
+  });
+}
+
 test("a lagging gateway proves nothing for an acceptance while another has not answered", async (context) => {
   const { refundPayment, acceptPayment } = await parkOverpayment(context, [{ lagMs: 25_000 }, { isDown: true }]);
   refundPayment(2, "100.00");

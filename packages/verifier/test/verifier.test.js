@@ -136,6 +136,18 @@ test("a new client learns the asset of a payment that genesis lacks", async (con
   assert.deepEqual(payment.transfer.amount, { asset: "EUR", value: "2.50" });
 });
 
+test("a recovery forgets the assets of the abandoned fork", async () => {
+  const client = await LightClient.create({ genesis, operatorKey: operator });
+  client.verifyCatchUpPage(readTestFile("catch-up-page"));
+  const buildPayment = (asset) => client.buildPayment({ sender: operator, recipient: merchant, asset, amount: "1", salt: 1, validUntilMs: 1 });
+  client.verifyProof(readTestFile("governance-proof"));
+  buildPayment("EUR");
+  assert.throws(() => client.verifyProof(readTestFile("proof-without-new-asset")), { recovery: "import_checkpoint" });
+  client.importCheckpoint(readTestFile("later-checkpoint-file"));
+  buildPayment("USD");
+  assert.throws(() => buildPayment("EUR"), /asset "EUR" is unknown/);
+});
+
 test("verifies a page whose anchor a concurrent call has passed, and keeps the newer state", async (context) => {
   const client = await createCurrentClient();
   const gatewayUrl = await startGateway(context, () => {
