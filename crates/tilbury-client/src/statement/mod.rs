@@ -171,6 +171,8 @@ pub async fn fetch_statement_with(
     let previous_end = context.previous_end.as_ref().filter(|end| Some(end.time_ms) < earlier_time_ms);
     let first_time_ms = previous_end.map(|end| end.time_ms).or(earlier_time_ms).unwrap_or(0);
     let period_ms = limit_period(period_ms.unwrap_or(0..u64::MAX), first_time_ms, proof_time_ms)?;
+    // Every receipt that the earlier proof counts precedes its block, even if it is pruned.
+    let previous_end = previous_end.filter(|_| Some(period_ms.start) < earlier_time_ms);
     let mut ranges = Vec::new();
     let lanes = account.get_record().into_iter().flat_map(|record| &record.incoming_sequences);
     for lane in lanes.map(|(lane, _)| Some(*lane)).chain([None]) {
@@ -226,7 +228,20 @@ pub async fn fetch_statement_with(
         pending_indices = index..index + 1;
     }
 
-    let missing_ranges: Vec<_> = readers.into_iter().flat_map(|it| it.into_missing_ranges(proof_time_ms)).collect();
+    let mut missing_ranges = Vec::new();
+    for (reader, (_, counter)) in readers.into_iter().zip(&mut counters) {
+        let earlier_counter = reader.get_stream().get_counter(earlier_record.as_ref());
+        let earlier_time_ms = earlier_time_ms.unwrap_or(0);
+        if earlier_time_ms <= period_ms.end {
+            *counter = earlier_counter.max(*counter);
+        }
+        for mut range in reader.into_missing_ranges(proof_time_ms) {
+            if *range.sequences.end() <= earlier_counter {
+                range.latest_time_ms = range.latest_time_ms.min(earlier_time_ms.saturating_sub(1));
+            }
+            missing_ranges.push(range);
+        }
+    }
     let record = account.get_record().cloned().unwrap_or_default();
     let assets = totals.summarize_assets(&record, earlier_record.as_ref(), &missing_ranges);
     Ok(Statement {

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tilbury_client::statement::{
-    AssetSummary, Reconciliation, Statement, StatementError, StatementEvent, StatementRequest, Turnover,
-    fetch_statement,
+    AssetSummary, PeriodEnd, Reconciliation, Statement, StatementContext, StatementError, StatementEvent,
+    StatementRequest, Turnover, fetch_statement, fetch_statement_with,
 };
 use tilbury_client::{ClientError, GatewayError, QueryClient, QueryConfig};
 use tilbury_types::fixtures::{FEE, INITIAL_BALANCE};
@@ -156,6 +156,25 @@ async fn earlier_proof_replaces_pruned_receipts_and_checks_the_balance() {
     assert_eq!(statement.assets[&AssetId(0)].reconciliation, Reconciliation::Difference(INITIAL_BALANCE.0.into()));
     let result = history.fetch_statement(&[Fault::None], Some(u64::MAX - 1..u64::MAX), None).await;
     assert!(matches!(result, Err(StatementError::FuturePeriod { .. })));
+}
+
+#[tokio::test]
+async fn chained_statement_passes_on_the_pruned_receipts_that_its_earlier_proof_counts() {
+    let history = History::create();
+    let gateways = [MockGateway::start(&history.chain, Fault::PrunedBelow(u64::MAX))];
+    let (mut client, account) = history.fetch_account(&gateways).await;
+    let (first_time_ms, last_time_ms) = (history.block_times_ms[0], account.get_block().get_timestamp_ms());
+    let mut fetch_period = async |period_ms| {
+        let (account, earlier_proof) = (account.clone(), Some(history.proofs[2].clone()));
+        let request = StatementRequest { account, period_ms: Some(period_ms), earlier_proof };
+        let previous_end = Some(PeriodEnd { time_ms: first_time_ms, counters: vec![(None, 0)] });
+        let context = StatementContext { previous_end, ..StatementContext::default() };
+        let statement = limit_time(fetch_statement_with(&mut client, request, context, |_| Ok(()))).await.unwrap();
+        (statement.missing_ranges.len(), statement.end.counters[0].1)
+    };
+    assert_eq!(fetch_period(first_time_ms..history.block_times_ms[1]).await, (1, 0));
+    assert_eq!(fetch_period(first_time_ms..last_time_ms).await, (1, 3 * BLOCK_SIZE));
+    assert_eq!(fetch_period(last_time_ms..last_time_ms).await, (0, 3 * BLOCK_SIZE));
 }
 
 #[tokio::test]
