@@ -18,10 +18,16 @@ had only extended those lists.
 
 **Cost.** `Payroll (NYC)` is refused until the file has an asset column.
 
-**Still open.** Prose that only implies a currency, such as `Salaries as legal tender of Japan`, or names it in an unlisted language at none
+**Still open.** Prose that only implies a currency, such as `Salaries in what the shops of Tokyo accept`, or names it in an unlisted language at none
 of those positions: `known_issue_title_that_implies_a_currency_pays_the_default_asset`. No rule on words closes that and still pays
 ordinary files. A title must be able to hold a company's name, which is any word, and `Salaries of Japan` can well be in dollars. Refusing
 every title with an unknown word would close it, and refuse `Acme payroll`.
+
+A last attempt added the phrases that can mean nothing else: a country after "legal tender of" or "currency of", its adjective before
+"currency", "minor units" and its synonyms, and a cell that is only a factor. It closed the two titles that the known issue
+named, and not the class: `Wages in Swiss currency` and `USD 1e3` are still accepted. Of 117 model-written ordinary titles, many chosen to be
+confusable, its first version newly refused 7, and the last one refuses 4: `Cent`, `Kobo` and `Mio` alone, and `Tutors (SATs)`. Its tests are
+`currency_of_another_country_is_refused` and `minor_unit_or_standalone_factor_is_refused`.
 
 **Test.** `title_with_any_spelling_of_another_currency_is_refused`, `title_that_scales_the_amounts_is_refused`,
 `note_that_is_the_name_of_another_currency_is_refused`, and for the other side `ordinary_title_is_skipped`.

@@ -8,6 +8,10 @@ const DESCRIPTIVE_WORDS: &str = "beneficiary business center centre city comment
     country customer date department dept description division e email employee family first full given id index job \
     last line location mail merchant middle mobile month name no note notes nr number office payee period phone position \
     project recipient region remark remarks role row staff supplier surname team title unnamed vendor worker year";
+/// Words of the names of other columns that hold no money.
+const NONMONETARY_WORDS: &str = "approved checked distance gender height hours length mileage sex time volume weight";
+/// Abbreviations that describe a column's values, and name no currency.
+const DESCRIPTIVE_ABBREVIATIONS: &str = "bic dob fte hrs lbs mmm pcs pin qty ssn tin yes";
 
 /// A column that defines part of a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +73,17 @@ pub(super) fn is_descriptive_name(name: &str) -> bool {
         }
     }
     is_boundary[letters.len()] || name == "#"
+}
+
+/// Returns whether the column `name` is known to hold no money, so that "km" or "ft" after it is no currency.
+pub(super) fn is_nonmonetary_name(name: &str) -> bool {
+    let letters = normalize_name(name);
+    (is_descriptive_name(name) && !is_note_name(name)) || NONMONETARY_WORDS.split(' ').any(|word| letters == word)
+}
+
+/// Returns whether the lower-case `word` is one of [`DESCRIPTIVE_ABBREVIATIONS`].
+pub(super) fn is_descriptive_abbreviation(word: &str) -> bool {
+    DESCRIPTIVE_ABBREVIATIONS.split(' ').any(|abbreviation| abbreviation == word)
 }
 
 /// Returns whether the descriptive column `name` holds free text.

@@ -17,7 +17,10 @@ use std::fmt;
 use std::io::Read;
 
 pub use amount::{AmountCellError, DecimalSeparator, parse_typed_amount};
-use column::{Column, is_descriptive_name, is_ignored_name, is_note_name, strip_column_name};
+use column::{
+    Column, is_descriptive_abbreviation, is_descriptive_name, is_ignored_name, is_nonmonetary_name, is_note_name,
+    strip_column_name,
+};
 use currency::{check_markers, iterate_markers};
 use error::quote_cell;
 pub use error::{MAX_FILE_SIZE, MAX_ROW_COUNT, PaymentFileError, RowProblem, RowProblems};
@@ -263,16 +266,23 @@ impl<'a> RowParser<'a> {
 
     /// Returns `cell` without a bracket that describes another column, as in "Hours (OT)" and "Date (mm/dd/yyyy)".
     fn strip_column_brackets(&self, cell: &str) -> String {
-        if let Some((name, unit)) = cell.split_once(['(', '['])
-            && !name.trim().is_empty()
-            && matches!(unit.chars().take_while(char::is_ascii_alphabetic).count(), 1 | 2)
-            && (unit.to_lowercase().contains("yy")
-                || unit.to_lowercase().contains("dd")
-                || find_scale(cell, self.assets).is_none())
-        {
-            return format!("{name} {unit}");
+        let Some((name, unit)) =
+            cell.split_once(['(', '[']).filter(|(name, _)| !name.trim().is_empty() && cell.len() <= Title::MAX_SIZE)
+        else {
+            return cell.into();
+        };
+        let lower_case_unit = unit.to_lowercase();
+        let first_word = lower_case_unit.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default();
+        let is_format = ["yy", "dd", "m/f", "m/w"].iter().any(|pattern| lower_case_unit.contains(pattern));
+        let is_description = match first_word.len() {
+            1 | 2 => is_format || is_nonmonetary_name(name) || !Title::from_text(unit).starts_with_unit(),
+            _ => is_descriptive_abbreviation(first_word),
+        };
+        if is_description && (is_format || find_scale(cell, self.assets).is_none()) {
+            format!("{name} {unit}")
+        } else {
+            cell.into()
         }
-        cell.into()
     }
 
     /// Refuses the title `text` if it can give the amounts another unit.

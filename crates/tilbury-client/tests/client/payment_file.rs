@@ -358,9 +358,31 @@ fn currency_inside_a_word_or_before_a_company_is_refused() {
 }
 
 #[test]
+fn currency_of_another_country_is_refused() {
+    let titles = "Salaries as legal tender of Japan|Payroll in the currency of China|Wages in Kenyan currency for May|\
+        Payroll (Japanese currency)|Paid as legal tender in the Philippines";
+    assert_eq!(list_accepted_titles(titles.split('|').map(String::from), "\nADDRESS,1"), [""; 0]);
+    let titles: Vec<_> = "Salaries as legal tender of the United States|Payroll in US currency|Tender of Acme|\
+        Currency of Settlement: USD|Multi Currency|Reporting currency: USD|Salaries of Japan"
+        .split('|')
+        .map(String::from)
+        .collect();
+    assert_eq!(list_accepted_titles(titles.clone(), "\nADDRESS,1"), titles);
+}
+
+#[test]
+fn minor_unit_or_standalone_factor_is_refused() {
+    let titles = "USD minor units|Payroll (base units)|Smallest currency unit|Lowest USD denomination|USD subunits|\
+        Payroll (sats)|Hundredths of a dollar|in k unless stated|Thousand";
+    assert_eq!(list_accepted_titles(titles.split('|').map(String::from), ",asset\nADDRESS,1,USD"), [""; 0]);
+    assert_refused("to,amount,Mio.\nADDRESS,3,", "line 1: the title's word");
+    assert_refused("to,amount,\nADDRESS,3,\nTotal,3,thousand", "line 3: the title's word");
+}
+
+#[test]
 #[should_panic(expected = "known issue: a currency in the prose of a title is ignored")]
 fn known_issue_title_that_implies_a_currency_pays_the_default_asset() {
-    let result = read_amounts("Salaries as legal tender of Japan\nto,amount\nADDRESS,1\n");
+    let result = read_amounts("Salaries in what the shops of Tokyo accept\nto,amount\nADDRESS,1\n");
     assert!(result.is_err(), "known issue: a currency in the prose of a title is ignored");
 }
 
@@ -408,6 +430,15 @@ fn factor_is_refused_in_any_position_beside_any_currency() {
         "Figures below (USD 1,000)",
         "Salary of each employee ($1,000)",
         "Each unit = 1,000 USD",
+        "Units of USD 1,000 each",
+        "Amounts below USD 1,000",
+        "Payments below: USD 1,000",
+        "Bonus in USD 1,000 each",
+        "Bonus USD 1,000 each point",
+        "Total 2027k USD",
+        "Carried over USD 1,000",
+        "Table below USD 1,000",
+        "Stipends $1,000",
         "Summe KW 12 Tsd. USD",
         "Total Q1 Mio. USD",
         "Payroll Jan 27 x 1000 USD",
@@ -418,6 +449,30 @@ fn factor_is_refused_in_any_position_beside_any_currency() {
         "Mio. US-Dollar",
     ];
     assert_eq!(list_accepted_titles(titles.chain(other_titles.map(String::from)), ",asset\nADDRESS,1,USD"), [""; 0]);
+}
+
+#[test]
+fn factor_that_resembles_a_total_or_a_row_count_is_refused() {
+    let titles = "Total payroll (USD 1,000)|Supplier balances ($1,000)|Total payroll, in units of 1,000 USD|\
+        Payroll totals, unit: 1,000 USD|Week: 12 x 1000 USD|Due: 31.01 x 1000 USD|Unit: USD 1 million|Amounts in 1k USD|\
+        Unit: 10,000 USD|Amounts in 100s|in 100 USD|in $1 million";
+    assert_eq!(list_accepted_titles(titles.split('|').map(String::from), ",asset\nADDRESS,1,USD"), [""; 0]);
+    let titles: Vec<_> = "Total to pay: USD 1,000|Payroll (USD 1,000 in total)|Total is 100 USD|Unit: 100|\
+        Unit 4, total 1,000 USD|Staff: 12 x 100 USD|Due in 10 days|Unit 1M"
+        .split('|')
+        .map(String::from)
+        .collect();
+    assert_eq!(list_accepted_titles(titles.clone(), "\nADDRESS,1"), titles);
+}
+
+#[test]
+fn bracket_after_a_column_name_is_a_unit_unless_it_describes_that_column() {
+    for name in ["Salary (kr)", "Salary (RM)", "Net (Kč)", "Net (Fr.)", "Net (in quid)", "Bank (NIS)"] {
+        assert_refused(&format!("to,amount,{name}\nADDRESS,3,"), "line 1: the title");
+    }
+    for name in ["Approved (yes/no)", "Bank (BIC)", "Month (MMM-YY)", "Staff (FTE)", "Distance (km)", "Sex (F/M)"] {
+        assert_eq!(read_amounts(&format!("to,amount,{name}\nADDRESS,3,")), Ok(vec![300]), "{name}");
+    }
 }
 
 #[test]
@@ -433,9 +488,22 @@ fn amount_or_name_beside_a_currency_is_no_factor() {
 }
 
 #[test]
+fn round_amount_that_adjacent_words_identify_is_no_factor() {
+    let titles: Vec<_> =
+        "Bonus USD 1,000 each|Stipends: $1,000 each (May)|Payments below 1000 USD|Refunds up to $1,000|\
+        Invoices over USD 1,000,000|Holiday bonus of $1,000|$1,000 bonus payments|Total: 1500k USD|Total 5 lakhs|\
+        Payroll (Lakhani)|Base unit: USD|Minor unit repairs|Lowest unit price|Business units|Stipend $500|\
+        Total: $2 million|Total amount: 1.2 million USD"
+            .split('|')
+            .map(String::from)
+            .collect();
+    assert_eq!(list_accepted_titles(titles.clone(), "\nADDRESS,1"), titles);
+}
+
+#[test]
 #[should_panic(expected = "known issue: an amount is refused as a factor")]
 fn known_issue_amount_in_a_title_is_refused_as_a_factor() {
-    let titles = ["Bonus USD 1,000 each", "Payments below 1000 USD", "Total: 1500k USD"].map(String::from);
+    let titles = ["Bonus USD 1,000", "Bonus 12 x 100", "Office in 1000 Brussels"].map(String::from);
     let accepted_titles = list_accepted_titles(titles.clone(), "\nADDRESS,1");
     assert_eq!(accepted_titles, titles, "known issue: an amount is refused as a factor");
 }
@@ -460,7 +528,7 @@ fn unit_in_the_header_or_a_total_counts_as_in_a_title() {
         assert_refused(text, expected);
     }
     for text in [
-        "to,amount,Paid (Y/N),Date (mm/dd/yyyy),Hours (OT)\nADDRESS,3,,,",
+        "to,amount,Paid (Y/N),Date (mm/dd/yyyy),Hours (OT),Gender (M/F)\nADDRESS,3,,,,",
         "to,amount,,Status,IBAN\nADDRESS,3,,,\nTotal,3,USD,,",
         "name,to,amount,ref\nAda,ADDRESS,3,a\nTotal,,3,1000 rows",
     ] {

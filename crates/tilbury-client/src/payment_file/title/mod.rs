@@ -182,6 +182,7 @@ impl<'a> Title<'a> {
                     || self.is_compound_unit(*index, assets, asset)
                     || self.is_unknown_unit(*index)
                     || self.is_other_country(*index, asset)
+                    || (self.is_currency_owner(*index) && !self.0.iter().any(|word| word.is_designation_of(asset)))
             }
         };
         (0..self.0.len()).find(is_other_currency).map(|index| self.0[index].text)
@@ -195,6 +196,13 @@ impl<'a> Title<'a> {
                 || last.list_codes().iter().any(|code| word.is_qualifier_of(code))
         };
         !last.list_codes().is_empty() && !last.text.contains(char::is_numeric) && words.iter().all(is_part_of_name)
+    }
+
+    /// Returns whether the first word is a preposition, or can designate a currency.
+    pub(super) fn starts_with_unit(&self) -> bool {
+        self.0
+            .first()
+            .is_some_and(|word| matches!(word.key.as_str(), "fr" | "in" | "tk") || !word.list_codes().is_empty())
     }
 
     fn get_previous_word(&self, index: usize) -> Option<&Word<'a>> {
@@ -277,13 +285,31 @@ impl<'a> Title<'a> {
         (is_labelled || (is_abbreviation && self.is_unit_position(index))) && !self.0[index].is_harmless()
     }
 
+    /// Returns whether the word at `index` identifies a currency by its country, as in "legal tender of Japan" and "in
+    /// Kenyan currency".
+    fn is_currency_owner(&self, index: usize) -> bool {
+        let word = &self.0[index];
+        let mut keys = self.0[..index].iter().rev().map(|it| it.key.as_str()).take(4).skip_while(|key| *key == "the");
+        let follows_label = matches!(
+            [keys.next(), keys.next(), keys.next()],
+            [Some("of"), Some("currency"), _] | [Some("in" | "of"), Some("tender"), Some("legal")]
+        );
+        let precedes_label = self.0.get(index + 1).is_some_and(|it| it.prefix.is_empty() && it.key == "currency")
+            && (self.follows_word(index, PREPOSITIONS) || self.is_phrase_end(index + 1))
+            && iterate_currencies().any(|(code, _)| word.is_qualifier_of(code));
+        (precedes_label || (follows_label && word.text.starts_with(char::is_uppercase))) && !word.is_harmless()
+    }
+
     /// Returns whether the word at `index` can say that a unit which `asset` shares, such as the dollar, is another's.
     fn is_other_country(&self, index: usize, asset: &AssetRecord) -> bool {
         let list_neighbors =
             |index: usize| [index.wrapping_sub(1), index + 1].into_iter().filter(|it| *it < self.0.len());
+        let key = &self.0[index].key;
         let is_ambiguous_unit = |index: usize| {
             let word = &self.0[index];
+            let is_amount = word.text.contains(char::is_numeric);
             word.is_designation_of(asset)
+                && !(is_amount && scale::is_amount_qualifier(key))
                 && word.list_codes().iter().any(|code| *code != asset.code)
                 && !self.get_previous_word(index).is_some_and(|it| it.is_qualifier_of(&asset.code))
         };
