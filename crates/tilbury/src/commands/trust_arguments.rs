@@ -58,11 +58,30 @@ fn get_replacement_marker_path(path: &Path, key: Address) -> PathBuf {
     path.with_extension(format!("{key}.replaced"))
 }
 
+/// Records in an empty file that `key` is pinned in the default state at `path`, and marks every other key with such a file as
+/// replaced. These files outlive a deletion of the state, and an import of a checkpoint under another key.
+fn record_pinned_key(path: &Path, key: Address) -> anyhow::Result<()> {
+    if get_replacement_marker_path(path, key).exists() {
+        return Ok(());
+    }
+    let pinned_path = path.with_extension(format!("{key}.pinned"));
+    for entry in std::fs::read_dir(path.parent().context("the path has no directory")?)? {
+        let other_path = entry?.path();
+        let is_for_state = other_path.with_extension("").with_extension("state") == path;
+        if is_for_state && other_path != pinned_path && other_path.extension().is_some_and(|it| it == "pinned") {
+            write_file_atomically(&other_path.with_extension("replaced"), &[])?;
+            std::fs::remove_file(other_path)?;
+        }
+    }
+    if pinned_path.exists() { Ok(()) } else { Ok(write_file_atomically(&pinned_path, &[])?) }
+}
+
 /// Makes `key` the operator key of the default state at `path`. The previous one can have leaked, and still be in a script.
 fn pin_operator_key(path: &Path, genesis: &Genesis, key: Address) -> anyhow::Result<()> {
     let store = open_or_create_store(path, &LightClient::from_genesis(genesis)?)?;
     let stored = store.load_light_client()?;
     let settings = *stored.get_settings();
+    settings.operator_key.map_or(Ok(()), |pinned_key| record_pinned_key(path, pinned_key))?;
     // Another command can have replaced `key` before this one got the lock.
     if settings.operator_key == Some(key) || get_replacement_marker_path(path, key).exists() {
         return Ok(());
@@ -71,7 +90,8 @@ fn pin_operator_key(path: &Path, genesis: &Genesis, key: Address) -> anyhow::Res
     if replaced_key != key {
         write_file_atomically(&get_replacement_marker_path(path, replaced_key), &[])?;
     }
-    Ok(store.save_light_client(&stored.with_settings(Settings { operator_key: Some(key), ..settings }))?)
+    store.save_light_client(&stored.with_settings(Settings { operator_key: Some(key), ..settings }))?;
+    record_pinned_key(path, key)
 }
 
 impl TrustArguments {
@@ -87,6 +107,7 @@ impl TrustArguments {
         let (mut operator, mut warning) = (self.operator, None);
         if let (Some(path), Some(key)) = (&path, operator) {
             let marker_path = get_replacement_marker_path(path, key);
+            let result = if marker_path.exists() { Ok(()) } else { pin_operator_key(path, genesis, key) };
             if marker_path.exists() {
                 operator = None;
                 warning = Some(format!(
@@ -94,7 +115,7 @@ impl TrustArguments {
                      operator's, delete {} and pass it again",
                     marker_path.display()
                 ));
-            } else if let Err(error) = pin_operator_key(path, genesis, key) {
+            } else if let Err(error) = result {
                 warning = Some(format!("--operator was not saved to {}: {error:#}", path.display()));
             }
         }

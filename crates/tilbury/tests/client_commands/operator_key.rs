@@ -31,6 +31,29 @@ fn default_state_ignores_a_replaced_operator_key() {
 }
 
 #[test]
+fn key_stays_replaced_after_a_deletion_of_the_state_or_an_import() {
+    let sender = Sender::create();
+    let genesis: tilbury_types::Genesis = serde_json::from_slice(&sender.workspace.read_file("genesis.json")).unwrap();
+    let path = sender.workspace.get_path(&format!("state/tilbury/{}.state", genesis.compute_chain_id()));
+    let command = format!("balance --genesis genesis.json --gateway {} {}", sender.get_gateway_url(), sender.address);
+    let pin_key = |key| {
+        sender.workspace.run_command(&format!("{command} --operator {key}"));
+        tilbury_client::read_light_client(&path).unwrap().get_settings().operator_key.unwrap()
+    };
+    let [first_key, second_key, third_key] = [1, 2, 3].map(|index| derive_account_key(index).get_address());
+    pin_key(first_key);
+    std::fs::remove_file(&path).unwrap();
+    assert_eq!([second_key, first_key].map(pin_key), [second_key; 2]);
+
+    // As `light import-checkpoint --operator` does.
+    let store = tilbury_client::open_state_store(&path).unwrap();
+    let settings = tilbury_light::Settings { operator_key: Some(third_key), ..Default::default() };
+    store.save_light_client(&store.load_light_client().unwrap().with_settings(settings)).unwrap();
+    drop(store);
+    assert_eq!([second_key, third_key].map(pin_key), [third_key; 2]);
+}
+
+#[test]
 fn expired_state_imports_no_checkpoint_of_another_key_than_the_named_one() {
     let (workspace, key) = (Workspace::create(), derive_account_key(1).get_address());
     let genesis = TestChain::new(ChainParameters::new(1_000_000_000_000, 4), Churn::Pool).get_genesis().clone();
