@@ -6,8 +6,8 @@
 - **Cause:** A regression of [the check of restored copies](restored-copy-ignored-further-marker.md). A marker counts skipped payments as
   settled, so the listing looked like a database that had filled the gap.
 - **Fix:** The first database at a path records its first sequence number in a `.start` file beside its second marker. It counts as having
-  filled no gap below that number. A copy or a successor at that path removes the file. The marker's format is unchanged.
+  filled no gap below that number. The marker's format is unchanged.
 - **Rejected:** Exempting every original would let it repeat a gap that a trial start of its backup has filled.
-- **Cost:** The till still counts as a copy afterwards, so its restart asks for `--first-sequence 1`, which keeps the gap open.
-- **Limit:** A listing by 0.2.0 has no such file, and still counts as having filled the gap.
+- **Variants:** This first fix [still forced other skips](listing-forced-a-skip.md), [left the till a copy](listing-made-a-till-a-copy.md), and
+  [kept a stale file](stale-start-file-hid-a-filled-gap.md).
 - **Test:** `listing_with_a_new_database_leaves_an_earlier_gap_open`.

@@ -1,9 +1,14 @@
-# Open: a reader that is suspended within a read stops the terminal
+# A reader that is suspended within a read stops the terminal (partly open)
 
 - **Found by:** a model tester of the clients.
 - **Symptom:** `invoice --wait` got SIGSTOP within one of its reads, which took 20 and 150 attempts beside 500 parked payments. The terminal
-  released nothing, and exited with "database is locked" after 60 s. It loses and repeats nothing.
+  released nothing, and exited with "database is locked" after 60 s. It loses and repeats nothing. It is no regression: 0.2.0 has the same locks
+  and timeout, and exited likewise in one of two runs.
 - **Cause:** With a rollback journal, a reader's lock blocks the writer.
-- **Why it is open:** A write-ahead log would end that, but changes the stored format, and a copy of the database file alone would then lack
-  commits. A reader without a lock could report a commit that is rolled back. No fix was built.
-- **Test:** `known_issue_suspended_reader_blocks_no_commit`.
+- **Fix:** The ordinary trigger is Ctrl-Z on `invoice --wait`, which reads 40 times a second. `invoice` now blocks SIGTSTP, and lets it through between
+  two reads of `--wait`.
+- **Cost:** Ctrl-Z does not suspend the other actions of `invoice`, which end within seconds.
+- **Open:** SIGSTOP cannot be blocked, and `payments` does not block SIGTSTP, because it can wait on a pager. A write-ahead log would free the writer from
+  readers, but changes the stored format, and a copy of the database file alone would then lack commits. A reader without a lock could report a commit
+  that is rolled back. Neither helps against a suspended writer. `known_issue_suspended_reader_blocks_no_commit` shows it.
+- **Test:** `ctrl_z_suspends_invoice_only_outside_a_transaction`.

@@ -144,13 +144,7 @@ impl ConsumerDatabase {
         transaction.commit()?;
         // `write_progress` reports a directory that is not writable.
         let _ = directory.as_deref().map(tilbury_files::create_directory);
-        // A database that continues from a marker has adopted its next sequence number.
-        if ranges::read_next_sequence(&database.connection)? == 1 {
-            database.markers.write_start_sequence(pending_first_sequence);
-        } else if is_copy || has_own_marker {
-            // Another file has taken this path, and can have earlier gaps.
-            database.markers.write_start_sequence(1);
-        }
+        database.markers.write_start_sequence(&database.connection)?;
         // The previous process can have stopped between its last commit and the markers.
         database.markers.write_progress(&database.connection)?;
         Ok(database)

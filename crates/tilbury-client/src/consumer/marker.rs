@@ -18,7 +18,7 @@ use tilbury_types::{decode, encode};
 
 use super::effects::record_unknown_invoices;
 use super::identity::{mark_as_copy, read_file_id};
-use super::ranges::{self, MISSING};
+use super::ranges::{self, MISSING, Range, SKIPPED};
 use super::schema::{LaneId, read_lane_id, read_role};
 use crate::database::begin_write;
 use crate::guard::Guard;
@@ -135,8 +135,8 @@ fn get_start_path(marker_path: &Path) -> PathBuf {
 }
 
 /// Returns the sequence number below which no database with the marker `marker_path` has processed a payment.
-fn read_start_sequence(marker_path: &Path) -> Option<u64> {
-    decode(&std::fs::read(get_start_path(marker_path)).ok()?).ok()
+fn read_start_sequence(marker_path: &Path) -> u64 {
+    std::fs::read(get_start_path(marker_path)).ok().and_then(|bytes| decode(&bytes).ok()).unwrap_or(1)
 }
 
 /// The markers of one database.
@@ -181,8 +181,9 @@ impl Markers {
         let revision = newer_markers.iter().map(|(progress, _)| progress.revision).fold(stored.revision, u64::max);
         Ok(newer_markers.into_iter().max().map(|(progress, path)| {
             let processed_next_sequence = progress.next_sequence.max(stored.next_sequence);
-            let is_latest =
-                progress.next_sequence == processed_next_sequence && self.list_further_databases(&progress).is_empty();
+            let marked_gaps: Vec<_> = progress.gaps.iter().flatten().map(|(first, last)| *first..=*last).collect();
+            let is_latest = progress.next_sequence == processed_next_sequence
+                && self.list_further_databases(&progress, &marked_gaps).is_empty();
             let gaps = progress.gaps.filter(|_| is_latest);
             NewerMarker {
                 path: path.clone(),
@@ -194,7 +195,9 @@ impl Markers {
 
     /// Treats `database` as a copy if a database at another path has continued its lane, as after a trial start of a backup.
     pub(super) fn compare_other_databases(&self, database: &Connection) -> Result<(), StorageError> {
-        for (progress, _) in self.list_further_databases(&Progress::read(database)?) {
+        for (progress, _) in
+            self.list_further_databases(&Progress::read(database)?, &ranges::read_ranges(database, MISSING)?)
+        {
             mark_as_copy(database)?;
             if database.execute("UPDATE consumer_effects SET revision = ?1 WHERE revision < ?1", [progress.revision])?
                 > 0
@@ -216,23 +219,24 @@ impl Markers {
         let stored = Progress::read(database)?;
         let stored = Progress { revision: if counts_revision { stored.revision } else { u64::MAX }, ..stored };
         let gaps = ranges::read_ranges(database, MISSING)?;
-        let has_processed_more = |(progress, path): &(Progress, PathBuf)| {
-            let start = read_start_sequence(path).unwrap_or(1);
-            let skipped_count: u64 = gaps.iter().map(|gap| start.min(gap.end() + 1).saturating_sub(*gap.start())).sum();
-            progress.is_ahead_of(&Progress { settled_count: stored.settled_count + skipped_count, ..stored.clone() })
+        // A refusal because of a database that started after `first_sequence` would force a skip of the payments between.
+        let is_passed = |(progress, path): &(Progress, PathBuf)| {
+            progress.next_sequence >= stored.next_sequence.max(first_sequence + 1)
+                && (first_sequence == 0 || read_start_sequence(path) <= first_sequence.max(stored.next_sequence))
         };
-        match self.list_further_databases(&stored).into_iter().filter(has_processed_more).max() {
-            Some((progress, path)) if progress.next_sequence >= stored.next_sequence.max(first_sequence + 1) => {
+        match self.list_further_databases(&stored, &gaps).into_iter().filter(is_passed).max() {
+            Some((progress, path)) => {
                 let processed_next_sequence = progress.next_sequence;
                 Err(NewerMarker { path, progress: Progress { gaps: None, ..progress }, processed_next_sequence }
                     .into_error())
             }
-            _ => Ok(()),
+            None => Ok(()),
         }
     }
 
     /// Returns the progress and the marker of each database at another path that has continued the lane beyond `own_progress`.
-    fn list_further_databases(&self, own_progress: &Progress) -> Vec<(Progress, PathBuf)> {
+    /// It cannot have filled those of `own_gaps` that precede its start.
+    fn list_further_databases(&self, own_progress: &Progress, own_gaps: &[Range]) -> Vec<(Progress, PathBuf)> {
         let Some(second) = &self.second else { return Vec::new() };
         // `write_progress` reports a directory that is inaccessible.
         let entries = second.path.parent().into_iter().flat_map(std::fs::read_dir).flatten().flatten();
@@ -243,11 +247,14 @@ impl Markers {
             .filter_map(|entry| {
                 MarkerFile { path: entry.path(), lane_id: second.lane_id }.read_progress().ok().zip(Some(entry.path()))
             })
-            // A predecessor that stopped at an earlier payment has a revision of its own.
-            .filter(|(it, _)| {
-                it.next_sequence >= own_progress.next_sequence || it.settled_count > own_progress.settled_count
+            .filter(|(progress, path)| {
+                let start = read_start_sequence(path);
+                let count_skipped = |gap: &Range| start.min(gap.end() + 1).saturating_sub(*gap.start());
+                let settled_count = own_progress.settled_count + own_gaps.iter().map(count_skipped).sum::<u64>();
+                // A predecessor that stopped at an earlier payment has a revision of its own.
+                (progress.next_sequence >= own_progress.next_sequence || progress.settled_count > settled_count)
+                    && progress.is_ahead_of(&Progress { settled_count, ..own_progress.clone() })
             })
-            .filter(|(progress, _)| progress.is_ahead_of(own_progress))
             .collect()
     }
 
@@ -256,15 +263,25 @@ impl Markers {
         self.find_newer_marker(database)?.map_or(Ok(()), |marker| Err(marker.into_error()))
     }
 
-    /// Records that the first database at this path starts at `first_sequence`. A marker counts the payments before it as
-    /// settled, so it cannot show that this database has filled no gap among them.
-    pub(super) fn write_start_sequence(&self, first_sequence: u64) {
-        let Some(path) = self.second.as_ref().map(|file| get_start_path(&file.path)) else { return };
-        // `write_progress` reports a directory that is not writable.
-        let _ = match first_sequence {
-            0 | 1 => std::fs::remove_file(&path),
-            _ => tilbury_files::replace_file(&path, &encode(&first_sequence)),
+    /// Records the number below which neither `database` nor a predecessor at its path has processed a payment. A marker counts
+    /// skipped payments as settled, so it cannot show that.
+    pub(super) fn write_start_sequence(&self, database: &Connection) -> rusqlite::Result<()> {
+        let Some(file) = &self.second else { return Ok(()) };
+        let (path, stored_sequence) = (get_start_path(&file.path), read_start_sequence(&file.path));
+        // A database that continues from a marker has adopted its next sequence number.
+        let start_sequence = if ranges::read_next_sequence(database)? == 1 {
+            ranges::read_first_unprocessed_sequence(database)?
+        } else {
+            let pass_range = |next, range: &Range| if *range.start() == next { range.end() + 1 } else { next };
+            ranges::read_ranges(database, SKIPPED)?.iter().fold(1, pass_range).min(stored_sequence)
         };
+        // `write_progress` reports a directory that is not writable.
+        let _ = match start_sequence {
+            _ if start_sequence == stored_sequence => Ok(()),
+            1 => std::fs::remove_file(&path),
+            _ => tilbury_files::replace_file(&path, &encode(&start_sequence)),
+        };
+        Ok(())
     }
 
     /// Records the progress that `database` has committed.

@@ -13,6 +13,7 @@ mod payment;
 mod ranges;
 mod recorder;
 mod records;
+mod recovery;
 mod refunds;
 mod schema;
 mod search;
@@ -41,7 +42,7 @@ pub(crate) use schema::{
 use schema::{read_confirmed_client, write_confirmed_client};
 pub use schema::{read_consumer_role, read_gaps, read_pruned_ranges, read_skipped_ranges};
 use search::{Finding, HeadRequests, request_heads, search_receipts, wait_for_later_block};
-pub(crate) use shared_writer::{ConsumerState, commit_shared_write};
+pub(crate) use shared_writer::{ConsumerState, commit_repeatable_write, commit_shared_write};
 use skipped::SkippedPayments;
 use tilbury_api::ReceiptStream;
 use tilbury_light::{VerifiedHeader, VerifiedReceipts};

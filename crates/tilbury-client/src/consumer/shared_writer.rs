@@ -7,13 +7,11 @@ use rusqlite::Connection;
 use tilbury_files::FileLock;
 use tilbury_light::LightClient;
 
-use super::effects::record_unknown_acceptances;
 use super::identity::{is_copy, record_identity};
 use super::marker::Markers;
 use super::operator_keys::{find_replaced_key, record_replaced_key};
-use super::schema::{
-    FORMAT, complete_version_3, read_light_client, read_version, write_confirmed_client, write_light_client,
-};
+use super::recovery::record_recovery;
+use super::schema::{FORMAT, complete_version_3, read_light_client, read_version, write_light_client};
 use crate::StorageError;
 use crate::database::{Database, begin_write};
 use crate::storage::{StateStore, try_lock_file};
@@ -26,6 +24,25 @@ pub(crate) fn commit_shared_write<T>(
     default_marker_directory: Option<&Path>,
     write: impl FnOnce(&Connection) -> Result<T, StorageError>,
 ) -> Result<T, StorageError> {
+    commit_write(database, path, default_marker_directory, true, write)
+}
+
+/// As [`commit_shared_write`], for a `write` that is harmless if a database at another path is further.
+pub(crate) fn commit_repeatable_write(
+    database: &Database,
+    path: &Path,
+    write: impl FnOnce(&Connection) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
+    commit_write(database, path, None, false, write)
+}
+
+fn commit_write<T>(
+    database: &Database,
+    path: &Path,
+    default_marker_directory: Option<&Path>,
+    checks_other_databases: bool,
+    write: impl FnOnce(&Connection) -> Result<T, StorageError>,
+) -> Result<T, StorageError> {
     if read_version(database)? < FORMAT.migrations.len() {
         let _lock = try_lock_file(path)?;
         database.migrate_file(path, &FORMAT, |_| Ok(()))?;
@@ -35,9 +52,12 @@ pub(crate) fn commit_shared_write<T>(
     transaction.execute(update, [default_marker_directory.map(|directory| directory.as_os_str().as_bytes())])?;
     let markers = Markers::locate(&transaction, path)?;
     markers.check_database(&transaction)?;
-    let first_sequence = transaction.query_row("SELECT pending_first_sequence FROM consumer", [], |row| row.get(0))?;
-    markers.check_other_databases(&transaction, first_sequence, true)?;
-    markers.compare_other_databases(&transaction)?;
+    if checks_other_databases {
+        let first_sequence =
+            transaction.query_row("SELECT pending_first_sequence FROM consumer", [], |row| row.get(0))?;
+        markers.check_other_databases(&transaction, first_sequence, true)?;
+        markers.compare_other_databases(&transaction)?;
+    }
     record_identity(&transaction, path)?;
     let result = write(&transaction)?;
     transaction.commit()?;
@@ -67,7 +87,6 @@ impl StateStore for ConsumerState {
 
     fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
         let stored_client = self.load_light_client()?;
-        // The parked payments of a frozen database can be from an abandoned fork.
         let is_recovered = light_client.get_conflict().is_none() && stored_client.get_conflict().is_some();
         let replaced_key = find_replaced_key(&stored_client, light_client);
         // With a newer header, a copy in format 1 would look like its original.
@@ -77,8 +96,7 @@ impl StateStore for ConsumerState {
             complete_version_3(&transaction)?;
             record_identity(&transaction, &self.path)?;
             if is_recovered {
-                write_confirmed_client(&transaction, None)?;
-                record_unknown_acceptances(&transaction)?;
+                record_recovery(&transaction, light_client)?;
             }
             replaced_key.map_or(Ok(()), |key| record_replaced_key(&transaction, key))?;
             transaction.commit()?;

@@ -16,7 +16,7 @@ use rusqlite::{Connection, params};
 use tilbury_types::{Reference, Transfer};
 
 use crate::consumer::{
-    add_to_checksum, commit_shared_write, open_shared_database, raise_revision, read_first_unprocessed_sequence,
+    add_to_checksum, commit_repeatable_write, open_shared_database, raise_revision, read_first_unprocessed_sequence,
 };
 use crate::guard::Guard;
 use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, RepeatRule, StorageError};
@@ -39,7 +39,7 @@ impl Terminal {
     /// # Errors
     /// Returns [`StorageError`], and stores nothing, if a reference is already stored with another price.
     pub fn add_invoices(path: &Path, invoices: &[Invoice]) -> Result<(), StorageError> {
-        commit_shared_write(&open_shared_database::<Self>(path)?, path, None, |transaction| {
+        commit_repeatable_write(&open_shared_database::<Self>(path)?, path, |transaction| {
             let previous_sequence = read_first_unprocessed_sequence(transaction)?.saturating_sub(1).max(1);
             invoices.iter().try_for_each(|invoice| insert_invoice(transaction, invoice, None, previous_sequence))
         })

@@ -1,6 +1,7 @@
 mod acceptance;
 mod forks;
 mod links;
+mod recovery;
 mod restores;
 mod skipped_payments;
 mod webhook;

@@ -1,6 +1,7 @@
 //! The assets that a command knows: those of the genesis document, and those that a proof has shown since.
 //!
-//! An asset's code and precision never change, so a stored list stays true. It can only be incomplete.
+//! An asset's code and precision never change, so a stored list stays true. It can only be incomplete, unless it is from an
+//! abandoned fork.
 
 use std::path::{Path, PathBuf};
 
@@ -40,11 +41,21 @@ fn read_asset_file(path: &Path, chain_id: ChainId, genesis: &Genesis) -> anyhow:
     Ok(file.assets)
 }
 
+fn find_default_path(chain_id: &ChainId) -> Option<PathBuf> {
+    find_state_directory().map(|directory| directory.join(format!("{chain_id}.assets")))
+}
+
+/// Deletes the default list of the chain `chain_id`. The next proof restores it.
+pub(super) fn remove_default_list(chain_id: &ChainId) -> anyhow::Result<()> {
+    let Some(path) = find_default_path(chain_id).filter(|path| path.exists()) else { return Ok(()) };
+    std::fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))
+}
+
 impl AssetList {
     /// Reads the list in `path`, or else the chain's list in the state directory.
     pub(super) fn load(genesis: &Genesis, path: Option<&Path>) -> anyhow::Result<Self> {
         let chain_id = genesis.compute_chain_id();
-        let default_path = find_state_directory().map(|directory| directory.join(format!("{chain_id}.assets")));
+        let default_path = find_default_path(&chain_id);
         let records = match path {
             Some(path) => {
                 read_asset_file(path, chain_id, genesis).with_context(|| format!("--assets {}", path.display()))?
@@ -64,7 +75,11 @@ impl AssetList {
 
     /// Adopts `proven_assets`, and stores them as the default list.
     pub(super) fn update_records(&mut self, proven_assets: &[AssetRecord], output: Output) {
-        if proven_assets.len() < self.records.len() {
+        let is_consistent = proven_assets
+            .iter()
+            .zip(&self.records)
+            .all(|(it, own)| (&it.code, it.decimals) == (&own.code, own.decimals));
+        if proven_assets.len() < self.records.len() && is_consistent {
             return;
         }
         self.records = proven_assets.into();
@@ -101,5 +116,26 @@ impl AssetList {
 
     fn list_codes(&self) -> String {
         self.records.iter().map(|asset| asset.code.as_str()).collect::<Vec<_>>().join(", ")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tilbury_light::test_chain::{Churn, TestChain};
+    use tilbury_types::ChainParameters;
+
+    use super::*;
+
+    #[test]
+    fn shorter_proof_replaces_only_a_list_that_it_contradicts() {
+        let genesis = TestChain::new(ChainParameters::new(0, 4), Churn::Pool).get_genesis().clone();
+        let build_record = |code: &str| AssetRecord { code: code.into(), ..genesis.assets[0].clone() };
+        let records = ["USD", "GOLD", "TIN"].map(build_record).into();
+        let mut list =
+            AssetList { records, default_asset: None, chain_id: genesis.compute_chain_id(), default_path: None };
+        for (code, expected_codes) in [("GOLD", "USD, GOLD, TIN"), ("TIN", "USD, TIN")] {
+            list.update_records(&["USD", code].map(build_record), Output { is_json: true });
+            assert_eq!(list.list_codes(), expected_codes);
+        }
     }
 }

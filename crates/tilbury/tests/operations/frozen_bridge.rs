@@ -89,7 +89,12 @@ fn bridge_that_paid_on_an_abandoned_chain_resumes_and_skips_no_later_payment() {
     workspace.run_command(&format!("light sync --state recovery.state --gateway {url}"));
     workspace
         .run_command("light create-checkpoint --state recovery.state --key operator.key --output today.checkpoint");
+    workspace.run_command(&format!("governance --genesis genesis.json --gateway {url} --state main.state"));
+    let chain_id = workspace.run_command("light status --state main.state")[0]["chain_id"].take();
+    let asset_path = workspace.get_path(&format!("state/tilbury/{}.assets", chain_id.as_str().unwrap()));
+    assert!(asset_path.exists());
     workspace.run_command("light import-checkpoint --state partner.db today.checkpoint");
+    assert!(!asset_path.exists(), "the cached assets can be those of the abandoned chain");
     let error = workspace.run_failing_command(&format!("{bridge} --gateway {url} --until-current"));
     assert!(error.starts_with("the lane has 1 payments, but the next one to process is #3"), "{error}");
 

@@ -398,6 +398,64 @@ async fn fill_gap_after_listing(is_converted: bool) -> Result<Vec<u64>, StorageE
     Ok(run_consumer(open_till(&path, 1), &chain, Terminal::default()).await.unwrap())
 }
 
+fn open_marked_till(path: &Path, chain: &MockChain, first: Option<u64>) -> Result<ConsumerDatabase, StorageError> {
+    let setup = ConsumerSetup { first_sequence: first, ..build_setup(chain) };
+    ConsumerDatabase::open_with_marker_directory::<Terminal>(path, &setup, path.parent())
+}
+
+async fn run_marked_till(path: &Path, chain: &MockChain, first: Option<u64>) -> Result<Vec<u64>, ClientError> {
+    crate::wait_until(|| tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
+    run_consumer(open_marked_till(path, chain, first)?, chain, Terminal::default()).await
+}
+
+/// Creates a till at `path` that lacks only the first of three payments.
+fn create_till_with_gap(path: &Path, chain: &MockChain) {
+    chain.execute_transfers(vec![build_transfer(5, "A"); 3]);
+    drop(open_marked_till(path, chain, Some(1)).unwrap());
+    let script = "UPDATE consumer SET next_sequence = 4; INSERT INTO gaps VALUES (1, 1, 'missing'), (2, 3, 'pruned')";
+    Connection::open(path).unwrap().execute_batch(script).unwrap();
+}
+
+#[tokio::test]
+async fn listings_after_a_gap_do_not_make_a_till_a_copy() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let [path, listing_path] = ["till.db", "list.db"].map(|name| directory.path().join(name));
+    create_till_with_gap(&path, &chain);
+    assert_eq!(run_marked_till(&listing_path, &chain, Some(3)).await.unwrap(), [3]);
+    fs::remove_file(&listing_path).unwrap();
+    run_marked_till(&listing_path, &chain, Some(4)).await.unwrap();
+    assert_eq!(run_marked_till(&path, &chain, None).await.unwrap(), [1]);
+}
+
+#[tokio::test]
+async fn renamed_till_is_not_taken_for_an_earlier_listing_at_its_path() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let [path, new_path, copy_path] = ["till.db", "new.db", "copy.db"].map(|name| directory.path().join(name));
+    create_till_with_gap(&path, &chain);
+    drop(open_marked_till(&new_path, &chain, Some(4)).unwrap());
+    fs::copy(&path, &copy_path).and_then(|_| fs::rename(&path, &new_path)).unwrap();
+    assert_eq!(run_marked_till(&new_path, &chain, None).await.unwrap(), [1]);
+    let error = run_marked_till(&copy_path, &chain, Some(1)).await.unwrap_err().to_string();
+    assert!(error.contains("it is at least 4"), "{error}");
+}
+
+#[tokio::test]
+async fn listing_of_a_later_payment_forces_no_skip() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let [path, listing_path] = ["till.db", "list.db"].map(|name| directory.path().join(name));
+    chain.execute_transfers([build_transfer(5, "A")]);
+    run_marked_till(&path, &chain, Some(1)).await.unwrap();
+    chain.execute_transfers([build_transfer(5, "B"), build_transfer(5, "C")]);
+    assert_eq!(run_marked_till(&listing_path, &chain, Some(3)).await.unwrap(), [3]);
+    // The other database can be a successor, so a restart script does not continue.
+    for first_sequence in [None, Some(1), Some(3)] {
+        assert!(run_marked_till(&path, &chain, first_sequence).await.is_err(), "{first_sequence:?}");
+    }
+    let database = open_marked_till(&path, &chain, Some(2)).unwrap();
+    Terminal::add_invoices(&path, &[build_invoice("B", 5)]).unwrap();
+    assert_eq!(run_consumer(database, &chain, Terminal::default()).await.unwrap(), [2, 3]);
+}
+
 #[tokio::test]
 async fn only_an_original_marker_names_the_first_sequence() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());

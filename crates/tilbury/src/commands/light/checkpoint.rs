@@ -14,6 +14,7 @@ use tilbury_light::{CheckpointFile, LightClient, Settings};
 use tilbury_types::{Address, BlockId, Hash, Height};
 
 use super::report::print_state;
+use crate::commands::assets::remove_default_list;
 use crate::commands::client_arguments::{
     GenesisArguments, check_chain, create_finality_parser, create_runtime, explain_error, parse_operator,
 };
@@ -173,13 +174,17 @@ impl ImportArguments {
         genesis.as_ref().map_or(Ok(()), |genesis| check_chain(&self.state, genesis))?;
         let store = open_state_store(&self.state)?;
         let stored_client = store.load_light_client()?;
-        let settings = *stored_client.get_settings();
+        let (settings, is_frozen) = (*stored_client.get_settings(), stored_client.get_conflict().is_some());
         let operator_key = (self.operator.or(settings.operator_key).or(genesis.map(|genesis| genesis.authority)))
             .context("the state has no operator key; pass --genesis for the chain's authority, or --operator")?;
         let mut light_client = stored_client.with_settings(Settings { operator_key: Some(operator_key), ..settings });
         match &self.checkpoint {
             Some(path) => import_file(&mut light_client, path)?,
             None => import_from_gateways(&mut light_client, &self.gateways)?,
+        }
+        if is_frozen {
+            // The abandoned fork can have given an index to another asset.
+            remove_default_list(light_client.get_chain_id())?;
         }
         store.save_light_client(&light_client)?;
         print_state(&light_client, json!({}), output)
