@@ -188,14 +188,18 @@ impl SharedIndex {
     }
 }
 
-/// Returns runs that cover a prefix of `log_range`. It deletes redundant `stored_runs`, and rebuilds missing ones.
+/// Returns runs that cover a prefix of `log_range`. It deletes redundant and foreign `stored_runs`, and rebuilds
+/// missing ones.
 fn arrange_runs(builder: &RunBuilder, mut stored_runs: Vec<Run>, log_range: &Range<Position>) -> Result<Vec<Arc<Run>>> {
     stored_runs.sort_by_key(|run| (run.summary.start_position, Reverse(run.summary.end_position)));
     let mut runs: Vec<Arc<Run>> = Vec::new();
     for run in stored_runs {
         let RunSummary { start_position, end_position, .. } = run.summary;
         let previous_end = runs.last().map(|previous| previous.summary.end_position);
-        if previous_end.is_some_and(|end| start_position < end) || end_position > log_range.end {
+        if previous_end.is_some_and(|end| start_position < end)
+            || end_position > log_range.end
+            || builder.is_foreign_run(&run, log_range.start)
+        {
             remove_file(run.get_path())?;
             continue;
         }

@@ -7,20 +7,24 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::SyncSender;
 
 use itertools::Itertools;
+use tilbury_api::ReceiptStream;
 use tilbury_storage::{
     FIRST_RECORD_OFFSET, FileFormat, StorageError, get_numbered_path, list_file_numbers, read_atomic_file, remove_file,
     write_atomic_file,
 };
+use tilbury_types::Receipt;
 
-use super::key::KeyHasher;
+use super::key::{Entry, KeyHasher};
 use super::memory_run::{MemoryRun, count_entries, is_memory_full};
 use super::run::{ENTRY_SIZE, Run, RunSummary};
-use super::segment::{Position, RecoveredBlock, Result, is_damage, open_synced_segment, read_block};
+use super::segment::{ChunkHeader, Position, RecoveredBlock, Result, is_damage, open_synced_segment, read_block};
 
 const SECRET_FORMAT: FileFormat = FileFormat { magic: *b"TLBYRKEY", version: 1 };
 const RUN_EXTENSION: &str = "run";
 /// Number of runs of one level that are merged into a run of the next level.
 pub(super) const MERGE_RUN_COUNT: usize = 8;
+/// Number of retained entries of a run that are tried until one has a readable receipt.
+const MAX_SAMPLE_COUNT: usize = 64;
 
 pub(super) struct RunBuilder {
     log_directory: PathBuf,
@@ -63,6 +67,33 @@ impl RunBuilder {
             maintenance_requests,
         };
         Ok((builder, runs))
+    }
+
+    /// Returns whether `run` was written with another secret or for another log, as a run from a backup can be. Its
+    /// file identifies neither, so this compares one entry from `first_position` on with its receipt.
+    pub(super) fn is_foreign_run(&self, run: &Run, first_position: Position) -> bool {
+        let entries = run.iterate_entries().map_while(|entry| entry.ok());
+        let mut samples = entries.filter(|entry| entry.get_chunk_position() >= first_position).take(MAX_SAMPLE_COUNT);
+        let is_foreign = run.summary.end_position > first_position
+            && samples.find_map(|entry| self.is_entry_valid(entry)) == Some(false);
+        if is_foreign {
+            tracing::warn!(path = %run.get_path().display(), "rebuilding a part of the receipt index that has another secret");
+        }
+        is_foreign
+    }
+
+    /// Returns whether `entry` has one of the keys of its receipt, or `None` if that is unreadable.
+    fn is_entry_valid(&self, entry: Entry) -> Option<bool> {
+        let (position, key) = (entry.get_chunk_position(), entry.get_key());
+        let file = open_synced_segment(&self.log_directory, position.get_segment_number()).ok()??;
+        let (header, receipts) = file.read_value::<(ChunkHeader, Vec<Receipt>)>(position.get_offset()).ok()?;
+        let receipt = receipts.get(entry.get_index_in_chunk())?;
+        let mut is_valid = self.hasher.compute_id_key(&receipt.id) == key;
+        ReceiptStream::list_positions(receipt).for_each(|(stream, sequence)| {
+            is_valid |= self.hasher.compute_stream_key(&stream, sequence) == key
+                || self.hasher.compute_window_key(&stream, header.height) == key;
+        });
+        Some(is_valid)
     }
 
     fn allocate_run_path(&self) -> PathBuf {
