@@ -8,7 +8,8 @@ use tilbury_types::{Action, AssetId, GovernanceAction, Reference, TransactionId,
 use super::error::PayError;
 use super::identity::BatchSigner;
 use super::other_payments::OtherPayments;
-use super::row::{BatchName, Row};
+use super::plan::PayableRow;
+use super::row::{BatchName, Row, get_transfer};
 use super::sender::Sender;
 
 /// Says that some receipts of a depositor are pruned.
@@ -39,6 +40,31 @@ impl PrunedDeposits {
     pub(super) fn record_confirmation(self, others: &OtherPayments) -> Result<(), PayError> {
         Ok(others.journal.accept_asset(self.asset, self.find_hand_over(others)?)?)
     }
+}
+
+/// Refuses the transfer of a deposit in `payable_rows` if another batch has paid its amount and reference to any account,
+/// on any chain. That is the same deposit before a correction of its recipient.
+pub(super) fn check_other_recipients(others: &OtherPayments, payable_rows: &[PayableRow]) -> Result<(), PayError> {
+    let [PayableRow { row: Row { line_number, action: Action::Transfer(row) }, .. }] = payable_rows else {
+        return Ok(());
+    };
+    let Reference::Invoice(reference) = &row.reference else { return Ok(()) };
+    if BatchName::from_deposit(reference.as_slice())[1] != BatchName::Explicit(others.batch_name.into()) {
+        return Ok(());
+    }
+    let is_same_deposit =
+        |it: &Transfer| (it.asset, it.amount, &it.reference) == (row.asset, row.amount, &row.reference);
+    let check_payments = |payments: &OtherPayments| {
+        for recipient in payments.list_recipients(is_same_deposit)? {
+            let mut live_payments = payments.list_payments(&recipient.0)?.into_iter().filter(|it| it.is_live);
+            if let Some(payment) = live_payments.find(|it| get_transfer(&it.action).is_some_and(is_same_deposit)) {
+                return Err(PayError::EditedPayment { line_number: *line_number, id: payment.id });
+            }
+        }
+        Ok(())
+    };
+    check_payments(others)?;
+    others.journal.visit_other_journals(|it| check_payments(&OtherPayments::load(it, others.batch_name, Some(1))?))
 }
 
 /// Returns the foreign receipts from `first_sequence` on that equal the mint of `rows`, and belong to other deposits.

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 
 use tilbury_types::{Action, Address, GovernanceAction, Reference, TransactionId, Transfer};
 
+use super::deposit::check_other_recipients;
 use super::error::PayError;
 use super::identity::BatchSigner;
 use super::journal::ForeignReceipt;
@@ -46,13 +47,15 @@ pub(super) fn list_supply_edits<'a>(
     receipts.iter().copied().filter(is_edit).collect()
 }
 
-/// Refuses the mint or burn in `payable_rows` if one of the unattributed `receipts` can belong to its batch.
+/// Refuses the mint or burn in `payable_rows` if one of the unattributed `receipts` can belong to its batch, and a
+/// deposit that another account has received.
 pub(super) fn check_supply_edits(
     sender: &Sender,
     others: &OtherPayments,
     receipts: &[&ForeignReceipt],
     payable_rows: &[PayableRow],
 ) -> Result<(), PayError> {
+    check_other_recipients(others, payable_rows)?;
     let mut receipts = list_supply_edits(others.batch_name, receipts, payable_rows);
     if let Signer::Offline(file) = &sender.signer
         && !file.rows.is_empty()

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, bail, ensure};
 use tilbury_client::parse_reference_text;
-use tilbury_client::payer::{BatchName, PayError, Payer, PayerConfig, PrunedDeposits, RowResult};
+use tilbury_client::payer::{BatchName, PayError, Payer, PayerConfig, Progress, PrunedDeposits, RowResult};
 use tilbury_client::payment_file::PaymentRow;
 use tilbury_client::statement::{PaymentSearch, find_payment};
 use tilbury_types::{
@@ -203,7 +203,18 @@ fn check_transfer(
     transfer: &Transfer,
 ) -> anyhow::Result<Result<RowResult, PayError>> {
     let rows = [PaymentRow { line_number: 1, transfer: transfer.clone() }];
-    let check_rows = async |payer: &mut Payer| Ok(payer.check_rows(name, &rows, drop).await.map(|results| results[0]));
+    let check_rows = async |payer: &mut Payer| {
+        // A dry run only warns if no gateway answers, but the mint must not rely on such a run.
+        let mut warning = None;
+        let record_warning = |progress| {
+            if let Progress::Warning(text) = progress {
+                warning = Some(text);
+            }
+        };
+        let result = payer.check_rows(name, &rows, record_warning).await.map(|results| results[0]);
+        Ok(warning
+            .map_or(result, |text| Err(PayError::Refused(format!("the deposit's transfer is unchecked: {text}")))))
+    };
     Ok(sender.run_payer((PayerConfig { is_balance_checked: false, ..config }, false), check_rows)?.0)
 }
 

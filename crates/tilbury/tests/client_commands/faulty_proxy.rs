@@ -14,6 +14,8 @@ pub(crate) enum ProxyFault {
     LostReceipts,
     /// Passes no request for the governance proof on.
     LostGovernance,
+    /// The same, until a request names this account.
+    LostGovernanceUntil(tilbury_types::Address),
     /// Removes the `Upgrade` header.
     DroppedUpgrade,
     /// Routes the first four connections that submit to a gateway without peers, as a load balancer can.
@@ -109,7 +111,16 @@ impl Shared {
                 ProxyFault::LostReceipts if is_subscription || bytes.starts_with(b"GET /v1/proofs/payment") => {
                     return Ok(());
                 }
-                ProxyFault::LostGovernance if bytes.starts_with(b"GET /v1/proofs/governance") => return Ok(()),
+                ProxyFault::LostGovernanceUntil(account)
+                    if String::from_utf8_lossy(bytes).contains(&account.to_string()) =>
+                {
+                    self.is_repaired.store(true, Ordering::SeqCst);
+                }
+                ProxyFault::LostGovernance | ProxyFault::LostGovernanceUntil(_)
+                    if bytes.starts_with(b"GET /v1/proofs/governance") =>
+                {
+                    return Ok(());
+                }
                 ProxyFault::DroppedUpgrade if is_subscription => {
                     let offset = bytes.windows(9).position(|window| window.eq_ignore_ascii_case(b"\nupgrade:"));
                     bytes[offset.unwrap() + 1] = b'x';

@@ -74,3 +74,18 @@ fn deposit_and_redemption_of_another_machine_are_no_edits() {
     assert_eq!(pay_batch(&mut operator, "fees", &build_mint(5)), Some(vec![true]));
     assert_eq!(pay_batch(&mut operator, "correction", &build_burn(5)), Some(vec![true]));
 }
+
+#[test]
+fn deposit_is_refused_after_a_transfer_of_its_amount_and_reference_to_another_account() {
+    for (amount, reference, is_paid) in [(50, "W1", false), (60, "W1", true), (50, "W2", true)] {
+        for is_journal_lost in [false, true] {
+            let mut operator = Operator::new(0);
+            pay_batch(&mut operator, "manual", &build_rows(&[(1, amount, reference)])).unwrap();
+            if is_journal_lost {
+                operator.senders[0] = Operator::new(0).senders.remove(0);
+            }
+            let results = pay_batch(&mut operator, "transfer of deposit W1", &build_rows(&[(2, 50, "W1")]));
+            assert_eq!(results.is_some(), is_paid, "{amount} {reference} {is_journal_lost}");
+        }
+    }
+}

@@ -1,6 +1,23 @@
 //! Nothing is sent that the balance, the fees or the chain's current assets rule out.
 
 use crate::cluster::Cluster;
+use crate::faulty_proxy::{FaultyProxy, ProxyFault};
+
+#[test]
+fn deposit_mints_nothing_if_an_outage_prevents_the_check_of_its_transfer() {
+    let cluster = Cluster::start(100_000);
+    let (workspace, holder, gateways) =
+        (&cluster.workspace, cluster.get_address(1), cluster.format_gateway_arguments());
+    let urls = gateways.trim_start_matches("--gateway ");
+    // The search for deposits of former issuers follows that check, and ends the outage.
+    let proxy = FaultyProxy::start(urls.split(',').next().unwrap(), ProxyFault::LostGovernanceUntil(holder));
+    let options = format!("--key devnet/keys/authority.key --asset USD --to {holder} --reference W1");
+    let deposit = format!("issuer deposit {} {options} --amount", cluster.format_chain_arguments());
+    let error = workspace.run_failing_command(&format!("{deposit} 50").replace(urls, &proxy.url));
+    assert!(error.starts_with("the deposit's transfer is unchecked"), "{error}");
+    // Another amount would be refused if the first had been minted.
+    workspace.run_command(&format!("{deposit} 60"));
+}
 
 #[test]
 fn balance_check_counts_account_prices_and_the_latest_block_also_in_a_dry_run() {

@@ -1,0 +1,17 @@
+# A deposit repeated an offline deposit to another account
+
+**Found by.** A model tester of the issuer's commands.
+
+**How it showed.** An offline `mint` and `transfer --reference WIRE-17` paid 5,000. `deposit --reference WIRE-17` with a corrected `--to` then minted and
+paid another 5,000. Version 0.2.0 does the same.
+
+**Cause.** A deposit was compared only with the payments to its own recipient.
+
+**Fix.** It is also refused, before its mint, if any live transfer has its asset, amount and reference, in any of the sender's journals.
+
+**Rejected fix.** Matching the reference alone would stop deposit `17` at a supplier's invoice `17`. A transfer that differs in both recipient and amount
+is a new payment, as everywhere else in the payer.
+
+**Cost.** Each deposit reads the index of the journal's transfers.
+
+**Test.** `deposit_is_refused_after_a_transfer_of_its_amount_and_reference_to_another_account`.
