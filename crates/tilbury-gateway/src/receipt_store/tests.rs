@@ -225,6 +225,21 @@ fn rebuilds_a_missing_or_damaged_index() {
 }
 
 #[test]
+fn rebuilds_only_the_runs_of_another_secret() {
+    let (directory, mut store, mut history) = create_store(ARCHIVE);
+    history.append_blocks(&mut store, [2; 3 * MAX_MEMORY_BLOCK_COUNT]);
+    drop(store);
+    let index_directory = directory.path().join("index");
+    let old_run = std::fs::read(&list_files(&index_directory, "run")[1]).unwrap();
+    std::fs::remove_dir_all(&index_directory).unwrap();
+    drop(ReceiptStore::open(directory.path(), ARCHIVE).unwrap());
+    let paths = list_files(&index_directory, "run");
+    std::fs::write(&paths[1], old_run).unwrap();
+    history.assert_stored(&ReceiptStore::open(directory.path(), ARCHIVE).unwrap());
+    assert_eq!(paths.iter().map(|path| path.exists()).collect::<Vec<_>>(), [true, false, true]);
+}
+
+#[test]
 fn reports_a_damaged_receipt() {
     let (directory, mut store, mut history) = create_store(ARCHIVE);
     history.append_blocks(&mut store, [1]);
