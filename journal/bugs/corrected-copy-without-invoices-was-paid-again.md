@@ -23,5 +23,4 @@ because the refusal sends nothing and names the option, and one unchanged row ha
 `file_without_references_that_is_extended_in_place_is_no_copy`. A batch's size also
 [counted superseded rows](extended-copy-of-corrected-file-was-paid-again.md).
 
-**Still open.** Rows with one amount and reference whose recipients have all changed: `known_issue_corrected_copy_with_only_new_recipients_is_paid`.
-We first counted them too, and undid that: it refused the second of two departments' payrolls, which is the same input. No recipient is paid twice.
+**Still open.** [Rows with one amount and reference whose recipients have all changed](corrected-copy-with-only-new-recipients-is-paid.md).

@@ -27,8 +27,9 @@ longer supported. In that release, the key file signs with the address's salt, w
 reads the other's, and stops at its pending transaction. A run that sees both receipts warns.
 
 **Test.** `signer_does_not_repeat_the_pending_row_of_another_on_its_machine`;
-`known_issue_two_kinds_of_signer_pay_a_row_in_flight`. The model's `ChangeSigner` waits in exactly this case.
-`signers_with_any_journals_pay_no_row_twice` changes the kind of signer on one machine, and never waits for that.
+`known_issue_two_kinds_of_signer_pay_a_row_in_flight`. The model's `ChangeSigner` does not wait at a change of signer. It counts two
+transactions as one payment only if they have one row and different salts, and the run that sent the second saw the first in neither its journal nor its gateway.
+`signers_with_any_journals_pay_no_row_twice` changes the kind of signer on one machine, and has no such exemption.
 
 **A model tester of the fix found more.** On one machine, a refund without a name and an edited row still passed the other
 signer's pending transaction. Any pending attempt of the batch, or for the same original, now stops the run:

@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use tilbury_types::{Amount, Reference, Transfer, encode};
+use tilbury_types::{Action, Amount, Reference, Transfer, encode};
 
 use super::error::PayError;
-use super::journal::{ForeignReceipt, ReceiptSummary};
+use super::journal::{Attempt, ForeignReceipt, ReceiptSummary};
 use super::plan::PayableRow;
 use super::repeats::Comparison;
 use super::row::{Row, get_payment_key, get_transfer, is_obligation_name};
@@ -26,6 +26,34 @@ pub(super) fn list_edit_keys(transfer: &Transfer) -> [EditKey; 2] {
 /// Returns what `transfer`, if it had `amount`, has in common with an edit of its reference.
 pub(super) fn encode_reference_edit(transfer: &Transfer, amount: u64) -> EditKey {
     encode(&(2u8, transfer.recipient, transfer.asset, Amount(amount)))
+}
+
+/// Iterates over what `transfer` has in common with each edit of one field.
+fn iterate_edit_keys(transfer: &Transfer) -> impl Iterator<Item = EditKey> + use<> {
+    list_edit_keys(transfer).into_iter().chain([encode_reference_edit(transfer, transfer.amount.0)])
+}
+
+/// The lowest [`Attempt::first_sequence`] of the unpaid transfers that a batch no longer has, by each of their edit keys.
+pub(super) struct RemovedRows(HashMap<EditKey, u64>);
+
+impl RemovedRows {
+    /// Indexes the unpaid ones of `attempts`, which equal no row.
+    pub(super) fn new<'a>(attempts: impl Iterator<Item = &'a Attempt>) -> Self {
+        let mut sequences = HashMap::new();
+        for attempt in attempts.filter(|it| !it.is_live() && !it.is_start_marker()) {
+            for key in get_transfer(attempt.get_action()).into_iter().flat_map(iterate_edit_keys) {
+                let sequence = sequences.entry(key).or_insert(u64::MAX);
+                *sequence = attempt.first_sequence.min(*sequence);
+            }
+        }
+        Self(sequences)
+    }
+
+    /// Returns the lowest sequence number of an attempt of which `action` can be the correction.
+    pub(super) fn find_first_sequence(&self, action: &Action) -> Option<u64> {
+        let transfer = get_transfer(action).filter(|_| !self.0.is_empty())?;
+        iterate_edit_keys(transfer).filter_map(|key| self.0.get(&key).copied()).min()
+    }
 }
 
 /// Iterates over those of `receipts` of which one of `payable_rows` can be an edit, each with that row's line number.
@@ -49,8 +77,7 @@ pub(super) fn iterate_edited_receipts(
         let action = receipt.to_action()?;
         // The salt of a refund does not name its batch.
         let transfer = get_transfer(&action).filter(|it| !matches!(it.reference, Reference::Refund(_)))?;
-        let keys = list_edit_keys(transfer).into_iter().chain([encode_reference_edit(transfer, transfer.amount.0)]);
-        Some((keys.filter_map(|key| line_numbers.get(&key).copied()).min()?, receipt.summary))
+        Some((iterate_edit_keys(transfer).filter_map(|key| line_numbers.get(&key).copied()).min()?, receipt.summary))
     })
 }
 
@@ -91,7 +118,7 @@ pub(super) fn check_edited_payments(
             let (line_number, id) = (payable.row.line_number, payment.id);
             if payment.is_live
                 && (comparison.get_retry_sequence(payable).is_some_and(|sequence| payment.sequence >= sequence)
-                    || comparison.is_interim_payment(&payment))
+                    || comparison.is_interim_payment(&payment)?)
             {
                 return Err(PayError::EditedPayment { line_number, id });
             }

@@ -5,6 +5,10 @@ use tilbury_types::{Address, TransactionId};
 use super::signer::SignError;
 use crate::{ClientError, StorageError};
 
+/// The advice of an error that names only the first of the rows that another batch can have paid.
+const REPEAT_ADVICE: &str = "Remove the row, or pass --allow-repeat to pay it in addition. That option \
+                             also pays every other unpaid row without a comparison, so check those first";
+
 /// A run stopped. The journal holds everything that was sent.
 #[derive(Debug, thiserror::Error)]
 pub enum PayError {
@@ -12,7 +16,8 @@ pub enum PayError {
     #[error(
         "batch {batch_name:?} has already sent {sent_payment} (transaction {sent_id}), which the input no longer \
          contains, and line {line_number} was not in the input then; paying it could pay an edited row twice. Restore \
-         the sent rows, or use --batch with a new name to pay every row as a separate batch"
+         the sent rows. Only if every row is a new payment, use --batch with a new name, which also pays the rows \
+         that this batch has paid"
     )]
     EditedRow {
         /// The batch.
@@ -38,7 +43,7 @@ pub enum PayError {
     /// A row may already be paid by a transaction that is not part of its batch.
     #[error(
         "line {line_number} may already be paid: transaction {id}, which is not part of this batch, has its recipient \
-         and amount. Remove the row, or pass --allow-repeat to pay it in addition"
+         and amount. {REPEAT_ADVICE}"
     )]
     PaidElsewhere {
         /// The row.
@@ -49,7 +54,7 @@ pub enum PayError {
     /// A row can be the correction of a payment outside its batch, or that payment can be the row's.
     #[error(
         "line {line_number} may already be paid in another form: transaction {id}, which is not part of this batch, has \
-         its reference, and its recipient or amount. Remove the row, or pass --allow-repeat to pay it in addition"
+         its reference, and its recipient or amount. {REPEAT_ADVICE}"
     )]
     EditedPayment {
         /// The row.
@@ -72,7 +77,7 @@ pub enum PayError {
     /// Another journal of the sender has a transaction for a row that can still execute.
     #[error(
         "line {line_number} may be paid by transaction {id}, which the journal of another signer of the account \
-         has sent without a result. Run that command again, or pass --allow-repeat to pay the row in addition"
+         has sent without a result. Run that command again for its result. {REPEAT_ADVICE}"
     )]
     PendingElsewhere {
         /// The row.
@@ -90,8 +95,8 @@ pub enum PayError {
     /// A row equals a transaction of a run that stopped before it reported the result.
     #[error(
         "line {line_number} equals transaction {id} of batch {batch_name:?}, which stopped without a result, and has \
-         executed or still may. Use --batch {batch_name:?} to continue that batch, or pass --allow-repeat and a \
-         new --batch name to send the row in addition"
+         executed or still may. For that result, run that batch's own command again, with --batch {batch_name:?}. \
+         {REPEAT_ADVICE}. Only a command with neither --file nor --batch then needs a new --batch name"
     )]
     UnreportedPayment {
         /// The row.
@@ -105,7 +110,7 @@ pub enum PayError {
     #[error(
         "line {line_number} may already have executed: transaction {id}, which this journal did not send, can be the \
          same row of this batch, perhaps before an edit. Use the journal or the key file that sent it, or pass \
-         --allow-repeat to send the row in addition"
+         --allow-repeat to send every unpaid row in addition"
     )]
     UnrecognizedReceipt {
         /// The row.
@@ -116,7 +121,8 @@ pub enum PayError {
     /// The journal of another chain has a payment of a row.
     #[error(
         "line {line_number} may have been paid, perhaps before an edit, by transaction {id} on another chain, whose \
-         balances this chain may continue. Remove the row, or pass --allow-repeat to pay it on this chain too"
+         balances this chain may continue. Remove the row, or pass --allow-repeat to pay it and every other \
+         unpaid row on this chain too"
     )]
     PaidOnOtherChain {
         /// The row.
@@ -134,7 +140,8 @@ pub enum PayError {
     /// The chain has stopped a row's transaction as a repetition, and the receipt of the first one is unknown.
     #[error(
         "line {line_number} is probably paid: its transaction {id} failed with salt_used, so another one has executed \
-         the row. Add a --gateway that retains that receipt, or pass --allow-repeat to send the row in addition"
+         the row. Add a --gateway that retains that receipt, or pass --allow-repeat to send every unpaid row in \
+         addition"
     )]
     SaltUsed {
         /// The row.

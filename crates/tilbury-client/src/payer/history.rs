@@ -22,6 +22,9 @@ pub(super) struct History {
     pub(super) complete_sequence: u64,
     /// The sequence number after the last receipt that is known to exist.
     pub(super) next_sequence: u64,
+    /// The lowest sequence number that a new transaction can get. It exceeds `next_sequence` if the gateway lags behind
+    /// the journal.
+    pub(super) unused_sequence: u64,
     /// The pruned receipts that the journal lacks and that the user has not accepted, from the first to the last.
     pub(super) gap: Option<RangeInclusive<u64>>,
     /// The other unreported batches that are not running.
@@ -69,6 +72,7 @@ pub(super) async fn reconcile_journal(
         clock_lag_ms,
         complete_sequence: counter,
         next_sequence: counter + 1,
+        unused_sequence: journal.find_unused_sequence(counter + 1)?,
         gap: None,
         stopped_batches,
     };
@@ -79,6 +83,7 @@ pub(super) async fn reconcile_journal(
     }
     // An audit does not count the receipts of its own block, of which a run that has just ended is one.
     history.next_sequence = fetch_range(chain, batch, counter + 1, None, &mut pruned_ranges).await?;
+    history.unused_sequence = history.unused_sequence.max(history.next_sequence);
     history.complete_sequence = pruned_ranges.first().map_or(counter, |range| range.start() - 1);
     pruned_ranges.retain(|range| *range.end() > accepted_sequence);
     history.gap = pruned_ranges.first().zip(pruned_ranges.last()).map(|(first, last)| *first.start()..=*last.end());

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use tilbury_types::Action;
+use tilbury_types::{Action, encode};
 
 use super::adoption::find_own_receipts;
 use super::error::PayError;
@@ -17,7 +17,7 @@ use super::outcome::RowResult;
 use super::plan::{PayableRow, Plan};
 use super::repeats::{Comparison, encode_resemblance};
 use super::review::Review;
-use super::row::{Row, get_redeemed_id, get_refunded_id, is_same_obligation};
+use super::row::{Row, get_redeemed_id, get_refunded_id, get_transfer, is_obligation_name, is_same_obligation};
 use super::sender::Sender;
 
 /// The first payable row of each resemblance.
@@ -57,6 +57,17 @@ pub(super) fn check_pending_attempts(
         return Ok(());
     }
     let rows = build_row_map(payable_rows);
+    let equal_rows: HashMap<_, _> = payable_rows.iter().rev().map(|it| (encode(&it.row.action), it.row)).collect();
+    // A payment that is in flight now has probably followed an earlier run, refusal or build of the batch.
+    let can_be_replaced = !is_obligation_name(name)
+        && (review.is_rerun || review.get_build_sequence().is_some() || journal.find_batch(Some(name))?.is_some());
+    let find_similar_row = |action: &Action, is_pending: bool| {
+        let is_transfer = get_transfer(action).is_some();
+        match review.is_derived || (is_transfer && can_be_replaced) {
+            true => rows.get(&encode_resemblance(action)),
+            false => equal_rows.get(&encode(action)).filter(|_| is_transfer && is_pending),
+        }
+    };
     let get_original_id = |name: &str, action: &_| get_refunded_id(action).or_else(|| get_redeemed_id(name, action));
     let originals: HashMap<_, _> =
         payable_rows.iter().filter_map(|it| Some((get_original_id(name, &it.row.action)?, it.row))).collect();
@@ -71,7 +82,7 @@ pub(super) fn check_pending_attempts(
             let action = attempt.get_action();
             let is_same_batch = |row: &&Row| other_name == name || is_same_obligation(name, &row.action, action);
             let row = (payable_rows.first().map(|payable| payable.row).filter(is_same_batch))
-                .or_else(|| rows.get(&encode_resemblance(action)).copied().filter(|_| review.is_derived))
+                .or_else(|| find_similar_row(action, is_pending).copied())
                 .or_else(|| originals.get(&get_original_id(&other_name, action)?).copied());
             if let Some(&Row { line_number, .. }) = row
                 && (is_pending || (attempt.is_live() && later_ids.contains(&attempt.id)))
@@ -152,6 +163,7 @@ fn check_former_batch(review: &Review, journal: &Journal, name: &str, rows: &Row
         others: &OtherPayments::load(journal, name, Some(1))?,
         stopped_batches: &[],
         is_derived: review.is_derived,
+        has_several_rows: review.rows.len() > 1,
         start_sequence: attempts.iter().map(|attempt| attempt.first_sequence).min(),
         order_sequence: None,
         other_mints: HashSet::new(),

@@ -1,6 +1,6 @@
 //! Everything that the sender has sent outside one batch, whichever signer, name or journal sent it.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
@@ -39,6 +39,8 @@ pub(super) struct OtherPayments<'a> {
     foreign_groups: HashMap<Vec<u8>, Vec<OtherPayment>>,
     sequences: OnceCell<HashMap<TransactionId, u64>>,
     signer_batch_names: OnceCell<HashMap<TransactionId, String>>,
+    /// The results of [`Self::is_single_payment`], by batch name.
+    single_payments: RefCell<HashMap<String, bool>>,
 }
 
 impl<'a> OtherPayments<'a> {
@@ -73,6 +75,7 @@ impl<'a> OtherPayments<'a> {
             foreign_groups,
             sequences: OnceCell::new(),
             signer_batch_names: OnceCell::new(),
+            single_payments: RefCell::default(),
         })
     }
 
@@ -106,6 +109,15 @@ impl<'a> OtherPayments<'a> {
             }
         }
         Ok(unattributed_receipts)
+    }
+
+    /// Returns whether the batch `name` has sent only one payment, which can have equal rows.
+    pub(super) fn is_single_payment(&self, name: &str) -> Result<bool, StorageError> {
+        let mut results = self.single_payments.borrow_mut();
+        if !results.contains_key(name) {
+            results.insert(name.into(), self.journal.has_single_action(name)?);
+        }
+        Ok(results[name])
     }
 
     /// Returns whether a file with `row_count` different rows, of which the batch `name` has `match_count`, is its copy.

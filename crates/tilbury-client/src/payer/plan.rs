@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tilbury_types::encode;
 
+use super::edits::RemovedRows;
 use super::journal::Attempt;
 use super::row::Row;
 use crate::guard::Guard;
@@ -21,7 +22,7 @@ pub(super) enum RowState {
         occurrence: usize,
         /// The index of the row's latest attempt, which is proven not to have paid.
         unpaid_attempt: Option<usize>,
-        /// The lowest [`Attempt::first_sequence`] of the row's attempts.
+        /// The lowest [`Attempt::first_sequence`] of the row's attempts, also before a correction.
         first_sequence: Option<u64>,
     },
 }
@@ -74,7 +75,11 @@ impl Plan {
                 duplicate_attempts.push(index);
             }
         }
-        let match_row = |group_index: usize| {
+        let mut has_row = vec![false; groups.len()];
+        row_groups.iter().for_each(|group_index| has_row[*group_index] = true);
+        let removed_attempts = attempts.iter().zip(&attempt_groups).filter(|(_, group_index)| !has_row[**group_index]);
+        let removed_rows = RemovedRows::new(removed_attempts.map(|(attempt, _)| attempt));
+        let match_row = |(row, group_index): (&Row, usize)| {
             let group = &mut groups[group_index];
             group.row_count += 1;
             if let Some(index) = group.live_attempts.get(group.row_count - 1) {
@@ -86,9 +91,10 @@ impl Plan {
             let occurrence = group.next_occurrence;
             group.next_occurrence += 1;
             let (unpaid_attempt, first_sequence) = unpaid_attempts.get(&(group_index, occurrence)).copied().unzip();
+            let first_sequence = first_sequence.into_iter().chain(removed_rows.find_first_sequence(&row.action)).min();
             RowState::Payable { occurrence, unpaid_attempt, first_sequence }
         };
-        let rows = row_groups.into_iter().map(match_row).collect();
+        let rows = rows.iter().zip(row_groups).map(match_row).collect();
         let mut orphaned_attempts: Vec<_> =
             groups.into_iter().flat_map(|group| group.live_attempts.into_iter().skip(group.row_count)).collect();
         orphaned_attempts.sort_unstable();
@@ -156,6 +162,6 @@ pub(super) struct PayableRow<'a> {
     pub(super) occurrence: usize,
     /// The row's latest attempt, which has not paid.
     pub(super) unpaid_attempt: Option<&'a Attempt>,
-    /// The lowest [`Attempt::first_sequence`] of the row's attempts.
+    /// The lowest [`Attempt::first_sequence`] of the row's attempts, also before a correction.
     pub(super) first_sequence: Option<u64>,
 }

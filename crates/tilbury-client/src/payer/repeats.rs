@@ -10,7 +10,7 @@
 //! | equals it | the payment's run stopped without a result |
 //! | resembles it | it followed the row's first attempt, so the user has probably retried under another name |
 //! | equals it | it followed the batch's first attempt, refusal or offline build |
-//! | resembles it, or has its invoice | it has no name, and followed such a refusal or build |
+//! | resembles it, or has its invoice | it followed such a refusal or build, and has no name or is a single payment beside a file |
 //! | equals it, but for one field at most | it is foreign, and the signer cannot test whether it belongs to the batch |
 //! | has its invoice, and its recipient or amount | it followed the row's first attempt, or the file is a corrected copy of its batch |
 //! | has its recipient and reference | the row pays a deposit, or pays a request and has its amount too |
@@ -35,6 +35,8 @@ pub(super) struct Comparison<'a> {
     pub(super) stopped_batches: &'a [BatchRecord],
     /// Whether the batch's name comes from a file's path.
     pub(super) is_derived: bool,
+    /// Whether the batch has more than one row.
+    pub(super) has_several_rows: bool,
     /// The lowest sequence number of an attempt that an earlier run of the batch made.
     pub(super) start_sequence: Option<u64>,
     /// The sequence number at which the batch was first refused, or built for offline signers.
@@ -84,14 +86,6 @@ pub(super) fn encode_resemblance(action: &Action) -> Vec<u8> {
     get_payment_key(action).map_or_else(|| encode(action), |key| encode(&key))
 }
 
-/// Returns the error for a row of a file that can be a copy of `payment`. One that `is_extended` must keep its name.
-fn report_copy(line_number: u64, payment: &OtherPayment, is_extended: bool) -> PayError {
-    match payment.batch.as_ref().filter(|batch| batch.is_named && !is_extended) {
-        Some(batch) => PayError::RepeatedRow { line_number, batch_name: batch.name.clone() },
-        None => PayError::PaidElsewhere { line_number, id: payment.id },
-    }
-}
-
 impl Comparison<'_> {
     /// Refuses `payable_rows`, which are among the batch's `rows`, if another payment can have paid one of them.
     pub(super) fn check_rows(&self, rows: &[Row], payable_rows: &[PayableRow]) -> Result<(), PayError> {
@@ -122,13 +116,13 @@ impl Comparison<'_> {
                 let Some(similar) = similar_rows.get(&key) else { continue };
                 let equal = equal_rows.get(&encode(&payment.action)).filter(|_| payment.is_live);
                 if payment.is_live && retry_error.is_none() {
-                    retry_error = self.detect_retry(&payment, similar, equal);
+                    retry_error = self.detect_retry(&payment, similar, equal)?;
                 }
                 if !self.can_be_original(&payment) {
                     continue;
                 }
                 if let Some(line_number) = equal.and_then(|group| group.payable_line_number) {
-                    return Err(report_copy(line_number, &payment, is_extended));
+                    return self.refuse_copy(rows, line_number, &payment, is_extended);
                 }
                 let overlap = overlaps.entry(payment.batch.as_ref().map(|batch| batch.name.clone())).or_default();
                 overlap.actions.entry(key).or_default().insert(encode(&payment.action));
@@ -148,7 +142,7 @@ impl Comparison<'_> {
             if self.others.is_similar_batch(batch_name.as_deref(), actions.len(), similar_rows.len(), is_extended)?
                 || self.others.is_similar_batch(batch_name.as_deref(), match_count, row_actions.len(), is_extended)?
             {
-                return Err(report_copy(line_number, &payment, is_extended));
+                return self.refuse_copy(rows, line_number, &payment, is_extended);
             }
         }
         retry_error.map_or(Ok(()), Err)?;
@@ -164,16 +158,57 @@ impl Comparison<'_> {
         Ok(())
     }
 
+    /// Fails because the file of `rows` can repeat `payment` at `line_number`. The error advises the name of that payment's
+    /// batch only if the file repeats nothing under it. One that `is_extended` would repeat its own rows.
+    fn refuse_copy(
+        &self,
+        rows: &[Row],
+        line_number: u64,
+        payment: &OtherPayment,
+        is_extended: bool,
+    ) -> Result<(), PayError> {
+        match &payment.batch {
+            Some(batch) if batch.is_named && !is_extended && self.can_continue_batch(&batch.name, rows)? => {
+                Err(PayError::RepeatedRow { line_number, batch_name: batch.name.clone() })
+            }
+            _ => Err(PayError::PaidElsewhere { line_number, id: payment.id }),
+        }
+    }
+
+    /// Returns whether no live payment outside the batch `name` resembles one of `rows` that this batch has never signed.
+    fn can_continue_batch(&self, name: &str, rows: &[Row]) -> Result<bool, PayError> {
+        let attempts = self.others.journal.load_attempts(name)?;
+        let signed_actions: HashSet<_> = attempts.iter().map(|attempt| encode(attempt.get_action())).collect();
+        let new_actions = rows.iter().map(|row| &row.action).filter(|it| !signed_actions.contains(&encode(*it)));
+        let (group_keys, resemblances): (BTreeSet<_>, HashSet<_>) =
+            new_actions.map(|action| (encode_group_key(action), encode_resemblance(action))).unzip();
+        let is_repeated = |payment: &OtherPayment| {
+            payment.is_live
+                && payment.batch.as_ref().is_none_or(|batch| batch.name != name)
+                && resemblances.contains(&encode_resemblance(&payment.action))
+        };
+        for group_key in group_keys {
+            if self.others.list_payments(&group_key)?.iter().any(is_repeated) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Returns the sequence number from which a payment can be a retry of `payable`.
     pub(super) fn get_retry_sequence(&self, payable: &PayableRow) -> Option<u64> {
         payable.first_sequence.into_iter().chain(self.start_sequence.filter(|_| self.has_unknown_rows)).min()
     }
 
     /// Returns whether `payment` can have replaced a row that was waiting for funds or signatures. Batches often wait
-    /// together, so one with a name replaces only equal rows. A foreign receipt can be a single payment.
-    pub(super) fn is_interim_payment(&self, payment: &OtherPayment) -> bool {
-        self.order_sequence.is_some_and(|sequence| payment.sequence >= sequence)
-            && !payment.batch.as_ref().is_some_and(BatchRecord::has_chosen_name)
+    /// together, so one with a name replaces only equal rows, unless it is a single payment beside a file. A foreign
+    /// receipt can be a single payment.
+    pub(super) fn is_interim_payment(&self, payment: &OtherPayment) -> Result<bool, PayError> {
+        if self.order_sequence.is_none_or(|sequence| payment.sequence < sequence) {
+            return Ok(false);
+        }
+        let Some(batch) = payment.batch.as_ref().filter(|batch| batch.has_chosen_name()) else { return Ok(true) };
+        Ok(self.has_several_rows && self.others.is_single_payment(&batch.name)?)
     }
 
     /// Returns whether the batch counts as a copy if it repeats `payment`.
@@ -186,25 +221,31 @@ impl Comparison<'_> {
     }
 
     /// Returns the error if the live `payment` stops one of the `similar` or `equal` rows under any batch name.
-    fn detect_retry(&self, payment: &OtherPayment, similar: &RowGroup, equal: Option<&RowGroup>) -> Option<PayError> {
+    fn detect_retry(
+        &self,
+        payment: &OtherPayment,
+        similar: &RowGroup,
+        equal: Option<&RowGroup>,
+    ) -> Result<Option<PayError>, PayError> {
         let id = payment.id;
         let is_other_obligation = equal.is_none()
             || self.other_mints.contains(&id)
             || payment.batch.as_ref().is_some_and(|it| is_obligation_name(&it.name));
         if is_obligation_name(self.others.batch_name) && is_other_obligation {
-            return None;
+            return Ok(None);
         }
         let is_unattributed =
             || self.unattributed_receipts.binary_search_by_key(&payment.sequence, |it| it.summary.sequence).is_ok();
         let is_stopped = |batch: &BatchRecord| self.stopped_batches.iter().any(|stopped| stopped.name == batch.name);
-        match (equal.and_then(|group| group.payable_line_number), &payment.batch) {
+        let is_interim = similar.payable_line_number.is_some() && self.is_interim_payment(payment)?;
+        Ok(match (equal.and_then(|group| group.payable_line_number), &payment.batch) {
             (Some(line_number), Some(batch)) if is_stopped(batch) && Guard::UnreportedPayment.is_enabled() => {
                 Some(PayError::UnreportedPayment { line_number, id, batch_name: batch.name.clone() })
             }
             (Some(line_number), None) if is_unattributed() => Some(PayError::UnrecognizedReceipt { line_number, id }),
             _ => (equal.into_iter().chain([similar]).find_map(|group| group.find_retried_row(payment)))
-                .or(similar.payable_line_number.filter(|_| self.is_interim_payment(payment)))
+                .or(similar.payable_line_number.filter(|_| is_interim))
                 .map(|line_number| PayError::PaidElsewhere { line_number, id }),
-        }
+        })
     }
 }

@@ -39,6 +39,8 @@ pub(super) struct Review<'a> {
     pub(super) rows: &'a [Row],
     /// Whether the batch's name comes from a file's path.
     pub(super) is_derived: bool,
+    /// Whether the journal had the batch before this run.
+    pub(super) is_rerun: bool,
     /// The indices of the attempts that this run has signed.
     pub(super) signed_attempts: HashSet<usize>,
 }
@@ -89,6 +91,7 @@ impl Review<'_> {
                 others: &others,
                 stopped_batches: &history.stopped_batches,
                 is_derived: self.is_derived,
+                has_several_rows: self.rows.len() > 1,
                 start_sequence,
                 order_sequence: self.find_order_sequence(attempts.iter().chain(&signer_attempts)),
                 other_mints: find_other_mints(self.sender, &others, self.rows, start_sequence.unwrap_or(u64::MAX)),
@@ -113,13 +116,18 @@ impl Review<'_> {
         config.pruned_deposits.filter(|_| !config.accepts_history_gap).map_or(Ok(()), |it| it.check_issuers(&others))
     }
 
-    /// Returns the sequence number at which the batch of `attempts` was first refused or built, if it has transfers.
-    fn find_order_sequence<'b>(&self, attempts: impl Iterator<Item = &'b Attempt>) -> Option<u64> {
-        let build_sequence = match &self.sender.signer {
+    /// Returns the sequence number at which the offline file that this run submits was built.
+    pub(super) fn get_build_sequence(&self) -> Option<u64> {
+        match &self.sender.signer {
             Signer::Offline(file) if !file.rows.is_empty() => Some(file.first_sequence),
             _ => None,
-        };
-        let sequences = attempts.filter(|it| it.is_start_marker()).map(|it| it.first_sequence).chain(build_sequence);
+        }
+    }
+
+    /// Returns the sequence number at which the batch of `attempts` was first refused or built, if it has transfers.
+    fn find_order_sequence<'b>(&self, attempts: impl Iterator<Item = &'b Attempt>) -> Option<u64> {
+        let sequences =
+            attempts.filter(|it| it.is_start_marker()).map(|it| it.first_sequence).chain(self.get_build_sequence());
         sequences.min().filter(|_| self.rows.iter().any(|row| get_transfer(&row.action).is_some()))
     }
 

@@ -64,7 +64,7 @@ pub(super) fn sign_chunk(
     let deadline_ms = start_time_ms + (config.validity / SIGNING_TIME_DIVISOR).as_millis() as u64;
     let first_sequence = match &sender.signer {
         Signer::Offline(file) => file.first_sequence.clamp(1, history.next_sequence),
-        _ => history.next_sequence,
+        _ => history.unused_sequence,
     };
     let own_round = signed_attempts.iter().next().map(|index| batch.get_attempts()[*index].round);
     let (round, mut attempts) = (own_round.unwrap_or_else(|| batch.get_next_round()), Vec::new());

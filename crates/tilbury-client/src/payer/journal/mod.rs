@@ -237,6 +237,13 @@ impl Journal {
         Ok(self.database.query_row(query, params![name, ResultCode::SUCCESS.0], |row| row.get(0))?)
     }
 
+    /// Returns whether all live attempts of the batch `name` have one action.
+    pub(super) fn has_single_action(&self, name: &str) -> Result<bool, StorageError> {
+        let query = "SELECT count(DISTINCT action_key) = 1 FROM batches JOIN attempts ON id = batch_id \
+                     WHERE name = ? AND (height IS NULL OR result_code = ?)";
+        Ok(self.database.query_row(query, params![name, ResultCode::SUCCESS.0], |row| row.get(0))?)
+    }
+
     fn read_attempt(&self, row: &rusqlite::Row) -> Result<Attempt, StorageError> {
         let (bytes, occurrence, round, first_sequence, height, code): (Vec<u8>, _, _, _, Option<u64>, Option<u16>) =
             row.try_into()?;

@@ -72,6 +72,12 @@ impl Journal {
         Ok(self.database.query_row("SELECT coalesce(max(sequence), 0) FROM receipts", [], |row| row.get(0))?)
     }
 
+    /// Returns the lowest sequence number from `first_sequence` on that has no stored receipt.
+    pub(in crate::payer) fn find_unused_sequence(&self, first_sequence: u64) -> Result<u64, StorageError> {
+        let end_sequence = first_sequence.max(self.read_last_sequence()? + 1);
+        Ok(self.list_missing_ranges(first_sequence..=end_sequence)?.first().map_or(end_sequence, |it| *it.start()))
+    }
+
     /// Returns the sequence numbers in `range` that have no stored receipt, in ascending order.
     pub(in crate::payer) fn list_missing_ranges(
         &self,

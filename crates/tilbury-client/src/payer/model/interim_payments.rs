@@ -1,4 +1,4 @@
-//! A row is paid otherwise while its batch waits for funds or signatures.
+//! A row is paid otherwise while its batch waits for funds, signatures or a correction.
 
 use tilbury_types::{Action, Amount, AssetId, GovernanceAction};
 
@@ -15,15 +15,20 @@ fn build_invoices() -> Vec<Action> {
     build_rows(&[(1, 100, "INV-1"), (2, 200, "INV-2"), (3, 300, "INV-3")])
 }
 
+/// Runs the batch `name` without a signer, which stores only its start marker.
+pub(super) fn refuse_batch(operator: &mut Operator, name: &str, actions: &[Action]) {
+    operator.senders[0].refusal = Some("a signer is absent".into());
+    assert_eq!(pay_batch(operator, name, actions), None);
+    operator.senders[0].refusal = None;
+}
+
 #[test]
 fn refused_batch_repeats_no_later_single_payment() {
     for (name, (row, is_refused)) in
         ["january", "payroll.csv"].into_iter().flat_map(|it| SINGLE_PAYMENTS.map(|row| (it, row)))
     {
         let mut operator = Operator::new(0);
-        operator.senders[0].refusal = Some("a signer is absent".into());
-        assert_eq!(pay_batch(&mut operator, name, &build_invoices()), None);
-        operator.senders[0].refusal = None;
+        refuse_batch(&mut operator, name, &build_invoices());
         operator.run_payer(&BatchName::Unnamed, &build_rows(&[row]), Faults::default()).unwrap();
         assert_eq!(pay_batch(&mut operator, name, &build_invoices()).is_none(), is_refused, "{name} {row:?}");
         assert_eq!(pay_batch(&mut operator, name, &build_invoices()[1..]), Some(vec![true; 2]));
@@ -73,9 +78,7 @@ fn files_that_are_signed_together_are_all_paid() {
 fn refused_extension_repeats_no_later_single_payment() {
     let mut operator = Operator::new(0);
     pay_batch(&mut operator, "january", &build_invoices()[1..]).unwrap();
-    operator.senders[0].refusal = Some("a signer is absent".into());
-    assert_eq!(pay_batch(&mut operator, "january", &build_invoices()), None);
-    operator.senders[0].refusal = None;
+    refuse_batch(&mut operator, "january", &build_invoices());
     operator.run_payer(&BatchName::Unnamed, &build_rows(&[(1, 100, "")]), Faults::default()).unwrap();
     assert_eq!(pay_batch(&mut operator, "january", &build_invoices()), None);
 }
@@ -101,12 +104,77 @@ fn waiting_batch_repeats_no_payment_of_another_journal() {
 }
 
 #[test]
+fn waiting_file_repeats_no_named_single_payment() {
+    for (row, is_refused) in SINGLE_PAYMENTS.into_iter().chain([((9, 100, "INV-1"), true)]) {
+        let mut operator = Operator::new(0);
+        refuse_batch(&mut operator, "january", &build_invoices());
+        pay_batch(&mut operator, "urgent", &build_rows(&[row])).unwrap();
+        assert_eq!(pay_batch(&mut operator, "january", &build_invoices()).is_none(), is_refused, "{row:?}");
+    }
+}
+
+#[test]
+fn waiting_file_is_paid_after_another_named_file_with_its_recipients_and_amounts() {
+    let mut operator = Operator::new(0);
+    refuse_batch(&mut operator, "january", &build_invoices());
+    pay_batch(&mut operator, "bonus", &build_rows(&[(1, 100, "bonus"), (2, 200, "bonus")])).unwrap();
+    assert_eq!(pay_batch(&mut operator, "january", &build_invoices()), Some(vec![true; 3]));
+}
+
+#[test]
+fn waiting_batch_repeats_no_single_payment_through_a_lagging_gateway() {
+    for name in [BatchName::Unnamed, to_batch_name("urgent")] {
+        let mut operator = Operator::new(0);
+        pay_batch(&mut operator, "rent", &build_rows(&[(7, 1, "")])).unwrap();
+        refuse_batch(&mut operator, "january", &build_invoices());
+        operator.run_payer(&name, &build_invoices()[..1], Faults { lag_block_count: 8, ..Faults::default() }).unwrap();
+        assert_eq!(pay_batch(&mut operator, "january", &build_invoices()), None, "{name:?}");
+    }
+}
+
+#[test]
+fn corrected_row_repeats_no_payment_since_its_failure() {
+    let cases = [
+        ((9, 100, "INV-1"), (9, 100, ""), true),
+        ((1, 90, "INV-1"), (1, 90, ""), true),
+        ((1, 90, "INV-1"), (1, 100, "INV-1"), true),
+        ((1, 100, "INV-01"), (1, 100, "INV-1"), true),
+        // This row is no edit of the failed one.
+        ((7, 50, "February"), (7, 50, "January"), false),
+    ];
+    for (corrected_row, payment, is_refused) in cases {
+        let (mut operator, mut actions) = (Operator::new(0), build_invoices());
+        operator.ledger.failure_probability = 1.0;
+        assert_eq!(pay_batch(&mut operator, "january", &actions), Some(vec![false; 3]));
+        operator.ledger.failure_probability = 0.0;
+        operator.run_payer(&BatchName::Unnamed, &build_rows(&[payment]), Faults::default()).unwrap();
+        actions.splice(..1, build_rows(&[corrected_row]));
+        let results = pay_batch(&mut operator, "january", &actions);
+        assert_eq!(results, (!is_refused).then(|| vec![true; 3]), "{corrected_row:?} {payment:?}");
+    }
+}
+
+/// Before its last run, this has the journal and the receipts of `known_issue_old_refusal_stops_an_appended_row`.
+#[test]
+fn restored_row_repeats_no_single_payment_since_its_refusal() {
+    let (mut operator, actions) = (Operator::new(0), [build_invoices(), build_rows(&[(7, 50, "February")])].concat());
+    refuse_batch(&mut operator, "expenses", &actions);
+    pay_batch(&mut operator, "expenses", &build_invoices()).unwrap();
+    operator.run_payer(&BatchName::Unnamed, &build_rows(&[(7, 50, "January")]), Faults::default()).unwrap();
+    assert_eq!(pay_batch(&mut operator, "expenses", &actions), None);
+    // The option that the error advises pays only that row.
+    operator.senders[0].config.allows_repeats = true;
+    assert_eq!(
+        (pay_batch(&mut operator, "expenses", &actions), operator.ledger.receipts.len()),
+        (Some(vec![true; 4]), 5)
+    );
+}
+
+#[test]
 #[should_panic(expected = "known issue: an old start marker refuses a new row")]
 fn known_issue_old_refusal_stops_an_appended_row() {
     let (mut operator, mut actions) = (Operator::new(0), build_invoices());
-    operator.senders[0].refusal = Some("a signer is absent".into());
-    assert_eq!(pay_batch(&mut operator, "expenses", &actions), None);
-    operator.senders[0].refusal = None;
+    refuse_batch(&mut operator, "expenses", &actions);
     pay_batch(&mut operator, "expenses", &actions).unwrap();
     operator.run_payer(&BatchName::Unnamed, &build_rows(&[(7, 50, "January")]), Faults::default()).unwrap();
     actions.extend(build_rows(&[(7, 50, "February")]));

@@ -115,6 +115,13 @@ impl Ledger {
         self.receipts.push((FinalReceipt { receipt, height: Height(height), timestamp_ms }, body.salt));
     }
 
+    /// Returns the IDs of the transactions that are in flight, or in the last `block_count` blocks.
+    pub(super) fn list_recent_ids(&self, block_count: u64) -> HashSet<TransactionId> {
+        let receipts = self.receipts.iter().filter(|(entry, _)| self.height - entry.height.0 < block_count);
+        let in_flight_ids = self.in_flight.iter().map(|(_, transaction)| transaction.body.compute_id(&CHAIN_ID));
+        in_flight_ids.chain(receipts.map(|(entry, _)| entry.receipt.id)).collect()
+    }
+
     /// Returns the IDs of the sender's successful transactions.
     pub(super) fn list_successful_ids(&self) -> HashSet<TransactionId> {
         let receipts = self.receipts.iter().map(|(entry, _)| &entry.receipt);

@@ -2,6 +2,7 @@
 //!
 //! `PAYER_SEED_COUNT` selects another number of seeds.
 
+mod advice;
 mod cases;
 mod forks;
 mod interim_payments;

@@ -27,6 +27,8 @@ pub(super) struct Reports {
     pub(super) signing_months: HashMap<TransactionId, u8>,
     /// The transactions that a run has reported as not paid.
     unpaid_ids: HashSet<TransactionId>,
+    /// The pairs of transactions of one row that a known issue lets succeed both. Each counts as one payment.
+    pub(super) exempt_pairs: Vec<(TransactionId, TransactionId)>,
     /// Number of runs that have reported a fate as pruned.
     pub(super) pruning_report_count: usize,
     pub(super) log: Vec<String>,
@@ -91,13 +93,21 @@ impl Ledger {
 
     /// Checks that nothing is paid twice, and that nothing is paid which was reported as not paid.
     pub(super) fn check_payments(&self) -> Result<(), String> {
-        let mut counts = HashMap::<_, usize>::new();
+        let (mut counts, successful_ids) = (HashMap::<_, usize>::new(), self.list_successful_ids());
         for receipt in self.receipts.iter().map(|(entry, _)| &entry.receipt) {
             if receipt.code != ResultCode::SUCCESS {
                 continue;
             }
             if self.reports.unpaid_ids.contains(&receipt.id) {
                 return Err(format!("{} is reported as not paid, and has succeeded", receipt.id));
+            }
+            if self
+                .reports
+                .exempt_pairs
+                .iter()
+                .any(|(id, other_id)| *id == receipt.id && successful_ids.contains(other_id))
+            {
+                continue;
             }
             let recipient_index = receipt.get_payment().map_or(0, |(transfer, _)| transfer.recipient.0[0]);
             let (month, row_count) = (

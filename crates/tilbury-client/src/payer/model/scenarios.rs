@@ -194,22 +194,14 @@ impl Operator {
         Some(file)
     }
 
-    fn run_signers(&mut self, name: &str) -> Result<(), String> {
+    fn run_signers(&mut self, batch_name: &str) -> Result<(), String> {
         let (mut actions, has_edits) = (self.build_monthly_payroll("salary"), self.draw_event(0.3));
         if self.draw_event(0.4) {
-            self.pay_with_secret_salts(name, &actions);
+            self.pay_with_secret_salts(batch_name, &actions);
         }
-        let name = BatchName::Explicit(name.into());
-        // Whether this journal, and whether another, can have rows in flight: of the key file, and of the other signers.
-        let (mut is_in_flight, mut is_hidden) = ([false; 2], [false; 2]);
+        let name = BatchName::Explicit(batch_name.into());
         for _ in 0..RUN_COUNT_PER_MONTH {
             let signer_index = self.ledger.random.random_range(0..3usize);
-            // See `known_issue_two_kinds_of_signer_pay_a_row_in_flight`.
-            if is_hidden[1 - signer_index.min(1)] {
-                self.ledger.append_blocks(QUIET_BLOCK_COUNT);
-                (is_in_flight, is_hidden) = Default::default();
-            }
-            is_in_flight[signer_index.min(1)] = true;
             if has_edits {
                 actions = self.draw_corrected_payroll("salary");
             }
@@ -222,11 +214,31 @@ impl Operator {
             };
             // A lost offline transaction stays open for hours, so each run needs a timeout.
             let faults = self.draw_faults();
-            self.run_payer(&name, &actions, Faults { update_limit: faults.update_limit.or(Some(30)), ..faults })?;
+            self.run_signer(batch_name, &actions, Faults { update_limit: faults.update_limit.or(Some(30)), ..faults })?;
             self.senders[0].signer = get_key().into();
-            if self.draw_accidents(!has_edits) {
-                is_hidden = is_in_flight;
-            }
+            self.draw_accidents(!has_edits);
+        }
+        Ok(())
+    }
+
+    /// Runs the batch `name`, and records each instance of `known_issue_two_kinds_of_signer_pay_a_row_in_flight`: the run
+    /// sends a row whose transaction with the other kind's salt neither its journal nor its gateway shows.
+    fn run_signer(&mut self, name: &str, actions: &[Action], faults: Faults) -> Result<(), String> {
+        let (hidden_ids, earlier_ids) =
+            (self.ledger.list_recent_ids(faults.lag_block_count), self.ledger.list_recent_ids(u64::MAX));
+        let known_attempts = self.senders[0].journal.load_attempts(name).unwrap();
+        self.run_payer(&BatchName::Explicit(name.into()), actions, faults)?;
+        let sent_ids = &self.ledger.list_recent_ids(u64::MAX) - &earlier_ids;
+        let mut sent_attempts = self.senders[0].journal.load_attempts(name).unwrap();
+        sent_attempts.retain(|attempt| sent_ids.contains(&attempt.id));
+        let hidden_attempts = (self.senders.iter().flat_map(|sender| sender.journal.load_attempts(name).unwrap()))
+            .filter(|it| hidden_ids.contains(&it.id) && known_attempts.iter().all(|known| known.id != it.id));
+        for hidden in hidden_attempts {
+            let repetitions = sent_attempts.iter().filter(|sent| {
+                (sent.get_action(), sent.occurrence) == (hidden.get_action(), hidden.occurrence)
+                    && sent.transaction.body.salt != hidden.transaction.body.salt
+            });
+            self.ledger.reports.exempt_pairs.extend(repetitions.map(|it| (it.id.min(hidden.id), it.id.max(hidden.id))));
         }
         Ok(())
     }

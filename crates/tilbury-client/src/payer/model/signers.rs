@@ -6,10 +6,11 @@ use rand::RngExt;
 use rayon::prelude::*;
 
 use super::cases::{build_rows, create_slow_operator, pay_batch, to_batch_name};
+use super::interim_payments::refuse_batch;
 use super::ledger::{CHAIN_ID, Faults, Ledger};
 use super::operator::{Operator, QUIET_BLOCK_COUNT, build_payroll, create_sender, get_key};
 use crate::payer::sender::Sender;
-use crate::payer::{Journal, Signer};
+use crate::payer::{BatchName, Journal, Signer};
 
 fn create_token_sender() -> Sender {
     create_slow_operator(0).senders.remove(0)
@@ -21,7 +22,7 @@ fn switch_to_token(operator: &mut Operator) {
     operator.senders[0].journal.other_chains.push(key_sender.journal);
 }
 
-/// Unlike the scenario `ChangeSigner`, no run waits for the rows that another kind of signer has in flight.
+/// Unlike the scenario `ChangeSigner`, it exempts no row that another kind of signer has in flight.
 #[test]
 fn signers_with_any_journals_pay_no_row_twice() {
     (0..300).into_par_iter().for_each(|seed| {
@@ -85,6 +86,31 @@ fn token_repeats_no_retry_or_unreported_payment_of_the_key_file() {
         operator.run_payer(&to_batch_name("other"), &actions, faults).unwrap();
         switch_to_token(&mut operator);
         assert_eq!(pay_batch(&mut operator, "january", &actions), None);
+    }
+}
+
+#[test]
+fn token_repeats_no_payment_that_the_key_file_has_in_flight_under_another_name() {
+    for (reference, is_waiting, is_refused) in [("a", false, true), ("", true, true), ("", false, false)] {
+        let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 100, "a"), (2, 200, "b")]));
+        if is_waiting {
+            refuse_batch(&mut operator, "january", &actions);
+        }
+        let faults = Faults { update_limit: Some(0), ..Faults::default() };
+        operator.run_payer(&BatchName::Unnamed, &build_rows(&[(1, 100, reference)]), faults).unwrap();
+        switch_to_token(&mut operator);
+        assert_eq!(pay_batch(&mut operator, "january", &actions).is_none(), is_refused, "{reference:?} {is_waiting}");
+    }
+}
+
+#[test]
+fn token_repeats_a_single_payment_only_if_it_is_not_in_flight() {
+    for (update_limit, expected_results) in [(Some(0), None), (None, Some(vec![true]))] {
+        let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 100, "a")]));
+        operator.run_payer(&BatchName::Unnamed, &actions, Faults { update_limit, ..Faults::default() }).unwrap();
+        switch_to_token(&mut operator);
+        let faults = Faults { lag_block_count: 8, ..Faults::default() };
+        assert_eq!(operator.run_payer(&BatchName::Unnamed, &actions, faults), Ok(expected_results));
     }
 }
 

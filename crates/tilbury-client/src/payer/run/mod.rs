@@ -98,12 +98,14 @@ impl<'a> Run<'a> {
             },
         };
         let is_derived = matches!(batch_name, BatchName::Derived(_));
+        let batch = Batch::load(journal, record)?;
+        let is_rerun = !batch.get_attempts().is_empty();
         Ok(Self {
             sender,
             rows,
-            signer: BatchSigner::new(&sender.chain_id, &sender.signer, &record.name),
-            batch: Batch::load(journal, record)?,
-            review: Review { sender, rows, is_derived, signed_attempts: HashSet::new() },
+            signer: BatchSigner::new(&sender.chain_id, &sender.signer, &batch.get_record().name),
+            batch,
+            review: Review { sender, rows, is_derived, is_rerun, signed_attempts: HashSet::new() },
             tested_sequences: HashSet::new(),
             originals: Originals::new(),
             is_fork_checked: false,

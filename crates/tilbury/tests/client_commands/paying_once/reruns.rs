@@ -52,6 +52,20 @@ fn payment_whose_result_was_not_printed_is_continued() {
 }
 
 #[test]
+fn extended_file_that_repeats_an_unprinted_payment_keeps_its_name() {
+    let (sender, file) = (Sender::create(), "--file payroll.csv --batch january");
+    sender.write_payroll("payroll.csv", &[("1.00", "a")]);
+    sender.run_transfer(file);
+    let command = sender.format_transfer_through(&sender.get_gateway_url(), "--to TO --amount 5 --reference b");
+    let full_disk = File::options().write(true).open("/dev/full").unwrap();
+    assert_eq!(sender.workspace.build_command(&command).stdout(full_disk).output().unwrap().status.code(), Some(1));
+    sender.write_payroll("payroll.csv", &[("1.00", "a"), ("5.00", "b")]);
+    sender.assert_refused(file, "run that batch's own command again");
+    assert_eq!(sender.run_transfer(&format!("{file} --allow-repeat"))["paid_earlier_count"], 1);
+    assert_eq!(sender.fetch_balance(), "11.00");
+}
+
+#[test]
 fn rerun_of_an_interrupted_repetition_repeats_nothing() {
     let (sender, repetition) = (Sender::create(), "--to TO --amount 5 --allow-repeat");
     drop(sender.start_blind_transfer(repetition, "5.00"));

@@ -1,0 +1,14 @@
+# A corrected row repeated its single payment
+
+**Found by.** A model reviewer of the payer, and then shown on a cluster.
+
+**How it showed.** A row with a wrong amount failed. The right amount was paid singly, without the reference, and the row was corrected too. The
+rerun for the other failed rows paid it again, with exit code 0. Without the correction, a row that matches a later payment was refused.
+
+**Cause.** A row is identified by its action, so a corrected row had no attempt, and counted as appended. Only an equal payment stops such a row.
+
+**Fix.** A row takes the start of each unpaid attempt that the file no longer has, if they differ in one field (`RemovedRows`).
+
+**Cost.** A corrected row needs `--allow-repeat` wherever a failed one does. So can a later row that differs from the removed one in one field.
+
+**Test.** `corrected_row_repeats_no_payment_since_its_failure`.

@@ -1,0 +1,17 @@
+# A waiting file repeated a single payment that had a name
+
+**Found by.** A model reviewer of the payer, and then shown on a cluster.
+
+**How it showed.** A file was refused for funds. One row was paid with `transfer --to ... --batch urgent`, without its reference. The rerun paid
+it again, with exit code 0. After the same payment without `--batch`, the rerun was refused.
+
+**Cause.** [The comparison for waiting batches](waiting-batch-repeated-interim-payment.md) exempted every named batch, because files often wait together.
+
+**Fix.** Beside a batch of several rows, a named batch of one payment counts like one without a name.
+
+**Cost.** Such a payment to anyone, with the amount and reference of a waiting row, makes the file need `--allow-repeat`.
+
+**Rejected fixes.** Dropping the exemption would refuse a script that pays equal amounts under one idempotency key each, after any refusal for funds.
+So between two named files, or two named single payments, only equal rows count.
+
+**Test.** `waiting_file_repeats_no_named_single_payment`, `waiting_file_is_paid_after_another_named_file_with_its_recipients_and_amounts`.
