@@ -1,6 +1,6 @@
 # A corrected row repeated its single payment
 
-**Found by.** A model reviewer of the payer, and then shown on a cluster.
+**Found by.** A model tester and a model reviewer of the payer, independently. Version 0.2.0 has it too.
 
 **How it showed.** A row with a wrong amount failed. The right amount was paid singly, without the reference, and the row was corrected too. The
 rerun for the other failed rows paid it again, with exit code 0. Without the correction, a row that matches a later payment was refused.

@@ -65,6 +65,9 @@ pub use transaction_file::{FileRow, TransactionFile, TransactionFileError};
 use crate::payment_file::PaymentRow;
 use crate::{ClientError, GatewayPool};
 
+const UNRECOGNIZED_ROWS_WARNING: &str = "rows that the file marks as sent have no transaction that this journal recognizes, \
+    and may be paid. For their results, submit the file with the --journal that sent them";
+
 /// Pays from one account, and proves the fate of each payment.
 pub struct Payer {
     sender: Sender,
@@ -247,6 +250,9 @@ impl Payer {
             Err(error) => Err(error),
             Ok(()) => {
                 self.check_conflict()?;
+                if results.iter().any(|row| row.id.is_none() && row.is_from_earlier_run) {
+                    report_progress(Progress::Warning(UNRECOGNIZED_ROWS_WARNING.into()));
+                }
                 self.finished_batch = run.into_finished_batch();
                 if !self.sender.config.defers_report {
                     self.mark_reported()?;

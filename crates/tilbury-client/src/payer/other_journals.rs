@@ -40,7 +40,7 @@ pub(super) fn check_other_journals(
         }
         let rows = build_row_map(payable_rows);
         check_former_payments(review, journal, others, &rows)?;
-        check_former_batch(review, journal, others.batch_name, &rows)
+        check_former_batch(review, journal, others, &rows)
     })
 }
 
@@ -147,8 +147,15 @@ pub(super) fn list_former_results(sender: &Sender, name: &str, action: &Action) 
     Ok(results)
 }
 
-/// Refuses one of `rows` that the batch `name` has paid on the chain of `journal`, or that a run there would refuse.
-fn check_former_batch(review: &Review, journal: &Journal, name: &str, rows: &RowMap) -> Result<(), PayError> {
+/// Refuses one of `rows` that their batch has paid on the chain of `journal`, that a run there would refuse, or that was
+/// due there and that one of `others` can have paid since.
+fn check_former_batch(
+    review: &Review,
+    journal: &Journal,
+    others: &OtherPayments,
+    rows: &RowMap,
+) -> Result<(), PayError> {
+    let name = others.batch_name;
     let attempts = load_former_attempts(review.sender, journal, name, review.rows)?;
     let plan = Plan::new(review.rows, &attempts);
     let mut unpaid_rows = plan.list_payable_rows(review.rows, &attempts);
@@ -169,6 +176,21 @@ fn check_former_batch(review: &Review, journal: &Journal, name: &str, rows: &Row
         other_mints: HashSet::new(),
         has_unknown_rows: true,
         unattributed_receipts: Vec::new(),
+    };
+    comparison.check_rows(review.rows, &unpaid_rows)?;
+    unpaid_rows.retain(|payable| get_transfer(&payable.row.action).is_some());
+    if attempts.is_empty() || unpaid_rows.is_empty() {
+        return Ok(());
+    }
+    // Every payment of this chain follows those attempts.
+    unpaid_rows.iter_mut().for_each(|payable| payable.first_sequence = payable.first_sequence.and(Some(0)));
+    let comparison = Comparison {
+        others,
+        is_derived: false,
+        start_sequence: Some(0),
+        order_sequence: attempts.iter().any(Attempt::is_start_marker).then_some(0),
+        has_unknown_rows: journal.find_batch(Some(name))?.is_none_or(|it| it.is_adopted || !it.is_reported),
+        ..comparison
     };
     comparison.check_rows(review.rows, &unpaid_rows)
 }

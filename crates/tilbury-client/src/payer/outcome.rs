@@ -43,7 +43,8 @@ impl Fate {
 /// The state of one row after a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowResult {
-    /// The row's latest transaction, or `None` if the run ended before it signed one.
+    /// The row's latest transaction, or `None` if the run ended before it signed one, or cannot find that of an
+    /// earlier run.
     pub id: Option<TransactionId>,
     /// That transaction's fate, or `None` if it is not proven yet.
     pub fate: Option<Fate>,
@@ -55,7 +56,7 @@ impl RowResult {
     /// Returns `paid`, `failed`, `never_executed`, `unknown` or `not_sent`.
     pub fn get_status(&self) -> &'static str {
         match (self.id, self.fate) {
-            (None, _) => "not_sent",
+            (None, _) if !self.is_from_earlier_run => "not_sent",
             (_, None) => "unknown",
             (_, Some(Fate::NeverExecuted { .. })) => "never_executed",
             (_, Some(fate)) if fate.is_paid() => "paid",

@@ -1,11 +1,14 @@
 //! A row is paid otherwise while its batch waits for funds, signatures or a correction.
 
-use tilbury_types::{Action, Amount, AssetId, GovernanceAction};
+use futures_util::FutureExt;
+use tilbury_types::{Action, Amount, AssetId, ChainId, GovernanceAction};
 
 use super::cases::{build_request, build_rows, pay_batch, to_batch_name};
-use super::ledger::Faults;
+use super::ledger::{Connection, Faults};
 use super::operator::Operator;
-use crate::payer::{BatchName, Signer};
+use super::process::number_rows;
+use crate::payer::run::Run;
+use crate::payer::{BatchName, Journal, Signer};
 
 /// Single payments, each with whether it can be the first row of [`build_invoices`].
 const SINGLE_PAYMENTS: [((u8, u64, &str), bool); 4] =
@@ -151,6 +154,30 @@ fn corrected_row_repeats_no_payment_since_its_failure() {
         actions.splice(..1, build_rows(&[corrected_row]));
         let results = pay_batch(&mut operator, "january", &actions);
         assert_eq!(results, (!is_refused).then(|| vec![true; 3]), "{corrected_row:?} {payment:?}");
+    }
+}
+
+#[test]
+fn unpaid_row_of_a_former_chain_repeats_no_payment_of_this_one() {
+    for (has_failed, (row, is_refused)) in [false, true].into_iter().flat_map(|it| SINGLE_PAYMENTS.map(|row| (it, row)))
+    {
+        let (mut former_operator, mut operator) = (Operator::new(0), Operator::new(0));
+        former_operator.ledger.failure_probability = 1.0;
+        match has_failed {
+            true => drop(pay_batch(&mut former_operator, "january", &build_invoices()).unwrap()),
+            false => refuse_batch(&mut former_operator, "january", &build_invoices()),
+        }
+        operator.run_payer(&BatchName::Unnamed, &build_rows(&[row]), Faults::default()).unwrap();
+        operator.senders[0].chain_id = ChainId([8; 32]);
+        operator.senders[0].journal = Journal::open_in_memory(&ChainId([8; 32])).unwrap();
+        operator.senders[0].journal.other_chains.push(former_operator.senders.remove(0).journal);
+        for (name, is_refused) in [("january", is_refused), ("february", false)] {
+            let rows = number_rows(&build_invoices());
+            let mut run = Run::start(&operator.senders[0], &to_batch_name(name), &rows).unwrap();
+            let mut connection = Connection::new(&mut operator.ledger, Faults::default(), None);
+            let result = run.check_rows(&mut connection).now_or_never().unwrap();
+            assert_eq!(result.is_err(), is_refused, "{name} {has_failed} {row:?}: {result:?}");
+        }
     }
 }
 

@@ -114,6 +114,21 @@ fn token_repeats_a_single_payment_only_if_it_is_not_in_flight() {
     }
 }
 
+#[test]
+fn offline_file_reports_the_rows_of_the_key_file_as_unknown_without_its_journal() {
+    let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 100, "a"), (2, 200, "b"), (4, 400, "c")]));
+    // Every signer recognizes this failed transfer, but not the key file's retry.
+    (operator.senders[0].signer, operator.ledger.failure_probability) = (create_token_sender().signer, 1.0);
+    pay_batch(&mut operator, "january", &actions[..1]).unwrap();
+    (operator.senders[0].signer, operator.ledger.failure_probability) = (get_key().into(), 0.0);
+    pay_batch(&mut operator, "january", &actions[..2]).unwrap();
+    let file = operator.build_signed_file(&to_batch_name("january"), &actions).unwrap();
+    operator.senders[0] = Sender { signer: Signer::Offline(file), ..create_token_sender() };
+    pay_batch(&mut operator, "january", &actions);
+    let report = operator.ledger.reports.log.last().unwrap();
+    assert!(report.ends_with(r#"Ok(["unknown", "unknown", "paid"])"#), "{report}");
+}
+
 /// Opens the journal in the directory `name` below `root`, which reads those in the directory `other_name`.
 fn open_linked_journal(root: &Path, name: &str, other_name: &str) -> Journal {
     let address = get_key().get_address();

@@ -7,6 +7,8 @@ mod checks;
 
 use std::collections::HashSet;
 
+use tilbury_types::encode;
+
 use super::adoption::{find_own_receipts, take_signer_receipts};
 use super::batch::Batch;
 use super::chain::Chain;
@@ -24,6 +26,7 @@ use super::refund_lock::{BURN_INDEX, LOCK_INDEX, has_refund_lock};
 use super::review::{Review, check_keys};
 use super::row::{BatchName, Row};
 use super::sender::Sender;
+use super::signer::Signer;
 use super::signing::{check_salt_lifetime, list_signable_rows, sign_chunk};
 use super::transaction_file::{FileRow, TransactionFile};
 use crate::guard::Guard;
@@ -237,14 +240,28 @@ impl<'a> Run<'a> {
 
     /// Returns the state of each row. A redemption has that of its burn, or of the refund lock which keeps it from burning.
     pub(super) fn list_results(&self) -> Vec<RowResult> {
-        let to_result = |state| match state {
+        let file_rows = if let Signer::Offline(file) = &self.sender.signer { &file.rows[..] } else { &[] };
+        let sent_actions: HashSet<_> =
+            file_rows.iter().filter(|it| it.is_sent).map(|it| encode(&it.body.action)).collect();
+        // The offline file was built with a live attempt of the row, which only another signer may recognize.
+        let is_sent_elsewhere = |row: &Row, unpaid_attempt: Option<usize>| {
+            let precedes_build =
+                |it: &Attempt| it.is_adopted() && Some(it.first_sequence) < self.review.get_build_sequence();
+            !sent_actions.is_empty()
+                && sent_actions.contains(&encode(&row.action))
+                && unpaid_attempt.is_none_or(|index| precedes_build(&self.batch.get_attempts()[index]))
+        };
+        let to_result = |(row, state)| match state {
+            RowState::Payable { unpaid_attempt, .. } if is_sent_elsewhere(row, unpaid_attempt) => {
+                RowResult { id: None, fate: None, is_from_earlier_run: true }
+            }
             RowState::Live(index) | RowState::Payable { unpaid_attempt: Some(index), .. } => {
                 let Attempt { id, fate, .. } = self.batch.get_attempts()[index];
                 RowResult { id: Some(id), fate, is_from_earlier_run: !self.review.signed_attempts.contains(&index) }
             }
             RowState::Payable { .. } => RowResult { id: None, fate: None, is_from_earlier_run: false },
         };
-        let results: Vec<_> = self.create_plan().rows.into_iter().map(to_result).collect();
+        let results: Vec<_> = self.rows.iter().zip(self.create_plan().rows).map(to_result).collect();
         if !self.has_refund_lock() {
             return results;
         }

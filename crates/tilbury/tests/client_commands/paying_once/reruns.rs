@@ -122,8 +122,11 @@ fn signer_does_not_repeat_the_pending_row_of_another_on_its_machine() {
     let payment = format!("--to {} --amount 5 --batch", sender.recipient);
     let build = format!("transfer {} --account {} --asset USD", format_chain(&sender), sender.address);
     submit_lost_payment(&sender, "");
-    sender.assert_refused(&format!("{payment} january"), "has sent without a result");
-    sender.run_transfer(&format!("{payment} february"));
+    for name in ["january", "retry"] {
+        sender.assert_refused(&format!("{payment} {name}"), "has sent without a result");
+    }
+    sender.run_transfer(&format!("{payment} february --reference february"));
+    sender.run_transfer(&format!("{payment} retry --allow-repeat"));
 
     let payment = format!("--to {} --amount 7 --reference a --batch march", sender.recipient);
     workspace.run_failing_command(

@@ -1,0 +1,15 @@
+# An unpaid row of the old chain was paid twice on the new one
+
+**Found by.** A model tester of the payer.
+
+**How it showed.** A row of a named file failed. On the chain from the exported state, an equal single payment paid it. The file's rerun paid it
+again with exit code 0, although the old journal was beside the new one.
+
+**Cause.** The old journal's attempts were compared only with the old chain's payments, and the new journal had no attempt to date the batch.
+
+**Fix.** The rows are also compared with the new chain's payments, all of which count as later than an attempt, refusal or build on the old one.
+
+**Cost.** A client cannot tell which chain came first. So a batch that was tried on a test chain, with the same key file and name, needs
+`--allow-repeat` if any payment of this chain matches it.
+
+**Test.** `unpaid_row_of_a_former_chain_repeats_no_payment_of_this_one`.
