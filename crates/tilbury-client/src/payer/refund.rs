@@ -10,7 +10,7 @@ use super::chain::Chain;
 use super::error::{PayError, RefundProblem};
 use super::identity::BatchSigner;
 use super::journal::Attempt;
-use super::other_payments::{OtherPayments, encode_group_key};
+use super::other_payments::{OtherPayment, OtherPayments, encode_group_key};
 use super::plan::PayableRow;
 use super::refund_lock::build_refund_lock;
 use super::row::{describe_amount, format_redemption_name, get_redeemed_id, get_refunded_id, get_transfer};
@@ -25,6 +25,19 @@ pub(super) type Originals = HashMap<TransactionId, Receipt>;
 fn iterate_refunds<'a>(payable_rows: &[PayableRow<'a>]) -> impl Iterator<Item = (u64, TransactionId, &'a Transfer)> {
     (payable_rows.iter().map(|payable| payable.row))
         .filter_map(|row| Some((row.line_number, get_refunded_id(&row.action)?, get_transfer(&row.action)?)))
+}
+
+/// Fails with `error`, which names `payment` as its cause. If that can still expire, the error says so, because the user
+/// would otherwise consider the original settled.
+fn refuse_row(others: &OtherPayments<'_>, payment: Option<&OtherPayment>, error: PayError) -> Result<(), PayError> {
+    if let Some(OtherPayment { id, batch: Some(batch), .. }) = payment
+        && others.journal.load_attempts(&batch.name)?.iter().any(|attempt| attempt.id == *id && attempt.fate.is_none())
+    {
+        return Err(PayError::Refused(format!(
+            "{error}, if that succeeds. It has no proven result yet, and can expire instead: run this command again after its expiry"
+        )));
+    }
+    Err(error)
 }
 
 /// Refuses a second refund of one payment among `payable_rows`. `own_attempts` are those of their batch.
@@ -43,14 +56,17 @@ pub(super) fn check_repeated_refunds(
         .iter()
         .filter(|it| it.is_live() && !checked_ids.contains(&it.id))
         .for_each(|it| record_payment(it.id, it.get_action()));
+    let mut live_payments = Vec::new();
     for recipient in recipients {
-        let payments = others.list_payments(&recipient.0)?;
-        payments.iter().filter(|it| it.is_live).for_each(|it| record_payment(it.id, &it.action));
+        live_payments.extend(others.list_payments(&recipient.0)?.into_iter().filter(|it| it.is_live));
     }
+    live_payments.iter().for_each(|it| record_payment(it.id, &it.action));
     for (line_number, original_id, _) in iterate_refunds(payable_rows) {
         let repetition = problems.insert(original_id, RefundProblem::RepeatedInInput(line_number));
         if let Some(problem) = repetition.filter(|_| Guard::SingleRefund.is_enabled()) {
-            return Err(PayError::InvalidRefund { line_number, original_id, problem });
+            let payment =
+                live_payments.iter().find(|it| matches!(problem, RefundProblem::AlreadyRefunded(id) if id == it.id));
+            return refuse_row(others, payment, PayError::InvalidRefund { line_number, original_id, problem });
         }
     }
     Ok(())
@@ -77,7 +93,11 @@ pub(super) fn check_redemptions(
         let payments = others.list_payments(&originals[&original_id].sender.0)?;
         if let Some(refund) = payments.iter().find(|it| it.is_live && get_refunded_id(&it.action) == Some(original_id))
         {
-            return Err(PayError::RefundedRedemption { original_id, refund_id: refund.id });
+            return refuse_row(
+                others,
+                Some(refund),
+                PayError::RefundedRedemption { original_id, refund_id: refund.id },
+            );
         }
     }
     for (line_number, original_id, _) in iterate_refunds(payable_rows) {
@@ -100,7 +120,11 @@ pub(super) fn check_redemptions(
             let follows_lock = lock.as_ref().is_some_and(|lock| lock.sequence < payment.sequence);
             if is_redemption || signer_batch == Some(&name) || (is_unattributed && follows_lock) {
                 let problem = RefundProblem::AlreadyRedeemed(payment.id);
-                return Err(PayError::InvalidRefund { line_number, original_id, problem });
+                return refuse_row(
+                    others,
+                    Some(&payment),
+                    PayError::InvalidRefund { line_number, original_id, problem },
+                );
             }
             if is_unattributed {
                 uncertain_problem.get_or_insert(RefundProblem::UnattributedBurn(payment.id));

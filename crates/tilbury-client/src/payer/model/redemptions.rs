@@ -139,3 +139,19 @@ fn known_issue_version_0_2_redeems_without_a_lock() {
         "known issue: version 0.2.0 burns a payment whose refund is in flight"
     );
 }
+
+#[test]
+fn refusal_says_if_the_other_refund_can_still_expire() {
+    for is_pending in [true, false] {
+        let (mut operator, (name, burn)) = (create_issuer(), build_redemption());
+        let refund = [operator.receive_payment()];
+        let lost_run = Faults { loss_probability: 1.0, update_limit: Some(0), ..Faults::default() };
+        let faults = if is_pending { lost_run } else { Faults::default() };
+        operator.run_payer(&BatchName::Explicit("first".into()), &refund, faults).unwrap();
+        for (name, actions) in [(name, &burn), (BatchName::Explicit("second".into()), &refund)] {
+            assert_eq!(operator.run_payer(&name, actions, Faults::default()), Ok(None));
+            let report = operator.ledger.reports.log.last().unwrap();
+            assert_eq!(report.contains("can expire instead"), is_pending, "{report}");
+        }
+    }
+}
