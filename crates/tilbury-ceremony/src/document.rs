@@ -137,7 +137,13 @@ impl Balances<'_> {
         };
         let read_rows = || read_payment_file(File::open(file_path)?, assets, ReadOptions::default());
         let mut allocations = BTreeMap::new();
-        for row in read_rows().map_err(|error| format!("{path}: {error}"))?.rows {
+        // The reader's errors name options of `tilbury transfer`.
+        let format_error = |message: String| {
+            let advice =
+                if message.contains(" --") { "\nA ceremony has no such option, so edit the file." } else { "" };
+            format!("{path}: {message}{advice}")
+        };
+        for row in read_rows().map_err(|error| format_error(error.to_string()))?.rows {
             let allocation =
                 Allocation { address: row.transfer.recipient, asset: row.transfer.asset, amount: row.transfer.amount };
             if allocations.insert((allocation.address, allocation.asset), allocation).is_some() {

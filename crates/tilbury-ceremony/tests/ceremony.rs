@@ -66,6 +66,7 @@ fn names_the_cause_of_an_invalid_file() {
         ("epoch_length = 20", &[(0, "1")][..], "switch_delay is 22, but must be from 2 to 16"),
         ("seats = 4", &[(0, "1")], "unknown field `seats`"),
         ("", &[(0, "1"), (0, "2")], "line 3 repeats an account and asset"),
+        ("", &[(0, "1,\n")], "A ceremony has no such option"),
     ] {
         let message = read_ceremony(parameters, rows).unwrap_err().to_string();
         assert!(message.contains(expected_text), "{message}");
