@@ -24,7 +24,23 @@ the stop set that time and the change time to its own, and removed the log. Refu
 `known_issue_format_1_rollback_in_place_repeats_nothing` shows it.
 
 A backup directory whose lock file is old and was not copied again, as with `cp -u`, passes for the same reason: it equals a
-database that was moved there once and has run since. So does a fresh copy of both files within one tick of a slow clock. The order in
-which the two files were created does not help, because `cp` and the consumer can both create them within one tick.
+database that was moved there once and has run since. So does a fresh copy of both files within one tick of a slow clock.
 `known_issue_format_1_incremental_backup_repeats_nothing` shows it.
 Once the original has been upgraded, [its second marker](confirmed-copy-paid-out-again.md) reveals both on that machine.
+
+## Two attempts at the incremental backup
+
+Both were measured on ext4, with 20 databases of each kind that the released 0.1.0 wrote. The table counts those that a rule calls a copy.
+
+| rule | original | moved once, and run since | `cp -u partner.db*` | `cp -ru` of the directory |
+|---|--:|--:|--:|--:|
+| right answer | 0 | 0 | 20 | 20 |
+| present rule | 0 | 0 | 0 | 0 |
+| the lock file was created after the database | 0 | 20 | 20 | 1 |
+| the directory is unchanged since the database was created | 0 | 0 | 20 | 20 |
+| the same, after `payments` | 0 | 0 | 0 | 0 |
+
+The first rule was built, and run with real bridges. It stops the ordinary upgrade of every database that was ever moved, and still misses `cp -r`, which
+creates the files in the consumer's order. It was reverted. The second was evaluated from file times. It rests on 0.1.0 deleting its write-ahead log when it
+stops. But every reader creates and deletes that log too, such as the `payments` with which the manual has a backup checked. After one read, a backup by
+`cp -ru` has the bytes of an original that was stopped at the backup, and its file times are in the same order. No rule can refuse it and continue that original.
