@@ -109,6 +109,12 @@ test("an explicit operatorKey replaces that of a stored state", async () => {
   assert.deepEqual(restoredClient.getStatus(), { ...oldClient.getStatus(), operator_key: merchant });
 });
 
+test("known_issue_npm_pins_a_replaced_key_again", async () => {
+  let client;
+  for (const operatorKey of [operator, merchant, operator]) client = await LightClient.create({ genesis, state: client?.getState(), operatorKey });
+  assert.throws(() => assert.notEqual(client.getStatus().operator_key, operator), assert.AssertionError);
+});
+
 test("stays frozen across a restart after a conflicting proof", async () => {
   const client = await createCurrentClient();
   assert.equal(client.getConflict(), null);
