@@ -1,6 +1,6 @@
 # A lagging gateway backdated a payment, so a waiting batch repeated it
 
-**Found by.** A model reviewer of the payer. It was shown in the payer's model, and not on a cluster.
+**Found by.** A model reviewer in the payer's model, and independently a model tester on a cluster, with an account proof that was 3.5 s old.
 
 **How it showed.** An account paid something, and a file was then refused. One of its rows was paid singly through a gateway that did not have the
 first payment yet. The file's rerun paid that row again.

@@ -52,6 +52,16 @@ pub(super) struct PayerSetup<'a> {
     pub(super) refusal: Option<String>,
 }
 
+/// SIGINT or SIGTERM has ended a run.
+#[derive(Debug)]
+pub(super) struct Interruption;
+
+impl std::fmt::Display for Interruption {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("interrupted; run the same command again, which repeats nothing that was sent")
+    }
+}
+
 impl PayerArguments {
     pub(super) fn build_config(&self, validity: Duration) -> PayerConfig {
         PayerConfig {
@@ -178,7 +188,7 @@ impl PayerArguments {
         match result {
             Some(Err(PayError::Client(error))) => Err(state.explain_error(error)),
             Some(result) => Ok((result?, payer)),
-            None => bail!("interrupted; run the same command again, which repeats nothing that was sent"),
+            None => bail!(Interruption),
         }
     }
 }

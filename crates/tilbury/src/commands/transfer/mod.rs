@@ -18,7 +18,7 @@ use tilbury_types::{Action, Address, Lane, Reference, ShortBytes, TransactionId,
 pub(super) use self::report::report_file;
 use super::assets::AssetList;
 use super::client_arguments::{ColumnArguments, create_finality_parser, create_lane_parser, create_runtime};
-use super::payer_arguments::print_progress;
+use super::payer_arguments::{Interruption, print_progress};
 use super::sender_arguments::{Sender, SenderArguments, mark_reported};
 use crate::output::Output;
 
@@ -167,6 +167,7 @@ fn check_rows(
     };
     match sender.run_payer((config, true), check_rows) {
         Ok((results, _)) => Ok(results?),
+        Err(error) if error.is::<Interruption>() => Err(error),
         Err(error) => {
             sender.output.print_warning(format_args!("the rows were not compared with earlier payments: {error:#}"));
             Ok(vec![RowResult { id: None, fate: None, is_from_earlier_run: false }; rows.len()])

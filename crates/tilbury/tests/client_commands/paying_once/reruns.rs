@@ -1,9 +1,11 @@
 //! Reruns with another signer, journal or chain, and after a result was lost.
 
 use std::fs::File;
+use std::process::{Command, Stdio};
 
 use crate::faulty_proxy::ProxyFault;
 use crate::sender::Sender;
+use crate::workspace::wait_until;
 
 fn format_chain(sender: &Sender) -> String {
     format!("--genesis genesis.json --gateway {}", sender.get_gateway_url())
@@ -210,4 +212,27 @@ fn build_pending_row(later_arguments: &str) -> std::process::Output {
         sender.address
     );
     sender.workspace.build_command(&build).output().unwrap()
+}
+
+#[test]
+fn interrupted_dry_run_fails_and_lists_no_row() {
+    const SIGTERM_MASK: u64 = 1 << 14;
+    let (sender, payment) = (Sender::create(), "--to TO --amount 5 --batch january");
+    sender.run_transfer(payment);
+    // The dry run handles signals before it opens the journal, and then waits for this lock.
+    let journal = tilbury_client::rusqlite::Connection::open(sender.workspace.get_path("payer.key.journal")).unwrap();
+    journal.execute_batch("BEGIN EXCLUSIVE").unwrap();
+    let command = sender.format_transfer_through(&sender.get_gateway_url(), &format!("{payment} --dry-run"));
+    let mut command = sender.workspace.build_command(&command);
+    let process = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the dry run handles SIGTERM", || {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", process.id())).unwrap();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+        u64::from_str_radix(mask.trim(), 16).unwrap() & SIGTERM_MASK != 0
+    });
+    assert!(Command::new("sh").args(["-c", &format!("kill -TERM {}", process.id())]).status().unwrap().success());
+    drop(journal);
+    let output = process.wait_with_output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && output.stdout.is_empty() && error.contains("interrupted"), "{output:?}");
 }
