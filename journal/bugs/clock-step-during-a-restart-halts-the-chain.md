@@ -13,6 +13,14 @@ unit only once the clock is set, and no longer says that a short step is harmles
 
 **Test.** `known_issue_clock_step_during_a_restart_of_a_quorum_halts_the_chain` is expected to fail.
 
-**Wrong guesses.** Waiting while any seat shows an earlier clock would let one lying seat delay every restart by up to two
-minutes, and would not help if all clocks are wrong. Storing the clock's offset would not survive a reboot, which is when clocks
+**Attempt.** A starting signer waited, for up to 121 s, while any seat showed a clock more than 60 s behind its own. It was not
+kept: a machine that boots with an old clock is an ordinary fault, and it then delays every restart. In the simulator, with 4 seats:
+
+| restart | without the wait | with it |
+|---|---|---|
+| 3 seats, 4 hours ahead for 10 s | a future block is proven | none is; the run later failed the check that all nodes recover, which was not examined |
+| all seats, 4 hours ahead for 10 s | a future block is proven | the same |
+| all seats, and one is 1 hour behind | the longest stall is 1.8 s | correct seats do not become active in time, against P4 |
+
+**Wrong guesses.** Storing the clock's offset would not survive a reboot, which is when clocks
 are wrong, and a restart would no longer apply a correction.

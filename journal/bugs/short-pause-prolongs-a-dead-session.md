@@ -7,7 +7,8 @@
   timeout, while a seat [holds back](copy-signs-after-a-one-sided-reset.md) for only 3.2 s.
 - **Fix:** A frame is dated to the last periodic check but one before its read. The sockets were drained after that check.
 - **Cost:** A session ends up to 200 ms sooner, so a pause of about 2.5 s or more can end the sessions of a healthy process.
-- **Limit:** As with any lease, a process can be paused between its check and its signature. Silence is also not counted while
+- **Limit:** As with any lease, a process can be paused between its check and its signature, and after a pause it can handle
+  a timer just before the end of a session. Silence is also not counted while
   the node itself has stopped reading. That takes 2 MiB of one peer's unprocessed consensus messages, or a burst of 2,000 frames,
   and an honest seat sends neither within the 3 s after which a stalled signer is suspended. This is by reading.
 - **Test:** `frames_that_were_buffered_during_a_pause_do_not_prolong_a_session`. Without the fix, its session ends at 6.4 s instead of 4 s.
