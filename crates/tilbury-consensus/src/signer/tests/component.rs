@@ -274,7 +274,8 @@ fn copy_that_has_seen_another_process_sign_waits_until_its_sessions_have_timed_o
     network.signers[DUPLICATE].observe_own(&build_vote(0, 6, 1, 1));
     network.run_for(750);
     network.signers[DUPLICATE].observe_final_operation(&network.operations[0], Height(7));
-    assert_takeover_waits(network, 3000);
+    // Its own 4.5 s outlast the seat's 3.2 s, because a seat of 0.2.0 does not wait.
+    assert_takeover_waits(network, 4500 - 750);
 }
 
 /// To the seat, this is a restart. The copy has seen no signature of process 0, as on a halted chain.
