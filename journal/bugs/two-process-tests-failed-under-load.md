@@ -21,6 +21,23 @@
   was fixed by publishing another. That looked like the only cause. The test still cannot pass if the machine stalls the chain for
   its whole trusting period of 14 s.
 
+It failed again, in a stall of 12 s. Running six copies on each of two pairs of cores, one pair with 16 busy loops, on a machine with a
+load average above 200, showed two more causes. No period or assertion was loosened.
+
+| cause | failures | fix |
+|---|--:|---|
+| Peers pruned blocks after 1 s, so a slow new gateway loaded one snapshot after another until its state expired. | 12 of 30 | Its seed stops pruning at that point. The test now asserts that the gateway starts from a snapshot. |
+| A client's state was valid when a command began, and expired before its first proof. A rotation, or a slow start, takes about one trusting period. | 4 of 54 | Clients start once the genesis state has expired, and each rotation starts from the checkpoint, without a cached state. |
+| Probably a busy disk, which stalls all nodes at once. | not reproduced | The data is on tmpfs, as it was in these runs. |
+
+Under that load, 11 of 12 runs then passed. In the other, beside the busy loops, the first gateway fell behind the retention of 1 s and expired.
+
+## `gray_failures_of_one_seat_lose_no_transfer_and_end_one_by_one`
+
+- **Symptom:** A stall of 3.3 s, against P4's 3 s, with 55% of the slots filled.
+- **Cause:** Not reproduced. On 2 cores with 8 busy loops, all 6 runs filled every slot, so a busy disk is the likelier cause.
+- **Fix:** Its data is on tmpfs. Its faults and limits are unchanged, so it still fails if the machine starves a quorum for 3 s.
+
 ## A test of the SDK
 
 `catch_up_leaves_a_gateway_whose_pages_are_short_and_slow` counted all requests to the slow gateway. Under load the second gateway

@@ -39,7 +39,7 @@ impl Drop for Process {
     }
 }
 
-pub(crate) struct Workspace(tempfile::TempDir);
+pub(crate) struct Workspace(pub(crate) tempfile::TempDir);
 
 impl Workspace {
     pub(crate) fn create() -> Self {

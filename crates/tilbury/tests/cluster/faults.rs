@@ -5,7 +5,10 @@ use serde_json::{Value, json};
 use crate::workspace::{Workspace, assert_all_verified, list_values};
 
 fn run_with_faults(duration_s: u64, faults: Value) -> Value {
-    let workspace = Workspace::create();
+    run_in_workspace(&Workspace::create(), duration_s, faults)
+}
+
+fn run_in_workspace(workspace: &Workspace, duration_s: u64, faults: Value) -> Value {
     workspace.write_file("faults.json", faults);
     workspace.run_bench(&format!("--duration-s {duration_s} --faults faults.json"))
 }
@@ -108,7 +111,7 @@ fn gray_failures_of_one_seat_lose_no_transfer_and_end_one_by_one() {
         fault["nodes"] = json!(["validator-3"]);
         faults.push(fault);
     }
-    let report = run_with_faults(16, json!(faults));
+    let report = run_in_workspace(&Workspace::create_in_memory(), 16, json!(faults));
     assert_all_verified(&report);
     let events = report["faults"].as_array().unwrap();
     assert_eq!(events.iter().filter(|event| event["action"] == "recover").count(), faults.len());

@@ -26,9 +26,18 @@ pub(crate) struct Workspace {
 
 impl Workspace {
     pub(crate) fn create() -> Self {
+        Self::from_directory(TempDir::new().unwrap())
+    }
+
+    /// Returns a workspace on tmpfs, if there is one. A busy disk would be a gray failure of every node at once.
+    pub(crate) fn create_in_memory() -> Self {
+        TempDir::new_in("/dev/shm").map_or_else(|_| Self::create(), Self::from_directory)
+    }
+
+    fn from_directory(directory: TempDir) -> Self {
         let max_count = (std::thread::available_parallelism().unwrap().get() / CORES_PER_CLUSTER).max(1);
         *CLUSTER_END.wait_while(CLUSTER_COUNT.lock().unwrap(), |count| *count >= max_count).unwrap() += 1;
-        Self { directory: TempDir::new().unwrap() }
+        Self { directory }
     }
 
     pub(crate) fn get_path(&self) -> &Path {

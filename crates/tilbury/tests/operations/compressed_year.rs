@@ -3,10 +3,10 @@
 use serde_json::Value;
 use tilbury_client::get_unix_time_ms;
 
-use crate::expired_nodes::{resume_expired_chain, set_trusted_block};
+use crate::expired_nodes::{create_memory_workspace, resume_expired_chain, set_trusted_block};
 use crate::network::{Network, select_ports};
 use crate::node::{GATEWAY_CONFIG, Node, send_request};
-use crate::workspace::{Workspace, wait_until};
+use crate::workspace::wait_until;
 
 const TRUSTING_PERIOD_MS: u64 = 14_000;
 const SLOT_DURATION_MS: u64 = 250;
@@ -29,6 +29,9 @@ fn rotate_vote_key(network: &mut Network, index: usize) {
     let node = &network.validators[index];
     node.generate_key("vote", "new-vote.key");
     publish_checkpoint(network, &network.gateway);
+    // The previous command's state is about a trusting period old, and could expire during this one.
+    let state_name = format!("state/tilbury/{}.state", network.gateway.fetch_status().chain_id);
+    std::fs::remove_file(network.workspace.get_path(&state_name)).unwrap();
     network.run_staking_command(node, &format!("rotate-key --vote-key {}/new-vote.key", node.name));
     let node = &mut network.validators[index];
     node.stop_process();
@@ -51,10 +54,14 @@ fn run_terminal(network: &Network, gateway: &Node, arguments: &str, sequence: u6
 
 #[test]
 fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
-    let workspace = Workspace::create();
+    let workspace = create_memory_workspace();
     let mut network = Network::assemble_traced(&workspace, PERIODS, STORAGE);
     network.gateway.set_config(RECEIPT_STORAGE);
     network.start_nodes();
+    // The genesis state must not expire during the first command of a client.
+    network.gateway.wait_for_status("is older than the trusting period", |status| {
+        status.finalized_slot.0 > TRUSTING_PERIOD_MS / SLOT_DURATION_MS
+    });
     publish_checkpoint(&network, &network.gateway);
     let (chain, merchant) = (network.format_chain_arguments(), network.merchant.clone());
     let transfer = format!("transfer {chain} --key payer.key --to {merchant} --asset USD --amount 7 --proof old.proof");
@@ -89,7 +96,11 @@ fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
     assert_ne!(network.validators[0].find_log_entries("loaded the ledger")[0]["height"], "0");
     network.validators[1].stop_process();
 
-    // A new gateway, from a checkpoint file and with the old gateway as a seed.
+    // A new gateway, from a checkpoint file and with the old gateway as a seed. The scale does not shorten a sync, so the
+    // seed prunes no further block. The new gateway would otherwise have 1 s to continue from its snapshot.
+    network.gateway.stop_process();
+    network.gateway.set_config("storage.block_retention_s = 86400");
+    network.gateway.start_process();
     let mut gateway = Node::create(&workspace, "new-gateway", GATEWAY_CONFIG, select_ports(&network.port_lease, 6));
     gateway.generate_key("network", "network.key");
     let (seed_key, seed_address) = (network.gateway.show_key("network.key"), network.gateway.get_peer_address());
@@ -100,6 +111,7 @@ fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
     publish_checkpoint(&network, &network.gateway);
     gateway.start_process();
     gateway.wait_for_blocks(2);
+    assert_ne!(gateway.find_log_entries("loaded the ledger")[0]["height"], "0");
     let url = gateway.get_gateway_url();
     wait_until("the new gateway has every header", || {
         send_request(&format!("{url}/v1/blocks/1"), None).unwrap().0 == 200

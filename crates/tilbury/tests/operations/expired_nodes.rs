@@ -6,6 +6,11 @@ use crate::network::{Network, SHORT_RETENTION};
 use crate::node::{Node, parse_file_number};
 use crate::workspace::{Workspace, wait_until};
 
+/// Returns a workspace on tmpfs, if there is one. A busy disk can stall all nodes for a trusting period of a few seconds.
+pub(crate) fn create_memory_workspace() -> Workspace {
+    tempfile::tempdir_in("/dev/shm").map_or_else(|_| Workspace::create(), Workspace)
+}
+
 pub(crate) fn set_trusted_block(node: &Node, block: BlockId) {
     node.set_config(&format!("sync.trusted_block = {{ height = {}, hash = '{}' }}", block.height, block.hash));
 }
@@ -15,8 +20,9 @@ pub(crate) fn resume_expired_chain(network: &mut Network) {
     let mut nodes: Vec<_> = network.validators.iter_mut().chain([&mut network.gateway]).collect();
     let statuses = nodes.iter().map(|node| node.wait_for_status("has expired", |status| status.needs_trusted_block));
     let BlockId { height, hash } = statuses.map(|status| status.finalized).max().unwrap();
-    for node in &mut nodes {
-        node.stop_process();
+    // A confirmation expires too, so all nodes stop before the first one.
+    nodes.iter_mut().for_each(|node| node.stop_process());
+    for node in &nodes {
         node.run_command(&format!("node --trust-block {height}:{hash}"));
     }
     nodes.into_iter().for_each(Node::start_process);
@@ -24,7 +30,7 @@ pub(crate) fn resume_expired_chain(network: &mut Network) {
 
 #[test]
 fn wiped_validator_of_an_old_chain_follows_nothing_until_its_operator_names_a_block() {
-    let workspace = Workspace::create();
+    let workspace = create_memory_workspace();
     let mut network = Network::start_traced(&workspace, "parameters.trusting_period_ms = 10000", "");
     network.gateway.wait_for_status("is older than the trusting period", |status| status.finalized_slot.0 > 40);
     let node = &mut network.validators[0];
@@ -52,7 +58,7 @@ fn wiped_validator_of_an_old_chain_follows_nothing_until_its_operator_names_a_bl
 
 #[test]
 fn chain_that_has_halted_for_a_trusting_period_continues_only_from_a_confirmed_block() {
-    let workspace = Workspace::create();
+    let workspace = create_memory_workspace();
     let mut network = Network::prepare_ceremony(&workspace, 1, "parameters.trusting_period_ms = 20000");
     network.assemble_genesis();
     let node = &mut network.validators[0];
