@@ -9,13 +9,17 @@
   rising integers, so a receiver with a set or with a highest number works unchanged. A recorded offset never changes. A database that has payments
   and no record gets none, because 0.2.0 can have delivered them.
 - **Cost:** One new file in each of those directories, which earlier versions ignore. It must move with a database that has an offset.
-- **Open:** Without the files, the IDs are the sequence numbers: on a new machine, or if only 0.2.0 ran on the old chain. If a database with an
+- **Open:** Without the files, the IDs are the sequence numbers: on a new machine, or if only 0.2.0 ran on the old chain. So they are
+  if the first database starts above payment 1. If a database with an
   offset loses both, its repeated deliveries also change their IDs. Such a terminal has the inputs of one whose predecessor was 0.2.0, which must
   keep the plain numbers. A new URL and secret for the new chain avoid both. `known_issue_new_chain_repeats_ids_without_the_webhook_ids_file` shows it.
+- **Wrong guess:** That a database with payments and no record is from 0.2.0. A model tester ran a new one once without `--webhook`, and got the old
+  IDs. Such a start now stores a record without an offset.
 - **Rejected:**
   - A sentence in the manual, which was the first answer.
   - The chain ID in every ID breaks receivers that read a number, and repeats a delivery that is in flight at the upgrade.
   - An offset for every new database changes the IDs of payments that its lost predecessor has delivered.
   - A mark in the genesis document would need no file. But it changes the ceremony's ID, and a client cannot recognize an export without one.
   - Refusing a reused URL stops a merchant who follows the procedure of 0.2.0.
-- **Tests:** `receiver_of_another_chain_gets_new_ids_which_never_change`, `payment_from_before_the_upgrade_keeps_its_id`.
+- **Tests:** `receiver_of_another_chain_gets_new_ids_which_never_change`, `payment_from_before_the_upgrade_keeps_its_id`,
+  `runs_without_the_webhook_do_not_decide_its_ids`.

@@ -20,7 +20,8 @@ const OFFSET_STEP: u64 = 1_000_000_000_000;
 
 #[derive(serde::Serialize, serde::Deserialize)]
 struct OffsetRecord {
-    id_offset: u64,
+    /// `None` if the lane has run without a webhook since before its first payment.
+    id_offset: Option<u64>,
     /// A digest of each URL and each secret with which the webhook has run.
     receiver_digests: BTreeSet<String>,
 }
@@ -44,7 +45,8 @@ fn read_offset_records(directory: &Path, lane_suffix: &str) -> Result<Vec<(PathB
 }
 
 /// Returns the offset for `database`, whose file is `database_path`. It first stores that offset with
-/// `receiver_digests`, beside the database and in the directory of its second marker.
+/// `receiver_digests`, beside the database and in the directory of its second marker. Without digests, it decides
+/// no offset, and only records that a lane with a webhook on another chain has delivered nothing on this one.
 pub(super) fn assign_id_offset(
     database: &Connection,
     database_path: &Path,
@@ -66,13 +68,18 @@ pub(super) fn assign_id_offset(
         records.append(&mut read_offset_records(directory, &lane_suffix)?);
     }
     let is_receiver_reused = records.iter().any(|(_, it)| !it.receiver_digests.is_disjoint(&receiver_digests));
-    let max_offset = records.iter().map(|(_, it)| it.id_offset).max().unwrap_or(0);
+    let max_offset = records.iter().filter_map(|(_, it)| it.id_offset).max();
     records.retain(|(path, _)| path.ends_with(&file_name));
-    let id_offset = match records.iter().map(|(_, it)| it.id_offset).max() {
-        Some(stored_offset) => stored_offset,
-        // Version 0.2.0 stored no record, and can have delivered any processed payment without an offset.
-        None if is_receiver_reused && read_first_unprocessed_sequence(database)? == 1 => max_offset + OFFSET_STEP,
-        None => 0,
+    // Version 0.2.0 stored no record, and can have delivered any processed payment without an offset.
+    let is_history_known = !records.is_empty() || read_first_unprocessed_sequence(database)? == 1;
+    let id_offset = if receiver_digests.is_empty() {
+        if max_offset.is_none() || !records.is_empty() || !is_history_known {
+            return Ok(0);
+        }
+        None
+    } else {
+        let new_offset = max_offset.filter(|_| is_receiver_reused && is_history_known).map_or(0, |it| it + OFFSET_STEP);
+        records.iter().filter_map(|(_, it)| it.id_offset).max().or(Some(new_offset))
     };
     let stored_digests = records.into_iter().flat_map(|(_, it)| it.receiver_digests);
     let record = OffsetRecord { id_offset, receiver_digests: stored_digests.chain(receiver_digests).collect() };
@@ -82,5 +89,5 @@ pub(super) fn assign_id_offset(
         // The consumer reports a directory that is not writable.
         let _ = write_file_atomically(&directory.join(&file_name), &bytes);
     }
-    Ok(id_offset)
+    Ok(id_offset.unwrap_or(0))
 }

@@ -95,6 +95,15 @@ impl Webhook {
         })
     }
 
+    /// Records that the consumer whose database is `database_path` starts without a webhook. A later one then knows that
+    /// its payments have no IDs yet, and avoids those of another chain.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if the database or a record of IDs is inaccessible.
+    pub fn record_disabled_start(database_path: &Path) -> Result<(), StorageError> {
+        id_offset::assign_id_offset(&*open_any_database(database_path)?, database_path, [].into()).map(drop)
+    }
+
     /// Returns the next records with consecutive sequence numbers. Records after an open gap wait for it.
     fn read_page<H: PaymentHandler>(&self) -> Result<Vec<PaymentRecord>, StorageError> {
         let read_records = |max_count| read_payment_records::<H>(&self.database_path, self.next_sequence, max_count);

@@ -20,7 +20,10 @@ pub(super) struct WebhookArguments {
 
 impl WebhookArguments {
     pub(super) fn open_webhook(&self, database_path: &Path) -> anyhow::Result<Option<Webhook>> {
-        let Some((url, path)) = self.webhook.as_ref().zip(self.webhook_secret.as_ref()) else { return Ok(None) };
+        let Some((url, path)) = self.webhook.as_ref().zip(self.webhook_secret.as_ref()) else {
+            Webhook::record_disabled_start(database_path)?;
+            return Ok(None);
+        };
         let secret = read_small_file(path).context("cannot read --webhook-secret")?;
         Ok(Some(Webhook::open(database_path, url, &String::from_utf8_lossy(&secret))?))
     }

@@ -88,19 +88,27 @@ impl IdReceiver {
     /// Runs the till `directory/till.db` for one new payment, and returns the IDs that it delivers without a stored
     /// position. The parent of `directory` has the machine's second markers.
     async fn deliver_payment(&self, directory: &Path, chain: &MockChain, secret_digit: &str) -> Vec<u64> {
-        std::fs::create_dir_all(directory).unwrap();
-        delete_files(directory, "webhook");
-        let (path, gateway) = (directory.join("till.db"), MockGateway::start(chain, Fault::None));
-        let setup = ConsumerSetup { first_sequence: (!path.exists()).then_some(1), ..build_setup(chain) };
-        let database = ConsumerDatabase::open_with_marker_directory::<Terminal>(&path, &setup, directory.parent());
-        let mut webhook = Webhook::open(&path, &self.url, &secret_digit.repeat(32)).unwrap();
-        let config = SubscriptionConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() };
-        let mut terminal =
-            Consumer::new(database.unwrap(), Terminal::default(), create_pool([&gateway]), config).unwrap();
-        chain.execute_transfers([build_transfer(6, "A")]);
-        process_until_audit(&mut terminal).await.unwrap();
-        webhook.deliver_records::<Terminal>(|_| String::new(), drop).await.unwrap();
+        process_payment(directory, chain, Some((&self.url, &secret_digit.repeat(32)))).await;
         self.ids.try_iter().collect()
+    }
+}
+
+async fn process_payment(directory: &Path, chain: &MockChain, url_and_secret: Option<(&str, &str)>) {
+    std::fs::create_dir_all(directory).unwrap();
+    delete_files(directory, "webhook");
+    let (path, gateway) = (directory.join("till.db"), MockGateway::start(chain, Fault::None));
+    let setup = ConsumerSetup { first_sequence: (!path.exists()).then_some(1), ..build_setup(chain) };
+    let database = ConsumerDatabase::open_with_marker_directory::<Terminal>(&path, &setup, directory.parent());
+    let webhook = url_and_secret.map(|(url, secret)| Webhook::open(&path, url, secret).unwrap());
+    if webhook.is_none() {
+        Webhook::record_disabled_start(&path).unwrap();
+    }
+    let config = SubscriptionConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() };
+    let mut terminal = Consumer::new(database.unwrap(), Terminal::default(), create_pool([&gateway]), config).unwrap();
+    chain.execute_transfers([build_transfer(6, "A")]);
+    process_until_audit(&mut terminal).await.unwrap();
+    if let Some(mut webhook) = webhook {
+        webhook.deliver_records::<Terminal>(|_| String::new(), drop).await.unwrap();
     }
 }
 
@@ -131,6 +139,18 @@ async fn receiver_of_another_chain_gets_new_ids_which_never_change() {
 }
 
 #[tokio::test]
+async fn runs_without_the_webhook_do_not_decide_its_ids() {
+    let (machine, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server().await);
+    let [old, new] = ["a", "b"].map(|name| (machine.path().join(name), MockChain::start()));
+    receiver.deliver_payment(&old.0, &old.1, "A").await;
+    for payment_count in [2, 4] {
+        process_payment(&new.0, &new.1, None).await;
+        let expected_ids = Vec::from_iter(ID_OFFSET + 1..=ID_OFFSET + payment_count);
+        assert_eq!(receiver.deliver_payment(&new.0, &new.1, "A").await, expected_ids);
+    }
+}
+
+#[tokio::test]
 async fn payment_from_before_the_upgrade_keeps_its_id() {
     let (machine, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server().await);
     let [upgraded, other] = ["a", "b"].map(|name| (machine.path().join(name), MockChain::start()));
@@ -138,6 +158,7 @@ async fn payment_from_before_the_upgrade_keeps_its_id() {
     // Version 0.2.0 stored no offset.
     [machine.path(), &upgraded.0].into_iter().for_each(|directory| delete_files(directory, "webhook-ids"));
     receiver.deliver_payment(&other.0, &other.1, "A").await;
+    Webhook::record_disabled_start(&upgraded.0.join("till.db")).unwrap();
     assert_eq!(receiver.deliver_payment(&upgraded.0, &upgraded.1, "A").await, [1, 2]);
 }
 
