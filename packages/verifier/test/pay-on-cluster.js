@@ -77,9 +77,10 @@ test("pays an asset that was added after genesis, past a gateway that denies eve
   const { amount, lane, reference } = receipt.transfer;
   assert.deepEqual([status, amount, lane, reference.text], ["paid", { asset: "EUR", value: "2.50" }, 3, "caf\u00e9"]);
   const newClient = await LightClient.create({ genesis });
+  const deadline = performance.now() + 60_000;
   for await (const { payments, error } of watchPayments(newClient, [gatewayUrl], { address: recipient, lane, maxAgeMs: Infinity })) {
     // A gateway that has paused must refuse requests until it has caught up.
-    if (error && !["not_caught_up", "no_answer"].includes(error.code)) throw error;
+    if (error && !(["not_caught_up", "no_answer"].includes(error.code) && performance.now() < deadline)) throw error;
     if (!error) return assert.deepEqual(payments[0].transfer.amount, amount);
   }
 });

@@ -133,6 +133,25 @@ async fn evm_relayer_pays_in_a_halt_after_an_early_checkpoint() {
 
 #[tokio::test]
 #[ignore = "needs anvil"]
+async fn evm_recovery_makes_a_released_contract_pay_in_a_halt_after_an_early_checkpoint() {
+    let (Setup { mut fixture, lane, gateways, .. }, checkpoint) = create_halted_setup().await;
+    let bytecode = alloy::hex::decode(include_str!("../fixtures/bridge-7d4f95d.hex").trim()).unwrap();
+    let mut client = lane.chain.create_client();
+    fixture.replace_bridge(&bytecode, 1, &client).await;
+    let (token, mut relayer) = (fixture.add_token(0, 2).await, create_relayer(&fixture, &gateways));
+    fixture.send_call(&build_update(&lane.chain, &Proof::Checkpoint(checkpoint))).await.unwrap();
+    assert!(run_steps(&mut relayer, 2).await.is_empty());
+
+    client.verify_checkpoint(&lane.chain.prove_checkpoint(Term(0), Term(2)), get_unix_time_ms()).unwrap();
+    client.verify_finality(&lane.chain.prove_finality(lane.positions[0].0), get_unix_time_ms()).unwrap();
+    fixture.send_as_admin(&freezeClientCall).await.unwrap();
+    trust_header(&mut fixture.admin, *fixture.bridge.address(), &client).await.unwrap();
+    run_steps(&mut relayer, 2).await;
+    assert_eq!(fetch_balance(&token, RECIPIENT).await, 1);
+}
+
+#[tokio::test]
+#[ignore = "needs anvil"]
 async fn evm_relayer_pays_although_each_transaction_takes_two_terms() {
     let Setup { fixture: _fixture, mut lane, gateways, mut relayer, .. } = create_setup().await;
     lane.chain.extend_to(Height(16));
