@@ -9,6 +9,9 @@ paid another 5,000. Version 0.2.0 does the same.
 
 **Fix.** It is also refused, before its mint, if any live transfer has its asset, amount and reference, in any of the sender's journals.
 
+A model tester of that fix showed a second mint after such a transfer had *failed* at a frozen account. A failed or expired transfer now stops a
+deposit that has not yet sent its own: `deposit_is_refused_after_a_failed_transfer_of_another_batch_only`. A `mint` alone has no reference, and stops nothing.
+
 **Rejected fix.** Matching the reference alone would stop deposit `17` at a supplier's invoice `17`. A transfer that differs in both recipient and amount
 is a new payment, as everywhere else in the payer.
 

@@ -26,4 +26,10 @@ another machine submits. We had wrongly concluded that no such receipt can be at
 alternates between two machines with one token, or keeps no journal, needs it each time. A staking batch already has that cost. A key
 file and, from its `set-signers` on, a shared account do not.
 
+A model tester of this fix found that it missed the name of a deposit whose transfer had failed. Failed transfers now count.
+
+**Still open.** A file that 0.2.0 built was not compared, and `submit` executes it: `known_issue_edited_mint_of_an_unchecked_build_executes`. It has
+the same bytes as a compared or confirmed one, and 0.2.0 leaves no record of a build, so only a new file format could distinguish them. Comparing
+all receipts again is the first attempt, which refuses the submission on any machine that is new to the account. Such files expire within 7 days.
+
 **Tests.** Those of `payer/model/supply_edits.rs`, starting with `edited_mint_or_burn_is_refused_with_or_without_the_journal_of_the_key_file`.

@@ -43,7 +43,8 @@ impl PrunedDeposits {
 }
 
 /// Refuses the transfer of a deposit in `payable_rows` if another batch has paid its amount and reference to any account,
-/// on any chain. That is the same deposit before a correction of its recipient.
+/// on any chain. That is the same deposit before a correction of its recipient. An unsuccessful transfer counts too,
+/// because its mint has preceded it.
 pub(super) fn check_other_recipients(others: &OtherPayments, payable_rows: &[PayableRow]) -> Result<(), PayError> {
     let [PayableRow { row: Row { line_number, action: Action::Transfer(row) }, .. }] = payable_rows else {
         return Ok(());
@@ -55,13 +56,24 @@ pub(super) fn check_other_recipients(others: &OtherPayments, payable_rows: &[Pay
     let is_same_deposit =
         |it: &Transfer| (it.asset, it.amount, &it.reference) == (row.asset, row.amount, &row.reference);
     let check_payments = |payments: &OtherPayments| {
+        let is_deposit = |action: &Action| get_transfer(action).is_some_and(is_same_deposit);
+        let failed_receipt = payments.failed_receipts.iter().find(|it| it.to_action().as_ref().is_some_and(is_deposit));
+        let mut unpaid_id = failed_receipt.map(|receipt| receipt.summary.id);
         for recipient in payments.list_recipients(is_same_deposit)? {
-            let mut live_payments = payments.list_payments(&recipient.0)?.into_iter().filter(|it| it.is_live);
-            if let Some(payment) = live_payments.find(|it| get_transfer(&it.action).is_some_and(is_same_deposit)) {
-                return Err(PayError::EditedPayment { line_number: *line_number, id: payment.id });
+            for payment in payments.list_payments(&recipient.0)?.into_iter().filter(|it| is_deposit(&it.action)) {
+                if payment.is_live {
+                    return Err(PayError::EditedPayment { line_number: *line_number, id: payment.id });
+                }
+                unpaid_id = Some(payment.id);
             }
         }
-        Ok(())
+        // A deposit that has attempted its own transfer mints nothing more.
+        unpaid_id.filter(|_| payable_rows[0].unpaid_attempt.is_none()).map_or(Ok(()), |id| {
+            Err(PayError::Refused(format!(
+                "transaction {id} failed to pay this amount and reference, so the deposit may already be minted. Send \
+                 that transfer again, or pass --allow-repeat to continue with this deposit"
+            )))
+        })
     };
     check_payments(others)?;
     others.journal.visit_other_journals(|it| check_payments(&OtherPayments::load(it, others.batch_name, Some(1))?))

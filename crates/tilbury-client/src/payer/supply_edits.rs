@@ -105,7 +105,7 @@ fn iterate_obligation_names(others: &OtherPayments, sequence: u64, action: &Acti
     let (earlier_receipts, later_receipts) =
         others.foreign_receipts.split_at(others.get_receipts_before(sequence).len());
     let receipts = (earlier_receipts.iter().rev().take_while(move |_| is_burn))
-        .chain(later_receipts.iter().take_while(move |_| !is_burn));
+        .chain(later_receipts.iter().chain(&others.failed_receipts).take_while(move |_| !is_burn));
     receipts.filter_map(move |receipt| match receipt.to_action()? {
         Action::Transfer(Transfer { asset, amount, reference: Reference::Invoice(reference), .. })
             if change == Some(&GovernanceAction::Mint(asset, amount)) =>

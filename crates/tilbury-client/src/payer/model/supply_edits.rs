@@ -46,6 +46,47 @@ fn offline_mint_is_compared_with_the_receipts_before_and_after_its_build() {
     assert!(operator.build_signed_file(&name, &build_mint(55)).is_none());
 }
 
+/// Version 0.2.0 does not compare, and builds the same file as a confirmed run.
+#[test]
+#[should_panic(expected = "known issue: an edited mint of an unchecked build executes")]
+fn known_issue_edited_mint_of_an_unchecked_build_executes() {
+    let mut operator = Operator::new(0);
+    pay_batch(&mut operator, "reserve", &build_mint(50)).unwrap();
+    operator.senders[0] = create_token_sender();
+    operator.senders[0].config.allows_repeats = true;
+    let file = operator.build_signed_file(&to_batch_name("reserve"), &build_mint(55)).unwrap();
+    operator.senders[0] = Sender { signer: Signer::Offline(file), ..create_token_sender() };
+    let results = pay_batch(&mut operator, "reserve", &build_mint(55));
+    assert_eq!(results, None, "known issue: an edited mint of an unchecked build executes");
+}
+
+#[test]
+fn deposit_of_another_machine_whose_transfer_failed_is_no_edit() {
+    let mut operator = create_slow_operator(0);
+    pay_batch(&mut operator, "mint for deposit W1", &build_mint(50)).unwrap();
+    operator.ledger.failure_probability = 1.0;
+    assert_eq!(pay_batch(&mut operator, "transfer of deposit W1", &build_rows(&[(1, 50, "W1")])), Some(vec![false]));
+    (operator.senders[0], operator.ledger.failure_probability) = (create_token_sender(), 0.0);
+    assert_eq!(pay_batch(&mut operator, "fees", &build_mint(5)), Some(vec![true]));
+}
+
+#[test]
+fn deposit_is_refused_after_a_failed_transfer_of_another_batch_only() {
+    for (name, is_paid) in [("manual", false), ("transfer of deposit W1", true)] {
+        for is_journal_lost in [false, true] {
+            let (mut operator, rows) = (Operator::new(0), build_rows(&[(1, 50, "W1")]));
+            operator.ledger.failure_probability = 1.0;
+            assert_eq!(pay_batch(&mut operator, name, &rows), Some(vec![false]));
+            operator.ledger.failure_probability = 0.0;
+            if is_journal_lost {
+                operator.senders[0] = Operator::new(0).senders.remove(0);
+            }
+            let results = pay_batch(&mut operator, "transfer of deposit W1", &rows);
+            assert_eq!(results.is_some(), is_paid, "{name} {is_journal_lost}");
+        }
+    }
+}
+
 #[test]
 fn offline_mints_that_other_machines_submit_need_no_confirmation() {
     let mut operator = create_slow_operator(0);
