@@ -18,7 +18,8 @@ accepted too.
 `Bonus 12 x 100` and `Office in 1000 Brussels`: only the meaning of their nouns distinguishes them from `Week 12 x 100` and `Amounts in 1000 net`.
 
 **Wrong guess.** Adjacency alone seemed enough, but a comparison of 296 titles with the previous build showed that it accepts
-`Carried over USD 1,000` and `Table below USD 1,000`. A comparison now needs a plural before it.
+`Carried over USD 1,000` and `Table below USD 1,000`. A comparison now needs a plural before it. A model tester then showed that
+`USD 1000 Fee Schedule` was paid, so only "bonus" and "stipend" identify an amount that precedes them.
 
 **Rejected fixes.** Treating words such as "each" and "below" like "total" paid `Each unit = 1,000 USD` in whole dollars, and was undone.
 

@@ -9,7 +9,8 @@ const DESCRIPTIVE_WORDS: &str = "beneficiary business center centre city comment
     last line location mail merchant middle mobile month name no note notes nr number office payee period phone position \
     project recipient region remark remarks role row staff supplier surname team title unnamed vendor worker year";
 /// Words of the names of other columns that hold no money.
-const NONMONETARY_WORDS: &str = "approved checked distance gender height hours length mileage sex time volume weight";
+const NONMONETARY_WORDS: &str = "approved area category checked class distance gender grade height hours language \
+    length level mileage sex shift size status time type volume weight";
 /// Abbreviations that describe a column's values, and name no currency.
 const DESCRIPTIVE_ABBREVIATIONS: &str = "bic dob fte hrs lbs mmm pcs pin qty ssn tin yes";
 

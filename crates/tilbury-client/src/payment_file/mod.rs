@@ -273,7 +273,13 @@ impl<'a> RowParser<'a> {
         };
         let lower_case_unit = unit.to_lowercase();
         let first_word = lower_case_unit.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default();
-        let is_format = ["yy", "dd", "m/f", "m/w"].iter().any(|pattern| lower_case_unit.contains(pattern));
+        let has_choices = unit.contains('/') && unit.trim_end_matches([')', ']']).split('/').all(|choice| {
+            matches!(choice.as_bytes(), [letter] if letter.is_ascii_uppercase() || b"dfmw".contains(letter))
+        });
+        if has_choices {
+            return name.into();
+        }
+        let is_format = ["yy", "dd"].iter().any(|pattern| lower_case_unit.contains(pattern));
         let is_description = match first_word.len() {
             1 | 2 => is_format || is_nonmonetary_name(name) || !Title::from_text(unit).starts_with_unit(),
             _ => is_descriptive_abbreviation(first_word),

@@ -254,7 +254,7 @@ impl Tokens<'_, '_> {
             || (follows_directly(first_index, "to") && follows_directly(first_index - 1, "up"))
             || (follows_directly(first_index, "of") && follows_directly(first_index - 1, FIXED_PAYMENT_WORDS))
             || (self.follows_word(first_index, &[FIXED_PAYMENT_WORDS]) && is_last_word("apiece each"))
-            || (first_index == 0 && self.precedes_word(last_index, FIXED_PAYMENT_WORDS));
+            || (first_index == 0 && self.precedes_word(last_index, "bonus bonuses stipend"));
         // "Amounts below USD 1,000" and "Unit: bonus of USD 1,000" can define the unit.
         let is_label = |token: &Token| {
             [SCALE_LABELS, "amount figure multiple number value"].iter().any(|list| is_listed(list, &token.word.key))
@@ -283,6 +283,18 @@ impl Tokens<'_, '_> {
             && is_labelled
             && self.is_phrase_end(last_index)
             && (has_factor || (key.len() > 2 && first_index < last_index))
+    }
+
+    /// Returns whether the token at `index` is inside brackets that contain no word such as "total".
+    fn is_bracketed_without_total(&self, index: usize) -> bool {
+        let has_bracket =
+            |token: &Token| token.separator.contains(BRACKETS) || token.separator.contains([')', ']', '）']);
+        self.tokens[..=index].iter().rposition(has_bracket).is_some_and(|first_index| {
+            let first_token = &self.tokens[first_index];
+            let other_tokens = self.tokens[first_index + 1..].iter().take_while(|token| !has_bracket(token));
+            first_token.word.prefix.ends_with(BRACKETS)
+                && !other_tokens.chain([first_token]).any(|token| is_listed(TOTAL_WORDS, &token.word.key))
+        })
     }
 
     /// Returns whether `text` joins a code and a factor, as kUSD, TEUR and USDmn do.
@@ -330,9 +342,7 @@ impl Tokens<'_, '_> {
                 || prefix.ends_with(['\'', '’', '‘']);
         }
         let follows_preposition = self.follows_word(index - usize::from(follows_currency), &[PREPOSITIONS]);
-        let (first_index, last_index) = self.find_amount_bounds(index);
-        let is_bracketed = self.tokens[first_index].word.prefix.ends_with(BRACKETS) && self.is_phrase_end(last_index);
-        let is_amount = (self.has_total && !is_bracketed) || self.is_stated_amount(index);
+        let is_amount = (self.has_total && !self.is_bracketed_without_total(index)) || self.is_stated_amount(index);
         zeros.len().is_multiple_of(3)
             && (is_plural || is_alone || follows_preposition || (is_beside_currency && !is_amount))
     }
