@@ -48,6 +48,8 @@ struct State {
     open_transfers: BTreeMap<u64, OpenTransfer>,
     /// The `lookup_us` and tag of each open transfer that is in no request. Refused transfers are in the second queue.
     lookup_queues: [BinaryHeap<Reverse<(u64, u64)>>; 2],
+    /// The transfers that count as refused. A refusal is no proof, so they are kept for a last look-up.
+    refused_transfers: Vec<OpenTransfer>,
     finalized_height: Height,
     result: LoadResult,
 }
@@ -143,8 +145,9 @@ impl Tracker {
 
     /// Returns the sum of all windows.
     pub(super) fn get_totals(&self) -> SentWindow {
-        let mut totals = SentWindow::default();
-        self.state.lock().result.windows.values().for_each(|window| totals.merge_from(window));
+        let state = self.state.lock();
+        let mut totals = SentWindow { refused_count: state.refused_transfers.len() as u64, ..SentWindow::default() };
+        state.result.windows.values().for_each(|window| totals.merge_from(window));
         totals
     }
 
@@ -152,10 +155,21 @@ impl Tracker {
         !self.state.lock().open_transfers.is_empty()
     }
 
+    /// Looks up the refused transfers again. A gateway may have accepted an attempt that timed out, and held it in a backlog.
+    pub(super) fn reopen_refused_transfers(&self) {
+        let mut state = self.state.lock();
+        for open_transfer in std::mem::take(&mut state.refused_transfers) {
+            let tag = open_transfer.transfer.tag;
+            state.open_transfers.insert(tag, open_transfer);
+            state.queue_lookup(tag);
+        }
+    }
+
     /// Returns the result. An open transfer whose every attempt was refused counts as refused.
     pub(super) fn take_result(&self) -> LoadResult {
-        let State { open_transfers, mut result, .. } = std::mem::take(&mut *self.state.lock());
-        open_transfers.values().filter(|it| it.is_refused()).for_each(|it| it.count_refusal(&mut result));
+        let State { open_transfers, mut refused_transfers, mut result, .. } = std::mem::take(&mut *self.state.lock());
+        refused_transfers.extend(open_transfers.into_values().filter(OpenTransfer::is_refused));
+        refused_transfers.iter().for_each(|it| it.count_refusal(&mut result));
         result
     }
 
@@ -213,7 +227,7 @@ impl Tracker {
         finalized_us: u64,
     ) -> Vec<(Arc<SignedTransfer>, usize)> {
         let mut lost_transfers = Vec::new();
-        let State { open_transfers, result, .. } = &mut *self.state.lock();
+        let State { open_transfers, refused_transfers, result, .. } = &mut *self.state.lock();
         for (tag, transaction_state) in states {
             let Some(open_transfer) = open_transfers.get_mut(&tag) else { continue };
             let is_lost = open_transfer.submitted_us + LOSS_TIMEOUT_US <= finalized_us;
@@ -225,7 +239,7 @@ impl Tracker {
                     open_transfer.count_receipt(code, result);
                 }
                 TransactionState::Unknown if is_lost && open_transfer.is_refused() => {
-                    open_transfer.count_refusal(result)
+                    refused_transfers.extend(open_transfers.remove(&tag));
                 }
                 // It stays without an outcome, and counts as unresolved.
                 TransactionState::Unknown if is_expired => {}
@@ -296,13 +310,33 @@ mod tests {
         tracker.state.lock().take_due_lookups(finalized_us).into_iter().map(|(tag, ..)| tag).collect()
     }
 
-    #[test]
-    fn accepted_transfers_are_looked_up_before_refused_ones_and_by_one_request_at_a_time() {
+    /// Returns a tracker with the transfers 0 to 2, of which the first was refused.
+    fn build_tracker() -> Tracker {
         let (plan, (sender, chunks)) = (build_test_plan(&[]), std::sync::mpsc::sync_channel(1));
         KeyCache::new(&plan).sign_transfers(&plan, 0, (0..3).zip(plan_transfers(&plan, 0).unwrap()), &sender);
         let tracker = Tracker::new(&plan, HistoryWriter::default());
         chunks.recv().unwrap().into_iter().for_each(|transfer| tracker.record_submission(Arc::new(transfer), 0));
         tracker.record_refusal(0, false, "overloaded".into());
+        tracker
+    }
+
+    #[test]
+    fn refused_transfer_that_executes_after_the_loss_timeout_counts_as_paid() {
+        let final_state = TransactionState::Final { height: Height(2), code: ResultCode::SUCCESS };
+        for (last_state, expected_counts) in [(final_state, (1, 0)), (TransactionState::Unknown, (0, 1))] {
+            let (tracker, finalized_us) = (build_tracker(), get_time_us() + LOSS_TIMEOUT_US);
+            tracker.apply_states(vec![(0, TransactionState::Unknown)], Height(1), finalized_us);
+            assert_eq!(tracker.get_totals().refused_count, 1);
+            tracker.reopen_refused_transfers();
+            tracker.apply_states(vec![(0, last_state)], Height(2), finalized_us);
+            let window = tracker.take_result().windows.into_values().next().unwrap();
+            assert_eq!((window.succeeded_count, window.refused_count), expected_counts);
+        }
+    }
+
+    #[test]
+    fn accepted_transfers_are_looked_up_before_refused_ones_and_by_one_request_at_a_time() {
+        let tracker = build_tracker();
         assert_eq!(list_due_tags(&tracker, 0), [0; 0]);
         assert_eq!([(); 3].map(|()| list_due_tags(&tracker, u64::MAX)), [vec![1, 2], vec![0], vec![]]);
         tracker.state.lock().queue_lookup(2);
