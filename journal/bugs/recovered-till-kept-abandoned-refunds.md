@@ -7,7 +7,7 @@
 - **Fix:** The search starts again at the first receipt (`consumer/recovery.rs`). The refunds of the last trusting period's payments are forgotten, and
   found again if they are real: gateways retain one and a half such periods by default.
 - **Cost:** One download of the account's retained outgoing receipts. Until it ends, those payments are listed without their refunds, and they stay so if
-  no gateway retains them.
+  no gateway retains them. If all its outgoing receipts are pruned, accepting a payment from before the restart needs `--skip-refund-gaps`.
 - **Open:** An older payment keeps a refund of the abandoned fork. A record has neither the height nor the number of its refund, so that one cannot be told
   from a real one that is pruned. Forgetting all would list every old refund as unpaid.
   `known_issue_recovered_till_forgets_an_abandoned_refund_of_an_old_payment` shows it.

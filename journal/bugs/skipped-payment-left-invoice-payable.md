@@ -6,11 +6,13 @@
 - **Cause:** The invoice was [`unknown`](invoice-file-reopened-paid-invoices.md), and the terminal never looked at the payments that it had skipped.
 - **Fix:** Before a payment releases an invoice that is older than a skipped range, the consumer fetches and verifies that range
   (`consumer/skipped.rs`). If it has an equal transfer, the payment is parked as `invoice_already_paid`. The result is kept in memory, so no format changes.
-- **Cost:** The first such payment of each process, and every payment behind it, waits for that download. New sales cause none. A list that reuses a
+- **Cost:** The first such payment of each process, and every payment behind it, waits for that download, and 5 s longer if the gateway that it asks first
+  hangs, as a model tester measured. New sales cause none. A list that reuses a
   reference and its price from a skipped payment has that payment parked; `invoice --accept` releases it.
 - **Rejected:** Parking every payment of an `unknown` invoice would stop all unpaid rows of the list. Marking the invoice `paid` is wrong if the lost
   database had cancelled it and parked the first payment. Fetching at every start would delay tills that never get such a payment.
-- **Open:** If no gateway serves the first payment within 5 s, or the lost database settled the invoice by `--accept`, nothing shows that. The till then has the
+- **Open:** If no gateway serves the first payment, or the lost database settled the invoice by `--accept`, nothing shows that. The till then has the
   input of one whose row is unpaid, and which must release it. `known_issue_invoice_of_a_skipped_payment_is_released_once` has both rows.
 - **Wrong guess:** "The chain cannot say which rows were settled, because receipts are pruned" ignored that a restore usually follows the loss within hours.
+- **Variants:** [A later import](later-import-escaped-skipped-payments.md), and [a failed archive](failed-archive-counted-as-pruned-skip.md).
 - **Test:** `invoice_is_released_once_if_a_gateway_retains_its_skipped_payment`.

@@ -31,7 +31,7 @@ use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt};
 pub use payment::{Completeness, Demand, Outcome, Payment, PaymentHandler, PaymentRecord, Refund, RepeatRule};
 use ranges::Range;
-pub(crate) use ranges::{read_first_complete_sequence, read_first_unprocessed_sequence};
+pub(crate) use ranges::{read_first_complete_sequence, read_first_unprocessed_sequence, read_last_skipped_sequence};
 use recorder::Recorder;
 pub(crate) use records::read_unrefunded_payments;
 pub use records::{AssetTotals, PaymentFilter, Total, prune_payment_records, read_payment_records};

@@ -26,6 +26,13 @@ pub(crate) fn read_first_unprocessed_sequence(database: &Connection) -> rusqlite
     database.prepare_cached(query)?.query_row([], |row| row.get(0))
 }
 
+/// Returns the last payment that the operator has skipped, also if no proof has confirmed that yet, or else zero.
+pub(crate) fn read_last_skipped_sequence(database: &Connection) -> rusqlite::Result<u64> {
+    let query = "SELECT max(pending_first_sequence - 1, (SELECT coalesce(max(last_sequence), 0) FROM gaps WHERE status = ?)) \
+                 FROM consumer";
+    database.query_row(query, [SKIPPED], |row| row.get(0))
+}
+
 /// Returns the numbers that are in both ranges, which can be none.
 pub(super) fn intersect_ranges(first: &Range, second: &Range) -> Range {
     *first.start().max(second.start())..=*first.end().min(second.end())

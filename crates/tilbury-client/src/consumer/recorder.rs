@@ -408,9 +408,9 @@ impl<H: PaymentHandler> Recorder<H> {
             return Ok(None);
         }
         let database = &self.database.connection;
-        let last_skipped_sequence = ranges::read_ranges(database, SKIPPED)?.last().map(|range| *range.end());
+        let last_skipped_sequence = ranges::read_last_skipped_sequence(database)?;
         let rule = self.handler.find_repeat_rule(database, payment)?;
-        Ok(rule.filter(|rule| Some(rule.first_sequence) <= last_skipped_sequence).map(|rule| rule.parked_reason))
+        Ok(rule.filter(|rule| rule.first_sequence <= last_skipped_sequence).map(|rule| rule.parked_reason))
     }
 }
 

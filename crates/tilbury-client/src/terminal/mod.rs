@@ -17,6 +17,7 @@ use tilbury_types::{Reference, Transfer};
 
 use crate::consumer::{
     add_to_checksum, commit_repeatable_write, open_shared_database, raise_revision, read_first_unprocessed_sequence,
+    read_last_skipped_sequence,
 };
 use crate::guard::Guard;
 use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, RepeatRule, StorageError};
@@ -33,14 +34,20 @@ pub struct Terminal {
 
 impl Terminal {
     /// Stores `invoices`, which never expire, in the database at `path`, whose terminal can be running. Repeating an
-    /// invoice has no effect, also if it has ended. If another database has processed the lane's latest payment, it can have
-    /// had the same list, so the new ones are [`InvoiceStatus::Unknown`] until they are paid or cancelled.
+    /// invoice has no effect, also if it has ended. The database that has processed skipped payments can have had the
+    /// first list that follows them, so its new invoices are [`InvoiceStatus::Unknown`] until they are paid or cancelled.
     ///
     /// # Errors
     /// Returns [`StorageError`], and stores nothing, if a reference is already stored with another price.
     pub fn add_invoices(path: &Path, invoices: &[Invoice]) -> Result<(), StorageError> {
         commit_repeatable_write(&open_shared_database::<Self>(path)?, path, |transaction| {
-            let previous_sequence = read_first_unprocessed_sequence(transaction)?.saturating_sub(1).max(1);
+            let skipped_sequence = read_last_skipped_sequence(transaction)?;
+            let mut query =
+                transaction.prepare("SELECT 1 FROM invoices WHERE first_sequence = ? AND expiry_ms IS NULL")?;
+            let previous_sequence = match skipped_sequence > 0 && !query.exists([skipped_sequence])? {
+                true => skipped_sequence,
+                false => read_first_unprocessed_sequence(transaction)?.saturating_sub(1).max(1),
+            };
             invoices.iter().try_for_each(|invoice| insert_invoice(transaction, invoice, None, previous_sequence))
         })
     }

@@ -63,3 +63,30 @@ async fn known_issue_invoice_of_a_skipped_payment_is_released_once() {
         "known issue: an invoice that a pruned, skipped payment has paid releases its goods again"
     );
 }
+
+#[tokio::test]
+async fn later_import_and_failed_archive_hide_no_skipped_payment() {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("till.db");
+    chain.execute_transfers([build_transfer(1, "A")]);
+    wait_until(|| get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
+    let setup = ConsumerSetup { first_sequence: Some(2), ..build_setup(&chain) };
+    let gateways = [Fault::PrunedBelow(2), Fault::ForgedAmount].map(|fault| MockGateway::start(&chain, fault));
+    let database = ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap();
+    let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
+    let mut terminal = Consumer::new(database, Terminal::default(), create_pool(&gateways), config).unwrap();
+    let mut pay_invoice = async |reference| {
+        chain.execute_transfers([build_transfer(1, reference)]);
+        loop {
+            let (_, records) = limit_time(terminal.process_event()).await.unwrap();
+            if !records.is_empty() {
+                return records;
+            }
+        }
+    };
+    pay_invoice("other").await;
+    Terminal::add_invoices(&path, &["A", "B"].map(|name| build_invoice(name, 1))).unwrap();
+    assert_eq!(list_outcomes(&pay_invoice("B").await), [(3, "fulfilled")]);
+    gateways[1].set_fault(Fault::None);
+    assert_eq!(list_outcomes(&pay_invoice("A").await), [(4, "invoice_already_paid")]);
+}
