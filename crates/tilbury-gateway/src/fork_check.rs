@@ -37,7 +37,7 @@ pub(crate) struct ForkCheck {
 }
 
 impl ForkCheck {
-    /// Reads the expected values of `store`, which is open in `directory`. They also cover the lower blocks of `imports`.
+    /// Reads the expected values of `store`, which is open in `directory`, and of `imports`.
     pub(crate) fn open(
         store: &ReceiptStore,
         directory: &Path,
@@ -53,11 +53,10 @@ impl ForkCheck {
             unconfirmed = decode(&bytes).map_err(|cause| StorageError::new_corrupt(&path, 0, cause))?;
             unconfirmed.retain(|(height, _)| *height >= first_height);
         }
-        let get_last_height = |source: &ReceiptSource| source.list_ranges().last().map(|range| range.last_height);
-        let highest_import = imports.iter().max_by_key(|source| get_last_height(source));
-        for source in [store.get_source()].into_iter().chain(highest_import) {
-            let Some(last_height) = get_last_height(source) else { continue };
-            let recorded_height = unconfirmed.iter().map(|(height, _)| *height).max().unwrap_or_default();
+        let recorded_height = unconfirmed.iter().map(|(height, _)| *height).max().unwrap_or_default();
+        // A `receipts_root` covers no earlier block, so each store needs its own.
+        for source in [store.get_source()].into_iter().chain(imports) {
+            let Some(last_height) = source.list_ranges().last().map(|range| range.last_height) else { continue };
             let start_height = recorded_height.max(Height(last_height.0.saturating_sub(MAX_ROOT_COUNT))).next();
             let roots = source.list_receipt_roots(start_height)?;
             unconfirmed.extend(roots.into_iter().map(|(height, root)| (height, ExpectedHash::ReceiptsRoot(root))));

@@ -106,3 +106,16 @@ async fn imported_receipts_of_another_fork_are_refused_without_executed_ones() {
     std::fs::remove_file(get_path("block-hashes")).unwrap();
     assert_fork_is_refused(&chain, "imported by an earlier release").await;
 }
+
+#[tokio::test]
+async fn equal_executed_blocks_do_not_confirm_imports_of_an_earlier_release() {
+    let (mut chain, mut fork) = (start_side(0, 4).await, start_side(1, 3).await);
+    chain.stop_gateway().await;
+    fork.stop_gateway().await;
+    let [directory, fork_directory] = [&chain, &fork].map(|it| it.directory.path().join("receipts"));
+    let (import_directory, log_name) = (directory.join("000000000001.imported"), "000000000000.log");
+    std::fs::create_dir(&import_directory).unwrap();
+    std::fs::copy(fork_directory.join(log_name), import_directory.join(log_name)).unwrap();
+    std::fs::remove_file(directory.join("block-hashes")).unwrap();
+    assert_fork_is_refused(&chain, "below executed blocks").await;
+}
