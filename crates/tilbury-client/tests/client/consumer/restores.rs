@@ -658,6 +658,20 @@ async fn failed_head_request_is_repeated_before_the_position_is_confirmed() {
     }
 }
 
+/// The test above requires the opposite with the same fault.
+#[tokio::test]
+#[should_panic(expected = "known issue: a failed gateway delays a first start")]
+async fn known_issue_failed_gateway_delays_no_first_start() {
+    let (chain, directory) = (MockChain::start(), tempfile::tempdir().unwrap());
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let pool = GatewayPool::new([gateway.get_url(), format!("{}/missing", gateway.get_url())]).unwrap();
+    let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
+    let database = open_database::<Bridge>(&directory.path().join("partner.db"), &chain, None).unwrap();
+    let (mut bridge, start_time) = (Consumer::new(database, Bridge, pool, config).unwrap(), Instant::now());
+    process_until_audit(&mut bridge).await.unwrap();
+    assert!(start_time.elapsed() < config.response_timeout, "known issue: a failed gateway delays a first start");
+}
+
 #[tokio::test]
 async fn database_of_a_development_build_continues() {
     let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
