@@ -31,9 +31,10 @@ pub(crate) struct Peer {
     /// The arrival of the latest status that said that it signs, and of the latest one that was late.
     signing_at_us: Option<u64>,
     late_at_us: Option<u64>,
-    /// The arrival of the first status that had the current `stored_round` although a later round had ended. Once it is
-    /// stale, only a status that is not behind clears it.
+    /// The arrival of the first status that had the current `stored_round` although a later round had ended.
     behind_since_us: Option<u64>,
+    /// Whether it is behind, and its previous `stored_round` had become stale.
+    has_slow_writes: bool,
     /// Whether it has sent the signature request of a wait, and nothing has shown the end of that wait.
     is_waiting: bool,
     response_count: usize,
@@ -89,8 +90,10 @@ impl Peers {
         let is_behind = status.stored_round.is_some() && status.stored_round < own.finished_round;
         let has_advanced =
             peer.status.as_ref().is_none_or(|(_, previous)| previous.stored_round != status.stored_round);
-        let is_kept = |since_us: &u64| !has_advanced || now_us >= since_us + self.timeouts.get_staleness_us();
-        peer.behind_since_us = is_behind.then(|| peer.behind_since_us.filter(is_kept).unwrap_or(now_us));
+        let was_stale =
+            peer.behind_since_us.is_some_and(|since_us| now_us >= since_us + self.timeouts.get_staleness_us());
+        peer.has_slow_writes = is_behind && if has_advanced { was_stale } else { peer.has_slow_writes };
+        peer.behind_since_us = is_behind.then(|| peer.behind_since_us.filter(|_| !has_advanced).unwrap_or(now_us));
         // The statuses show the end of a wait at start, but not that of a suspension.
         peer.is_waiting &= peer.status.as_ref().is_none_or(|(_, previous)| previous.is_signing);
         let was_timely = peer.late_at_us.is_none_or(|late_at_us| late_at_us + silence_us <= now_us);
@@ -188,9 +191,9 @@ impl Peers {
         set.sum_stake(self.select_seats(now_us, set, |peer| self.is_following(now_us, peer)))
     }
 
-    /// The same with `own_seat`, and without the seats that have signed nothing since their suspension.
+    /// The same with `own_seat`, and without the seats that have slow writes, or no signature since a suspension.
     pub(crate) fn sum_reachable_stake(&self, now_us: u64, set: &TermSet, own_seat: Option<SeatIndex>) -> Stake {
-        let is_active = |peer: &Peer| !peer.is_waiting && self.is_following(now_us, peer);
+        let is_active = |peer: &Peer| !peer.is_waiting && !peer.has_slow_writes && self.is_following(now_us, peer);
         set.sum_stake(self.select_seats(now_us, set, is_active).chain(own_seat))
     }
 

@@ -132,4 +132,9 @@ fn seat_whose_writes_each_take_6_s_is_not_reachable_between_them() {
         node.send_quorum(TestBlock::from_genesis().to_certificate(round));
         assert!(count_reachable_seats(&mut node) == SEAT_COUNT - 1 || round < 19, "round {round}");
     }
+    node.edit_status = Box::new(|_, status| status.stored_round.as_mut().unwrap().round.0 -= 3);
+    for round in 40..46 {
+        node.send_quorum(TestBlock::from_genesis().to_certificate(round));
+        assert!(count_reachable_seats(&mut node) == SEAT_COUNT || round == 40, "with shorter writes, round {round}");
+    }
 }

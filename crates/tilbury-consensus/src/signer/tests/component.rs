@@ -187,6 +187,9 @@ fn signing_processes_that_meet_after_a_partition_stop() {
     assert_eq!(network.get_statuses(), [Active, Starting], "process 0 can count its sessions until now");
     network.run_for(50);
     assert_eq!(network.get_statuses(), [Active; 2]);
+    // The seats must know that the copy signs, or they would notify it as a process that waits.
+    network.run_for(950);
+    assert_eq!(network.get_statuses(), [Active; 2]);
     network.set_links(0, 1..4, true);
     network.run_for(100);
     assert_eq!(network.get_statuses(), [DuplicateKey; 2]);
