@@ -6,6 +6,6 @@
 - **Cause:** A node was caught up once its peers showed nothing higher. Its own signer file showed a later round, below which it signs
   in no round, and `/ready` ignored that.
 - **Fix:** `/ready` then answers 503 with `not caught up; waiting for the certificate of the signer's round`, and the runbook has that
-  row. The node's gateway still serves its final blocks.
+  row. Such a seat does not count in `tilbury_reachable_stake`. The node's gateway still serves its final blocks.
 - **Cost:** None.
 - **Test:** `seat_is_behind_its_watermark_until_it_has_the_certificate_of_that_round`.

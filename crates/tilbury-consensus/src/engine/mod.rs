@@ -201,7 +201,9 @@ impl Consensus {
         let (set, head) = (self.terms.get_set(term), self.find_head());
         let parent = self.tree.find_entry(head).map_or(head, Entry::get_parent);
         let own_seat = set.own_seat.filter(|_| self.signer.can_sign(term));
-        let reachable_stake = self.peers.sum_reachable_stake(self.time.monotonic_us, set, own_seat);
+        let is_behind_watermark = self.writer.get_stored_round() > Some(self.rounds.get_id());
+        let signing_seat = own_seat.filter(|_| !is_behind_watermark);
+        let reachable_stake = self.peers.sum_reachable_stake(self.time.monotonic_us, set, signing_seat);
         Status {
             head,
             head_slot: self.tree.find_header(head).expect("the head is executed").slot,
@@ -217,7 +219,7 @@ impl Consensus {
             is_yielding: self.is_yielding(),
             signing,
             is_suspended: self.signer.is_suspended(),
-            is_behind_watermark: self.writer.get_stored_round() > Some(self.rounds.get_id()),
+            is_behind_watermark,
             fence_end_term: self.signer.get_fence_end_term(),
             reachable_stake,
             total_stake: set.set.get_total_stake(),

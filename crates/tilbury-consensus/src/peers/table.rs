@@ -191,9 +191,16 @@ impl Peers {
         set.sum_stake(self.select_seats(now_us, set, |peer| self.is_following(now_us, peer)))
     }
 
-    /// The same with `own_seat`, and without the seats that have slow writes, or no signature since a suspension.
+    /// The same with `own_seat`, and without the seats that have slow writes, no signature since a suspension, or no
+    /// certificate for the round of their watermark.
     pub(crate) fn sum_reachable_stake(&self, now_us: u64, set: &TermSet, own_seat: Option<SeatIndex>) -> Stake {
-        let is_active = |peer: &Peer| !peer.is_waiting && !peer.has_slow_writes && self.is_following(now_us, peer);
+        let has_certificate = |(_, status): &(u64, PeerStatus)| status.stored_round <= Some(status.progress.round);
+        let is_active = |peer: &Peer| {
+            peer.status.as_ref().is_some_and(has_certificate)
+                && !peer.is_waiting
+                && !peer.has_slow_writes
+                && self.is_following(now_us, peer)
+        };
         set.sum_stake(self.select_seats(now_us, set, is_active).chain(own_seat))
     }
 

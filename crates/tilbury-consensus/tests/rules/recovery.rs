@@ -197,7 +197,11 @@ fn seat_is_behind_its_watermark_until_it_has_the_certificate_of_that_round() {
     assert!(!node.get_status().is_behind_watermark);
     node.disk.state = StateRecord::default();
     node.restart_node(&[]);
-    assert!(node.get_status().is_behind_watermark);
+    node.edit_status = Box::new(|seat, status| status.stored_round.as_mut().unwrap().round.0 += u64::from(seat > 1));
+    node.wait_until(node.get_now_ms() + SLOT_MS);
+    let status = node.get_status();
+    assert!(status.is_behind_watermark);
+    assert_eq!(status.reachable_stake.0, status.total_stake.0 / SEAT_COUNT as u64, "only seat 1 can sign");
     node.send_quorum(certificate);
     assert!(!node.get_status().is_behind_watermark);
 }
