@@ -16,3 +16,6 @@ The error for an interrupted run advises that run's own command. Each error says
 **Cost.** The error for a merged file does not name a batch.
 
 **Test.** `payer/model/advice.rs`, and `extended_file_that_repeats_an_unprinted_payment_keeps_its_name`.
+
+**A model tester of the fix found more.** The name was still advised if the other week's amounts or recipients had been corrected. The comparison
+now includes payments with a row's invoice.

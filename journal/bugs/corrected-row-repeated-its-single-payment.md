@@ -7,8 +7,9 @@ rerun for the other failed rows paid it again, with exit code 0. Without the cor
 
 **Cause.** A row is identified by its action, so a corrected row had no attempt, and counted as appended. Only an equal payment stops such a row.
 
-**Fix.** A row takes the start of each unpaid attempt that the file no longer has, if they differ in one field (`RemovedRows`).
+**Fix.** A row takes the start of each unpaid attempt that the file no longer has, if they share a recipient, amount or reference (`RemovedRows`).
+The first version required two of the three, and a model tester repeated a row whose address and amount were both corrected.
 
-**Cost.** A corrected row needs `--allow-repeat` wherever a failed one does. So can a later row that differs from the removed one in one field.
+**Cost.** A corrected row needs `--allow-repeat` wherever a failed one does. So can a later row that shares a field with the removed one.
 
-**Test.** `corrected_row_repeats_no_payment_since_its_failure`.
+**Test.** `corrected_row_repeats_no_payment_since_its_failure`, `correction_of_one_of_two_equal_rows_repeats_no_payment_since_their_failure`.

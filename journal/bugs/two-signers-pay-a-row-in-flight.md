@@ -28,7 +28,7 @@ reads the other's, and stops at its pending transaction. A run that sees both re
 
 **Test.** `signer_does_not_repeat_the_pending_row_of_another_on_its_machine`;
 `known_issue_two_kinds_of_signer_pay_a_row_in_flight`. The model's `ChangeSigner` does not wait at a change of signer. It counts two
-transactions as one payment only if they have one row and different salts, and the run that sent the second saw the first in neither its journal nor its gateway.
+transactions as one payment only if they have one row and the salts of the two kinds, and the run that sent the second saw the first in neither its journal nor its gateway.
 `signers_with_any_journals_pay_no_row_twice` changes the kind of signer on one machine, and has no such exemption.
 
 **A model tester of the fix found more.** On one machine, a refund without a name and an edited row still passed the other

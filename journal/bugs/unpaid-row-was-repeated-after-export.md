@@ -13,3 +13,6 @@ again with exit code 0, although the old journal was beside the new one.
 `--allow-repeat` if any payment of this chain matches it.
 
 **Test.** `unpaid_row_of_a_former_chain_repeats_no_payment_of_this_one`.
+
+**A model tester of the fix found more.** After a second export, the single payment was in a third journal. Those are now compared too:
+`unpaid_row_repeats_no_payment_of_an_intermediate_chain`.

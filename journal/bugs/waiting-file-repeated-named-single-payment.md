@@ -7,7 +7,7 @@ it again, with exit code 0. After the same payment without `--batch`, the rerun 
 
 **Cause.** [The comparison for waiting batches](waiting-batch-repeated-interim-payment.md) exempted every named batch, because files often wait together.
 
-**Fix.** Beside a batch of several rows, a named batch of one payment counts like one without a name.
+**Fix.** Beside a file, a named batch of one payment counts like one without a name.
 
 **Cost.** Such a payment to anyone, with the amount and reference of a waiting row, makes the file need `--allow-repeat`.
 
@@ -15,3 +15,7 @@ it again, with exit code 0. After the same payment without `--batch`, the rerun 
 So between two named files, or two named single payments, only equal rows count.
 
 **Test.** `waiting_file_repeats_no_named_single_payment`, `waiting_file_is_paid_after_another_named_file_with_its_recipients_and_amounts`.
+
+**A model tester of the fix found more.** A file was first recognized by having several rows, so the advice to remove a row made its last one a
+single payment. The command now says what its input is: `one_waiting_row_is_compared_with_a_named_single_payment_only_in_a_file`. An offline
+file does not record that, so `transaction submit` treats one row with a `--batch` as a single payment.

@@ -28,6 +28,8 @@ pub struct PayerConfig {
     /// Whether to stop if the chain has more assets than the payer. The rows of a payment file are only valid if it was
     /// read with all of them.
     pub requires_all_assets: bool,
+    /// Whether the rows are those of a payment file, so that even a single one is compared as a file's row.
+    pub is_payment_file: bool,
     /// Whether a batch counts as stopped until [`super::Payer::mark_reported`], and not only until its run returns.
     pub defers_report: bool,
     /// Settings of the requests for the sender's account and earlier receipts.
@@ -48,6 +50,7 @@ impl Default for PayerConfig {
             pruned_deposits: None,
             accepts_high_fee: false,
             requires_all_assets: false,
+            is_payment_file: false,
             defers_report: false,
             query: QueryConfig::default(),
             subscription: SubscriptionConfig::default(),

@@ -33,15 +33,28 @@ fn iterate_edit_keys(transfer: &Transfer) -> impl Iterator<Item = EditKey> + use
     list_edit_keys(transfer).into_iter().chain([encode_reference_edit(transfer, transfer.amount.0)])
 }
 
-/// The lowest [`Attempt::first_sequence`] of the unpaid transfers that a batch no longer has, by each of their edit keys.
+/// As [`iterate_edit_keys`], except that only an invoice counts as a reference.
+pub(super) fn iterate_match_keys(transfer: &Transfer) -> impl Iterator<Item = EditKey> + use<> {
+    let invoice_keys = matches!(transfer.reference, Reference::Invoice(_)).then(|| list_edit_keys(transfer));
+    invoice_keys.into_iter().flatten().chain([encode_reference_edit(transfer, transfer.amount.0)])
+}
+
+/// Iterates over the recipient, the amount and, unless it is empty, the reference of `transfer`.
+fn iterate_field_keys(transfer: &Transfer) -> impl Iterator<Item = EditKey> + use<> {
+    let Transfer { recipient, amount, reference, .. } = transfer;
+    let reference_key = (*reference != Reference::None).then(|| encode(&(2u8, reference)));
+    [encode(&(0u8, recipient)), encode(&(1u8, amount))].into_iter().chain(reference_key)
+}
+
+/// The lowest [`Attempt::first_sequence`] of the unpaid transfers that a batch no longer has, by each of their fields.
 pub(super) struct RemovedRows(HashMap<EditKey, u64>);
 
 impl RemovedRows {
-    /// Indexes the unpaid ones of `attempts`, which equal no row.
+    /// Indexes the unpaid ones of `attempts`, whose actions have lost a row.
     pub(super) fn new<'a>(attempts: impl Iterator<Item = &'a Attempt>) -> Self {
         let mut sequences = HashMap::new();
         for attempt in attempts.filter(|it| !it.is_live() && !it.is_start_marker()) {
-            for key in get_transfer(attempt.get_action()).into_iter().flat_map(iterate_edit_keys) {
+            for key in get_transfer(attempt.get_action()).into_iter().flat_map(iterate_field_keys) {
                 let sequence = sequences.entry(key).or_insert(u64::MAX);
                 *sequence = attempt.first_sequence.min(*sequence);
             }
@@ -52,7 +65,7 @@ impl RemovedRows {
     /// Returns the lowest sequence number of an attempt of which `action` can be the correction.
     pub(super) fn find_first_sequence(&self, action: &Action) -> Option<u64> {
         let transfer = get_transfer(action).filter(|_| !self.0.is_empty())?;
-        iterate_edit_keys(transfer).filter_map(|key| self.0.get(&key).copied()).min()
+        iterate_field_keys(transfer).filter_map(|key| self.0.get(&key).copied()).min()
     }
 }
 

@@ -170,7 +170,7 @@ fn check_former_batch(
         others: &OtherPayments::load(journal, name, Some(1))?,
         stopped_batches: &[],
         is_derived: review.is_derived,
-        has_several_rows: review.rows.len() > 1,
+        is_file: review.is_file(),
         start_sequence: attempts.iter().map(|attempt| attempt.first_sequence).min(),
         order_sequence: None,
         other_mints: HashSet::new(),
@@ -192,5 +192,13 @@ fn check_former_batch(
         has_unknown_rows: journal.find_batch(Some(name))?.is_none_or(|it| it.is_adopted || !it.is_reported),
         ..comparison
     };
-    comparison.check_rows(review.rows, &unpaid_rows)
+    comparison.check_rows(review.rows, &unpaid_rows)?;
+    // Any third chain can lie between the two.
+    others.journal.visit_other_journals(|third_journal| {
+        if [journal.get_chain_id(), &review.sender.chain_id].contains(&third_journal.get_chain_id()) {
+            return Ok(());
+        }
+        let others = &OtherPayments::load(third_journal, name, Some(1))?;
+        Comparison { others, ..comparison.clone() }.check_rows(review.rows, &unpaid_rows)
+    })
 }

@@ -75,9 +75,13 @@ impl Plan {
                 duplicate_attempts.push(index);
             }
         }
-        let mut has_row = vec![false; groups.len()];
-        row_groups.iter().for_each(|group_index| has_row[*group_index] = true);
-        let removed_attempts = attempts.iter().zip(&attempt_groups).filter(|(_, group_index)| !has_row[**group_index]);
+        // For each action, the number of equal rows that were signed and that `rows` lacks.
+        let mut removed_counts = vec![0; groups.len()];
+        for (attempt, group_index) in attempts.iter().zip(&attempt_groups) {
+            removed_counts[*group_index] = (attempt.occurrence + 1).max(removed_counts[*group_index]);
+        }
+        row_groups.iter().for_each(|index| removed_counts[*index] = removed_counts[*index].saturating_sub(1));
+        let removed_attempts = attempts.iter().zip(&attempt_groups).filter(|(_, index)| removed_counts[**index] > 0);
         let removed_rows = RemovedRows::new(removed_attempts.map(|(attempt, _)| attempt));
         let match_row = |(row, group_index): (&Row, usize)| {
             let group = &mut groups[group_index];

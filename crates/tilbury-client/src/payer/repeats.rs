@@ -17,26 +17,27 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use tilbury_types::{Action, TransactionId, encode};
+use tilbury_types::{Action, TransactionId, Transfer, encode};
 
 use super::corrected_copies::check_corrected_copy;
-use super::edits::{check_edited_payments, iterate_edited_receipts};
+use super::edits::{check_edited_payments, iterate_edited_receipts, iterate_match_keys};
 use super::error::PayError;
 use super::journal::{BatchRecord, ForeignReceipt};
 use super::other_payments::{OtherPayment, OtherPayments, encode_group_key};
 use super::plan::PayableRow;
-use super::row::{Row, get_payment_key, is_obligation_name, is_same_obligation};
+use super::row::{Row, get_payment_key, get_transfer, is_obligation_name, is_same_obligation};
 use crate::guard::Guard;
 
 /// What decides which payments stop a batch's rows.
+#[derive(Clone)]
 pub(super) struct Comparison<'a> {
     pub(super) others: &'a OtherPayments<'a>,
     /// The unreported batches that are not running.
     pub(super) stopped_batches: &'a [BatchRecord],
     /// Whether the batch's name comes from a file's path.
     pub(super) is_derived: bool,
-    /// Whether the batch has more than one row.
-    pub(super) has_several_rows: bool,
+    /// Whether the batch is a file, and not a single payment.
+    pub(super) is_file: bool,
     /// The lowest sequence number of an attempt that an earlier run of the batch made.
     pub(super) start_sequence: Option<u64>,
     /// The sequence number at which the batch was first refused, or built for offline signers.
@@ -175,20 +176,20 @@ impl Comparison<'_> {
         }
     }
 
-    /// Returns whether no live payment outside the batch `name` resembles one of `rows` that this batch has never signed.
+    /// Returns whether no live payment outside the batch `name` matches one of `rows` that this batch has never signed.
     fn can_continue_batch(&self, name: &str, rows: &[Row]) -> Result<bool, PayError> {
         let attempts = self.others.journal.load_attempts(name)?;
         let signed_actions: HashSet<_> = attempts.iter().map(|attempt| encode(attempt.get_action())).collect();
         let new_actions = rows.iter().map(|row| &row.action).filter(|it| !signed_actions.contains(&encode(*it)));
-        let (group_keys, resemblances): (BTreeSet<_>, HashSet<_>) =
-            new_actions.map(|action| (encode_group_key(action), encode_resemblance(action))).unzip();
+        let keys: HashSet<_> = new_actions.filter_map(get_transfer).flat_map(iterate_match_keys).collect();
+        let is_match = |transfer: &Transfer| iterate_match_keys(transfer).any(|key| keys.contains(&key));
         let is_repeated = |payment: &OtherPayment| {
             payment.is_live
                 && payment.batch.as_ref().is_none_or(|batch| batch.name != name)
-                && resemblances.contains(&encode_resemblance(&payment.action))
+                && get_transfer(&payment.action).is_some_and(is_match)
         };
-        for group_key in group_keys {
-            if self.others.list_payments(&group_key)?.iter().any(is_repeated) {
+        for recipient in self.others.list_recipients(is_match)? {
+            if self.others.list_payments(&recipient.0)?.iter().any(is_repeated) {
                 return Ok(false);
             }
         }
@@ -208,7 +209,7 @@ impl Comparison<'_> {
             return Ok(false);
         }
         let Some(batch) = payment.batch.as_ref().filter(|batch| batch.has_chosen_name()) else { return Ok(true) };
-        Ok(self.has_several_rows && self.others.is_single_payment(&batch.name)?)
+        Ok(self.is_file && self.others.is_single_payment(&batch.name)?)
     }
 
     /// Returns whether the batch counts as a copy if it repeats `payment`.

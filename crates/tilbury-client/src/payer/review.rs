@@ -46,6 +46,11 @@ pub(super) struct Review<'a> {
 }
 
 impl Review<'_> {
+    /// Returns whether the rows are a file's, and not a single payment.
+    pub(super) fn is_file(&self) -> bool {
+        self.rows.len() > 1 || self.is_derived || self.sender.config.is_payment_file
+    }
+
     /// Returns whether `batch` must be compared with everything that the sender has paid. A batch without a name has no
     /// earlier payments, unless it is a refund.
     pub(super) fn needs_history(&self, batch: &Batch) -> bool {
@@ -91,7 +96,7 @@ impl Review<'_> {
                 others: &others,
                 stopped_batches: &history.stopped_batches,
                 is_derived: self.is_derived,
-                has_several_rows: self.rows.len() > 1,
+                is_file: self.is_file(),
                 start_sequence,
                 order_sequence: self.find_order_sequence(attempts.iter().chain(&signer_attempts)),
                 other_mints: find_other_mints(self.sender, &others, self.rows, start_sequence.unwrap_or(u64::MAX)),

@@ -13,16 +13,20 @@ fn find_advised_batch(operator: &Operator) -> Option<BatchName> {
 
 #[test]
 fn merged_file_is_not_continued_as_one_of_its_originals() {
-    for indices in [[0, 1], [1, 0]] {
-        let (mut operator, actions) = (Operator::new(0), build_rows(&[(1, 100, "a"), (2, 200, "b"), (4, 400, "c")]));
+    let merged_rows = [(2, 200, "b"), (2, 210, "b"), (9, 200, "b")];
+    for (indices, merged_row) in merged_rows.into_iter().flat_map(|row| [([0, 1], row), ([1, 0], row)]) {
+        let (mut operator, mut actions) =
+            (Operator::new(0), build_rows(&[(1, 100, "a"), (2, 200, "b"), (4, 400, "c")]));
         for index in indices {
             pay_batch(&mut operator, &format!("/week {index}.csv"), &actions[index..=index]).unwrap();
         }
+        actions.splice(1..2, build_rows(&[merged_row]));
         assert_eq!(pay_batch(&mut operator, "/month.csv", &actions), None);
         if let Some(name) = find_advised_batch(&operator) {
             operator.run_payer(&name, &actions, Faults::default()).unwrap();
         }
-        assert_eq!(operator.ledger.check_payments(), Ok(()), "{indices:?}");
+        assert!(operator.ledger.receipts.len() <= actions.len(), "{indices:?} {merged_row:?}");
+        assert_eq!(operator.ledger.check_payments(), Ok(()));
     }
 }
 

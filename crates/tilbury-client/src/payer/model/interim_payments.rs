@@ -117,6 +117,17 @@ fn waiting_file_repeats_no_named_single_payment() {
 }
 
 #[test]
+fn one_waiting_row_is_compared_with_a_named_single_payment_only_in_a_file() {
+    for is_payment_file in [true, false] {
+        let (mut operator, actions) = (Operator::new(0), &build_invoices()[..1]);
+        refuse_batch(&mut operator, "january", actions);
+        pay_batch(&mut operator, "urgent", &build_rows(&[(1, 100, "")])).unwrap();
+        operator.senders[0].config.is_payment_file = is_payment_file;
+        assert_eq!(pay_batch(&mut operator, "january", actions), (!is_payment_file).then(|| vec![true]));
+    }
+}
+
+#[test]
 fn waiting_file_is_paid_after_another_named_file_with_its_recipients_and_amounts() {
     let mut operator = Operator::new(0);
     refuse_batch(&mut operator, "january", &build_invoices());
@@ -142,6 +153,9 @@ fn corrected_row_repeats_no_payment_since_its_failure() {
         ((1, 90, "INV-1"), (1, 90, ""), true),
         ((1, 90, "INV-1"), (1, 100, "INV-1"), true),
         ((1, 100, "INV-01"), (1, 100, "INV-1"), true),
+        ((9, 105, "INV-1"), (9, 100, "INV-1"), true),
+        ((9, 100, "INV-01"), (9, 100, ""), true),
+        ((1, 90, "INV-01"), (1, 90, ""), true),
         // This row is no edit of the failed one.
         ((7, 50, "February"), (7, 50, "January"), false),
     ];
@@ -158,6 +172,37 @@ fn corrected_row_repeats_no_payment_since_its_failure() {
 }
 
 #[test]
+fn correction_of_one_of_two_equal_rows_repeats_no_payment_since_their_failure() {
+    let mut operator = Operator::new(0);
+    operator.ledger.failure_probability = 1.0;
+    pay_batch(&mut operator, "january", &build_rows(&[(1, 100, "a"), (1, 100, "a")])).unwrap();
+    operator.ledger.failure_probability = 0.0;
+    operator.run_payer(&BatchName::Unnamed, &build_rows(&[(9, 100, "")]), Faults::default()).unwrap();
+    assert_eq!(pay_batch(&mut operator, "january", &build_rows(&[(1, 100, "a"), (9, 100, "a")])), None);
+}
+
+#[test]
+fn unpaid_row_repeats_no_payment_of_an_intermediate_chain() {
+    let [mut first_operator, mut second_operator, mut operator] = [0; 3].map(Operator::new);
+    first_operator.senders[0].journal = Journal::open_in_memory(&ChainId([6; 32])).unwrap();
+    refuse_batch(&mut first_operator, "january", &build_invoices());
+    second_operator.run_payer(&BatchName::Unnamed, &build_invoices()[..1], Faults::default()).unwrap();
+    operator.senders[0].chain_id = ChainId([8; 32]);
+    operator.senders[0].journal = Journal::open_in_memory(&ChainId([8; 32])).unwrap();
+    operator.senders[0].journal.other_chains =
+        [first_operator, second_operator].map(|mut it| it.senders.remove(0).journal).into();
+    assert_eq!(["january", "february"].map(|name| is_dry_run_refused(&mut operator, name)), [true, false]);
+}
+
+/// Returns whether a dry run of [`build_invoices`] as the batch `name` fails.
+fn is_dry_run_refused(operator: &mut Operator, name: &str) -> bool {
+    let rows = number_rows(&build_invoices());
+    let mut run = Run::start(&operator.senders[0], &to_batch_name(name), &rows).unwrap();
+    let mut connection = Connection::new(&mut operator.ledger, Faults::default(), None);
+    run.check_rows(&mut connection).now_or_never().unwrap().is_err()
+}
+
+#[test]
 fn unpaid_row_of_a_former_chain_repeats_no_payment_of_this_one() {
     for (has_failed, (row, is_refused)) in [false, true].into_iter().flat_map(|it| SINGLE_PAYMENTS.map(|row| (it, row)))
     {
@@ -171,13 +216,8 @@ fn unpaid_row_of_a_former_chain_repeats_no_payment_of_this_one() {
         operator.senders[0].chain_id = ChainId([8; 32]);
         operator.senders[0].journal = Journal::open_in_memory(&ChainId([8; 32])).unwrap();
         operator.senders[0].journal.other_chains.push(former_operator.senders.remove(0).journal);
-        for (name, is_refused) in [("january", is_refused), ("february", false)] {
-            let rows = number_rows(&build_invoices());
-            let mut run = Run::start(&operator.senders[0], &to_batch_name(name), &rows).unwrap();
-            let mut connection = Connection::new(&mut operator.ledger, Faults::default(), None);
-            let result = run.check_rows(&mut connection).now_or_never().unwrap();
-            assert_eq!(result.is_err(), is_refused, "{name} {has_failed} {row:?}: {result:?}");
-        }
+        let results = ["january", "february"].map(|name| is_dry_run_refused(&mut operator, name));
+        assert_eq!(results, [is_refused, false], "{has_failed} {row:?}");
     }
 }
 

@@ -1,5 +1,7 @@
 //! The ways in which an operator comes close to paying twice.
 
+use std::collections::HashSet;
+
 use futures_util::FutureExt;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -46,6 +48,15 @@ pub(super) enum Scenario {
     Correct,
     /// Runs the file or a copy, on the same machine or another, while the first run is suspended.
     Overlap,
+}
+
+/// Returns the salts that a key file and any other signer of version 0.2.0 give a row of the batch `name`.
+fn derive_salts(name: &str, action: &Action, occurrence: usize) -> [u64; 2] {
+    [get_key().to_seed(), get_key().get_address().0].map(|prefix| {
+        let digest = Sha256::new_with_prefix(b"tilbury payer salt").chain_update(prefix);
+        let digest = digest.chain_update(encode(&("row", name, action, occurrence as u64))).finalize();
+        to_single_use_salt(u64::from_le_bytes(*digest.first_chunk().unwrap()))
+    })
 }
 
 impl Operator {
@@ -165,10 +176,8 @@ impl Operator {
     /// Pays `actions` as the batch `name`, with the salts of a key file of version 0.2.0.
     pub(super) fn pay_with_secret_salts(&mut self, name: &str, actions: &[Action]) {
         for (index, action) in actions.iter().enumerate() {
-            let occurrence = actions[..index].iter().filter(|other| *other == action).count() as u64;
-            let digest = Sha256::new_with_prefix(b"tilbury payer salt").chain_update(get_key().to_seed());
-            let digest = digest.chain_update(encode(&("row", name, action, occurrence))).finalize();
-            let salt = to_single_use_salt(u64::from_le_bytes(*digest.first_chunk().unwrap()));
+            let occurrence = actions[..index].iter().filter(|other| *other == action).count();
+            let [salt, _] = derive_salts(name, action, occurrence);
             let valid_until_ms = (self.ledger.get_time_ms() + 5000).next_multiple_of(1000);
             let transaction = Transaction::sign(&CHAIN_ID, &get_key(), salt, valid_until_ms, action.clone());
             self.ledger.send_transaction(transaction, 0);
@@ -234,9 +243,11 @@ impl Operator {
         let hidden_attempts = (self.senders.iter().flat_map(|sender| sender.journal.load_attempts(name).unwrap()))
             .filter(|it| hidden_ids.contains(&it.id) && known_attempts.iter().all(|known| known.id != it.id));
         for hidden in hidden_attempts {
+            let expected_salts = HashSet::from(derive_salts(name, hidden.get_action(), hidden.occurrence));
             let repetitions = sent_attempts.iter().filter(|sent| {
+                let salts = [*sent, &hidden].map(|it| to_single_use_salt(it.transaction.body.salt));
                 (sent.get_action(), sent.occurrence) == (hidden.get_action(), hidden.occurrence)
-                    && sent.transaction.body.salt != hidden.transaction.body.salt
+                    && HashSet::from(salts) == expected_salts
             });
             self.ledger.reports.exempt_pairs.extend(repetitions.map(|it| (it.id.min(hidden.id), it.id.max(hidden.id))));
         }

@@ -116,7 +116,7 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
         // A file is valid only if it names no other asset than those of its rows, so it is read with all of them.
         None if arguments.file.is_some() => {
             sender.refresh_assets();
-            config.requires_all_assets = true;
+            (config.requires_all_assets, config.is_payment_file) = (true, true);
             let rows = arguments.read_rows(&sender.assets)?;
             (arguments.get_batch_name()?, rows)
         }
