@@ -19,3 +19,6 @@ So between two named files, or two named single payments, only equal rows count.
 **A model tester of the fix found more.** A file was first recognized by having several rows, so the advice to remove a row made its last one a
 single payment. The command now says what its input is: `one_waiting_row_is_compared_with_a_named_single_payment_only_in_a_file`. An offline
 file does not record that, so `transaction submit` treats one row with a `--batch` as a single payment.
+
+**Still open.** That offline row, and a waiting file whose rows a second file has paid with other references:
+`known_issue_waiting_file_repeats_another_named_file`. The second file is the same input as a bonus of one month's wages, after which the wages are due.

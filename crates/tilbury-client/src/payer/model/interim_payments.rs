@@ -259,3 +259,13 @@ fn known_issue_payroll_of_another_machine_stops_a_waiting_batch() {
     let results = pay_batch(&mut operator, "sales", &actions);
     assert_eq!(results, Some(vec![true]), "known issue: a foreign payroll refuses the batch");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a waiting file repeats the rows of another named file")]
+fn known_issue_waiting_file_repeats_another_named_file() {
+    let mut operator = Operator::new(0);
+    refuse_batch(&mut operator, "january", &build_invoices());
+    pay_batch(&mut operator, "urgent", &build_rows(&[(1, 100, ""), (2, 200, "")])).unwrap();
+    let results = pay_batch(&mut operator, "january", &build_invoices());
+    assert_eq!(results, None, "known issue: a waiting file repeats the rows of another named file");
+}
