@@ -13,6 +13,6 @@ of 0.2.0, so they are not the only cause.
 stall](slow-recovery-counted-as-a-full-upload.md), [requests for grants](requests-for-grants-slow-a-restart-of-all-nodes.md),
 [yielding threads](threads-lost-their-share-of-a-saturated-machine.md), [lost back-pressure](late-finality-caused-no-back-pressure.md)
 and [a starved sync](consensus-backlog-starved-the-sync.md). The longest gaps of `stall` fell from 5.4 to 9.4 s at 5a6546f to
-3.3 to 5.9 s at e63fdaa, so every run still violates P4.
+3.9 to 4.5 s at d9dc2ee, so every run still violates P4. Three runs of `tenfold-burst` at 39b2e89 had no violation.
 
 **Test.** None, because it needs the whole machine. The simulator gives each node its own processor.
