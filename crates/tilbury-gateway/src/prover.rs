@@ -326,6 +326,29 @@ impl Prover {
             .ok_or_else(|| self.report_pruned_receipt(from_sequence))
     }
 
+    /// As [`Self::read_stream_page`], but the page is empty only if `from_sequence` is not final at its tip. While the
+    /// node's state is ahead of the tip, or absent, one read cannot tell a missing receipt from a future one.
+    pub(crate) async fn read_conclusive_page<T: Send + 'static>(
+        &self,
+        stream: ReceiptStream,
+        from_sequence: u64,
+        to_sequence: u64,
+        encode_page: impl FnOnce(StreamPage) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let counter = self.read_counter(&stream).await;
+        let encode_page = move |page: StreamPage| Ok((page.blocks.is_empty(), encode_page(page)?));
+        let (is_empty, page) = self.read_stream_page(stream, from_sequence, to_sequence, encode_page.clone()).await?;
+        match counter {
+            Ok((last_sequence, counted_height)) if is_empty && from_sequence <= last_sequence => {
+                self.tips.wait_for_tip(FinalityMode::DirectChild, counted_height).await?;
+                let (is_empty, page) = self.read_stream_page(stream, from_sequence, to_sequence, encode_page).await?;
+                if is_empty { Err(self.report_pruned_receipt(from_sequence)) } else { Ok(page) }
+            }
+            Err(failure) if is_empty && !self.list_missing_ranges().is_empty() => Err(failure),
+            _ => Ok(page),
+        }
+    }
+
     pub(crate) async fn find_stream_range(&self, stream: ReceiptStream) -> Result<StreamRange> {
         let (last_sequence, counted_height) = self.read_counter(&stream).await?;
         self.tips.wait_for_tip(FinalityMode::DirectChild, counted_height).await?;

@@ -124,7 +124,7 @@ pub(super) async fn get_receipt_proofs(
         let proofs = blocks.into_iter().map(|block| build_payment_proof(&history, &tip, anchor_height, block));
         Ok(Binary::encode(&ReceiptPage { proofs: proofs.collect::<Result<_>>()?, finalized_height: tip.header.height }))
     };
-    state.prover.read_stream_page(stream, from_sequence, to_sequence, encode_page).await
+    state.prover.read_conclusive_page(stream, from_sequence, to_sequence, encode_page).await
 }
 
 /// Proves an account's record, or its absence, against the latest finalized header.

@@ -75,6 +75,22 @@ async fn gateway_names_the_heights_and_the_receipts_that_it_lacks() {
 }
 
 #[tokio::test]
+async fn missing_receipt_gets_no_empty_page_while_the_node_is_ahead_of_the_gateway() {
+    let mut chain = ScriptedChain::start();
+    chain.skip_blocks(2, 1).await;
+    chain.produce_blocks(2, 0).await;
+    chain.skip_blocks(3, 0).await;
+    let build_path = |from| format!("{}?address={}&lane=0&from_sequence={from}", paths::RECEIPT_PROOFS, get_address(1));
+    assert_eq!(chain.get_binary::<ReceiptPage>(&build_path(3)).await.proofs.len(), 0);
+    assert_eq!(chain.get_error_code(&build_path(1)).await, ErrorCode::NotFinal);
+    chain.produce_blocks(1, 0).await;
+    assert_eq!(chain.get_error_code(&build_path(1)).await, ErrorCode::Pruned);
+    // The node has dropped its ledger to load a snapshot.
+    chain.node.state.lock().1 = None;
+    assert_eq!(chain.get_error_code(&build_path(1)).await, ErrorCode::NotCaughtUp);
+}
+
+#[tokio::test]
 async fn gateway_fills_its_gaps_from_sources_that_each_have_a_part() {
     let (mut newer, mut older, mut importer) = (ScriptedChain::start(), ScriptedChain::start(), ScriptedChain::start());
     // The blocks of 5,000 payments need two pages each.

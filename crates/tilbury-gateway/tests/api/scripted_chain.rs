@@ -39,7 +39,7 @@ pub(crate) fn get_lane_stream(account_index: usize) -> ReceiptStream {
 pub(crate) struct ScriptedNode {
     chain_id: ChainId,
     stores: ChainStores,
-    state: Mutex<(FinalizedState, Option<Arc<FinalityProof>>)>,
+    pub(crate) state: Mutex<(FinalizedState, Option<Arc<FinalityProof>>)>,
     pub(crate) is_caught_up: AtomicBool,
     pub(crate) is_seat_reachable: AtomicBool,
     pub(crate) accepted_transactions: Mutex<Vec<Transaction>>,
