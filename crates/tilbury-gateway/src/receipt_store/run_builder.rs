@@ -69,8 +69,8 @@ impl RunBuilder {
         Ok((builder, runs))
     }
 
-    /// Returns whether `run` was written with another secret or for another log, as a run from a backup can be. Its
-    /// file identifies neither, so this compares one entry from `first_position` on with its receipt.
+    /// Returns whether `run` was written with another secret, as a run from a backup can be. Its
+    /// file does not identify the secret, so this compares one entry from `first_position` on with its receipt.
     pub(super) fn is_foreign_run(&self, run: &Run, first_position: Position) -> bool {
         let entries = run.iterate_entries().map_while(|entry| entry.ok());
         let mut samples = entries.filter(|entry| entry.get_chunk_position() >= first_position).take(MAX_SAMPLE_COUNT);

@@ -240,6 +240,20 @@ fn rebuilds_only_the_runs_of_another_secret() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a run of another log makes an intact log corrupt")]
+fn known_issue_run_of_another_log_makes_an_intact_log_corrupt() {
+    let [old_directory, directory] = [0, 3].map(|receipt_count| {
+        let (directory, mut store, mut history) = create_store(ARCHIVE);
+        history.append_blocks(&mut store, [receipt_count; MAX_MEMORY_BLOCK_COUNT]);
+        directory
+    });
+    let [old_path, path] = [&old_directory, &directory].map(|it| list_files(&it.path().join("index"), "run").remove(0));
+    std::fs::copy(old_path, path).unwrap();
+    let is_corrupt = matches!(ReceiptStore::open(directory.path(), ARCHIVE), Err(StorageError::Corrupt { .. }));
+    assert!(!is_corrupt, "known issue: a run of another log makes an intact log corrupt");
+}
+
+#[test]
 fn reports_a_damaged_receipt() {
     let (directory, mut store, mut history) = create_store(ARCHIVE);
     history.append_blocks(&mut store, [1]);
