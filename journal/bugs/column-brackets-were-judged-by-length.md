@@ -11,7 +11,8 @@ two.
 **Fix.** A short bracket is a unit if it is a symbol of ISO 4217 or starts with "in", unless the column is known to hold no money, as in
 `Distance (km)`. A longer one is a description only if it is listed, so that an omission is a refusal.
 
-A model tester of that fix found that it refused `Type (D/C)`, and accepted `Net (m/week)` for its "m/w". A list of single letters is now a description.
+A model tester of that fix found that it refused `Type (D/C)`, and accepted `Net (m/week)` for its "m/w". A list of single letters is now a description,
+unless it starts with a factor. Another tester found that this missed `Gender (M/F/Other)`, so a bracket that starts with two genders is one too.
 
 **Cost.** Another abbreviation of three letters needs `--ignore-column` or an asset column. A short symbol that ISO 4217's list lacks is
 [not recognized](title-with-unlisted-spelling-pays-default-asset.md).

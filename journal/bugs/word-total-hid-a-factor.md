@@ -9,6 +9,7 @@
 **Fix.** A number in brackets is no total. A power of ten after "in" or a label such as "unit" is a factor, whatever else the title says. A date, or
 a number after a label such as "week", counts no rows.
 
-**Cost.** `Total (USD 1,000)` is refused even if that is the total. `Summe 31.01 Tsd. USD` is still read as a total of 31,010, which it can be.
+**Cost.** `Total (USD 1,000)` is refused even if that is the total. So is `Total (3 payments, USD 1,000)`, because accepting it also paid
+`Total payroll (all figures: USD 1,000)`. `Summe 31.01 Tsd. USD` is still read as a total of 31,010, which it can be.
 
 **Test.** `factor_that_resembles_a_total_or_a_row_count_is_refused`.

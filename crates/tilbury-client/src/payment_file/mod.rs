@@ -276,7 +276,10 @@ impl<'a> RowParser<'a> {
         let has_choices = unit.contains('/') && unit.trim_end_matches([')', ']']).split('/').all(|choice| {
             matches!(choice.as_bytes(), [letter] if letter.is_ascii_uppercase() || b"dfmw".contains(letter))
         });
-        if has_choices {
+        let is_gender = ["f/m", "m/f", "m/w"].iter().any(|choices| {
+            lower_case_unit.strip_prefix(choices).is_some_and(|rest| !rest.starts_with(char::is_alphabetic))
+        });
+        if is_gender || (has_choices && find_scale(cell, self.assets).is_none()) {
             return name.into();
         }
         let is_format = ["yy", "dd"].iter().any(|pattern| lower_case_unit.contains(pattern));

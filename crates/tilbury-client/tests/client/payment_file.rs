@@ -456,7 +456,7 @@ fn factor_that_resembles_a_total_or_a_row_count_is_refused() {
     let titles = "Total payroll (USD 1,000)|Supplier balances ($1,000)|Total payroll, in units of 1,000 USD|\
         Payroll totals, unit: 1,000 USD|Week: 12 x 1000 USD|Due: 31.01 x 1000 USD|Unit: USD 1 million|Amounts in 1k USD|\
         Unit: 10,000 USD|Amounts in 100s|in 100 USD|in $1 million|USD 1000 Fee Schedule|USD 1,000 grant budget|\
-        Total payroll (USD 1,000 units)|Total payroll (all figures: USD 1,000)";
+        Total payroll (USD 1,000 units)|Total payroll (all figures: USD 1,000)|Suppliers (USD 1,000, closing balance)";
     assert_eq!(list_accepted_titles(titles.split('|').map(String::from), ",asset\nADDRESS,1,USD"), [""; 0]);
     let titles: Vec<_> = "Total to pay: USD 1,000|Payroll (USD 1,000 in total)|Total is 100 USD|Unit: 100|\
         Unit 4, total 1,000 USD|Staff: 12 x 100 USD|Due in 10 days|Unit 1M|Total (net): USD 1,000"
@@ -468,12 +468,20 @@ fn factor_that_resembles_a_total_or_a_row_count_is_refused() {
 
 #[test]
 fn bracket_after_a_column_name_is_a_unit_unless_it_describes_that_column() {
-    for name in ["Salary (kr)", "Salary (RM)", "Net (Kč)", "Net (Fr.)", "Net (in quid)", "Bank (NIS)", "Net (m/week)"]
-    {
+    for name in [
+        "Salary (kr)",
+        "Salary (RM)",
+        "Net (Kč)",
+        "Net (Fr.)",
+        "Net (in quid)",
+        "Bank (NIS)",
+        "Net (m/week)",
+        "Net (K/M)",
+    ] {
         assert_refused(&format!("to,amount,{name}\nADDRESS,3,"), "line 1: the title");
     }
     let names = "Approved (yes/no)|Bank (BIC)|Month (MMM-YY)|Staff (FTE)|Distance (km)|Sex (F/M)|Entry (D/C)|\
-        Risk (R/A/G)|Language (FR)|Area (ft)|Geschlecht (m/w/d)";
+        Risk (R/A/G)|Language (FR)|Area (ft)|Geschlecht (m/w/d)|Gender (M/F/Other)|Gender (M/F)*|Sex (m/w/divers)";
     for name in names.split('|') {
         assert_eq!(read_amounts(&format!("to,amount,{name}\nADDRESS,3,")), Ok(vec![300]), "{name}");
     }

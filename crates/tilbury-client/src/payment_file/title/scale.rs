@@ -342,7 +342,10 @@ impl Tokens<'_, '_> {
                 || prefix.ends_with(['\'', '’', '‘']);
         }
         let follows_preposition = self.follows_word(index - usize::from(follows_currency), &[PREPOSITIONS]);
-        let is_amount = (self.has_total && !self.is_bracketed_without_total(index)) || self.is_stated_amount(index);
+        let (first_index, last_index) = self.find_amount_bounds(index);
+        let is_bracketed = (self.tokens[first_index].word.prefix.ends_with(BRACKETS) && self.is_phrase_end(last_index))
+            || self.is_bracketed_without_total(index);
+        let is_amount = (self.has_total && !is_bracketed) || self.is_stated_amount(index);
         zeros.len().is_multiple_of(3)
             && (is_plural || is_alone || follows_preposition || (is_beside_currency && !is_amount))
     }
