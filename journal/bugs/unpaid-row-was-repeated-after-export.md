@@ -15,4 +15,5 @@ again with exit code 0, although the old journal was beside the new one.
 **Test.** `unpaid_row_of_a_former_chain_repeats_no_payment_of_this_one`.
 
 **A model tester of the fix found more.** After a second export, the single payment was in a third journal. Those are now compared too:
-`unpaid_row_repeats_no_payment_of_an_intermediate_chain`.
+`unpaid_row_repeats_no_payment_of_an_intermediate_chain`. The next tester showed the cost: after two exports, last month's payment on the first chain
+makes a row that failed on the second need `--allow-repeat`. We kept that refusal. Ordering the chains by their receipts' times was not built.

@@ -9,7 +9,8 @@ it again, with exit code 0. After the same payment without `--batch`, the rerun 
 
 **Fix.** Beside a file, a named batch of one payment counts like one without a name.
 
-**Cost.** Such a payment to anyone, with the amount and reference of a waiting row, makes the file need `--allow-repeat`.
+**Cost.** Such a payment to anyone, with the amount and reference of a waiting row, makes the file need `--allow-repeat`. So does the second of
+two waiting files of one row each, such as two months' rent, which a model tester showed. We kept that refusal, because the repeated payment was worse.
 
 **Rejected fixes.** Dropping the exemption would refuse a script that pays equal amounts under one idempotency key each, after any refusal for funds.
 So between two named files, or two named single payments, only equal rows count.
@@ -20,5 +21,7 @@ So between two named files, or two named single payments, only equal rows count.
 single payment. The command now says what its input is: `one_waiting_row_is_compared_with_a_named_single_payment_only_in_a_file`. An offline
 file does not record that, so `transaction submit` treats one row with a `--batch` as a single payment.
 
-**Still open.** That offline row, and a waiting file whose rows a second file has paid with other references:
+**Still open.** A waiting file whose rows a second file has paid with other references:
 `known_issue_waiting_file_repeats_another_named_file`. The second file is the same input as a bonus of one month's wages, after which the wages are due.
+The offline row is `known_issue_offline_file_of_one_row_repeats_a_named_payment`. Marking it needs a new file format, and treating every
+offline row as a file's would refuse single payments that are signed together.

@@ -269,3 +269,15 @@ fn known_issue_waiting_file_repeats_another_named_file() {
     let results = pay_batch(&mut operator, "january", &build_invoices());
     assert_eq!(results, None, "known issue: a waiting file repeats the rows of another named file");
 }
+
+#[test]
+#[should_panic(expected = "known issue: an offline file of one row repeats a named single payment")]
+fn known_issue_offline_file_of_one_row_repeats_a_named_payment() {
+    let (mut operator, actions) = (Operator::new(0), &build_invoices()[..1]);
+    let file = operator.build_signed_file(&to_batch_name("january"), actions).unwrap();
+    operator.senders[0].signer = Operator::new(0).senders.remove(0).signer;
+    pay_batch(&mut operator, "urgent", &build_rows(&[(1, 100, "")])).unwrap();
+    operator.senders[0].signer = Signer::Offline(file);
+    let results = pay_batch(&mut operator, "january", actions);
+    assert_eq!(results, None, "known issue: an offline file of one row repeats a named single payment");
+}
