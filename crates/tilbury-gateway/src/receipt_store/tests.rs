@@ -511,6 +511,25 @@ fn run_of_format_1_serves_look_ups_and_is_rebuilt_for_a_search_by_window() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the fork check omits receipts before many empty blocks")]
+fn known_issue_quiet_fork_escapes_the_fork_check() {
+    let [is_recent_root_compared, is_old_root_compared] = [200, 4096].map(|empty_block_count| {
+        let (directory, mut store, mut history) = create_store(ARCHIVE);
+        history.append_blocks(&mut store, [1].into_iter().chain(std::iter::repeat_n(0, empty_block_count)));
+        let check = crate::fork_check::ForkCheck::open(&store, directory.path(), &[]).unwrap();
+        // This writes every value that a header has yet to confirm.
+        check
+            .record_block(tilbury_types::BlockId { height: check.required_height, hash: tilbury_types::Hash::ZERO })
+            .unwrap();
+        let (bytes, root) =
+            (std::fs::read(directory.path().join("block-hashes")).unwrap(), history.blocks[0].1.compute_root());
+        bytes.windows(root.0.len()).any(|window| window == root.0)
+    });
+    assert!(is_recent_root_compared);
+    assert!(is_old_root_compared, "known issue: the fork check omits receipts before many empty blocks");
+}
+
+#[test]
 fn lists_the_receipt_roots_across_segments() {
     let (_directory, mut store, mut history) = create_store(ARCHIVE);
     history.append_blocks(&mut store, [5, 0, 1, 17, 1024, 1025, 3073, 0]);
