@@ -9,8 +9,12 @@ paid another 5,000. Version 0.2.0 does the same.
 
 **Fix.** It is also refused, before its mint, if any live transfer has its asset, amount and reference, in any of the sender's journals.
 
-A model tester of that fix showed a second mint after such a transfer had *failed* at a frozen account. A failed or expired transfer now stops a
+A model tester of that fix showed a second mint after such a transfer had *failed* at a frozen account. A failed transfer, also with another amount, now stops a
 deposit that has not yet sent its own: `deposit_is_refused_after_a_failed_transfer_of_another_batch_only`. A `mint` alone has no reference, and stops nothing.
+
+**Still open.** If the offline transfer was never submitted, or expired on another machine, `deposit` mints again, and the surplus stays with the issuer:
+`known_issue_deposit_mints_again_after_an_unsubmitted_transfer`. No receipt and no journal then has the reference, since a build stores only a start
+marker. A fix needs a journal format that records built rows, and would still miss other machines.
 
 **Rejected fix.** Matching the reference alone would stop deposit `17` at a supplier's invoice `17`. A transfer that differs in both recipient and amount
 is a new payment, as everywhere else in the payer.

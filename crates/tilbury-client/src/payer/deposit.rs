@@ -42,8 +42,8 @@ impl PrunedDeposits {
     }
 }
 
-/// Refuses the transfer of a deposit in `payable_rows` if another batch has paid its amount and reference to any account,
-/// on any chain. That is the same deposit before a correction of its recipient. An unsuccessful transfer counts too,
+/// Refuses the transfer of a deposit in `payable_rows` if another batch has paid its reference with its amount or recipient,
+/// on any chain. That is the same deposit before a correction. An unsuccessful transfer counts too,
 /// because its mint has preceded it.
 pub(super) fn check_other_recipients(others: &OtherPayments, payable_rows: &[PayableRow]) -> Result<(), PayError> {
     let [PayableRow { row: Row { line_number, action: Action::Transfer(row) }, .. }] = payable_rows else {
@@ -53,8 +53,10 @@ pub(super) fn check_other_recipients(others: &OtherPayments, payable_rows: &[Pay
     if BatchName::from_deposit(reference.as_slice())[1] != BatchName::Explicit(others.batch_name.into()) {
         return Ok(());
     }
-    let is_same_deposit =
-        |it: &Transfer| (it.asset, it.amount, &it.reference) == (row.asset, row.amount, &row.reference);
+    let is_same_deposit = |it: &Transfer| {
+        (it.asset, &it.reference) == (row.asset, &row.reference)
+            && (it.amount == row.amount || it.recipient == row.recipient)
+    };
     let check_payments = |payments: &OtherPayments| {
         let is_deposit = |action: &Action| get_transfer(action).is_some_and(is_same_deposit);
         let failed_receipt = payments.failed_receipts.iter().find(|it| it.to_action().as_ref().is_some_and(is_deposit));
@@ -70,7 +72,7 @@ pub(super) fn check_other_recipients(others: &OtherPayments, payable_rows: &[Pay
         // A deposit that has attempted its own transfer mints nothing more.
         unpaid_id.filter(|_| payable_rows[0].unpaid_attempt.is_none()).map_or(Ok(()), |id| {
             Err(PayError::Refused(format!(
-                "transaction {id} failed to pay this amount and reference, so the deposit may already be minted. Send \
+                "transaction {id} failed to pay this reference, so the deposit may already be minted. Send \
                  that transfer again, or pass --allow-repeat to continue with this deposit"
             )))
         })

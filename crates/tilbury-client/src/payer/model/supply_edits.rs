@@ -130,3 +130,24 @@ fn deposit_is_refused_after_a_transfer_of_its_amount_and_reference_to_another_ac
         }
     }
 }
+
+#[test]
+fn deposit_with_a_corrected_amount_is_refused_after_a_failed_transfer_of_another_batch() {
+    let mut operator = Operator::new(0);
+    operator.ledger.failure_probability = 1.0;
+    assert_eq!(pay_batch(&mut operator, "manual", &build_rows(&[(1, 50, "W1")])), Some(vec![false]));
+    assert_eq!(pay_batch(&mut operator, "transfer of deposit W1", &build_rows(&[(1, 49, "W1")])), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deposit mints again after an unsubmitted transfer")]
+fn known_issue_deposit_mints_again_after_an_unsubmitted_transfer() {
+    let (mut operator, rows) = (create_slow_operator(0), build_rows(&[(1, 50, "W1")]));
+    pay_batch(&mut operator, "manual mint", &build_mint(50)).unwrap();
+    operator.build_signed_file(&to_batch_name("manual transfer"), &rows).unwrap();
+    operator.senders[0].signer = create_token_sender().signer;
+    // `deposit` mints unless one of its two batches is refused.
+    let steps = [("mint for deposit W1", build_mint(50).into()), ("transfer of deposit W1", rows)];
+    let is_refused = steps.iter().any(|(name, actions)| pay_batch(&mut operator, name, actions).is_none());
+    assert!(is_refused, "known issue: a deposit mints again after an unsubmitted transfer");
+}
