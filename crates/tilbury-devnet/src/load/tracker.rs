@@ -49,7 +49,7 @@ struct State {
     /// The `lookup_us` and tag of each open transfer that is in no request. Refused transfers are in the second queue.
     lookup_queues: [BinaryHeap<Reverse<(u64, u64)>>; 2],
     /// The transfers that count as refused. A refusal is no proof, so they are kept for a last look-up.
-    refused_transfers: Vec<OpenTransfer>,
+    refused_transfers: BTreeMap<u64, OpenTransfer>,
     finalized_height: Height,
     result: LoadResult,
 }
@@ -62,6 +62,14 @@ impl State {
     fn queue_lookup(&mut self, tag: u64) {
         if let Some(open_transfer) = self.open_transfers.get(&tag) {
             self.lookup_queues[usize::from(open_transfer.is_refused())].push(Reverse((open_transfer.lookup_us, tag)));
+        }
+    }
+
+    /// Opens the transfer `tag` again, if it counts as refused.
+    fn reopen_transfer(&mut self, tag: u64) {
+        if let Some(open_transfer) = self.refused_transfers.remove(&tag) {
+            self.open_transfers.insert(tag, open_transfer);
+            self.queue_lookup(tag);
         }
     }
 
@@ -126,6 +134,7 @@ impl Tracker {
     pub(super) fn record_retry(&self, tag: u64) {
         let mut state = self.state.lock();
         state.result.retry_count += 1;
+        state.reopen_transfer(tag);
         if let Some(open_transfer) = state.open_transfers.get_mut(&tag) {
             open_transfer.attempt_count += 1;
             open_transfer.submitted_us = get_time_us();
@@ -158,18 +167,16 @@ impl Tracker {
     /// Looks up the refused transfers again. A gateway may have accepted an attempt that timed out, and held it in a backlog.
     pub(super) fn reopen_refused_transfers(&self) {
         let mut state = self.state.lock();
-        for open_transfer in std::mem::take(&mut state.refused_transfers) {
-            let tag = open_transfer.transfer.tag;
-            state.open_transfers.insert(tag, open_transfer);
-            state.queue_lookup(tag);
+        while let Some(&tag) = state.refused_transfers.keys().next() {
+            state.reopen_transfer(tag);
         }
     }
 
     /// Returns the result. An open transfer whose every attempt was refused counts as refused.
     pub(super) fn take_result(&self) -> LoadResult {
         let State { open_transfers, mut refused_transfers, mut result, .. } = std::mem::take(&mut *self.state.lock());
-        refused_transfers.extend(open_transfers.into_values().filter(OpenTransfer::is_refused));
-        refused_transfers.iter().for_each(|it| it.count_refusal(&mut result));
+        refused_transfers.extend(open_transfers.into_iter().filter(|(_, it)| it.is_refused()));
+        refused_transfers.values().for_each(|it| it.count_refusal(&mut result));
         result
     }
 
@@ -239,7 +246,7 @@ impl Tracker {
                     open_transfer.count_receipt(code, result);
                 }
                 TransactionState::Unknown if is_lost && open_transfer.is_refused() => {
-                    refused_transfers.extend(open_transfers.remove(&tag));
+                    refused_transfers.extend(open_transfers.remove_entry(&tag));
                 }
                 // It stays without an outcome, and counts as unresolved.
                 TransactionState::Unknown if is_expired => {}
@@ -332,6 +339,15 @@ mod tests {
             let window = tracker.take_result().windows.into_values().next().unwrap();
             assert_eq!((window.succeeded_count, window.refused_count), expected_counts);
         }
+    }
+
+    #[test]
+    fn retry_reopens_a_refused_transfer() {
+        let (tracker, finalized_us) = (build_tracker(), get_time_us() + 2 * LOSS_TIMEOUT_US);
+        tracker.apply_states(vec![(0, TransactionState::Unknown)], Height(1), finalized_us);
+        assert_eq!(tracker.get_totals().refused_count, 1);
+        tracker.record_retry(0);
+        assert_eq!((tracker.get_totals().refused_count, tracker.get_totals().count_open()), (0, 3));
     }
 
     #[test]
