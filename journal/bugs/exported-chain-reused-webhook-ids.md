@@ -9,12 +9,16 @@
   rising integers, so a receiver with a set or with a highest number works unchanged. A recorded offset never changes. A database that has payments
   and no record gets none, because 0.2.0 can have delivered them.
 - **Cost:** One new file in each of those directories, which earlier versions ignore. It must move with a database that has an offset.
+  A damaged one stops the lane's consumers, also without `--webhook`, and the error names it.
 - **Open:** Without the files, the IDs are the sequence numbers: on a new machine, or if only 0.2.0 ran on the old chain. So they are
   if the first database starts above payment 1. If a database with an
   offset loses both, its repeated deliveries also change their IDs. Such a terminal has the inputs of one whose predecessor was 0.2.0, which must
   keep the plain numbers. A new URL and secret for the new chain avoid both. `known_issue_new_chain_repeats_ids_without_the_webhook_ids_file` shows it.
 - **Wrong guess:** That a database with payments and no record is from 0.2.0. A model tester ran a new one once without `--webhook`, and got the old
   IDs. Such a start now stores a record without an offset.
+- **Open regression:** That record belongs to the lane, so that it survives a lost database. If a listing stores it before a till of 0.2.0 is upgraded,
+  and that till's receiver has served another chain, a delivery that is in flight is repeated with another ID. The rule stays, because without it
+  every payment of the new chain is dropped. `known_issue_listing_before_the_upgrade_changes_webhook_ids` shows it.
 - **Rejected:**
   - A sentence in the manual, which was the first answer.
   - The chain ID in every ID breaks receivers that read a number, and repeats a delivery that is in flight at the upgrade.

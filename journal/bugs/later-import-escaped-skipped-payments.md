@@ -7,4 +7,7 @@
 - **Fix:** The first list after a skip counts as older, whenever it is imported.
 - **Cost:** Its unpaid rows are `unknown` instead of `open`, also if the list is new.
 - **Limit:** Rows of a second file count as new. Otherwise every list of a till that ever used the flag would be `unknown`, and would need the download.
+- **Open regression:** A till that skipped payments with 0.2.0 counts its next list as the first, as a model tester showed. A row that reuses a skipped
+  payment's reference and price has its payment parked. Its converted rows look like those of an old backup, whose next list must be checked, and a
+  parked payment is better than a second release. `known_issue_upgraded_till_counts_its_second_list_as_the_first` shows it.
 - **Test:** `later_import_and_failed_archive_hide_no_skipped_payment`.

@@ -15,12 +15,14 @@ use super::marker::{Markers, NewerMarker, Progress};
 use super::payment::PaymentHandler;
 use super::ranges::{self, MISSING, Range, SKIPPED};
 use super::refunds;
-use super::schema::{FORMAT, check_role, complete_version_3, read_lane_id, read_light_client, write_light_client};
+use super::schema::{
+    FORMAT, check_role, complete_version_3, has_invoices, read_lane_id, read_light_client, write_light_client,
+};
 use crate::database::{Database, begin_write, check_field};
 use crate::guard::Guard;
 use crate::storage::{StateStore, try_lock_file};
 use crate::webhook::WebhookPosition;
-use crate::{PositionError, StorageError};
+use crate::{PositionError, StorageError, Terminal};
 
 /// The initial state of a consumer.
 #[derive(Clone, Debug)]
@@ -134,13 +136,18 @@ impl ConsumerDatabase {
         database.markers.compare_other_databases(&transaction)?;
         let newer_markers = previous_marker.into_iter().chain(database.markers.find_newer_marker(&transaction)?);
         let newer_marker = newer_markers.max_by(|first, second| first.progress.cmp(&second.progress));
+        let previous_start = ranges::read_first_unprocessed_sequence(&transaction)?;
         database.pending_skip = database.confirm_position::<H>(newer_marker, setup.first_sequence)?;
         if setup.first_sequence.is_some() {
             database.clear_undated_start()?;
         }
         let pending_first_sequence = database.pending_skip.as_ref().map_or(0, |range| range.end() + 1);
         transaction.execute("UPDATE consumer SET pending_first_sequence = ?", [pending_first_sequence])?;
-        H::handle_start(&transaction, ranges::read_first_unprocessed_sequence(&transaction)?)?;
+        let start = ranges::read_first_unprocessed_sequence(&transaction)?;
+        if start < previous_start && has_invoices(&transaction)? {
+            Terminal::correct_listed_invoices(&transaction, previous_start, start)?;
+        }
+        H::handle_start(&transaction, start)?;
         transaction.commit()?;
         // `write_progress` reports a directory that is not writable.
         let _ = directory.as_deref().map(tilbury_files::create_directory);

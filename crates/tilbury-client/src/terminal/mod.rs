@@ -51,6 +51,14 @@ impl Terminal {
             invoices.iter().try_for_each(|invoice| insert_invoice(transaction, invoice, None, previous_sequence))
         })
     }
+
+    /// Dates the invoices that [`Self::add_invoices`] has stored under `wrong_start` before the last payment that the lower
+    /// `start` skips.
+    pub(crate) fn correct_listed_invoices(database: &Connection, wrong_start: u64, start: u64) -> rusqlite::Result<()> {
+        let update = "UPDATE invoices SET first_sequence = max(? - 1, 1) \
+                      WHERE status = 'open' AND expiry_ms IS NULL AND first_sequence = ? - 1";
+        database.execute(update, [start, wrong_start]).map(drop)
+    }
 }
 
 impl PaymentHandler for Terminal {

@@ -1,5 +1,6 @@
 //! A till that continues after the payments of a lost database.
 
+use std::path::Path;
 use std::time::Duration;
 
 use tilbury_client::{
@@ -77,16 +78,63 @@ async fn later_import_and_failed_archive_hide_no_skipped_payment() {
     let mut terminal = Consumer::new(database, Terminal::default(), create_pool(&gateways), config).unwrap();
     let mut pay_invoice = async |reference| {
         chain.execute_transfers([build_transfer(1, reference)]);
-        loop {
-            let (_, records) = limit_time(terminal.process_event()).await.unwrap();
-            if !records.is_empty() {
-                return records;
-            }
-        }
+        wait_for_records(&mut terminal).await
     };
     pay_invoice("other").await;
     Terminal::add_invoices(&path, &["A", "B"].map(|name| build_invoice(name, 1))).unwrap();
     assert_eq!(list_outcomes(&pay_invoice("B").await), [(3, "fulfilled")]);
     gateways[1].set_fault(Fault::None);
     assert_eq!(list_outcomes(&pay_invoice("A").await), [(4, "invoice_already_paid")]);
+}
+
+/// A lost database has processed payments of A and B. Its successor starts with each of `first_sequences` in turn, and calls
+/// `import_invoices` each time. Returns its records after another payment of A.
+async fn repeat_skipped_payment(first_sequences: &[u64], import_invoices: impl Fn(&Path)) -> Vec<PaymentRecord> {
+    let (chain, directory) = (MockChain::new(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("till.db");
+    chain.execute_transfers(["A", "B"].map(|reference| build_transfer(1, reference)));
+    wait_until(|| get_unix_time_ms() > chain.lock().get_finalized_time_ms()).await;
+    let mut database = None;
+    for &first_sequence in first_sequences {
+        drop(database);
+        let setup = ConsumerSetup { first_sequence: Some(first_sequence), ..build_setup(&chain) };
+        database = Some(ConsumerDatabase::open_or_create::<Terminal>(&path, &setup).unwrap());
+        import_invoices(&path);
+    }
+    let gateway = MockGateway::start(&chain, Fault::None);
+    let config = SubscriptionConfig { max_staleness: TEST_TIMEOUT, ..Default::default() };
+    let mut terminal = Consumer::new(database.unwrap(), Terminal::default(), create_pool([&gateway]), config).unwrap();
+    chain.execute_transfers([build_transfer(1, "A")]);
+    wait_for_records(&mut terminal).await
+}
+
+async fn wait_for_records(terminal: &mut Consumer<Terminal>) -> Vec<PaymentRecord> {
+    loop {
+        let (_, records) = limit_time(terminal.process_event()).await.unwrap();
+        if !records.is_empty() {
+            return records;
+        }
+    }
+}
+
+#[tokio::test]
+async fn corrected_first_sequence_hides_no_skipped_payment_from_a_list() {
+    for wrong_sequence in [4, 9] {
+        let import_invoices = |path: &Path| Terminal::add_invoices(path, &[build_invoice("A", 1)]).unwrap();
+        let records = repeat_skipped_payment(&[wrong_sequence, 3], import_invoices).await;
+        assert_eq!(list_outcomes(&records), [(3, "invoice_already_paid")]);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a row of the second list is parked")]
+async fn known_issue_upgraded_till_counts_its_second_list_as_the_first() {
+    let import_invoices = |path: &Path| {
+        Terminal::add_invoices(path, &[build_invoice("C", 1)]).unwrap();
+        // The conversion gives this value to the rows of 0.2.0.
+        rusqlite::Connection::open(path).unwrap().execute("UPDATE invoices SET first_sequence = 1", []).unwrap();
+        Terminal::add_invoices(path, &[build_invoice("A", 1)]).unwrap();
+    };
+    let records = repeat_skipped_payment(&[3], import_invoices).await;
+    assert_eq!(list_outcomes(&records), [(3, "fulfilled")], "known issue: a row of the second list is parked");
 }

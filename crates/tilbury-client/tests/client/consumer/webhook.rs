@@ -171,3 +171,22 @@ async fn known_issue_new_chain_repeats_ids_without_the_webhook_ids_file() {
     assert_eq!(old_ids, [1]);
     assert_ne!(new_ids, old_ids, "known issue: a new payment has the ID of an old one");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a delivered payment gets another ID")]
+async fn known_issue_listing_before_the_upgrade_changes_webhook_ids() {
+    let (machine, receiver) = (tempfile::tempdir().unwrap(), IdReceiver::start_server().await);
+    let [upgraded, other] = ["a", "b"].map(|name| (machine.path().join(name), MockChain::start()));
+    assert_eq!(receiver.deliver_payment(&upgraded.0, &upgraded.1, "A").await, [1]);
+    // Version 0.2.0 stored neither an offset nor a second marker.
+    delete_files(&upgraded.0, "webhook-ids");
+    let paths = std::fs::read_dir(machine.path()).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.is_file()).try_for_each(std::fs::remove_file).unwrap();
+    receiver.deliver_payment(&other.0, &other.1, "A").await;
+    let listing_path = machine.path().join("listing.db");
+    let setup = ConsumerSetup { first_sequence: Some(1), ..build_setup(&upgraded.1) };
+    ConsumerDatabase::open_with_marker_directory::<Terminal>(&listing_path, &setup, Some(machine.path())).unwrap();
+    Webhook::record_disabled_start(&listing_path).unwrap();
+    let ids = receiver.deliver_payment(&upgraded.0, &upgraded.1, "A").await;
+    assert_eq!(ids, [1, 2], "known issue: a delivered payment gets another ID");
+}
