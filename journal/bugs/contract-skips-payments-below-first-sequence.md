@@ -9,3 +9,6 @@
   too low stays undetected, because only the previous bridge knows what it has paid. So does one that is too high, if new payments
   reach it before the settled block, which follows the command's start by seconds.
 - **Test:** The end of `evm_balances_equal_the_payments_across_kills_a_second_relayer_a_stuck_transaction_and_a_reorganization`.
+- **Still open:** The number that new payments reach: `known_issue_payment_during_the_deployment_confirms_a_high_first_sequence`. That test
+  pays while the command reads `--key`, because a delayed gateway request would time out on a loaded machine. A fix must therefore take
+  the command's start time before that read.

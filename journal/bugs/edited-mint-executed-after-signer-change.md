@@ -32,4 +32,7 @@ A model tester of this fix found that it missed the name of a deposit whose tran
 the same bytes as a compared or confirmed one, and 0.2.0 leaves no record of a build, so only a new file format could distinguish them. Comparing
 all receipts again is the first attempt, which refuses the submission on any machine that is new to the account. Such files expire within 7 days.
 
+A model tester also showed a false refusal. An `--unsigned` mint without `--batch` leaves no start marker, so once another machine has submitted it,
+the journal that built it refuses the next named mint: `known_issue_unnamed_offline_mint_refuses_the_next_named_mint`.
+
 **Tests.** Those of `payer/model/supply_edits.rs`, starting with `edited_mint_or_burn_is_refused_with_or_without_the_journal_of_the_key_file`.

@@ -17,3 +17,4 @@ again with exit code 0, although the old journal was beside the new one.
 **A model tester of the fix found more.** After a second export, the single payment was in a third journal. Those are now compared too:
 `unpaid_row_repeats_no_payment_of_an_intermediate_chain`. The next tester showed the cost: after two exports, last month's payment on the first chain
 makes a row that failed on the second need `--allow-repeat`. We kept that refusal. Ordering the chains by their receipts' times was not built.
+It is still open: `known_issue_payment_of_an_older_chain_refuses_a_later_batch`.

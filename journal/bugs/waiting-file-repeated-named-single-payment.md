@@ -11,6 +11,7 @@ it again, with exit code 0. After the same payment without `--batch`, the rerun 
 
 **Cost.** Such a payment to anyone, with the amount and reference of a waiting row, makes the file need `--allow-repeat`. So does the second of
 two waiting files of one row each, such as two months' rent, which a model tester showed. We kept that refusal, because the repeated payment was worse.
+It is still open: `known_issue_second_waiting_file_of_one_row_is_refused`.
 
 **Rejected fixes.** Dropping the exemption would refuse a script that pays equal amounts under one idempotency key each, after any refusal for funds.
 So between two named files, or two named single payments, only equal rows count.

@@ -1,6 +1,9 @@
 //! Relayers and the bridge contract, against a cluster and a local EVM node.
 
+use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
 
 use alloy::primitives::{Address, U256};
 use alloy::providers::{Provider, ProviderBuilder};
@@ -138,4 +141,38 @@ fn error_does_not_show_the_access_key_of_the_rpc_url() {
     std::fs::set_permissions(workspace.get_path("evm.key"), PermissionsExt::from_mode(0o600)).unwrap();
     let error = workspace.run_failing_command(&arguments);
     assert!(error.starts_with("partner node: ") && !error.contains("secret"), "{error}");
+}
+
+/// A FIFO as `--key` blocks the started command, without a timeout, until the payment is final.
+#[test]
+#[should_panic(expected = "known issue: a payment during the deployment confirms a high --first-sequence")]
+fn known_issue_payment_during_the_deployment_confirms_a_high_first_sequence() {
+    let cluster = Cluster::start(16);
+    let (workspace, gateways) = (&cluster.workspace, cluster.format_gateway_arguments());
+    let (gateway, address) = (gateways.split(',').next().unwrap(), cluster.get_address(0));
+    workspace.write_file("evm.key", "11".repeat(32));
+    std::fs::set_permissions(workspace.get_path("evm.key"), PermissionsExt::from_mode(0o600)).unwrap();
+    workspace.run_command("light init --genesis genesis.json --state light.state");
+    let arguments = "--rpc-url http://127.0.0.1:0 --state light.state";
+    let command = format!("relay deploy {arguments} {gateway} --address {address} --first-sequence 2 --key");
+    let is_refused = |key_path: &str| {
+        let error = workspace.run_failing_command(&format!("{command} {key_path}"));
+        // Only a command that has accepted --first-sequence calls the partner node.
+        assert!(error.contains("would skip") || error.starts_with("partner node: "), "{error}");
+        error.contains("would skip")
+    };
+    assert!(is_refused("evm.key"));
+
+    let fifo_path = workspace.get_path("evm.fifo");
+    assert!(Command::new("mkfifo").arg("-m600").arg(&fifo_path).status().unwrap().success());
+    let is_refused_after_payment = std::thread::scope(|scope| {
+        let deployment = scope.spawn(|| is_refused("evm.fifo"));
+        let mut fifo = File::options().write(true).open(&fifo_path).unwrap();
+        let payment = format!("--key payer.key --to {address} --asset USD --amount 1 --finality commit");
+        workspace.run_command(&format!("transfer --genesis genesis.json {gateway} {payment}"));
+        fifo.write_all(&workspace.read_file("evm.key")).unwrap();
+        drop(fifo);
+        deployment.join().unwrap()
+    });
+    assert!(is_refused_after_payment, "known issue: a payment during the deployment confirms a high --first-sequence");
 }

@@ -281,3 +281,39 @@ fn known_issue_offline_file_of_one_row_repeats_a_named_payment() {
     let results = pay_batch(&mut operator, "january", actions);
     assert_eq!(results, None, "known issue: an offline file of one row repeats a named single payment");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a payment of an older chain refuses a later batch")]
+fn known_issue_payment_of_an_older_chain_refuses_a_later_batch() {
+    let [mut first_operator, mut second_operator, mut operator] = [0; 3].map(Operator::new);
+    first_operator.senders[0].journal = Journal::open_in_memory(&ChainId([6; 32])).unwrap();
+    assert_eq!(pay_batch(&mut first_operator, "january", &build_rows(&[(1, 100, "INV-0")])), Some(vec![true]));
+    second_operator.ledger.append_blocks(10_000);
+    second_operator.ledger.failure_probability = 1.0;
+    assert_eq!(pay_batch(&mut second_operator, "february", &build_invoices()), Some(vec![false; 3]));
+    operator.senders[0].chain_id = ChainId([8; 32]);
+    operator.senders[0].journal = Journal::open_in_memory(&ChainId([8; 32])).unwrap();
+    operator.senders[0].journal.other_chains.push(second_operator.senders.remove(0).journal);
+    assert!(!is_dry_run_refused(&mut operator, "february"));
+    operator.senders[0].journal.other_chains.push(first_operator.senders.remove(0).journal);
+    let is_refused = is_dry_run_refused(&mut operator, "february");
+    assert!(!is_refused, "known issue: a payment of an older chain refuses a later batch");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the second waiting file of one row is refused")]
+fn known_issue_second_waiting_file_of_one_row_is_refused() {
+    let pay_files = |has_waited: bool| {
+        let mut operator = Operator::new(0);
+        operator.senders[0].config.is_payment_file = true;
+        let [january, february] = ["Rent January", "Rent February"].map(|it| build_rows(&[(1, 500, it)]));
+        if has_waited {
+            refuse_batch(&mut operator, "january", &january);
+            refuse_batch(&mut operator, "february", &february);
+        }
+        assert_eq!(pay_batch(&mut operator, "january", &january), Some(vec![true]));
+        pay_batch(&mut operator, "february", &february)
+    };
+    assert_eq!(pay_files(false), Some(vec![true]));
+    assert_eq!(pay_files(true), Some(vec![true]), "known issue: the second waiting file of one row is refused");
+}

@@ -151,3 +151,20 @@ fn known_issue_deposit_mints_again_after_an_unsubmitted_transfer() {
     let is_refused = steps.iter().any(|(name, actions)| pay_batch(&mut operator, name, actions).is_none());
     assert!(is_refused, "known issue: a deposit mints again after an unsubmitted transfer");
 }
+
+#[test]
+#[should_panic(expected = "known issue: an unnamed offline mint refuses the next named mint")]
+fn known_issue_unnamed_offline_mint_refuses_the_next_named_mint() {
+    let is_next_mint_built = |first_name: BatchName| {
+        let mut operator = create_slow_operator(0);
+        let file = operator.build_signed_file(&first_name, &build_mint(5)).unwrap();
+        operator.senders.insert(0, Sender { signer: Signer::Offline(file), ..create_token_sender() });
+        assert_eq!(operator.run_payer(&first_name, &build_mint(5), Faults::default()), Ok(Some(vec![true])));
+        operator.senders.remove(0);
+        operator.build_signed_file(&to_batch_name("second"), &build_mint(6)).is_some()
+    };
+    assert!(is_next_mint_built(to_batch_name("first")));
+    // `Payer::build_file` gives an unnamed batch a random name of this form.
+    let is_built = is_next_mint_built(to_batch_name("offline-0123456789abcdef"));
+    assert!(is_built, "known issue: an unnamed offline mint refuses the next named mint");
+}
