@@ -3,7 +3,9 @@
 //! A change to the replica changes the course of a run, so a seed keeps its scenario but not its exact failure. A new
 //! finding therefore becomes a scripted scenario.
 
-use tilbury_simulator::{Scenario, run_seeds};
+use tilbury_simulator::{Scenario, run_scenario, run_seeds};
+
+use crate::run_passing_scenario;
 
 const SEEDS: &[u64] = &[
     734, 1535, 1978, 2414, 2485, 3627, 4802, 4969, 5159, 5503, 7130, 7395, 8549, 9367, 10075, 11313, 11319, 12496,
@@ -29,4 +31,30 @@ fn passes_the_seeds_that_once_failed() {
     let build_scenario = |index| Scenario::generate(SEEDS[index as usize]);
     let (_, failures) = run_seeds(0..SEEDS.len() as u64, 0, build_scenario, |_| {}).unwrap();
     assert_eq!(failures, []);
+}
+
+/// Asserts that `seeds` pass without the time limits, and returns those that exceed the limit with the text `violation`.
+/// Any change of timing can make a seed pass without a fix.
+fn list_late_seeds(seeds: &[u64], violation: &str) -> Vec<u64> {
+    let is_late = |seed: &u64| {
+        let scenario = Scenario::generate(*seed);
+        run_passing_scenario(&Scenario { checks_liveness_bounds: false, ..scenario.clone() });
+        let failure = run_scenario(&scenario, None).err();
+        failure.inspect(|failure| assert!(failure.to_string().contains(violation), "{failure}")).is_some()
+    };
+    seeds.iter().copied().filter(is_late).collect()
+}
+
+#[test]
+#[should_panic(expected = "known issue: late catch-ups")]
+fn known_issue_short_catch_up_exceeds_6_s() {
+    let seeds = list_late_seeds(&[700632, 713484, 740979, 742910, 746606, 784460, 793609], "has not become active");
+    assert!(seeds.is_empty(), "known issue: late catch-ups in the seeds {seeds:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: long stalls")]
+fn known_issue_rival_proposals_after_a_fault_stall_a_small_set() {
+    let seeds = list_late_seeds(&[513328, 769151], "for more than 3000 ms");
+    assert!(seeds.is_empty(), "known issue: long stalls in the seeds {seeds:?}");
 }
