@@ -32,6 +32,12 @@ load average above 200, showed two more causes. No period or assertion was loose
 
 Under that load, 11 of 12 runs then passed. In the other, beside the busy loops, the first gateway fell behind the retention of 1 s and expired.
 
+A model tester then noted that the first two fixes had weakened the workload: no staking command replaced its own expired state, and the
+seed pruned nothing during the sync. Each rotation now keeps the cached state, waits until it has expired, and asserts that the command
+has replaced it. The seed retains blocks for 21 s, an unbonding period, and the new gateway starts once the seed has resumed pruning.
+All 15 runs passed, 8 of them on 2 shared cores, in 133 to 151 s where timed. They were not repeated beside busy loops. The data stays on
+tmpfs, and no client of this test starts from a valid genesis state.
+
 ## `gray_failures_of_one_seat_lose_no_transfer_and_end_one_by_one`
 
 - **Symptom:** A stall of 3.3 s, against P4's 3 s, with 55% of the slots filled.

@@ -1,7 +1,8 @@
 //! An old chain, with the default periods at a scale of one second per day.
 
 use serde_json::Value;
-use tilbury_client::get_unix_time_ms;
+use tilbury_client::{get_unix_time_ms, read_light_client};
+use tilbury_light::VerifyError;
 
 use crate::expired_nodes::{create_memory_workspace, resume_expired_chain, set_trusted_block};
 use crate::network::{Network, select_ports};
@@ -28,11 +29,16 @@ fn publish_checkpoint(network: &Network, gateway: &Node) {
 fn rotate_vote_key(network: &mut Network, index: usize) {
     let node = &network.validators[index];
     node.generate_key("vote", "new-vote.key");
-    publish_checkpoint(network, &network.gateway);
-    // The previous command's state is about a trusting period old, and could expire during this one.
+    // The staking command replaces the previous command's state, which must expire before it starts, not while it runs.
     let state_name = format!("state/tilbury/{}.state", network.gateway.fetch_status().chain_id);
-    std::fs::remove_file(network.workspace.get_path(&state_name)).unwrap();
+    let read_state = || read_light_client(&network.workspace.get_path(&state_name)).unwrap();
+    let cached_state = read_state();
+    wait_until("the cached client state has expired", || {
+        matches!(cached_state.check_usable(get_unix_time_ms()), Err(VerifyError::Expired { .. }))
+    });
+    publish_checkpoint(network, &network.gateway);
     network.run_staking_command(node, &format!("rotate-key --vote-key {}/new-vote.key", node.name));
+    assert!(read_state().get_finalized_height() > cached_state.get_finalized_height());
     let node = &mut network.validators[index];
     node.stop_process();
     node.set_config("vote_key_file = 'new-vote.key'");
@@ -97,10 +103,12 @@ fn every_role_works_after_all_keys_have_retired_and_a_long_halt() {
     network.validators[1].stop_process();
 
     // A new gateway, from a checkpoint file and with the old gateway as a seed. The scale does not shorten a sync, so the
-    // seed prunes no further block. The new gateway would otherwise have 1 s to continue from its snapshot.
+    // seed prunes blocks after an unbonding period. The new gateway would otherwise have 1 s to continue from its snapshot.
     network.gateway.stop_process();
-    network.gateway.set_config("storage.block_retention_s = 86400");
+    network.gateway.set_config("storage.block_retention_s = 21");
+    let newest_segment = network.gateway.list_data_files("blocks", "log").pop().unwrap();
     network.gateway.start_process();
+    network.gateway.wait_for_status("has resumed pruning", |_| !newest_segment.exists());
     let mut gateway = Node::create(&workspace, "new-gateway", GATEWAY_CONFIG, select_ports(&network.port_lease, 6));
     gateway.generate_key("network", "network.key");
     let (seed_key, seed_address) = (network.gateway.show_key("network.key"), network.gateway.get_peer_address());
