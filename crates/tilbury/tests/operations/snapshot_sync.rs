@@ -2,6 +2,7 @@
 
 mod memory;
 mod own_files;
+mod restored_copy;
 
 use std::path::Path;
 
