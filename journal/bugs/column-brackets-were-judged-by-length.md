@@ -12,7 +12,9 @@ two.
 `Distance (km)`. A longer one is a description only if it is listed, so that an omission is a refusal.
 
 A model tester of that fix found that it refused `Type (D/C)`, and accepted `Net (m/week)` for its "m/w". A list of single letters is now a description,
-unless it starts with a factor. Another tester found that this missed `Gender (M/F/Other)`, so a bracket that starts with two genders is one too.
+unless it starts with a factor. Another tester found that this missed `Gender (M/F/Other)`, so a list that starts with two genders is one too.
+A third found that testing only that prefix hid the unit of `Gehalt (m/w/d) in EUR`, so nothing may follow the list. `Date (M/D/Y)` is
+still refused, and `Rate (R/H)` and `Size (kr)` are still accepted.
 
 **Cost.** Another abbreviation of three letters needs `--ignore-column` or an asset column. A short symbol that ISO 4217's list lacks is
 [not recognized](title-with-unlisted-spelling-pays-default-asset.md).

@@ -13,3 +13,5 @@ start, so the rows counted as newer than every [skipped payment](skipped-payment
 **Cost.** None.
 
 **Test.** `corrected_first_sequence_hides_no_skipped_payment_from_a_list`.
+
+**Wrong guesses.** That the rows have the date of the latest wrong number. Another tester passed two, and the rows kept the lower.

@@ -276,9 +276,9 @@ impl<'a> RowParser<'a> {
         let has_choices = unit.contains('/') && unit.trim_end_matches([')', ']']).split('/').all(|choice| {
             matches!(choice.as_bytes(), [letter] if letter.is_ascii_uppercase() || b"dfmw".contains(letter))
         });
-        let is_gender = ["f/m", "m/f", "m/w"].iter().any(|choices| {
-            lower_case_unit.strip_prefix(choices).is_some_and(|rest| !rest.starts_with(char::is_alphabetic))
-        });
+        let choices = Vec::from_iter(lower_case_unit.trim_end_matches([')', ']', '*']).split('/'));
+        let is_gender = matches!(choices[..], ["f", "m", ..] | ["m", "f" | "w", ..])
+            && choices.iter().all(|choice| choice.chars().all(char::is_alphabetic));
         if is_gender || (has_choices && find_scale(cell, self.assets).is_none()) {
             return name.into();
         }

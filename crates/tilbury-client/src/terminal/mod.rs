@@ -52,11 +52,11 @@ impl Terminal {
         })
     }
 
-    /// Dates the invoices that [`Self::add_invoices`] has stored under `wrong_start` before the last payment that the lower
-    /// `start` skips.
+    /// Dates the invoices that [`Self::add_invoices`] has stored under a start of up to `wrong_start` before the last
+    /// payment that the lower `start` skips.
     pub(crate) fn correct_listed_invoices(database: &Connection, wrong_start: u64, start: u64) -> rusqlite::Result<()> {
-        let update = "UPDATE invoices SET first_sequence = max(? - 1, 1) \
-                      WHERE status = 'open' AND expiry_ms IS NULL AND first_sequence = ? - 1";
+        let update = "UPDATE invoices SET first_sequence = max(?1 - 1, 1) \
+                      WHERE status = 'open' AND expiry_ms IS NULL AND first_sequence BETWEEN ?1 AND ?2 - 1";
         database.execute(update, [start, wrong_start]).map(drop)
     }
 }

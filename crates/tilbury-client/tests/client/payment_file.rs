@@ -477,6 +477,9 @@ fn bracket_after_a_column_name_is_a_unit_unless_it_describes_that_column() {
         "Bank (NIS)",
         "Net (m/week)",
         "Net (K/M)",
+        "Gehalt (m/w/d) in Tsd. USD",
+        "Salary (m/f) (GBP)",
+        "Salary (M/F in USD '000)",
     ] {
         assert_refused(&format!("to,amount,{name}\nADDRESS,3,"), "line 1: the title");
     }

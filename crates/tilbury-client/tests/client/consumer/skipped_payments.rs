@@ -119,9 +119,9 @@ async fn wait_for_records(terminal: &mut Consumer<Terminal>) -> Vec<PaymentRecor
 
 #[tokio::test]
 async fn corrected_first_sequence_hides_no_skipped_payment_from_a_list() {
-    for wrong_sequence in [4, 9] {
+    for first_sequences in [&[4, 3][..], &[9, 3], &[5, 4, 3], &[4, 5, 3]] {
         let import_invoices = |path: &Path| Terminal::add_invoices(path, &[build_invoice("A", 1)]).unwrap();
-        let records = repeat_skipped_payment(&[wrong_sequence, 3], import_invoices).await;
+        let records = repeat_skipped_payment(first_sequences, import_invoices).await;
         assert_eq!(list_outcomes(&records), [(3, "invoice_already_paid")]);
     }
 }
