@@ -2,8 +2,8 @@
 
 #![no_main]
 
-use tilbury_client::payment_file::{ReadOptions, read_payment_file};
 use tilbury_fuzz::CHAIN;
+use tilbury_payment_file::{ReadOptions, read_payment_file};
 use tilbury_types::{AssetId, MAX_LANE_COUNT};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

@@ -7,8 +7,8 @@ use std::time::UNIX_EPOCH;
 
 use serde::Deserialize;
 use tilbury_api::parse_amount;
-use tilbury_client::payment_file::{ReadOptions, read_payment_file};
 use tilbury_ledger::{ExportedState, InitialState};
+use tilbury_payment_file::{ReadOptions, read_payment_file};
 use tilbury_types::{Address, Allocation, Amount, AssetRecord, ChainParameters, DEFAULT_BLOCK_LIMIT, Stake};
 use toml::value::{Datetime, Offset};
 

@@ -9,15 +9,15 @@ const MONOTONIC_CLOCK: ClockId = ClockId::Boottime;
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
 const MONOTONIC_CLOCK: ClockId = ClockId::Monotonic;
 
-#[cfg(test)]
+#[cfg(feature = "simulated-clock")]
 thread_local! {
     /// The Unix time and the monotonic time, in milliseconds.
-    pub(crate) static SIMULATED_TIMES_MS: std::cell::Cell<Option<(u64, u64)>> = const { std::cell::Cell::new(None) };
+    pub static SIMULATED_TIMES_MS: std::cell::Cell<Option<(u64, u64)>> = const { std::cell::Cell::new(None) };
 }
 
 /// Returns the Unix time of the local clock, or zero if the clock is set before 1970.
 pub fn get_unix_time_ms() -> u64 {
-    #[cfg(test)]
+    #[cfg(feature = "simulated-clock")]
     if let Some((unix_time_ms, _)) = SIMULATED_TIMES_MS.get() {
         return unix_time_ms;
     }
@@ -25,8 +25,8 @@ pub fn get_unix_time_ms() -> u64 {
 }
 
 /// Returns the time since an arbitrary origin, including time in suspend. Setting the local clock does not change it.
-pub(crate) fn get_monotonic_time_ms() -> u64 {
-    #[cfg(test)]
+pub fn get_monotonic_time_ms() -> u64 {
+    #[cfg(feature = "simulated-clock")]
     if let Some((_, monotonic_time_ms)) = SIMULATED_TIMES_MS.get() {
         return monotonic_time_ms;
     }

@@ -19,18 +19,18 @@ use crate::StorageError;
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Changes a database from one format version to the next, inside an open transaction.
-pub(crate) type Migration = fn(&Connection) -> Result<(), StorageError>;
+pub type Migration = fn(&Connection) -> Result<(), StorageError>;
 
 /// The identity and the history of one kind of database.
-pub(crate) struct DatabaseFormat {
+pub struct DatabaseFormat {
     /// The `application_id` in the file's header.
-    pub(crate) application_id: i32,
+    pub application_id: i32,
     /// The migration at index `i` changes format version `i` to `i + 1`. Version 0 is the empty database.
-    pub(crate) migrations: &'static [Migration],
+    pub migrations: &'static [Migration],
 }
 
 /// A connection to a database of a known kind.
-pub(crate) struct Database(Connection);
+pub struct Database(Connection);
 
 impl Deref for Database {
     type Target = Connection;
@@ -43,7 +43,7 @@ impl Deref for Database {
 impl Database {
     /// Opens or creates the database at `path`, and migrates it to the latest version of `format`.
     /// `initialize` fills a new database, in the transaction of the migrations.
-    pub(crate) fn open_or_create(
+    pub fn open_or_create(
         path: &Path,
         format: &DatabaseFormat,
         initialize: impl FnOnce(&Connection) -> Result<(), StorageError>,
@@ -55,7 +55,7 @@ impl Database {
     }
 
     /// Migrates this database, whose file is `path`, as [`Self::open_or_create`] does.
-    pub(crate) fn migrate_file(
+    pub fn migrate_file(
         &self,
         path: &Path,
         format: &DatabaseFormat,
@@ -71,7 +71,7 @@ impl Database {
     }
 
     /// Opens the existing database at `path` in any known version of `format`, and does not migrate it.
-    pub(crate) fn open_existing(path: &Path, format: &DatabaseFormat) -> Result<Self, StorageError> {
+    pub fn open_existing(path: &Path, format: &DatabaseFormat) -> Result<Self, StorageError> {
         let database = Self::connect_existing(path)?;
         match read_format_version(&database, format)? {
             0 => Err(StorageError::Corrupt("it has no tables")),
@@ -80,28 +80,25 @@ impl Database {
     }
 
     /// Creates a database in the latest version of `format` that is lost when it is dropped.
-    pub(crate) fn open_in_memory(format: &DatabaseFormat) -> Result<Self, StorageError> {
+    pub fn open_in_memory(format: &DatabaseFormat) -> Result<Self, StorageError> {
         Self(Connection::open_in_memory()?).apply_migrations(format, |_| Ok(()))
     }
 
     /// Returns a copy in memory in the latest version of `format`. The original stays in its own version.
-    pub(crate) fn migrate_in_memory(&self, format: &DatabaseFormat) -> Result<Self, StorageError> {
+    pub fn migrate_in_memory(&self, format: &DatabaseFormat) -> Result<Self, StorageError> {
         let mut copy = Connection::open_in_memory()?;
         rusqlite::backup::Backup::new(self, &mut copy)?.run_to_completion(i32::MAX, Duration::from_millis(10), None)?;
         Self(copy).apply_migrations(format, |_| Ok(()))
     }
 
     /// Checks the structure of every page and the constraints of every row. It reads the whole file.
-    pub(crate) fn check_pages(&self) -> Result<(), StorageError> {
+    pub fn check_pages(&self) -> Result<(), StorageError> {
         let verdict: String = self.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
         if verdict == "ok" { Ok(()) } else { Err(StorageError::Database(format!("the file is damaged: {verdict}"))) }
     }
 
     /// Runs `access`, which fails with [`StorageError::Busy`] where it would wait for another connection's lock.
-    pub(crate) fn run_without_waiting<T>(
-        &self,
-        access: impl FnOnce() -> Result<T, StorageError>,
-    ) -> Result<T, StorageError> {
+    pub fn run_without_waiting<T>(&self, access: impl FnOnce() -> Result<T, StorageError>) -> Result<T, StorageError> {
         self.busy_timeout(Duration::ZERO)?;
         let result = access();
         self.busy_timeout(BUSY_TIMEOUT)?;
@@ -169,7 +166,7 @@ fn read_format_version(database: &Connection, format: &DatabaseFormat) -> Result
 
 /// Returns whether `path` is a database. SQLite reads the header itself, because closing another descriptor of a
 /// database would release this process's locks on it.
-pub(crate) fn is_database(path: &Path) -> Result<bool, StorageError> {
+pub fn is_database(path: &Path) -> Result<bool, StorageError> {
     match Database::connect_existing(path) {
         Err(StorageError::NotDatabase(_)) => Ok(false),
         result => result.map(|_| true),
@@ -177,21 +174,17 @@ pub(crate) fn is_database(path: &Path) -> Result<bool, StorageError> {
 }
 
 /// Starts a transaction that holds the write lock from its start, so that a concurrent writer cannot abort it.
-pub(crate) fn begin_write(connection: &Connection) -> rusqlite::Result<Transaction<'_>> {
+pub fn begin_write(connection: &Connection) -> rusqlite::Result<Transaction<'_>> {
     Transaction::new_unchecked(connection, TransactionBehavior::Immediate)
 }
 
 /// Reads an amount, which is stored as decimal text because SQLite's integers are signed.
-pub(crate) fn read_amount(row: &Row, column_index: usize) -> rusqlite::Result<Amount> {
+pub fn read_amount(row: &Row, column_index: usize) -> rusqlite::Result<Amount> {
     (row.get::<_, String>(column_index)?.parse())
         .map_err(|error| rusqlite::Error::FromSqlConversionFailure(column_index, Type::Text, Box::new(error)))
 }
 
-pub(crate) fn check_field<T: PartialEq + Display>(
-    name: &'static str,
-    stored: T,
-    expected: T,
-) -> Result<(), StorageError> {
+pub fn check_field<T: PartialEq + Display>(name: &'static str, stored: T, expected: T) -> Result<(), StorageError> {
     if stored == expected {
         return Ok(());
     }

@@ -227,7 +227,7 @@ pub enum StorageError {
 
 impl StorageError {
     /// Returns a function that adds `path` to an error of the system.
-    pub(crate) fn from_io(path: &Path) -> impl FnOnce(std::io::Error) -> Self {
+    pub fn from_io(path: &Path) -> impl FnOnce(std::io::Error) -> Self {
         |cause| Self::Io { path: path.into(), cause }
     }
 }
@@ -320,6 +320,7 @@ fn describe_marked_gaps(missing_count: u64, keeps_gaps: bool) -> String {
     }
 }
 
+#[cfg(feature = "database")]
 impl From<rusqlite::Error> for StorageError {
     fn from(error: rusqlite::Error) -> Self {
         match error.sqlite_error_code() {
@@ -364,7 +365,7 @@ pub enum ClientError {
 }
 
 /// The failure of one attempt with one gateway.
-pub(crate) enum Failure {
+pub enum Failure {
     Gateway(GatewayError),
     Client(ClientError),
 }

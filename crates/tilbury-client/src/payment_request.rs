@@ -17,7 +17,6 @@ use tilbury_types::{
     is_small_order_key,
 };
 
-use crate::payer::BatchName;
 use crate::{find_asset, parse_reference_text};
 
 const SCHEME: &str = "tilbury";
@@ -183,15 +182,15 @@ impl PaymentRequest {
     }
 
     /// Returns the transfer that pays the request. It must not be valid after [`Self::expiry_ms`]; see
-    /// [`crate::payer::PayerConfig::expiry_ms`].
+    /// `PayerConfig::expiry_ms`.
     pub fn to_transfer(&self) -> Transfer {
         let (recipient, lane, asset, amount) = (self.recipient, self.lane, self.asset, self.amount);
         Transfer { recipient, lane, asset, amount, reference: Reference::Invoice(self.reference.clone()) }
     }
 
-    /// Returns the batch that pays the invoice once, however its request is spelled or renewed.
-    pub fn derive_batch_name(&self) -> BatchName {
+    /// Returns the name of the batch that pays the invoice once, however its request is spelled or renewed.
+    pub fn derive_batch_name(&self) -> String {
         let reference = percent_encode(self.reference.as_slice(), ESCAPED_CHARACTERS);
-        BatchName::Explicit(format!("{SCHEME}:{}?lane={}&reference={reference}", self.recipient, self.lane))
+        format!("{SCHEME}:{}?lane={}&reference={reference}", self.recipient, self.lane)
     }
 }

@@ -46,7 +46,7 @@ impl StateFile {
     }
 
     /// Opens the existing file `path`, and makes its content durable.
-    pub(crate) fn open(path: &Path) -> Result<Self, StorageError> {
+    pub fn open(path: &Path) -> Result<Self, StorageError> {
         let file = Self::acquire_lock(path)?;
         // Every content is synced before its rename, so only the directory entry can be in the page cache alone.
         tilbury_files::sync_parent(path).map_err(StorageError::from_io(path))?;
@@ -93,7 +93,7 @@ pub fn write_file_atomically(path: &Path, bytes: &[u8]) -> Result<(), StorageErr
 }
 
 /// Takes the exclusive lock that guards `path`, or fails with [`StorageError::Locked`].
-pub(crate) fn try_lock_file(path: &Path) -> Result<FileLock, StorageError> {
+pub fn try_lock_file(path: &Path) -> Result<FileLock, StorageError> {
     let lock = FileLock::try_acquire(&get_lock_path(path)).map_err(StorageError::from_io(path))?;
     lock.ok_or_else(|| StorageError::Locked(path.into()))
 }

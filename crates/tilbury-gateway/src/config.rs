@@ -6,7 +6,7 @@ use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use serde::{Deserialize, Serialize};
 use tilbury_types::{Address, ChainParameters};
 
-use crate::receipt_store::ReceiptRetention;
+use crate::receipts::store::ReceiptRetention;
 
 /// Upper bound of the size at which a segment ends. With the largest block, a segment stays below 4 GiB.
 const MAX_SEGMENT_SIZE: u64 = 2 << 30;

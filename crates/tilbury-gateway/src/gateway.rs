@@ -16,17 +16,17 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::chain_tips::{ChainTips, Tip};
 use crate::checkpoint_store::CheckpointStore;
-use crate::fork_check::ForkCheck;
 use crate::http::GatewayState;
-use crate::imported_stores::ImportedStores;
 use crate::limits::Limits;
 use crate::prover::{ProofCaches, Prover, check_heights};
 use crate::push::{Dispatcher, SubscriberRegistry};
-use crate::receipt_archive::ReceiptArchive;
-use crate::receipt_importer::ReceiptImporter;
-use crate::receipt_store::ReceiptStore;
-use crate::receipt_writer::{WRITER_QUEUE_CAPACITY, run_writer};
-use crate::store_identity::{check_chain, record_chain};
+use crate::receipts::archive::ReceiptArchive;
+use crate::receipts::fork_check::ForkCheck;
+use crate::receipts::imported_stores::ImportedStores;
+use crate::receipts::importer::ReceiptImporter;
+use crate::receipts::store::ReceiptStore;
+use crate::receipts::store_identity::{check_chain, record_chain};
+use crate::receipts::writer::{WRITER_QUEUE_CAPACITY, run_writer};
 use crate::{ChainNode, GatewayConfig, http};
 
 /// Maximum number of queued chain events.

@@ -16,12 +16,12 @@ use tilbury_types::{
 use crate::chain_node::ChainNode;
 use crate::chain_tips::{ChainTips, Tip};
 use crate::failure::{Failure, Result};
-use crate::fork_check::ForkCheck;
 use crate::limits::Limits;
 use crate::read_queue::ReadQueue;
-use crate::receipt_archive::{ArchiveReader, ReceiptArchive};
-use crate::receipt_store::BlockReceiptProofs;
-use crate::stream_search::StreamSearch;
+use crate::receipts::archive::{ArchiveReader, ReceiptArchive};
+use crate::receipts::fork_check::ForkCheck;
+use crate::receipts::store::BlockReceiptProofs;
+use crate::receipts::stream_search::StreamSearch;
 
 /// Number of blocks by which the gateway may trail its node's finalized height and still answer as current.
 const MAX_EVENT_LAG: u64 = 8;

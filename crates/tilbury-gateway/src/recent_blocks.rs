@@ -12,7 +12,7 @@ use tilbury_api::ReceiptStream;
 use tilbury_ledger::ExecutedBlock;
 use tilbury_types::{Height, Receipt, ReceiptProof, TransactionId};
 
-use crate::receipt_store::BlockReceiptProofs;
+use crate::receipts::store::BlockReceiptProofs;
 
 /// Number of final blocks that stay in memory although they are stored. Payers look up their transfers within them.
 const CACHED_BLOCK_COUNT: usize = 8;

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::state::{StateLeaf, compute_account_path};
 use tilbury_types::{AccountRecord, Address, Amount, AssetId, Domain, Hash, Lane, hash_value};
 
-use crate::tree::Leaf;
+use crate::state::tree::Leaf;
 
 /// The kind tag of [`StateLeaf::Account`].
 const ACCOUNT_LEAF_TAG: u8 = 0;

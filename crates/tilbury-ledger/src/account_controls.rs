@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tilbury_types::state::compute_account_path;
 use tilbury_types::{Address, AssetId, Domain, Hash, SignerSet, hash_value};
 
-use crate::tree::Leaf;
+use crate::state::tree::Leaf;
 
 /// The kind tag in the leaf of an [`AccountControls`] record. The staking tables have the lower ones.
 const CONTROLS_TABLE_TAG: u8 = 5;

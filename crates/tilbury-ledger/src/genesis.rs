@@ -8,12 +8,12 @@ use tilbury_types::{
     PROTOCOL_VERSION_2, PROTOCOL_VERSION_3, STAKING_ASSET, to_version_3_allocations_hash,
 };
 
-use crate::accounts::AccountStore;
 use crate::allocations::compute_version_2_hash;
 use crate::chain::Chain;
 use crate::governance::Governance;
-use crate::replay::ReplayWindow;
 use crate::staking::Staking;
+use crate::state::accounts::AccountStore;
+use crate::state::replay::ReplayWindow;
 use crate::state::{State, StateCache};
 use crate::{AllocationsError, CarriedState, LedgerError};
 

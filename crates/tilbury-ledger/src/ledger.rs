@@ -11,13 +11,13 @@ use tilbury_types::{
     compute_attestations_root,
 };
 
-use crate::accounts::AccountStore;
-use crate::branches::Branches;
-use crate::finalized_state::ProvableState;
 use crate::genesis::build_genesis_state;
-use crate::replay::ReplayKey;
-use crate::snapshot::read_snapshot;
 use crate::state::State;
+use crate::state::accounts::AccountStore;
+use crate::state::branches::Branches;
+use crate::state::finalized::ProvableState;
+use crate::state::replay::ReplayKey;
+use crate::state::snapshot::read_snapshot;
 use crate::validation::{check_block, check_derived_fields, check_operation_keys, derive_header, needs_version_2};
 use crate::{
     AllocationReader, ExecutedBlock, FinalizedState, InitialState, LedgerError, MAX_OPERATION_KEY_COUNT,

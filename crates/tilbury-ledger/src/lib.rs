@@ -11,28 +11,20 @@
 
 mod account;
 mod account_controls;
-mod accounts;
 mod allocations;
-mod branches;
 mod chain;
 mod error;
 mod execution;
 mod export;
-mod finalized_state;
 pub mod fixture;
 mod genesis;
 mod governance;
-mod index_table;
 mod ledger;
 mod parallel;
 mod receipts;
 mod release;
-mod replay;
-mod snapshot;
-mod snapshot_sections;
 mod staking;
 mod state;
-mod tree;
 mod validation;
 mod view;
 
@@ -41,10 +33,10 @@ pub use allocations::{AllocationReader, AllocationsError, CarriedState, InitialS
 pub use error::{LedgerError, MAX_OPERATION_KEY_COUNT, MAX_UNFINALIZED_BLOCK_COUNT};
 pub use execution::ExecutedBlock;
 pub use export::ExportedState;
-pub use finalized_state::FinalizedState;
 pub use ledger::Ledger;
 pub use receipts::Receipts;
-pub use snapshot::Snapshot;
-pub use snapshot_sections::SnapshotError;
 pub use staking::OperationRejection;
+pub use state::finalized::FinalizedState;
+pub use state::snapshot::Snapshot;
+pub use state::snapshot_sections::SnapshotError;
 pub use view::{CandidateView, StakingView, UnbondingView};

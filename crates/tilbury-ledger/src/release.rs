@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::FinalizedState;
-use crate::accounts::AccountStore;
 use crate::state::State;
+use crate::state::accounts::AccountStore;
 
 impl State {
     pub(crate) fn copy_without_accounts(&self) -> (Self, AccountStore) {

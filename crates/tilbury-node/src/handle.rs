@@ -71,7 +71,7 @@ impl NodeHandle {
 
     /// Returns what this node observes of each seat. The list is empty while the ledger is loading.
     pub fn list_seat_health(&self) -> Vec<tilbury_api::SeatHealth> {
-        crate::seat_health::list_seat_health(self)
+        crate::admin::seat_health::list_seat_health(self)
     }
 
     /// Verifies `transactions` and queues the valid ones for broadcast. Returns one result for each, in order.

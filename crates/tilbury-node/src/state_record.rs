@@ -11,8 +11,8 @@ use tilbury_consensus::StateRecord;
 use tilbury_storage::{FileFormat, RecoveredLog, StorageError, StoredBlock, read_atomic_file, write_atomic_file};
 use tilbury_types::{Batch, Block, ChainId, Height, decode};
 
+use crate::signer::copies::SignerCopies;
 use crate::signer::get_signer_directory;
-use crate::signer_copies::SignerCopies;
 use crate::{NodeConfig, NodeError};
 
 /// The payload is the result of [`UnfinalizedChain::encode`].

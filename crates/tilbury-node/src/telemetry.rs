@@ -132,5 +132,5 @@ pub(crate) fn render_metrics(node: &NodeHandle) -> String {
         gauge!("tilbury_network_send_queue_bytes", &labels).set(traffic.send_queue_size as f64);
         gauge!("tilbury_network_receive_queue_bytes", &labels).set(traffic.receive_queue_size as f64);
     }
-    RECORDER.render() + &crate::seat_health::render_seat_metrics(&node.list_seat_health())
+    RECORDER.render() + &crate::admin::seat_health::render_seat_metrics(&node.list_seat_health())
 }

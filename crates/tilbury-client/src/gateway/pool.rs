@@ -96,7 +96,7 @@ impl GatewayPool {
     }
 
     /// Returns the index of the first available gateway from `first_index` on, in cyclic order.
-    pub(crate) fn find_available_index(&self, first_index: usize) -> Option<usize> {
+    pub fn find_available_index(&self, first_index: usize) -> Option<usize> {
         let mut indices = (0..self.gateways.len()).map(|offset| (first_index + offset) % self.gateways.len());
         indices.find(|index| self.is_available(*index))
     }
@@ -107,7 +107,8 @@ impl GatewayPool {
             .any(|(index, other)| self.is_available(index) && !std::ptr::eq(other.as_ref(), gateway))
     }
 
-    pub(crate) fn is_available(&self, index: usize) -> bool {
+    /// Returns whether the gateway at `index` is not known to have failed.
+    pub fn is_available(&self, index: usize) -> bool {
         self.availability[index].load(Ordering::Relaxed)
     }
 

@@ -11,14 +11,11 @@ const NORMAL_LAG_SLOT_COUNT: u64 = 4;
 /// Number of blocks by which the finalized heights of two current gateways can differ.
 const NORMAL_LEAD_BLOCK_COUNT: u64 = 2;
 
-pub(crate) const DEFAULT_MAX_STALENESS: Duration = Duration::from_secs(5);
+/// Default limit of the age of a gateway's latest final block.
+pub const DEFAULT_MAX_STALENESS: Duration = Duration::from_secs(5);
 
 /// Checks that a finalized header that is `age_ms` old exceeds the normal finality lag by at most `max_staleness`.
-pub(crate) fn check_age(
-    parameters: &ChainParameters,
-    age_ms: u64,
-    max_staleness: Duration,
-) -> Result<(), GatewayError> {
+pub fn check_age(parameters: &ChainParameters, age_ms: u64, max_staleness: Duration) -> Result<(), GatewayError> {
     let max_staleness_ms = u64::try_from(max_staleness.as_millis()).unwrap_or(u64::MAX);
     let max_age_ms = max_staleness_ms.saturating_add(NORMAL_LAG_SLOT_COUNT * parameters.slot_duration_ms);
     if age_ms <= max_age_ms { Ok(()) } else { Err(GatewayError::Stale { age_ms, max_age_ms }) }

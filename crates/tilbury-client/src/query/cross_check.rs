@@ -17,7 +17,7 @@ use crate::gateway::{create_backoff, is_ahead};
 use crate::{ClientError, Gateway, GatewayError, GatewayPool, get_unix_time_ms, limit_response_time};
 
 /// Maximum number of blocks that a subscription or a search compares at the same time.
-pub(crate) const MAX_CROSS_CHECK_COUNT: usize = 32;
+pub const MAX_CROSS_CHECK_COUNT: usize = 32;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 
@@ -88,7 +88,7 @@ impl QueryClient {
 
     /// Compares `claim` with every gateway except `source_index`, which has proven it, before the caller acts on
     /// it. Returns the state, which a conflict has frozen. See [`Comparison::confirm_at_gateway`] for its duration.
-    pub(crate) async fn confirm_claim(mut self, claim: VerifiedClaim, source_index: Option<usize>) -> LightClient {
+    pub async fn confirm_claim(mut self, claim: VerifiedClaim, source_index: Option<usize>) -> LightClient {
         let _ = self.run_comparisons(&claim, |index| Some(index) != source_index, true).await;
         self.light_client
     }

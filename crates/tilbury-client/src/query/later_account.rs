@@ -14,7 +14,7 @@ impl QueryClient {
     /// Returns the record of `address` before a block that follows the finalized block of every gateway that answers, and
     /// whose time is at least `min_time_ms`, or `None` if no gateway proves one within `block_timeout`. Either a current
     /// gateway or a correct `min_time_ms` makes the record include every receipt that was final at the call.
-    pub(crate) async fn fetch_later_account(
+    pub async fn fetch_later_account(
         &mut self,
         address: &Address,
         min_time_ms: u64,

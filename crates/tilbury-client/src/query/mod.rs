@@ -13,9 +13,9 @@ use std::time::Duration;
 
 pub(crate) use checkpoint::can_start_from_checkpoint;
 pub use claim::fetch_claim;
-pub(crate) use cross_check::MAX_CROSS_CHECK_COUNT;
-pub use receipts::ReceiptsResult;
-pub(crate) use receipts::{check_sequences, format_receipts_path};
+pub use cross_check::MAX_CROSS_CHECK_COUNT;
+pub(crate) use receipts::check_sequences;
+pub use receipts::{ReceiptsResult, format_receipts_path};
 use serde::de::DeserializeOwned;
 use tilbury_api::paths;
 use tilbury_light::{
@@ -120,14 +120,14 @@ impl QueryClient {
     }
 
     /// Returns a client for concurrent requests. [`Self::adopt_light_client`] takes its state back.
-    pub(crate) fn clone_without_store(&self) -> Self {
+    pub fn clone_without_store(&self) -> Self {
         let selector = GatewaySelector::new(self.get_pool().clone(), self.get_gateway_index());
         let earlier_client = self.earlier_client.clone();
         Self { selector, earlier_client, ..Self::new(self.get_pool().clone(), self.light_client.clone(), self.config) }
     }
 
     /// Returns a client without a store that asks only the gateway at `index`, and does not retry.
-    pub(crate) fn clone_for_gateway(&self, index: usize) -> Self {
+    pub fn clone_for_gateway(&self, index: usize) -> Self {
         let config = QueryConfig { retry_timeout: Duration::ZERO, ..self.config };
         Self::new(self.get_pool().create_single_pool(index), self.light_client.clone(), config)
     }
@@ -138,7 +138,7 @@ impl QueryClient {
     }
 
     /// Sets the default [`QueryConfig::retry_timeout`].
-    pub(crate) fn with_default_retries(self) -> Self {
+    pub fn with_default_retries(self) -> Self {
         Self { config: QueryConfig { retry_timeout: QueryConfig::default().retry_timeout, ..self.config }, ..self }
     }
 
@@ -169,11 +169,12 @@ impl QueryClient {
     }
 
     /// Returns the index of the gateway that gave the last answer, and gets the next request.
-    pub(crate) fn get_gateway_index(&self) -> usize {
+    pub fn get_gateway_index(&self) -> usize {
         self.selector.get_gateway_index()
     }
 
-    pub(crate) fn select_gateway(&mut self, index: usize) {
+    /// Sends the next request to the gateway at `index`.
+    pub fn select_gateway(&mut self, index: usize) {
         self.selector.select_gateway(index);
     }
 
@@ -383,7 +384,8 @@ impl QueryClient {
         Ok(())
     }
 
-    pub(crate) fn get_response_timeout(&self) -> Duration {
+    /// Returns the current timeout of one response.
+    pub fn get_response_timeout(&self) -> Duration {
         self.selector.scale_timeout(self.config.response_timeout)
     }
 

@@ -36,7 +36,7 @@ fn format_stream(stream: ReceiptStream) -> String {
 }
 
 /// Returns the path and query of a [`tilbury_api::ReceiptPage`] for a client that has finalized `anchor_height`.
-pub(crate) fn format_receipts_path(
+pub fn format_receipts_path(
     stream: ReceiptStream,
     from_sequence: u64,
     to_sequence: Option<u64>,
@@ -136,7 +136,7 @@ impl QueryClient {
 
     /// Returns one page of the receipts of `stream` from `from_sequence` on, from the first gateway that answers. An
     /// empty page is that gateway's claim.
-    pub(crate) async fn fetch_latest_receipts(
+    pub async fn fetch_latest_receipts(
         &mut self,
         stream: ReceiptStream,
         from_sequence: u64,

@@ -38,7 +38,7 @@ pub struct SubscriptionConfig {
     /// proves a lower block delays them until another proves that block to be an ancestor.
     pub is_cross_checked: bool,
     /// Whether the stream continues after receipts that no reachable gateway retains, with an [`crate::EventKind::Gap`].
-    /// Set it if you record that event, as [`crate::Consumer`] does. Otherwise the stream waits for such a gateway.
+    /// Set it if you record that event, as `Consumer` does. Otherwise the stream waits for such a gateway.
     pub skips_gaps: bool,
     /// Whether a second connection, which costs about 12 MB a month, stays open at the preferred gateway. One slow gateway
     /// then delays no receipt, and [`crate::Subscription::set_expecting`] can close the connection that the other settings
@@ -79,7 +79,7 @@ impl SubscriptionConfig {
 
     /// Returns the settings of the requests beside the subscription, in which each gateway gets one attempt. What they
     /// prove stays true, so their blocks can be of any age.
-    pub(crate) fn to_query_config(self) -> QueryConfig {
+    pub fn to_query_config(self) -> QueryConfig {
         QueryConfig {
             response_timeout: self.response_timeout,
             retry_timeout: Duration::ZERO,

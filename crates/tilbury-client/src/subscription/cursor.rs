@@ -14,16 +14,18 @@ use crate::{GatewayError, GatewayPool, get_unix_time_ms};
 /// A gateway builds ancestry proofs for the exact header that its own messages led to. While a connection is open, only
 /// that connection therefore advances `light_client`. Every other source of proofs gets a copy as its own anchor.
 #[derive(Clone)]
-pub(crate) struct Cursor {
-    pub(crate) light_client: LightClient,
-    pub(crate) stream: ReceiptStream,
-    pub(crate) next_sequence: u64,
+#[doc(hidden)]
+pub struct Cursor {
+    pub light_client: LightClient,
+    pub stream: ReceiptStream,
+    pub next_sequence: u64,
     /// The unverified certificate of a skipped duplicate. The gateway's next ancestry proof refers to its header.
     deferred_proof: Option<Box<FinalityProof>>,
 }
 
 /// A message that [`Cursor::verify_message`] has accepted.
-pub(crate) enum AcceptedMessage {
+#[doc(hidden)]
+pub enum AcceptedMessage {
     /// The gateway's unverified finalized height.
     Heartbeat(Height),
     Receipts(VerifiedReceipts),
@@ -39,7 +41,7 @@ pub(super) fn get_position(light_client: &LightClient) -> (Height, Term) {
 }
 
 impl Cursor {
-    pub(crate) fn new(light_client: LightClient, stream: ReceiptStream, next_sequence: u64) -> Self {
+    pub fn new(light_client: LightClient, stream: ReceiptStream, next_sequence: u64) -> Self {
         Self { light_client, stream, next_sequence, deferred_proof: None }
     }
 
@@ -87,7 +89,7 @@ impl Cursor {
         (proof.header.height > self.light_client.get_finalized_height()).then(|| ServerMessage::Finality(*proof))
     }
 
-    pub(crate) fn verify_message(&mut self, message: ServerMessage) -> Result<AcceptedMessage, Failure> {
+    pub fn verify_message(&mut self, message: ServerMessage) -> Result<AcceptedMessage, Failure> {
         let (light_client, now_ms) = (&mut self.light_client, get_unix_time_ms());
         let previous_position = get_position(light_client);
         match message {

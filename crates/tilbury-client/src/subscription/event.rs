@@ -29,7 +29,7 @@ pub struct Event {
 
 impl Event {
     /// Returns an event that no message caused.
-    pub(crate) fn new(kind: EventKind, gateway_index: usize) -> Self {
+    pub fn new(kind: EventKind, gateway_index: usize) -> Self {
         let now = SystemTime::now();
         Self {
             kind,
@@ -53,7 +53,7 @@ pub enum EventKind {
     /// A connection's trusted state advanced through a handoff, a finality proof, a catch-up page or a checkpoint file.
     Advanced,
     /// The account's counter proves that every receipt of the stream before the account's block has been yielded, or
-    /// is in a [`EventKind::Gap`]. A [`crate::Consumer`] yields it only if no payment is missing.
+    /// is in a [`EventKind::Gap`]. A `Consumer` yields it only if no payment is missing.
     Audited(VerifiedAccount),
     /// The gateway's finalized block is old. The connection stays open until another gateway is ahead, and the next
     /// [`EventKind::Audited`] shows that the stall has ended. If an audit showed it, the account proves what
@@ -62,7 +62,7 @@ pub enum EventKind {
     /// The receipts with these sequence numbers exist, and no reachable gateway retains them. The stream continues after
     /// them. It occurs only with [`crate::SubscriptionConfig::skips_gaps`].
     Gap(RangeInclusive<u64>),
-    /// Only from a [`crate::Consumer`], instead of [`EventKind::Audited`]: it has asked every gateway for its recorded
+    /// Only from a `Consumer`, instead of [`EventKind::Audited`]: it has asked every gateway for its recorded
     /// gaps, and these remain. No other payment is missing.
     Incomplete(Vec<RangeInclusive<u64>>),
     /// The gateway failed. The next call of [`crate::Subscription::receive_event`] connects to the next gateway.

@@ -4,7 +4,7 @@
 //! that closes, is silent, is behind another, sends an invalid proof, or skips, repeats or withholds a receipt is replaced
 //! by the next one. The subscription holds its state in memory. To act exactly once across crashes, store
 //! [`Subscription::get_light_client`] and [`Subscription::get_next_sequence`] atomically with the action, as
-//! [`crate::Terminal`] and [`crate::Bridge`] do.
+//! `Terminal` and `Bridge` do.
 //!
 //! It has one or two sources, each with its own connection and failover. The *active* source notices a failure within
 //! seconds. The *standing* source costs almost no traffic. While a receipt is expected both are open, at different
@@ -29,9 +29,7 @@ use std::time::Duration;
 
 pub use config::{SubscriptionConfig, to_finality_rule};
 use confirmation::ConfirmationQueue;
-#[cfg(test)]
-pub(crate) use cursor::AcceptedMessage;
-pub(crate) use cursor::Cursor;
+pub use cursor::{AcceptedMessage, Cursor};
 pub use event::{Event, EventKind};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -106,17 +104,17 @@ impl Subscription {
     }
 
     /// Returns the state from which a cross-check verifies a gateway whose fork has elected other sets.
-    pub(crate) fn get_confirmed_client(&self) -> &LightClient {
+    pub fn get_confirmed_client(&self) -> &LightClient {
         &self.confirmed_client
     }
 
     /// Continues with the result of [`Self::get_confirmed_client`] in an earlier process.
-    pub(crate) fn set_confirmed_client(&mut self, light_client: LightClient) {
+    pub fn set_confirmed_client(&mut self, light_client: LightClient) {
         *self.confirmed_client = light_client;
     }
 
     /// Returns whether receipts wait for a comparison with the other gateways.
-    pub(crate) fn is_cross_checked(&self) -> bool {
+    pub fn is_cross_checked(&self) -> bool {
         self.confirmations.is_some()
     }
 
@@ -143,13 +141,13 @@ impl Subscription {
     }
 
     /// Returns a client with a copy of the trusted state, which asks each gateway once, starting with the current one.
-    pub(crate) fn create_query_client(&self) -> QueryClient {
+    pub fn create_query_client(&self) -> QueryClient {
         let client = self.cursor.create_query_client(&self.pool, self.gateway_index, self.config);
         client.with_earlier_client(self.confirmed_client.clone())
     }
 
     /// Freezes the trusted state if `copy`, which followed another gateway, contradicts it.
-    pub(crate) fn compare_copy(&mut self, copy: &LightClient) -> Result<(), ClientError> {
+    pub fn compare_copy(&mut self, copy: &LightClient) -> Result<(), ClientError> {
         self.cursor.light_client.cross_check(copy).map_err(ClientError::Unusable)
     }
 

@@ -3,20 +3,20 @@ use std::time::Duration;
 use tilbury_api::ReceiptStream;
 use tilbury_client::{
     ClientError, GatewayConfigError, GatewayError, GatewayPool, QueryClient, QueryConfig, ReceiptsResult, StateFile,
-    StorageError, open_state_store, write_file_atomically,
+    StateStore, StorageError, write_file_atomically,
 };
 use tilbury_light::{StateError, VerifyError};
 use tilbury_types::fixtures::{FEE, INITIAL_BALANCE};
 use tilbury_types::{Amount, AssetId, Term};
 
-use crate::limit_time;
-use crate::mock_chain::{INITIAL_TERM_COUNT, MockChain, PAGE_STEP_COUNT, build_transfer, get_address};
-use crate::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::limit_time;
+use tilbury_test_support::mock_chain::{INITIAL_TERM_COUNT, MockChain, PAGE_STEP_COUNT, build_transfer, get_address};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 
 const SINGLE_ATTEMPT: QueryConfig = QueryConfig {
-    response_timeout: crate::TEST_TIMEOUT,
+    response_timeout: tilbury_test_support::TEST_TIMEOUT,
     retry_timeout: Duration::ZERO,
-    max_staleness: crate::TEST_TIMEOUT,
+    max_staleness: tilbury_test_support::TEST_TIMEOUT,
 };
 
 fn get_only_error<T: std::fmt::Debug>(result: Result<T, ClientError>) -> GatewayError {
@@ -33,8 +33,9 @@ async fn find_page_error(fault: Fault) -> GatewayError {
     let path = directory.path().join("light.state");
     drop(StateFile::create(&path, &chain.create_client()).unwrap());
     let [lying_gateway, honest_gateway] = [fault, Fault::None].map(|fault| MockGateway::start(&chain, fault));
-    let open_client =
-        |gateway| QueryClient::with_store(create_pool([gateway]), open_state_store(&path).unwrap(), SINGLE_ATTEMPT);
+    let open_client = |gateway| {
+        QueryClient::with_store(create_pool([gateway]), Box::new(StateFile::open(&path).unwrap()), SINGLE_ATTEMPT)
+    };
 
     let error = get_only_error(open_client(&lying_gateway).unwrap().catch_up().await);
     let mut expected_state = chain.create_client();
@@ -135,7 +136,7 @@ async fn cross_check_freezes_the_stored_state_on_a_fork() {
     assert!(matches!(error, ClientError::Unusable(VerifyError::ConflictDetected { .. })), "{error}");
     drop(client);
 
-    let stored_client = open_state_store(&path).unwrap().load_light_client().unwrap();
+    let stored_client = StateFile::open(&path).unwrap().load_light_client().unwrap();
     let (conflict, height) = (stored_client.get_conflict().unwrap(), chain.lock().get_finalized_height());
     assert_eq!(&conflict.trusted.header, chain.lock().blocks.get_header(height));
     assert_eq!(&conflict.conflicting.header, fork.lock().blocks.get_header(height));
@@ -150,7 +151,7 @@ fn state_file_is_never_replaced_or_read_when_damaged() {
     assert!(matches!(result, Err(StorageError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::AlreadyExists));
     std::fs::write(&path, &light_client.to_bytes()[..100]).unwrap();
     assert!(matches!(
-        open_state_store(&path).unwrap().load_light_client(),
+        StateFile::open(&path).unwrap().load_light_client(),
         Err(StorageError::State(StateError::Corrupt))
     ));
 }
@@ -189,7 +190,10 @@ fn refuses_invalid_gateway_urls() {
 async fn stall_fails_a_current_query_and_no_page_of_receipts() {
     let chain = MockChain::new();
     chain.execute_transfers([build_transfer(1, "A")]);
-    crate::wait_until(|| tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms() + 200).await;
+    tilbury_test_support::wait_until(|| {
+        tilbury_client::get_unix_time_ms() > chain.lock().get_finalized_time_ms() + 200
+    })
+    .await;
     let (gateway, config) =
         (MockGateway::start(&chain, Fault::None), QueryConfig { max_staleness: Duration::ZERO, ..SINGLE_ATTEMPT });
     let create_client = || QueryClient::new(create_pool([&gateway]), chain.create_client(), config);

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use tilbury_client::{EventKind, Subscription, SubscriptionConfig};
 
-use crate::mock_chain::{MockChain, build_transfer};
-use crate::mock_gateway::{Fault, MockGateway, create_pool};
 use crate::submitter::{start_submitter, submit_amount};
 use crate::subscription::subscribe_lane;
-use crate::{TEST_TIMEOUT, limit_time, wait_until};
+use tilbury_test_support::mock_chain::{MockChain, build_transfer};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::{TEST_TIMEOUT, limit_time, wait_until};
 
 /// Returns a subscription with two connections, neither of which ever fails over.
 fn subscribe_twice(chain: &MockChain, gateways: &[MockGateway]) -> Subscription {

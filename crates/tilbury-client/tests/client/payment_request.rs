@@ -1,7 +1,7 @@
 use tilbury_client::{PaymentRequest, parse_reference_text};
 use tilbury_types::{Address, Amount, AssetId, Genesis, Lane};
 
-use crate::mock_chain::{MockChain, get_address};
+use tilbury_test_support::mock_chain::{MockChain, get_address};
 
 fn build_request() -> (Genesis, PaymentRequest) {
     let (recipient, reference) = (get_address(1), parse_reference_text("März 1+1&#%").unwrap());

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tilbury_client::{EventKind, GatewayError, Subscription, SubscriptionConfig};
 
-use crate::limit_time;
-use crate::mock_chain::{MockChain, build_transfer};
-use crate::mock_gateway::{Fault, MockGateway, create_pool};
 use crate::subscription::{receive_until_audit, subscribe_lane};
+use tilbury_test_support::limit_time;
+use tilbury_test_support::mock_chain::{MockChain, build_transfer};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 
 async fn receive_failure(subscription: &mut Subscription) -> GatewayError {
     loop {

@@ -11,9 +11,9 @@ use tilbury_client::{ClientError, GatewayError, QueryClient, QueryConfig};
 use tilbury_types::fixtures::{FEE, INITIAL_BALANCE};
 use tilbury_types::{AccountProof, AssetId};
 
-use crate::limit_time;
-use crate::mock_chain::{MockChain, build_transfer, get_address};
-use crate::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::limit_time;
+use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 
 /// The transfers in each of the three blocks of [`History`]. They exceed a page.
 const BLOCK_SIZE: u64 = 300;
@@ -45,8 +45,8 @@ impl History {
     }
 
     async fn fetch_account(&self, gateways: &[MockGateway]) -> (QueryClient, tilbury_light::VerifiedAccount) {
-        let (retry_timeout, response_timeout) = (Duration::ZERO, crate::TEST_TIMEOUT);
-        let config = QueryConfig { retry_timeout, response_timeout, max_staleness: crate::TEST_TIMEOUT };
+        let (retry_timeout, response_timeout) = (Duration::ZERO, tilbury_test_support::TEST_TIMEOUT);
+        let config = QueryConfig { retry_timeout, response_timeout, max_staleness: tilbury_test_support::TEST_TIMEOUT };
         let mut client = QueryClient::new(create_pool(gateways), self.chain.create_client(), config);
         // The mock's head can be in a term that its last catch-up page did not reach.
         let account = limit_time(async {

@@ -4,9 +4,9 @@ use parking_lot::Mutex;
 use tilbury_api::{ApiError, ErrorCode};
 use tilbury_client::{GatewayPool, QueueFullError, Refusal, RefusalReason, Submitter, SubmitterConfig};
 
-use crate::mock_chain::{MockChain, build_transfer};
-use crate::mock_gateway::{Fault, MockGateway, create_pool};
-use crate::wait_until;
+use tilbury_test_support::mock_chain::{MockChain, build_transfer};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::wait_until;
 
 type Refusals = Arc<Mutex<Vec<Refusal>>>;
 
@@ -26,7 +26,7 @@ async fn transfer_survives_the_death_of_the_gateway_that_accepted_it() {
     // This gateway's chain does not advance, so nothing that it accepts is settled before it dies.
     let first_gateway = MockGateway::start(&chain.create_fork(), Fault::DiscardedTransactions);
     let second_gateway = MockGateway::start(&chain, Fault::None);
-    let config = SubmitterConfig { response_timeout: crate::TEST_TIMEOUT, ..Default::default() };
+    let config = SubmitterConfig { response_timeout: tilbury_test_support::TEST_TIMEOUT, ..Default::default() };
     let (submitter, refusals) = start_submitter(&chain, &create_pool([&first_gateway, &second_gateway]), config);
     (1..=3).for_each(|amount| submit_amount(&chain, &submitter, amount).unwrap());
     wait_until(|| first_gateway.get_received_count() == 3).await;
@@ -58,7 +58,7 @@ async fn reports_a_transaction_that_every_gateway_refuses() {
         let gateways = [(); 2].map(|()| MockGateway::start(&chain, Fault::RefusedTransactions(code)));
         let config = SubmitterConfig {
             max_overload_retry_count: 3,
-            response_timeout: crate::TEST_TIMEOUT,
+            response_timeout: tilbury_test_support::TEST_TIMEOUT,
             ..Default::default()
         };
         let (submitter, refusals) = start_submitter(&chain, &create_pool(&gateways), config);

@@ -8,9 +8,9 @@ use tilbury_client::{
 use tilbury_light::{LightClient, VerifyError};
 use tilbury_types::{Lane, Term, Transfer};
 
-use crate::limit_time;
-use crate::mock_chain::{MockChain, build_transfer, get_address};
-use crate::mock_gateway::{Fault, MockGateway, create_pool};
+use tilbury_test_support::limit_time;
+use tilbury_test_support::mock_chain::{MockChain, build_transfer, get_address};
+use tilbury_test_support::mock_gateway::{Fault, MockGateway, create_pool};
 
 pub(crate) fn subscribe_lane(
     pool: GatewayPool,
@@ -120,7 +120,7 @@ async fn endless_heartbeats_do_not_postpone_the_audit_deadline() {
 async fn slow_processing_of_a_backlog_is_not_a_gateway_failure() {
     let chain = start_chain_with_payments();
     let gateway = MockGateway::start(&chain, Fault::None);
-    let config = SubscriptionConfig { max_staleness: crate::TEST_TIMEOUT, ..Default::default() };
+    let config = SubscriptionConfig { max_staleness: tilbury_test_support::TEST_TIMEOUT, ..Default::default() };
     let mut subscription = subscribe_lane(create_pool([&gateway]), chain.create_client(), 1, config);
     while subscription.get_next_sequence() == 1 {
         limit_time(subscription.receive_event()).await.unwrap();

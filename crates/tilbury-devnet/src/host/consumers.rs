@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use tilbury_client::{Bridge, Outcome, PaymentRecord, Terminal, read_payment_records};
+use tilbury_consumer::{Bridge, Outcome, PaymentRecord, Terminal, read_payment_records};
 use tilbury_types::{Address, TransactionId, encode};
 
 use crate::accounts::AccountKey;

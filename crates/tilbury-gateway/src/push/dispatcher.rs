@@ -15,8 +15,8 @@ use tokio::sync::mpsc;
 
 use super::registry::{PreparedBlock, SubscriberRegistry};
 use crate::chain_tips::{ChainTips, Tip};
-use crate::receipt_archive::ReceiptArchive;
-use crate::receipt_writer::WriterCommand;
+use crate::receipts::archive::ReceiptArchive;
+use crate::receipts::writer::WriterCommand;
 use crate::recent_blocks::IndexedBlock;
 
 /// Maximum number of blocks that are prepared and not final. A further block is prepared when it is finalized.

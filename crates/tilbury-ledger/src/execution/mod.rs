@@ -14,7 +14,7 @@ use tilbury_types::{
 use self::preparation::{count_replay_keys, prepare_runs};
 use self::transactions::Executor;
 use crate::Receipts;
-use crate::accounts::WorkingSet;
+use crate::state::accounts::WorkingSet;
 use crate::state::{State, StateCache};
 
 /// The results of a block.

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use tilbury_types::{Batch, PROTOCOL_VERSION_2, PROTOCOL_VERSION_3, PlainTransfer, is_single_use_salt};
 
-use crate::accounts::AddressGroup;
 use crate::parallel::map_tasks;
 use crate::receipts::EntryPosition;
-use crate::replay::ReplayKey;
+use crate::state::accounts::AddressGroup;
+use crate::state::replay::ReplayKey;
 
 /// Number of transactions from which consecutive batches form one task.
 const MIN_TASK_LENGTH: usize = 4096;

@@ -9,13 +9,13 @@ use tilbury_types::{
 };
 
 use super::preparation::{PreparedEntry, PreparedRun};
-use crate::accounts::{AccountIndex, WorkingSet};
 use crate::error::check_condition;
 use crate::governance::{FeeTerms, Governance};
 use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
 use crate::receipts::{Outcome, get_entry};
-use crate::replay::{ReplayKey, ReplayWriter};
 use crate::staking::{ActionContext, Staking};
+use crate::state::accounts::{AccountIndex, WorkingSet};
+use crate::state::replay::{ReplayKey, ReplayWriter};
 
 /// The state during the execution of a block.
 pub(super) struct Executor<'a> {

@@ -13,8 +13,8 @@ use tilbury_types::{Address, Amount, BlsPublicKey, Genesis, GovernanceState, PRO
 
 pub(crate) use self::charges::FeeTerms;
 pub(crate) use self::fee_caps::FeeCaps;
-use crate::accounts::PathPrefix;
-use crate::tree::Tree;
+use crate::state::accounts::PathPrefix;
+use crate::state::tree::Tree;
 use crate::{AccountControls, CarriedState, LedgerError};
 
 /// The account price of a chain that starts with protocol version 2, in fees.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{Address, BlsPublicKey, Checkpoint, Domain, Endpoint, Hash, NetworkKey, Stake, Term, hash_value};
 
-use crate::tree::{Leaf, Tree};
+use crate::state::tree::{Leaf, Tree};
 
 /// A row of a staking table.
 pub(crate) trait Record: BorshSerialize + Send + Sync + 'static {

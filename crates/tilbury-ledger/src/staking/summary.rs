@@ -11,8 +11,8 @@ use super::records::{Candidate, Table};
 use super::terms::OpenTerm;
 use super::{Staking, is_electable};
 use crate::chain::Chain;
-use crate::snapshot_sections::{SnapshotError, check_section, read_tree, read_value, write_tree};
-use crate::tree::TreeDigest;
+use crate::state::snapshot_sections::{SnapshotError, check_section, read_tree, read_value, write_tree};
+use crate::state::tree::TreeDigest;
 
 /// The fields of [`Staking`], with each set and table replaced by its hash.
 #[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

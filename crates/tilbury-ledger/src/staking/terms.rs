@@ -8,8 +8,8 @@ use tilbury_types::{Amount, AssetId, Attestation, Checkpoint, Header, Height, Se
 use super::Staking;
 use super::election::{Contender, Election, Incumbent};
 use super::records::TermRecord;
-use crate::accounts::WorkingSet;
 use crate::governance::Governance;
+use crate::state::accounts::WorkingSet;
 
 /// What the chain has recorded about the open term.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

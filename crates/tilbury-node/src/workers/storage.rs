@@ -9,7 +9,7 @@ use tilbury_types::{BlockId, FinalityProof, Height};
 
 use super::ResultSender;
 use crate::faults::InjectedFaults;
-use crate::signer_copies::CopyWriter;
+use crate::signer::copies::CopyWriter;
 use crate::{ChainWriter, NodeError, StorageSection};
 
 pub(crate) struct StorageWorker {

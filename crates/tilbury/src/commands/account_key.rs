@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use tilbury_client::payer::{SignError, Signer};
 use tilbury_keys::token::{TOKEN_SCHEME, TokenKey};
+use tilbury_payer::{SignError, Signer};
 use tilbury_types::{Address, Authorization, Ed25519SecretKey, Ed25519Signature, TransactionId};
 
 pub(super) enum AccountKey {

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use tilbury_client::payment_file::parse_typed_amount;
 use tilbury_client::{find_asset, read_small_file, write_file_atomically};
+use tilbury_payment_file::parse_typed_amount;
 use tilbury_types::state::is_valid_asset_definition;
 use tilbury_types::{Amount, AssetId, AssetRecord, ChainId, Genesis};
 

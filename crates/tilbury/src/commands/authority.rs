@@ -2,8 +2,8 @@
 
 use anyhow::{anyhow, ensure};
 use tilbury_api::{ControlsView, paths};
-use tilbury_client::payment_file::parse_typed_amount;
 use tilbury_client::{QueryConfig, fetch_claim};
+use tilbury_payment_file::parse_typed_amount;
 use tilbury_types::{
     Action, Address, Amount, AssetFees, AssetId, AssetRecord, Genesis, GovernanceAction, GovernanceRequest,
     STAKING_ASSET, Term, VersionSchedule,

@@ -1,6 +1,6 @@
 //! `tilbury bridge`
 
-use tilbury_client::Bridge;
+use tilbury_consumer::Bridge;
 
 use super::consumer::ConsumerArguments;
 use crate::output::Output;

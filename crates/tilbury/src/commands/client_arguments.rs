@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tilbury_api::FinalityMode;
-use tilbury_client::payment_file::{PaymentRow, ReadOptions, read_payment_file_ignoring};
-use tilbury_client::{ClientError, GatewayPool, read_light_client, read_small_file};
+use tilbury_client::{ClientError, GatewayPool, read_small_file};
+use tilbury_consumer::read_light_client;
 use tilbury_light::VerifyError;
+use tilbury_payment_file::{PaymentRow, ReadOptions, read_payment_file_ignoring};
 use tilbury_types::{Address, Genesis, Lane, MAX_LANE_COUNT, is_small_order_key};
 
 use super::assets::AssetList;

@@ -7,9 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tilbury_api::FinalityMode;
-use tilbury_client::{
-    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, EventKind, PaymentHandler, QueryClient, QueryConfig,
-    SubscriptionConfig, open_state_store, read_light_client,
+use tilbury_client::{EventKind, QueryClient, QueryConfig, SubscriptionConfig};
+use tilbury_consumer::{
+    Bridge, Consumer, ConsumerDatabase, ConsumerSetup, PaymentHandler, open_state_store, read_light_client,
 };
 use tilbury_light::{LightClient, Settings, VerifiedAccount};
 use tilbury_types::{Address, AssetId, Genesis, Lane};

@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::path::Path;
 use std::time::Duration;
 
-use tilbury_client::{GatewayPool, PaymentRecord, QueryClient, QueryConfig, read_light_client};
+use tilbury_client::{GatewayPool, QueryClient, QueryConfig};
+use tilbury_consumer::{PaymentRecord, read_light_client};
 use tilbury_types::{AssetId, Genesis};
 use tokio::sync::{Mutex, watch};
 

@@ -11,10 +11,8 @@ use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 use serde_json::{Value, json};
 use tilbury_api::AmountView;
-use tilbury_client::{
-    Checkout, Invoice, InvoiceState, InvoiceStatus, PaymentHandler, PaymentRequest, Terminal, generate_reference,
-    parse_reference_text,
-};
+use tilbury_client::{PaymentRequest, parse_reference_text};
+use tilbury_consumer::{Checkout, Invoice, InvoiceState, InvoiceStatus, PaymentHandler, Terminal, generate_reference};
 use tilbury_types::{AssetRecord, ChainId, ShortBytes};
 
 use super::client_arguments::{GenesisArguments, check_chain, create_runtime};

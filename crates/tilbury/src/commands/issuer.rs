@@ -2,9 +2,9 @@
 
 use anyhow::{Context, bail, ensure};
 use tilbury_client::parse_reference_text;
-use tilbury_client::payer::{BatchName, PayError, Payer, PayerConfig, Progress, PrunedDeposits, RowResult};
-use tilbury_client::payment_file::PaymentRow;
 use tilbury_client::statement::{PaymentSearch, find_payment};
+use tilbury_payer::{BatchName, PayError, Payer, PayerConfig, Progress, PrunedDeposits, RowResult};
+use tilbury_payment_file::PaymentRow;
 use tilbury_types::{
     Action, Address, Amount, AssetId, GovernanceAction, Lane, Receipt, Reference, ShortBytes, TransactionId, Transfer,
 };

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow};
-use tilbury_client::payment_file::parse_typed_amount;
+use tilbury_payment_file::parse_typed_amount;
 use tilbury_types::{Endpoint, Genesis, Stake};
 
 #[derive(clap::Args)]

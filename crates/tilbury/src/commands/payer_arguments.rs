@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use tilbury_api::{ControlsView, paths};
-use tilbury_client::payer::{Journal, PayError, Payer, PayerConfig, Progress, Signer};
 use tilbury_client::{QueryConfig, StorageError, fetch_claim};
+use tilbury_payer::{Journal, PayError, Payer, PayerConfig, Progress, Signer};
 use tilbury_types::{Address, ChainId, Genesis};
 use tokio::signal::unix::{SignalKind, signal};
 

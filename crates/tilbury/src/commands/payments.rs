@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use tilbury_api::AmountView;
-use tilbury_client::{
+use tilbury_consumer::{
     AssetTotals, Bridge, PaymentFilter, PaymentHandler, Terminal, Total, prune_payment_records, read_consumer_role,
     read_gaps, read_pruned_ranges, read_skipped_ranges,
 };

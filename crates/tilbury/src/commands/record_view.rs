@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use serde::Serialize;
 use serde_json::json;
 use tilbury_api::{AmountView, ReferenceView};
-use tilbury_client::{Outcome, PaymentHandler, PaymentRecord, Terminal};
+use tilbury_consumer::{Outcome, PaymentHandler, PaymentRecord, Terminal};
 use tilbury_types::{Address, AssetRecord, Hash, Height, TransactionId};
 
 use super::time_arguments::format_time;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use tilbury_client::payer::{
+use tilbury_payer::{
     BatchName, Fate, MAX_OFFLINE_DAY_COUNT, OfflineTerms, PayError, Payer, PayerConfig, PrunedDeposits, RowResult,
     Signer, TransactionFile,
 };

@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use tilbury_client::payment_file::ReadOptions;
-use tilbury_client::{Invoice, Terminal};
+use tilbury_consumer::{Invoice, Terminal};
+use tilbury_payment_file::ReadOptions;
 use tilbury_types::Reference;
 
 use super::assets::AssetList;

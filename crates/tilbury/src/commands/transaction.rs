@@ -7,8 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, anyhow, bail, ensure};
 use serde_json::json;
 use tilbury_api::{describe_action, describe_amount};
-use tilbury_client::payer::{FileRow, Payer, PayerConfig, Signer, TransactionFile, format_results};
-use tilbury_client::payment_file::PaymentRow;
+use tilbury_payer::{FileRow, Payer, PayerConfig, Signer, TransactionFile, format_results};
+use tilbury_payment_file::PaymentRow;
 use tilbury_types::{Action, Address, Amount, AssetId, Genesis, StakingAction};
 
 use super::account_key::AccountKey;

@@ -5,9 +5,9 @@ use std::sync::Mutex;
 
 use anyhow::{Context, bail, ensure};
 use tilbury_client::{
-    ClientError, GatewayPool, QueryClient, QueryConfig, StateFile, StateStore, get_unix_time_ms, open_state_store,
-    read_light_client, write_file_atomically,
+    ClientError, GatewayPool, QueryClient, QueryConfig, StateFile, StateStore, get_unix_time_ms, write_file_atomically,
 };
+use tilbury_consumer::{open_state_store, read_light_client};
 use tilbury_light::{LightClient, Settings, VerifyError};
 use tilbury_types::{Address, Genesis};
 

@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use tilbury_client::{PaymentHandler, PaymentRecord, Webhook, read_small_file};
+use tilbury_client::read_small_file;
+use tilbury_consumer::{PaymentHandler, PaymentRecord, Webhook};
 
 use super::consumer_assets::ConsumerAssets;
 use crate::output::Output;

@@ -8,7 +8,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
 use nix::unistd::Pid;
 use serde_json::{Value, json};
-use tilbury_client::rusqlite::Connection;
+use tilbury_consumer::rusqlite::Connection;
 use tilbury_types::Genesis;
 
 use crate::sender::Sender;

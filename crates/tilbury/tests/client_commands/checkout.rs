@@ -173,7 +173,7 @@ fn invoice_in_a_locked_database_is_unknown_and_times_out() {
     let (sender, terminal) = start_till();
     run_invoice(&sender, "--reference A --amount 5 --asset USD");
     drop(terminal);
-    let database = tilbury_client::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
+    let database = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
     database.execute_batch("BEGIN EXCLUSIVE").unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| assert_eq!(wait_for_exit_code(&sender, "--reference A --timeout-s 1"), Some(5)));
@@ -198,7 +198,7 @@ fn restored_directory_of_an_earlier_release_cancels_no_paid_invoice() {
     let ((sender, terminal), file_names) = (start_till(), ["till.db", "till.db.position"]);
     run_invoice(&sender, "--reference A --amount 5 --asset USD");
     drop(terminal);
-    let database = tilbury_client::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
+    let database = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("till.db")).unwrap();
     database.execute("UPDATE consumer SET marker_directory = NULL", []).unwrap();
     let backups = file_names.map(|name| sender.workspace.read_file(name));
     sender.run_transfer("--to TO --amount 5 --reference A");

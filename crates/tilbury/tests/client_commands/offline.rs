@@ -61,7 +61,7 @@ fn expired_terminal_is_refused_until_the_operator_signs_a_checkpoint() {
     let process = workspace.spawn_command(&terminal.replace("till.db", "copy.db"), "copy.out");
     crate::workspace::wait_until("the terminal has started", || workspace.read_output("copy.out").len() > 1);
     drop(process);
-    let light_client = tilbury_client::read_light_client(&workspace.get_path("copy.db")).unwrap();
+    let light_client = tilbury_consumer::read_light_client(&workspace.get_path("copy.db")).unwrap();
     assert_eq!(light_client.get_settings().operator_key, Some(other));
     let state = workspace.run_command("light import-checkpoint --state till.db operator.checkpoint").remove(0);
     assert_eq!((&state["condition"], &state["finalized_height"]), (&json!("usable"), &json!(1)));

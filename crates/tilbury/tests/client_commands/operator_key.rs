@@ -12,7 +12,7 @@ fn default_state_ignores_a_replaced_operator_key() {
     let sender = Sender::create();
     let genesis: tilbury_types::Genesis = serde_json::from_slice(&sender.workspace.read_file("genesis.json")).unwrap();
     let path = sender.workspace.get_path(&format!("state/tilbury/{}.state", genesis.compute_chain_id()));
-    let read_state = || tilbury_client::read_light_client(&path).unwrap();
+    let read_state = || tilbury_consumer::read_light_client(&path).unwrap();
     let (old_key, new_key) = (&sender.address, &sender.recipient);
     let command = format!("balance --genesis genesis.json --gateway {} {old_key}", sender.get_gateway_url());
     let read_key = || read_state().get_settings().operator_key.unwrap().to_string();
@@ -38,7 +38,7 @@ fn key_stays_replaced_after_a_deletion_of_the_state_or_an_import() {
     let command = format!("balance --genesis genesis.json --gateway {} {}", sender.get_gateway_url(), sender.address);
     let pin_key = |key| {
         sender.workspace.run_command(&format!("{command} --operator {key}"));
-        tilbury_client::read_light_client(&path).unwrap().get_settings().operator_key.unwrap()
+        tilbury_consumer::read_light_client(&path).unwrap().get_settings().operator_key.unwrap()
     };
     let [first_key, second_key, third_key] = [1, 2, 3].map(|index| derive_account_key(index).get_address());
     pin_key(first_key);
@@ -46,7 +46,7 @@ fn key_stays_replaced_after_a_deletion_of_the_state_or_an_import() {
     assert_eq!([second_key, first_key].map(pin_key), [second_key; 2]);
 
     // As `light import-checkpoint --operator` does.
-    let store = tilbury_client::open_state_store(&path).unwrap();
+    let store = tilbury_consumer::open_state_store(&path).unwrap();
     let settings = tilbury_light::Settings { operator_key: Some(third_key), ..Default::default() };
     store.save_light_client(&store.load_light_client().unwrap().with_settings(settings)).unwrap();
     drop(store);

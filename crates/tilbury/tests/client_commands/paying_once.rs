@@ -7,7 +7,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use serde_json::json;
-use tilbury_client::{get_unix_time_ms, rusqlite};
+use tilbury_client::get_unix_time_ms;
+use tilbury_consumer::rusqlite;
 use tilbury_types::{Address, Genesis};
 
 use crate::faulty_proxy::ProxyFault;

@@ -1,7 +1,8 @@
 //! An old chain, with the default periods at a scale of one second per day.
 
 use serde_json::Value;
-use tilbury_client::{get_unix_time_ms, read_light_client};
+use tilbury_client::get_unix_time_ms;
+use tilbury_consumer::read_light_client;
 use tilbury_light::VerifyError;
 
 use crate::expired_nodes::{create_memory_workspace, resume_expired_chain, set_trusted_block};

@@ -7,9 +7,10 @@ use clap::ArgGroup;
 use serde_json::json;
 use tilbury_api::FinalityMode;
 use tilbury_client::{
-    GatewayPool, QueryClient, QueryConfig, StateFile, describe_failures, get_unix_time_ms, open_state_store,
-    read_light_client, read_small_file, to_finality_rule,
+    GatewayPool, QueryClient, QueryConfig, StateFile, describe_failures, get_unix_time_ms, read_small_file,
+    to_finality_rule,
 };
+use tilbury_consumer::{open_state_store, read_light_client};
 use tilbury_light::{CheckpointFile, LightClient, Settings};
 use tilbury_types::{Address, BlockId, Hash, Height};
 

@@ -9,7 +9,8 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use serde_json::json;
-use tilbury_client::{ClientError, QueryClient, QueryConfig, describe_failures, open_state_store, read_light_client};
+use tilbury_client::{ClientError, QueryClient, QueryConfig, describe_failures};
+use tilbury_consumer::{open_state_store, read_light_client};
 use tilbury_light::Verified;
 use tilbury_types::{TransactionId, encode};
 

@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use tilbury_client::{
-    ClientError, GatewayPool, QueryClient, QueryConfig, get_unix_time_ms, open_state_store, read_small_file,
-};
+use tilbury_client::{ClientError, GatewayPool, QueryClient, QueryConfig, get_unix_time_ms, read_small_file};
+use tilbury_consumer::open_state_store;
 use tilbury_light::{Recovery, VerifyError};
 use tilbury_types::{HeaderProof, Proof};
 

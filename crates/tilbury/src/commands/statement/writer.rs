@@ -5,7 +5,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::bail;
-use tilbury_client::payer::{BYTE_ORDER_MARK, escape_formulas};
+use tilbury_payer::{BYTE_ORDER_MARK, escape_formulas};
 
 use super::views::{EntryView, SummaryView};
 

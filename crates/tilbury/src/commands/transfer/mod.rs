@@ -9,10 +9,10 @@ use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
 use tilbury_api::FinalityMode;
-use tilbury_client::payer::{BatchName, Fate, Payer, PayerConfig, Progress, RowResult, format_results};
-use tilbury_client::payment_file::{DecimalSeparator, PaymentRow, ReadOptions};
 use tilbury_client::{PaymentRequest, QueryClient, QueryConfig, parse_reference_text, write_file_atomically};
 use tilbury_light::LightClient;
+use tilbury_payer::{BatchName, Fate, Payer, PayerConfig, Progress, RowResult, format_results};
+use tilbury_payment_file::{DecimalSeparator, PaymentRow, ReadOptions};
 use tilbury_types::{Action, Address, Lane, Reference, ShortBytes, TransactionId, Transfer, encode};
 
 pub(super) use self::report::report_file;
@@ -111,7 +111,10 @@ pub(crate) fn run_command(arguments: Arguments, output: Output) -> anyhow::Resul
                     .context("--request is refused")
             })?;
             config.expiry_ms = request.expiry_ms;
-            (request.derive_batch_name(), vec![PaymentRow { line_number: 1, transfer: request.to_transfer() }])
+            (
+                BatchName::Explicit(request.derive_batch_name()),
+                vec![PaymentRow { line_number: 1, transfer: request.to_transfer() }],
+            )
         }
         // A file is valid only if it names no other asset than those of its rows, so it is read with all of them.
         None if arguments.file.is_some() => {

@@ -5,8 +5,8 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tilbury_api::{AmountView, ReferenceView};
-use tilbury_client::payer::{Fate, Payer, RowResult};
-use tilbury_client::payment_file::PaymentRow;
+use tilbury_payer::{Fate, Payer, RowResult};
+use tilbury_payment_file::PaymentRow;
 use tilbury_types::{AssetRecord, ResultCode, Transfer};
 
 use crate::commands::sender_arguments::mark_reported;

@@ -83,7 +83,7 @@ fn file_that_another_chain_has_paid_is_refused_until_confirmed() {
     let sender = Sender::create();
     sender.write_payroll("payroll.csv", &[("1.00", "a")]);
     sender.lose_transfer("--file payroll.csv");
-    let journal = tilbury_client::rusqlite::Connection::open(sender.workspace.get_path("payer.key.journal")).unwrap();
+    let journal = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("payer.key.journal")).unwrap();
     journal
         .execute_batch("UPDATE sender SET chain_id = zeroblob(32); UPDATE attempts SET height = 1, result_code = 0")
         .unwrap();
@@ -220,7 +220,7 @@ fn interrupted_dry_run_fails_and_lists_no_row() {
     let (sender, payment) = (Sender::create(), "--to TO --amount 5 --batch january");
     sender.run_transfer(payment);
     // The dry run handles signals before it opens the journal, and then waits for this lock.
-    let journal = tilbury_client::rusqlite::Connection::open(sender.workspace.get_path("payer.key.journal")).unwrap();
+    let journal = tilbury_consumer::rusqlite::Connection::open(sender.workspace.get_path("payer.key.journal")).unwrap();
     journal.execute_batch("BEGIN EXCLUSIVE").unwrap();
     let command = sender.format_transfer_through(&sender.get_gateway_url(), &format!("{payment} --dry-run"));
     let mut command = sender.workspace.build_command(&command);

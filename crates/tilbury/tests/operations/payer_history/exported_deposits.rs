@@ -46,7 +46,7 @@ fn deposit_that_is_open_at_an_export_is_minted_once() {
     // This is the journal of a run that was killed before the result of its mint.
     let query = "UPDATE attempts SET height = NULL, result_code = NULL \
                  WHERE batch_id = (SELECT id FROM batches WHERE name = 'mint for deposit W3')";
-    let journal = tilbury_client::rusqlite::Connection::open(workspace.get_path("issuer.key.journal")).unwrap();
+    let journal = tilbury_consumer::rusqlite::Connection::open(workspace.get_path("issuer.key.journal")).unwrap();
     assert_eq!(journal.execute(query, []), Ok(1));
     start_exported_chain(&workspace, &mut network);
 

@@ -1,0 +1,282 @@
+//! The locked database of a consumer, and the checks that decide at which payment it continues.
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use rusqlite::params;
+use tilbury_files::FileLock;
+use tilbury_light::{LightClient, Settings};
+use tilbury_types::{Address, Lane};
+
+use super::audit_record::AuditRecord;
+use super::effects::{check_checksum, record_unknown_acceptances};
+use super::identity::record_identity;
+use super::marker::{Markers, NewerMarker, Progress};
+use super::payment::PaymentHandler;
+use super::ranges::{self, MISSING, Range, SKIPPED};
+use super::refunds;
+use super::schema::{
+    FORMAT, check_role, complete_version_3, has_invoices, read_lane_id, read_light_client, write_light_client,
+};
+use crate::Terminal;
+use crate::guard::Guard;
+use crate::webhook::WebhookPosition;
+use tilbury_client::database::{Database, begin_write, check_field};
+use tilbury_client::internal::try_lock_file;
+use tilbury_client::{PositionError, StateStore, StorageError};
+
+/// The initial state of a consumer.
+#[derive(Clone, Debug)]
+pub struct ConsumerSetup {
+    /// The trusted state.
+    pub light_client: LightClient,
+    /// The recipient's account.
+    pub address: Address,
+    /// The recipient's lane, which must have no other consumer.
+    pub lane: Lane,
+    /// The operator's statement that other consumers have processed exactly the payments below this number. Without it,
+    /// a database that is new or a copy stops at a payment that is older than itself, with [`PositionError::Unconfirmed`].
+    /// The first number of a copy's first gap states that the copy is complete, and keeps its gaps open.
+    pub first_sequence: Option<u64>,
+}
+
+/// Whether another database can have processed the payments that follow this one's position.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    Confirmed,
+    /// The file is new or a copy. It existed at `creation_time_ms`, which is unknown until a current block confirms the
+    /// local clock.
+    Unconfirmed {
+        creation_time_ms: Option<u64>,
+    },
+}
+
+/// The SQLite database of a consumer, locked against other writers of its state.
+pub struct ConsumerDatabase {
+    pub(super) connection: Database,
+    pub(super) address: Address,
+    pub(super) lane: Lane,
+    /// The payments below [`ConsumerSetup::first_sequence`]. They are stored as skipped once a proof shows that they exist.
+    pub(super) pending_skip: Option<Range>,
+    pub(super) markers: Markers,
+    _lock: FileLock,
+}
+
+impl ConsumerDatabase {
+    /// Opens the database at `path` for the application `H`. If it is new, `setup` initializes it. If it has no operator
+    /// key, it gets that of `setup`.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if another process uses the database, if it is damaged or outdated, if it has another
+    /// role, chain, account, lane or operator key, or if it contradicts `setup.first_sequence`.
+    pub fn open_or_create<H: PaymentHandler>(path: &Path, setup: &ConsumerSetup) -> Result<Self, StorageError> {
+        Self::open_with_marker_directory::<H>(path, setup, None)
+    }
+
+    /// As [`Self::open_or_create`], and records the progress in `marker_directory` too. If backups omit that directory,
+    /// it reveals that the database's own directory was overwritten with an older copy.
+    ///
+    /// # Errors
+    /// As [`Self::open_or_create`].
+    pub fn open_with_marker_directory<H: PaymentHandler>(
+        path: &Path,
+        setup: &ConsumerSetup,
+        marker_directory: Option<&Path>,
+    ) -> Result<Self, StorageError> {
+        let lock = try_lock_file(path)?;
+        let mut is_new = false;
+        let connection = Database::open_or_create(path, &FORMAT, |database| {
+            is_new = true;
+            WebhookPosition::reset_unbound_position(path)?;
+            database.execute_batch(H::SCHEMA)?;
+            let ConsumerSetup { light_client, address, lane, .. } = setup;
+            let insert = "INSERT INTO consumer (role, address, lane, next_sequence, light_client, is_confirmed) \
+                          VALUES (?, ?, ?, 1, ?, FALSE)";
+            Ok(database.execute(insert, params![H::ROLE, address.0, lane.0, light_client.to_bytes()]).map(drop)?)
+        })?;
+        connection.check_pages()?;
+        let ((_, address, lane), markers) = (read_lane_id(&connection)?, Markers::locate(&connection, path)?);
+        let mut database = Self { connection, address, lane, pending_skip: None, markers, _lock: lock };
+        check_role::<H>(&database.connection)?;
+        let stored_client = database.load_light_client()?;
+        check_field("chain ID", stored_client.get_chain_id(), setup.light_client.get_chain_id())?;
+        check_field("address", database.address, setup.address)?;
+        check_field("lane", database.lane, setup.lane)?;
+        let stored_settings = *stored_client.get_settings();
+        match (stored_settings.operator_key, setup.light_client.get_settings().operator_key) {
+            (Some(stored_key), Some(key)) => check_field("operator key", stored_key, key)?,
+            (None, operator_key @ Some(_)) => {
+                database
+                    .save_light_client(&stored_client.with_settings(Settings { operator_key, ..stored_settings }))?;
+            }
+            (_, None) => {}
+        }
+        let transaction = begin_write(&database.connection)?;
+        complete_version_3(&transaction)?;
+        if Guard::Coverage.is_enabled() {
+            ranges::check_coverage(&transaction)?;
+        }
+        check_checksum::<H>(&transaction)?;
+        // This commit also syncs a file that was copied or restored.
+        let is_copy = record_identity(&transaction, path)? && !is_new;
+        // The previous process can have had another `marker_directory`.
+        let previous_marker = database.markers.find_newer_marker(&transaction)?;
+        let directory = marker_directory.map(std::path::absolute).transpose().map_err(StorageError::from_io(path))?;
+        let directory_bytes = directory.as_ref().map(|directory| directory.as_os_str().as_bytes());
+        transaction.execute("UPDATE consumer SET marker_directory = ?", [directory_bytes])?;
+        database.markers = Markers::locate(&transaction, path)?;
+        // Only a database without a history may list old payments again, if its operator asks for that.
+        let has_history = is_copy
+            || ranges::read_next_sequence(&transaction)? > 1
+            || AuditRecord::read(&transaction)?.block_time_ms > 0;
+        let is_confirmed = database.read_origin()? == Origin::Confirmed;
+        let has_own_marker = previous_marker.is_some() || database.markers.find_newer_marker(&transaction)?.is_some();
+        if setup.first_sequence.map_or((has_history || is_confirmed) && !has_own_marker, |_| has_history) {
+            database.markers.check_other_databases(&transaction, setup.first_sequence.unwrap_or(0), false)?;
+        }
+        database.markers.compare_other_databases(&transaction)?;
+        let newer_markers = previous_marker.into_iter().chain(database.markers.find_newer_marker(&transaction)?);
+        let newer_marker = newer_markers.max_by(|first, second| first.progress.cmp(&second.progress));
+        let previous_start = ranges::read_first_unprocessed_sequence(&transaction)?;
+        database.pending_skip = database.confirm_position::<H>(newer_marker, setup.first_sequence)?;
+        if setup.first_sequence.is_some() {
+            database.clear_undated_start()?;
+        }
+        let pending_first_sequence = database.pending_skip.as_ref().map_or(0, |range| range.end() + 1);
+        transaction.execute("UPDATE consumer SET pending_first_sequence = ?", [pending_first_sequence])?;
+        let start = ranges::read_first_unprocessed_sequence(&transaction)?;
+        if start < previous_start && has_invoices(&transaction)? {
+            Terminal::correct_listed_invoices(&transaction, previous_start, start)?;
+        }
+        H::handle_start(&transaction, start)?;
+        transaction.commit()?;
+        // `write_progress` reports a directory that is not writable.
+        let _ = directory.as_deref().map(tilbury_files::create_directory);
+        database.markers.write_start_sequence(&database.connection)?;
+        // The previous process can have stopped between its last commit and the markers.
+        database.markers.write_progress(&database.connection)?;
+        Ok(database)
+    }
+
+    /// Gives up the gap that starts at `first_sequence`, whose payments the operator settles by other means.
+    ///
+    /// # Errors
+    /// Returns [`PositionError::UnknownGap`] if no such gap is recorded.
+    pub fn skip_gap(&self, first_sequence: u64) -> Result<(), StorageError> {
+        ranges::skip_missing(&self.connection, first_sequence)?;
+        self.markers.write_progress(&self.connection)
+    }
+
+    /// Gives up the search for refunds among the account's outgoing receipts up to `last_sequence`. The operator states
+    /// that they refund no parked payment.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if the database is not writable.
+    pub fn skip_refund_gaps(&self, last_sequence: u64) -> Result<(), StorageError> {
+        let transaction = begin_write(&self.connection)?;
+        refunds::remove_examined_range(&transaction, &(1..=last_sequence))?;
+        Ok(transaction.commit()?)
+    }
+
+    /// Decides whether this file can continue at its `next_sequence`, and returns the payments to skip first.
+    fn confirm_position<H: PaymentHandler>(
+        &self,
+        newer_marker: Option<NewerMarker>,
+        first_sequence: Option<u64>,
+    ) -> Result<Option<Range>, StorageError> {
+        if let Some(marker) = newer_marker {
+            let next_sequence = marker.processed_next_sequence;
+            let Some(first) = first_sequence.filter(|first| *first >= next_sequence) else {
+                return Err(marker.into_error());
+            };
+            self.adopt_progress::<H>(marker.progress)?;
+            let update = "UPDATE consumer SET is_confirmed = ?, creation_time_ms = NULL";
+            self.connection.execute(update, [first == next_sequence])?;
+            return Ok((first > next_sequence).then(|| next_sequence..=first - 1));
+        }
+        let next_sequence = ranges::read_next_sequence(&self.connection)?;
+        let is_unconfirmed = self.read_origin()? != Origin::Confirmed;
+        let first_gap_sequence = ranges::read_ranges(&self.connection, MISSING)?.first().map(|gap| *gap.start());
+        let (first_unprocessed, mut pending_skip) = (first_gap_sequence.unwrap_or(next_sequence), None);
+        match first_sequence {
+            Some(first) if first > next_sequence && is_unconfirmed => pending_skip = Some(next_sequence..=first - 1),
+            Some(first) if first == first_unprocessed => self.mark_confirmed()?,
+            Some(first) if first == next_sequence && is_unconfirmed => self.skip_to(&(first..=first - 1))?,
+            Some(first) if first == next_sequence => {}
+            Some(first) if !self.is_earlier_start(first)? => {
+                return Err(PositionError::FirstSequenceConflict { first_sequence: first, next_sequence }.into());
+            }
+            // The original can have filled the gaps of a copy.
+            _ if is_unconfirmed && first_gap_sequence.is_some() && Guard::CopiedGap.is_enabled() => {
+                return Err(PositionError::Unconfirmed { next_sequence: first_unprocessed }.into());
+            }
+            _ => {}
+        }
+        Ok(pending_skip)
+    }
+
+    /// Skips the payments that the lost database with the progress `marked` has processed, and takes over its gaps.
+    fn adopt_progress<H: PaymentHandler>(&self, marked: Progress) -> Result<(), StorageError> {
+        let (database, stored) = (&self.connection, Progress::read(&self.connection)?);
+        if marked.next_sequence > stored.next_sequence {
+            let lost_range = stored.next_sequence..=marked.next_sequence - 1;
+            ranges::advance_past(database, &lost_range)?;
+            ranges::insert_range(database, &lost_range, MISSING)?;
+        }
+        let open_gaps = marked.gaps.filter(|_| Guard::MarkedGap.is_enabled()).unwrap_or_default();
+        ranges::skip_missing_except(database, &open_gaps)?;
+        if marked.revision > stored.revision {
+            database.execute("UPDATE consumer_effects SET revision = ?", [marked.revision])?;
+            record_unknown_acceptances(database)?;
+            H::handle_start(database, 0)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether an earlier run started at `sequence`, so that a restart with the same arguments is consistent.
+    fn is_earlier_start(&self, sequence: u64) -> rusqlite::Result<bool> {
+        let skipped = ranges::read_ranges(&self.connection, SKIPPED)?;
+        Ok(match sequence {
+            1 => skipped.first().is_none_or(|range| *range.start() > 1),
+            _ => skipped.iter().any(|range| range.end() + 1 == sequence),
+        })
+    }
+
+    /// Stores that another consumer has processed `range`, which starts at `next_sequence`, and every gap.
+    pub(super) fn skip_to(&self, range: &Range) -> Result<(), StorageError> {
+        ranges::skip_missing_except(&self.connection, &[])?;
+        ranges::advance_past(&self.connection, range)?;
+        ranges::insert_range(&self.connection, range, SKIPPED)?;
+        Ok(self.mark_confirmed()?)
+    }
+
+    pub(super) fn read_origin(&self) -> rusqlite::Result<Origin> {
+        self.connection.prepare_cached("SELECT is_confirmed, creation_time_ms FROM consumer")?.query_row([], |row| {
+            Ok(if row.get(0)? { Origin::Confirmed } else { Origin::Unconfirmed { creation_time_ms: row.get(1)? } })
+        })
+    }
+
+    /// Stores a time by which this file existed, unless one is stored.
+    pub(super) fn record_creation_time(&self, time_ms: u64) -> rusqlite::Result<()> {
+        let update = "UPDATE consumer SET creation_time_ms = ? WHERE creation_time_ms IS NULL";
+        self.connection.execute(update, [time_ms]).map(drop)
+    }
+
+    pub(super) fn clear_undated_start(&self) -> rusqlite::Result<()> {
+        self.connection.execute("UPDATE consumer SET undated_start_time_ms = NULL", []).map(drop)
+    }
+
+    pub(super) fn mark_confirmed(&self) -> rusqlite::Result<()> {
+        self.connection.execute("UPDATE consumer SET is_confirmed = TRUE", []).map(drop)
+    }
+}
+
+impl StateStore for ConsumerDatabase {
+    fn load_light_client(&self) -> Result<LightClient, StorageError> {
+        read_light_client(&self.connection)
+    }
+
+    fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
+        write_light_client(&self.connection, light_client)
+    }
+}

@@ -1,0 +1,145 @@
+//! Payments, their outcomes, and the application that handles them.
+
+use rusqlite::Connection;
+use tilbury_types::{Address, Amount, BlockId, Receipt, ShortBytes, TransactionId, Transfer};
+
+/// A final, successful transfer to the consumer's lane.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Payment {
+    /// The lane's incoming sequence number.
+    pub sequence: u64,
+    /// The transaction's ID.
+    pub id: TransactionId,
+    /// The payer.
+    pub sender: Address,
+    /// The asset, amount and reference.
+    pub transfer: Transfer,
+    /// The block that executed it.
+    pub block: BlockId,
+    /// The Unix time of that block. It is `None` only in a record that version 0.1.0 stored.
+    pub timestamp_ms: Option<u64>,
+}
+
+impl Payment {
+    pub(super) fn from_receipt(receipt: &Receipt, block: BlockId, timestamp_ms: Option<u64>) -> Option<Self> {
+        let (transfer, sequence) = receipt.get_payment()?;
+        Some(Self { sequence, id: receipt.id, sender: receipt.sender, transfer: transfer.clone(), block, timestamp_ms })
+    }
+}
+
+/// What a consumer did with a payment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The terminal released the goods, or the bridge paid out.
+    Fulfilled,
+    /// The payment cannot be fulfilled for this reason, and is recorded for an operator. It blocks no later payment.
+    Parked(String),
+}
+
+/// A payment with its durable outcome.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PaymentRecord {
+    /// The payment.
+    pub payment: Payment,
+    /// What the consumer did with it.
+    pub outcome: Outcome,
+    /// The invoice for which the merchant has accepted this parked payment.
+    pub accepted_reference: Option<ShortBytes>,
+    /// The proven refund of this parked payment.
+    pub refund: Option<Refund>,
+}
+
+/// A final transfer from the consumer's account to the sender of a payment, which names that payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Refund {
+    /// The transaction's ID.
+    pub id: TransactionId,
+    /// The amount, in the payment's asset.
+    pub amount: Amount,
+}
+
+/// A proof that the consumer has processed every payment from `first_sequence` on whose block precedes `until_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Completeness {
+    /// The sequence number after the last gap.
+    pub first_sequence: u64,
+    /// The Unix time of the audited block.
+    pub until_ms: u64,
+}
+
+/// What an application waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Demand {
+    /// Whether someone waits for a payment. Otherwise the consumer saves traffic; see
+    /// [`tilbury_client::Subscription::set_expecting`].
+    pub is_expecting: bool,
+    /// A block time after which the consumer should prove the lane's [`Completeness`] at once.
+    pub deadline_ms: Option<u64>,
+}
+
+/// The skipped payments whose effect a payment repeats if it has an equal transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RepeatRule {
+    /// The rule covers each range of skipped payments that ends at this sequence number or later.
+    pub first_sequence: u64,
+    /// The reason with which the consumer parks such a repeat.
+    pub parked_reason: &'static str,
+}
+
+/// The effect of a payment on an application's own tables.
+pub trait PaymentHandler {
+    /// The name of the application. A database belongs to one role.
+    const ROLE: &str;
+    /// The SQL that creates the application's tables.
+    const SCHEMA: &str;
+
+    /// Applies `payment` inside the open transaction of `database`. It must have no effect outside `database`.
+    /// Payments arrive in sequence order, except those that fill a gap.
+    ///
+    /// # Errors
+    /// A database error rolls the transaction back and stops the consumer.
+    fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome>;
+
+    /// Returns a rule if `payment` would have an effect that only the first of several equal transfers may have. The consumer
+    /// then fetches the skipped payments, and does not pass a repeat to [`Self::handle_payment`].
+    ///
+    /// # Errors
+    /// As [`Self::handle_payment`].
+    fn find_repeat_rule(&self, _database: &Connection, _payment: &Payment) -> rusqlite::Result<Option<RepeatRule>> {
+        Ok(None)
+    }
+
+    /// Applies the result of an audit, as [`Self::handle_payment`] applies a payment.
+    ///
+    /// # Errors
+    /// As [`Self::handle_payment`].
+    fn handle_audit(&self, _database: &Connection, _completeness: Completeness) -> rusqlite::Result<()> {
+        Ok(())
+    }
+
+    /// Applies the start of a consumer at `first_sequence`, which is below that of the previous start if the operator has
+    /// corrected it. It is zero if the tables were restored from a copy that lacks effects other than payments.
+    ///
+    /// # Errors
+    /// A database error refuses the start.
+    fn handle_start(_database: &Connection, _first_sequence: u64) -> rusqlite::Result<()> {
+        Ok(())
+    }
+
+    /// Returns a wrapping sum over the application's tables, each of whose changes it passes to [`crate::add_to_checksum`].
+    /// Every start compares them, which reveals a file that was copied in the middle of a commit.
+    ///
+    /// # Errors
+    /// A database error refuses the start.
+    fn compute_checksum(_database: &Connection) -> rusqlite::Result<Option<u64>> {
+        Ok(None)
+    }
+
+    /// Returns what the application waits for. It is called several times a second.
+    ///
+    /// # Errors
+    /// A database error stops the consumer.
+    fn read_demand(&self, _database: &Connection) -> rusqlite::Result<Demand> {
+        Ok(Demand { is_expecting: true, deadline_ms: None })
+    }
+}

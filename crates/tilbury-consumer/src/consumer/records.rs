@@ -1,0 +1,269 @@
+//! The stored payments of a consumer: listing, totals and pruning. The consumer can be running.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::time::Duration;
+
+use rusqlite::{Connection, Params, Row, params};
+use tilbury_types::{Amount, AssetId, BlockId, Hash, Height, ShortBytes, TransactionId, decode};
+
+use super::payment::{Outcome, Payment, PaymentHandler, PaymentRecord, Refund};
+use super::ranges;
+use super::refunds::{RefundReceipts, fetch_refunds, is_refund_of};
+use super::schema::{open_shared_database, read_lane_id, read_listed_since_ms, read_version};
+use super::{add_to_checksum, commit_shared_write};
+use crate::consumer::create_query_client;
+use crate::guard::Guard;
+use crate::webhook::WebhookPosition;
+use tilbury_client::StorageError;
+use tilbury_client::database::read_amount;
+use tilbury_client::internal::try_lock_file;
+
+/// Number of records that one statement reads or deletes, so that it holds the database's lock briefly.
+const PAGE_LENGTH: u32 = 10_000;
+/// Time between two deletions. It exceeds the interval at which a waiting consumer tries to lock the database.
+const PRUNING_PAUSE: Duration = Duration::from_millis(120);
+
+/// The sum of some payments in one asset.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Total {
+    /// Their number.
+    pub count: u64,
+    /// Their amount.
+    pub amount: Amount,
+}
+
+impl Total {
+    fn add_amount(&mut self, amount: Amount) -> Result<(), StorageError> {
+        self.count += 1;
+        self.amount = self.amount.checked_add(amount).ok_or(StorageError::TotalOverflow)?;
+        Ok(())
+    }
+}
+
+/// The payments of a period in one asset. Each is in exactly one of `fulfilled` and `parked`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AssetTotals {
+    /// The payments that released goods or were paid out, and the parked ones that were accepted.
+    pub fulfilled: Total,
+    /// The other payments.
+    pub parked: Total,
+    /// The refunds of the payments of the period. [`PaymentFilter::compute_totals`] knows only those of parked payments.
+    pub refunded: Total,
+}
+
+fn read_record(row: &Row) -> Result<PaymentRecord, StorageError> {
+    let block = BlockId { height: Height(row.get(0)?), hash: Hash(row.get(1)?) };
+    let payment = Payment::from_receipt(&decode(&row.get::<_, Vec<u8>>(2)?)?, block, row.get(4)?);
+    let accepted_reference = row.get::<_, Option<Vec<u8>>>(5)?.and_then(|bytes| ShortBytes::new(&bytes).ok());
+    let read_refund = |id| Ok::<_, StorageError>(Refund { id: TransactionId(id), amount: read_amount(row, 7)? });
+    Ok(PaymentRecord {
+        payment: payment.ok_or(StorageError::Corrupt("a receipt is not a payment"))?,
+        outcome: row.get::<_, Option<String>>(3)?.map_or(Outcome::Fulfilled, Outcome::Parked),
+        accepted_reference,
+        refund: row.get::<_, Option<[u8; 32]>>(6)?.map(read_refund).transpose()?,
+    })
+}
+
+fn query_records(
+    database: &Connection,
+    clauses: &str,
+    values: impl Params,
+) -> Result<Vec<PaymentRecord>, StorageError> {
+    let new_columns = if read_version(database)? > 1 {
+        "timestamp_ms, accepted_reference, refund_id, refund_amount"
+    } else {
+        "NULL, NULL, NULL, NULL"
+    };
+    let query = format!("SELECT height, block_hash, receipt, parked_reason, {new_columns} FROM payments {clauses}");
+    database.prepare_cached(&query)?.query_and_then(values, read_record)?.collect()
+}
+
+/// Returns the payments that were parked and have no known refund, in sequence order.
+pub(crate) fn read_unrefunded_payments(database: &Connection) -> Result<Vec<PaymentRecord>, StorageError> {
+    let clauses = match read_version(database)? {
+        1 => "WHERE parked_reason IS NOT NULL",
+        _ => "INDEXED BY unrefunded_payments WHERE parked_reason IS NOT NULL AND refund_id IS NULL",
+    };
+    let mut records = query_records(database, clauses, [])?;
+    records.sort_by_key(|record| record.payment.sequence);
+    Ok(records)
+}
+
+/// Returns at most `max_count` durable records of the application `H` at `path`, from the sequence number
+/// `first_sequence` on. The consumer can be running.
+///
+/// # Errors
+/// Returns [`StorageError`] if `path` is not a readable database of `H`.
+pub fn read_payment_records<H: PaymentHandler>(
+    path: &Path,
+    first_sequence: u64,
+    max_count: u32,
+) -> Result<Vec<PaymentRecord>, StorageError> {
+    let clauses = "WHERE sequence >= ? ORDER BY sequence LIMIT ?";
+    query_records(&*open_shared_database::<H>(path)?, clauses, params![first_sequence, max_count])
+}
+
+/// Selects stored payments.
+#[derive(Clone, Debug, Default)]
+pub struct PaymentFilter {
+    /// The lowest sequence number.
+    pub first_sequence: u64,
+    /// The Unix times of their blocks, in milliseconds.
+    pub period_ms: Option<Range<u64>>,
+}
+
+impl PaymentFilter {
+    /// Passes each selected record of the application `H` at `path` to `visit_record`, in sequence order.
+    ///
+    /// # Errors
+    /// Returns the error of `visit_record`, or [`StorageError::UnlistedPeriod`] if payments of the period are pruned or
+    /// were stored without their time.
+    pub fn visit_records<H: PaymentHandler, E: From<StorageError>>(
+        &self,
+        path: &Path,
+        mut visit_record: impl FnMut(PaymentRecord) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if let Some(period_ms) = &self.period_ms {
+            let listed_since_ms = read_listed_since_ms(&*open_shared_database::<H>(path)?)?;
+            if period_ms.start < listed_since_ms {
+                return Err(StorageError::UnlistedPeriod { listed_since_ms }.into());
+            }
+        }
+        let is_selected = |record: &PaymentRecord| {
+            let contains_record =
+                |period_ms: &Range<u64>| record.payment.timestamp_ms.is_some_and(|it| period_ms.contains(&it));
+            self.period_ms.as_ref().is_none_or(contains_record)
+        };
+        let mut next_sequence = self.first_sequence;
+        loop {
+            let records = read_payment_records::<H>(path, next_sequence, PAGE_LENGTH)?;
+            let Some(last_record) = records.last() else { return Ok(()) };
+            next_sequence = last_record.payment.sequence + 1;
+            records.into_iter().filter(is_selected).try_for_each(&mut visit_record)?;
+        }
+    }
+
+    /// Returns the totals of the selected records of the application `H` at `path`, with the refunds that its gateways
+    /// prove. If further refunds can exist, it also returns the cause, and `refunded` is a lower bound.
+    ///
+    /// # Errors
+    /// As [`Self::compute_totals`].
+    pub async fn fetch_totals<H: PaymentHandler>(
+        &self,
+        path: &Path,
+    ) -> Result<(BTreeMap<AssetId, AssetTotals>, Option<String>), StorageError> {
+        let (mut min_height, mut refunds) = (None, RefundReceipts::new());
+        let stored_totals = self.sum_records::<H>(path, |payment| {
+            min_height.get_or_insert(payment.block.height);
+            None
+        })?;
+        let Some(min_height) = min_height else { return Ok((stored_totals, None)) };
+        let (client, (_, address, _)) = {
+            let database = open_shared_database::<H>(path)?;
+            (create_query_client(&database)?, read_lane_id(&database)?)
+        };
+        let Some(mut client) = client else {
+            return Ok((stored_totals, Some(format!("the database names no gateway until the {} starts", H::ROLE))));
+        };
+        let failure_cause = match fetch_refunds(&mut client, address, min_height, &mut refunds).await {
+            Ok(true) => None,
+            Ok(false) => Some("the gateways prove no new block, or lack outgoing receipts of the account".into()),
+            Err(error) => Some(error.to_string()),
+        };
+        let find_refund = |payment: &Payment| {
+            let receipts = refunds.get(&payment.id)?.iter().filter(|receipt| is_refund_of(receipt, payment));
+            Some(receipts.min_by_key(|receipt| receipt.outgoing_sequence)?.get_payment()?.0.amount)
+        };
+        Ok((self.sum_records::<H>(path, find_refund)?, failure_cause))
+    }
+
+    /// As [`Self::fetch_totals`] without a request, so it counts only the stored refunds, which are of parked payments.
+    ///
+    /// # Errors
+    /// As [`Self::visit_records`], and [`StorageError::TotalOverflow`].
+    pub fn compute_totals<H: PaymentHandler>(
+        &self,
+        path: &Path,
+    ) -> Result<BTreeMap<AssetId, AssetTotals>, StorageError> {
+        self.sum_records::<H>(path, |_| None)
+    }
+
+    /// `find_refund` returns the refunded amount of a payment that has no stored refund.
+    fn sum_records<H: PaymentHandler>(
+        &self,
+        path: &Path,
+        mut find_refund: impl FnMut(&Payment) -> Option<Amount>,
+    ) -> Result<BTreeMap<AssetId, AssetTotals>, StorageError> {
+        let mut all_totals = BTreeMap::<_, AssetTotals>::new();
+        self.visit_records::<H, StorageError>(
+            path,
+            |PaymentRecord { payment, outcome, accepted_reference, refund }| {
+                let totals = all_totals.entry(payment.transfer.asset).or_default();
+                let is_fulfilled = outcome == Outcome::Fulfilled || accepted_reference.is_some();
+                (if is_fulfilled { &mut totals.fulfilled } else { &mut totals.parked })
+                    .add_amount(payment.transfer.amount)?;
+                let refunded_amount = refund.map(|refund| refund.amount).or_else(|| find_refund(&payment));
+                refunded_amount.map_or(Ok(()), |amount| totals.refunded.add_amount(amount))
+            },
+        )?;
+        Ok(all_totals)
+    }
+}
+
+/// Deletes the records of the application `H` at `path` whose blocks precede `before_ms`, and returns their number. It keeps
+/// parked payments that are neither accepted nor refunded, and those that a [`crate::Webhook`] has yet to deliver. The
+/// sequence numbers stay accounted for, and the references of invoices stay used, so nothing can be processed again.
+///
+/// # Errors
+/// Returns [`StorageError`] if `path` is not a writable database of `H`.
+pub fn prune_payment_records<H: PaymentHandler>(path: &Path, before_ms: u64) -> Result<usize, StorageError> {
+    let database = open_shared_database::<H>(path)?;
+    let (mut next_sequence, mut pruned_count) = (Some(0), 0);
+    while let Some(first_sequence) = next_sequence {
+        let end_sequence = first_sequence + u64::from(PAGE_LENGTH);
+        let row_count = commit_shared_write(&database, path, None, |transaction| {
+            let undelivered_sequence = WebhookPosition::locate(transaction, path)?
+                .read_sequence(transaction)?
+                .filter(|_| Guard::UndeliveredRecord.is_enabled());
+            prune_page(
+                transaction,
+                first_sequence..end_sequence.min(undelivered_sequence.unwrap_or(u64::MAX)),
+                before_ms,
+            )
+        })?;
+        pruned_count += row_count;
+        let query = "SELECT min(sequence) FROM payments WHERE sequence >= ?";
+        next_sequence = database.query_row(query, [end_sequence], |row| row.get(0))?;
+        if row_count > 0 && next_sequence.is_some() {
+            std::thread::sleep(PRUNING_PAUSE);
+        }
+    }
+    // Rewriting the file would block a running consumer for its whole duration. That consumer reuses the free pages.
+    if pruned_count > 0
+        && let Ok(_lock) = try_lock_file(path)
+    {
+        database.execute_batch("VACUUM")?;
+    }
+    Ok(pruned_count)
+}
+
+/// Deletes the resolved records among `sequences` whose blocks precede `before_ms`, and returns their number.
+fn prune_page(database: &Connection, sequences: Range<u64>, before_ms: u64) -> Result<usize, StorageError> {
+    // A record without a time precedes `listed_since_ms`.
+    let delete = "DELETE FROM payments WHERE coalesce(timestamp_ms, (SELECT listed_since_ms - 1 FROM consumer)) < ? \
+                  AND (parked_reason IS NULL OR refund_id IS NOT NULL OR accepted_reference IS NOT NULL) \
+                  AND sequence >= ? AND sequence < ? RETURNING sequence, timestamp_ms, accepted_reference IS NOT NULL";
+    let mut statement = database.prepare(delete)?;
+    let rows = statement.query_map([before_ms, sequences.start, sequences.end], |row| row.try_into())?;
+    let mut rows: Vec<(u64, Option<u64>, bool)> = rows.collect::<Result<_, _>>()?;
+    rows.sort_unstable();
+    for run in rows.chunk_by(|earlier, later| earlier.0 + 1 == later.0) {
+        ranges::insert_pruned(database, &(run[0].0..=run[run.len() - 1].0))?;
+    }
+    add_to_checksum(database, rows.iter().map(|row| 1 + u64::from(row.2)).sum::<u64>().wrapping_neg())?;
+    let listed_since_ms = rows.iter().filter_map(|row| row.1).max().map_or(0, |time_ms| time_ms + 1);
+    database.execute("UPDATE consumer SET listed_since_ms = max(listed_since_ms, ?)", [listed_since_ms])?;
+    Ok(rows.len())
+}

@@ -1,0 +1,195 @@
+//! Finds the refunds of parked payments among the account's outgoing receipts.
+//!
+//! An audit proves the number of those receipts. New ones form a *refund gap*, whose receipts are in blocks up to its
+//! `last_height`. A receipt leaves its gap only when it is verified, when the operator skips it, or when it cannot refund
+//! anything. A payment in a gap of the lane can turn out to be parked, so meanwhile all unmatched refunds are kept.
+//!
+//! The consumer downloads nothing for a payment that it has fulfilled. [`fetch_refunds`] finds those refunds on demand.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use rusqlite::{Connection, params};
+use tilbury_api::ReceiptStream;
+use tilbury_light::{VerifiedAccount, VerifiedReceipts};
+use tilbury_types::{Address, Height, Receipt, Reference, TransactionId, decode, encode};
+
+use super::ranges::{self, MISSING, Range};
+use super::records::read_unrefunded_payments;
+use super::schema::{read_light_client, read_version};
+use crate::Payment;
+use crate::guard::Guard;
+use tilbury_client::{ClientError, GatewayPool, QueryClient, ReceiptsResult, StorageError, SubscriptionConfig};
+
+/// Number of outgoing receipts by which [`fetch_refunds`] steps back.
+const SEARCH_PAGE_LENGTH: u64 = 256;
+/// Time beyond four slots for which [`fetch_refunds`] waits for a block that follows its call.
+const LATER_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Successful refunds, by the ID of the payment that they name.
+pub(super) type RefundReceipts = HashMap<TransactionId, Vec<Receipt>>;
+
+fn get_refunded_id(receipt: &Receipt) -> Option<TransactionId> {
+    match receipt.get_payment()?.0.reference {
+        Reference::Refund(id) => Some(id),
+        _ => None,
+    }
+}
+
+/// Returns the refund gaps that can have receipts from `height` on, in ascending order.
+pub(crate) fn read_refund_gaps(database: &Connection, height: Height) -> rusqlite::Result<Vec<Range>> {
+    let query = "SELECT first_sequence, last_sequence FROM refund_gaps WHERE last_height >= ? ORDER BY 1";
+    database.prepare_cached(query)?.query_map([height.0], |row| Ok(row.get(0)?..=row.get(1)?))?.collect()
+}
+
+fn insert_refund_gap(database: &Connection, range: &Range, last_height: u64) -> rusqlite::Result<()> {
+    if !range.is_empty() {
+        database.execute("INSERT INTO refund_gaps VALUES (?, ?, ?)", [*range.start(), *range.end(), last_height])?;
+    }
+    Ok(())
+}
+
+/// Stores the outgoing receipts that `account` counts for the first time. Every payment before it is stored or in a gap.
+pub(super) fn record_outgoing_counter(database: &Connection, account: &VerifiedAccount) -> rusqlite::Result<()> {
+    let last_sequence = account.get_record().map_or(0, |record| record.outgoing_sequence);
+    let next_sequence = read_next_outgoing_sequence(database)?;
+    if next_sequence <= last_sequence {
+        let last_height = account.get_block().get_height().0.saturating_sub(1);
+        insert_refund_gap(database, &(next_sequence..=last_sequence), last_height)?;
+        database.execute("UPDATE consumer SET next_outgoing_sequence = ?", [last_sequence + 1])?;
+    }
+    if ranges::read_ranges(database, MISSING)?.is_empty() || !Guard::RefundBesideGap.is_enabled() {
+        let delete = "DELETE FROM refund_gaps WHERE NOT EXISTS (SELECT 1 FROM payments INDEXED BY unrefunded_payments \
+                      WHERE parked_reason IS NOT NULL AND refund_id IS NULL AND height <= last_height)";
+        database.prepare_cached(delete)?.execute([])?;
+        database.prepare_cached("DELETE FROM unmatched_refunds WHERE TRUE")?.execute([])?;
+    }
+    Ok(())
+}
+
+/// Removes `range` from the refund gaps.
+pub(super) fn remove_examined_range(database: &Connection, range: &Range) -> rusqlite::Result<()> {
+    let delete = "DELETE FROM refund_gaps WHERE last_sequence >= ? AND first_sequence <= ? RETURNING *";
+    let mut statement = database.prepare_cached(delete)?;
+    let gaps = statement.query_map([range.start(), range.end()], |row| row.try_into())?;
+    for (first, last, last_height) in gaps.collect::<Result<Vec<(u64, u64, u64)>, _>>()? {
+        insert_refund_gap(database, &(first..=range.start() - 1), last_height)?;
+        insert_refund_gap(database, &(range.end() + 1..=last), last_height)?;
+    }
+    Ok(())
+}
+
+/// Stores the refunds in `page` of the account's outgoing receipts, and that it is examined.
+pub(super) fn record_outgoing_page(database: &Connection, page: &[VerifiedReceipts]) -> Result<(), StorageError> {
+    for verified in page {
+        let receipts = verified.get_receipts();
+        let range = receipts[0].outgoing_sequence..=receipts[receipts.len() - 1].outgoing_sequence;
+        remove_examined_range(database, &range)?;
+        let update = "UPDATE refund_gaps SET last_height = min(last_height, ?) WHERE first_sequence < ?";
+        database.prepare_cached(update)?.execute([verified.get_block().get_height().0, *range.start()])?;
+        for receipt in receipts.iter().filter(|receipt| get_refunded_id(receipt).is_some()) {
+            let insert = "INSERT OR IGNORE INTO unmatched_refunds VALUES (?, ?)";
+            database.prepare_cached(insert)?.execute(params![receipt.outgoing_sequence, encode(receipt)])?;
+        }
+    }
+    match_refunds(database)
+}
+
+pub(crate) fn is_refund_of(receipt: &Receipt, payment: &Payment) -> bool {
+    receipt.get_payment().is_some_and(|(refund, _)| {
+        (&refund.reference, refund.recipient, refund.asset)
+            == (&Reference::Refund(payment.id), payment.sender, payment.transfer.asset)
+    })
+}
+
+/// Returns the first outgoing receipt that no audit has counted.
+pub(crate) fn read_next_outgoing_sequence(database: &Connection) -> rusqlite::Result<u64> {
+    database.prepare_cached("SELECT next_outgoing_sequence FROM consumer")?.query_row([], |row| row.get(0))
+}
+
+/// Moves each unmatched refund of a parked payment to that payment's record.
+pub(super) fn match_refunds(database: &Connection) -> Result<(), StorageError> {
+    let records = read_unrefunded_payments(database)?.into_iter();
+    let mut parked_payments: HashMap<_, _> = records.map(|record| (record.payment.id, record.payment)).collect();
+    let mut statement = database.prepare_cached("SELECT receipt FROM unmatched_refunds ORDER BY outgoing_sequence")?;
+    for bytes in statement.query_map([], |row| row.get(0))?.collect::<Result<Vec<Vec<u8>>, _>>()? {
+        let receipt: Receipt = decode(&bytes)?;
+        if let Some((refund, _)) = receipt.get_payment()
+            && let Reference::Refund(id) = refund.reference
+            && parked_payments.get(&id).is_some_and(|payment| is_refund_of(&receipt, payment))
+            && let Some(payment) = parked_payments.remove(&id)
+        {
+            let update = "UPDATE payments SET refund_id = ?, refund_amount = ? WHERE sequence = ?";
+            database.execute(update, params![receipt.id.0, refund.amount.to_string(), payment.sequence])?;
+            database
+                .execute("DELETE FROM unmatched_refunds WHERE outgoing_sequence = ?", [receipt.outgoing_sequence])?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether a payment of a block after `since_ms` is parked, and neither accepted nor refunded.
+pub(super) fn has_recent_parked_payment(database: &Connection, since_ms: u64) -> rusqlite::Result<bool> {
+    let query = "SELECT 1 FROM payments WHERE parked_reason IS NOT NULL AND refund_id IS NULL AND timestamp_ms > ? \
+                 AND accepted_reference IS NULL";
+    database.prepare_cached(query)?.exists([since_ms])
+}
+
+/// Returns a client with the trusted state and the latest gateways of a consumer's `database`, if that names any.
+pub(crate) fn create_query_client(database: &Connection) -> Result<Option<QueryClient>, StorageError> {
+    if read_version(database)? < 3 {
+        return Ok(None);
+    }
+    let urls: String = database.query_row("SELECT gateway_urls FROM consumer", [], |row| row.get(0))?;
+    let Ok(pool) = GatewayPool::new(urls.lines()) else { return Ok(None) };
+    // The local clock can be wrong, so the caller decides what is stale.
+    Ok(Some(QueryClient::new(pool, read_light_client(database)?, SubscriptionConfig::default().to_query_config())))
+}
+
+/// Adds the refunds that `address` has sent from the block at `min_height` on to `refunds`, newest page first. Returns
+/// whether it is proven that no other preceded the call.
+pub(super) async fn fetch_refunds(
+    client: &mut QueryClient,
+    address: Address,
+    min_height: Height,
+    refunds: &mut RefundReceipts,
+) -> Result<bool, ClientError> {
+    let slot_duration = Duration::from_millis(client.get_light_client().get_parameters().slot_duration_ms);
+    let (account, mut is_complete) =
+        match client.fetch_later_account(&address, 0, LATER_BLOCK_TIMEOUT + 4 * slot_duration).await? {
+            Some(account) => (account, true),
+            None => (client.fetch_account(&address).await?.0, false),
+        };
+    let stream = ReceiptStream::Outgoing { address };
+    for last_sequence in (1..=stream.get_counter(account.get_record())).rev().step_by(SEARCH_PAGE_LENGTH as usize) {
+        let mut sequence = last_sequence.saturating_sub(SEARCH_PAGE_LENGTH) + 1;
+        let (mut has_gap, mut has_older_receipt) = (false, false);
+        while sequence <= last_sequence {
+            match client.fetch_receipts(stream, sequence, Some(last_sequence)).await? {
+                ReceiptsResult::Page(page) if !page.is_empty() => {
+                    for block in &page {
+                        // The pruned receipts before this block are too old as well.
+                        if block.get_block().get_height() < min_height {
+                            (has_gap, has_older_receipt) = (false, true);
+                        }
+                        for receipt in block.get_receipts() {
+                            if let Some(id) = get_refunded_id(receipt) {
+                                refunds.entry(id).or_default().push(receipt.clone());
+                            }
+                            sequence += 1;
+                        }
+                    }
+                }
+                ReceiptsResult::Pruned { first_retained_sequence } if first_retained_sequence <= last_sequence => {
+                    (sequence, has_gap) = (first_retained_sequence, true);
+                }
+                _ => return Ok(false),
+            }
+        }
+        is_complete &= !has_gap;
+        if has_older_receipt {
+            break;
+        }
+    }
+    Ok(is_complete)
+}

@@ -1,0 +1,106 @@
+//! The requests that a consumer makes beside its subscription.
+
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, join_all};
+use futures_util::stream::FuturesUnordered;
+use tilbury_api::ReceiptStream;
+use tilbury_light::{VerifiedHeader, VerifiedReceipts};
+
+use super::ranges::Range;
+use super::start::MAX_UNFINALIZED_COUNT;
+use tilbury_client::internal::{MAX_CROSS_CHECK_COUNT, check_age, create_backoff};
+use tilbury_client::{ClientError, QueryClient, ReceiptsResult};
+
+/// Time beyond the normal finality lag for which a consumer waits for a later block.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The result of a search, and the client that verified it.
+pub(super) struct Finding {
+    pub(super) client: QueryClient,
+    /// The lane's missing payments, or the account's outgoing receipts.
+    pub(super) stream: ReceiptStream,
+    /// The last requested sequence number.
+    pub(super) last_sequence: u64,
+    pub(super) page: Result<Vec<VerifiedReceipts>, ClientError>,
+}
+
+/// Finds the first page of `stream` within `ranges` that any gateway has, or an empty one. If it `is_cross_checked`, a
+/// gateway that contradicts one of its blocks freezes the client.
+pub(super) async fn search_receipts(
+    mut client: QueryClient,
+    stream: ReceiptStream,
+    ranges: Vec<Range>,
+    is_cross_checked: bool,
+) -> Finding {
+    let (last_sequence, mut page) = (ranges.last().map_or(0, |range| *range.end()), Ok(Vec::new()));
+    'ranges: for range in ranges {
+        let mut from_sequence = *range.start();
+        while range.contains(&from_sequence) {
+            page = match client.fetch_receipts(stream, from_sequence, Some(*range.end())).await {
+                Ok(ReceiptsResult::Pruned { first_retained_sequence }) => {
+                    from_sequence = first_retained_sequence;
+                    continue;
+                }
+                Ok(ReceiptsResult::Page(page)) => Ok(page),
+                Err(ClientError::Unavailable(_)) => Ok(Vec::new()),
+                Err(error) => Err(error),
+            };
+            if page.as_ref().is_ok_and(Vec::is_empty) {
+                continue 'ranges;
+            }
+            break 'ranges;
+        }
+    }
+    if is_cross_checked && let Ok(blocks) = &page {
+        page = cross_check_page(&mut client, blocks).await.and(page);
+    }
+    Finding { client, stream, last_sequence, page }
+}
+
+async fn cross_check_page(client: &mut QueryClient, page: &[VerifiedReceipts]) -> Result<(), ClientError> {
+    for blocks in page.chunks(MAX_CROSS_CHECK_COUNT) {
+        let claims = blocks.iter().map(|verified| client.get_light_client().create_claim(verified.get_block()));
+        let comparisons: Vec<_> = claims.map(|claim| client.clone_without_store().confirm_claim(claim, None)).collect();
+        join_all(comparisons).await.iter().try_for_each(|copy| client.adopt_light_client(copy))?;
+    }
+    Ok(())
+}
+
+/// One request for each gateway. It yields a client that has followed that gateway as far as it could.
+pub(super) type HeadRequests = FuturesUnordered<BoxFuture<'static, QueryClient>>;
+
+/// Asks each gateway of `client` for its finalized block, until it answers or one response timeout has passed.
+pub(super) fn request_heads(client: &QueryClient) -> HeadRequests {
+    let request_head = |mut copy: QueryClient| async move {
+        let response_timeout = copy.get_response_timeout();
+        // Each call after a failure starts with a backoff. The state of `copy` has any conflict.
+        let requests = async { while let Err(ClientError::Unavailable(_)) = copy.catch_up().await {} };
+        let _ = tokio::time::timeout(response_timeout, requests).await;
+        copy
+    };
+    let indices = 0..client.get_pool().get_gateways().len();
+    indices.map(|index| request_head(client.clone_for_gateway(index)).boxed()).collect()
+}
+
+/// Returns a final block that was proposed after the finalized block of `client` had become final, or `None` if the
+/// chain has stalled.
+pub(super) async fn wait_for_later_block(client: &mut QueryClient) -> Result<Option<VerifiedHeader>, ClientError> {
+    let start_time = tokio::time::Instant::now();
+    let last_height = client.get_light_client().get_finalized_height().0 + MAX_UNFINALIZED_COUNT;
+    let mut delays = create_backoff(Duration::from_millis(200), Duration::from_secs(2));
+    while client.get_light_client().get_finalized_height().0 <= last_height {
+        if check_age(client.get_light_client().get_parameters(), start_time.elapsed().as_millis() as u64, STALL_TIMEOUT)
+            .is_err()
+        {
+            return Ok(None);
+        }
+        tokio::time::sleep(delays.next().unwrap_or_default()).await;
+        match client.catch_up().await {
+            Ok(()) | Err(ClientError::Unavailable(_)) => client.select_gateway(client.get_gateway_index() + 1),
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(Some(client.get_light_client().get_finalized().clone()))
+}

@@ -1,0 +1,106 @@
+//! Writes to a consumer's database by other programs than the consumer.
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use rusqlite::Connection;
+use tilbury_files::FileLock;
+use tilbury_light::LightClient;
+
+use super::identity::{is_copy, record_identity};
+use super::marker::Markers;
+use super::operator_keys::{find_replaced_key, record_replaced_key};
+use super::recovery::record_recovery;
+use super::schema::{FORMAT, complete_version_3, read_light_client, read_version, write_light_client};
+use tilbury_client::database::{Database, begin_write};
+use tilbury_client::internal::try_lock_file;
+use tilbury_client::{StateStore, StorageError};
+
+/// Commits `write` to `database`, whose file is `path` and whose consumer can be running, after the checks that the
+/// consumer makes too. It migrates an older format, whose consumer must then be stopped.
+pub(crate) fn commit_shared_write<T>(
+    database: &Database,
+    path: &Path,
+    default_marker_directory: Option<&Path>,
+    write: impl FnOnce(&Connection) -> Result<T, StorageError>,
+) -> Result<T, StorageError> {
+    commit_write(database, path, default_marker_directory, true, write)
+}
+
+/// As [`commit_shared_write`], for a `write` that is harmless if a database at another path is further.
+pub(crate) fn commit_repeatable_write(
+    database: &Database,
+    path: &Path,
+    write: impl FnOnce(&Connection) -> Result<(), StorageError>,
+) -> Result<(), StorageError> {
+    commit_write(database, path, None, false, write)
+}
+
+fn commit_write<T>(
+    database: &Database,
+    path: &Path,
+    default_marker_directory: Option<&Path>,
+    checks_other_databases: bool,
+    write: impl FnOnce(&Connection) -> Result<T, StorageError>,
+) -> Result<T, StorageError> {
+    if read_version(database)? < FORMAT.migrations.len() {
+        let _lock = try_lock_file(path)?;
+        database.migrate_file(path, &FORMAT, |_| Ok(()))?;
+    }
+    let transaction = begin_write(database)?;
+    let update = "UPDATE consumer SET marker_directory = ? WHERE marker_directory IS NULL";
+    transaction.execute(update, [default_marker_directory.map(|directory| directory.as_os_str().as_bytes())])?;
+    let markers = Markers::locate(&transaction, path)?;
+    markers.check_database(&transaction)?;
+    if checks_other_databases {
+        let first_sequence =
+            transaction.query_row("SELECT pending_first_sequence FROM consumer", [], |row| row.get(0))?;
+        markers.check_other_databases(&transaction, first_sequence, true)?;
+        markers.compare_other_databases(&transaction)?;
+    }
+    record_identity(&transaction, path)?;
+    let result = write(&transaction)?;
+    transaction.commit()?;
+    markers.write_progress(database).map(|()| result)
+}
+
+/// The trusted state in the database of a consumer that is stopped. The database keeps its format if it can.
+pub(crate) struct ConsumerState {
+    database: Database,
+    path: Box<Path>,
+    _lock: FileLock,
+}
+
+impl ConsumerState {
+    pub(crate) fn open(path: &Path) -> Result<Self, StorageError> {
+        let lock = try_lock_file(path)?;
+        let database = Database::open_existing(path, &FORMAT)?;
+        database.check_pages()?;
+        Ok(Self { database, path: path.into(), _lock: lock })
+    }
+}
+
+impl StateStore for ConsumerState {
+    fn load_light_client(&self) -> Result<LightClient, StorageError> {
+        read_light_client(&self.database)
+    }
+
+    fn save_light_client(&self, light_client: &LightClient) -> Result<(), StorageError> {
+        let stored_client = self.load_light_client()?;
+        let is_recovered = light_client.get_conflict().is_none() && stored_client.get_conflict().is_some();
+        let replaced_key = find_replaced_key(&stored_client, light_client);
+        // With a newer header, a copy in format 1 would look like its original.
+        if is_recovered || replaced_key.is_some() || is_copy(&self.database, &self.path)? {
+            self.database.migrate_file(&self.path, &FORMAT, |_| Ok(()))?;
+            let transaction = begin_write(&self.database)?;
+            complete_version_3(&transaction)?;
+            record_identity(&transaction, &self.path)?;
+            if is_recovered {
+                record_recovery(&transaction, light_client)?;
+            }
+            replaced_key.map_or(Ok(()), |key| record_replaced_key(&transaction, key))?;
+            transaction.commit()?;
+        }
+        write_light_client(&self.database, light_client)
+    }
+}

@@ -1,0 +1,29 @@
+//! Acts on each verified payment exactly once, across crashes. It trusts no gateway, and links no node code.
+//!
+//! | job | type |
+//! |---|---|
+//! | act on each payment of a lane | [`Consumer`], with a [`PaymentHandler`] such as [`Terminal`] or [`Bridge`] |
+//! | open, cancel and await the invoices of a terminal | [`Checkout`] |
+//! | deliver the stored payments over HTTP | [`Webhook`] |
+//!
+//! `examples/terminal.rs` is a complete terminal.
+
+#![forbid(unsafe_code)]
+
+mod bridge;
+mod consumer;
+mod guard;
+mod state_path;
+mod terminal;
+mod webhook;
+
+pub use bridge::{Bridge, PartnerBalance};
+pub use consumer::{
+    AssetTotals, Completeness, Consumer, ConsumerDatabase, ConsumerSetup, Demand, Outcome, Payment, PaymentFilter,
+    PaymentHandler, PaymentRecord, Refund, RepeatRule, Total, add_to_checksum, prune_payment_records,
+    read_consumer_role, read_gaps, read_payment_records, read_pruned_ranges, read_skipped_ranges,
+};
+pub use rusqlite;
+pub use state_path::{open_state_store, read_light_client};
+pub use terminal::{Checkout, Invoice, InvoiceState, InvoiceStatus, Terminal, generate_reference};
+pub use webhook::{Webhook, WebhookError};

@@ -1,0 +1,120 @@
+//! Which parked payments can settle an invoice.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rusqlite::Connection;
+use tilbury_api::ReceiptStream;
+use tilbury_types::{Address, Height, Reference};
+
+use super::invoices::Invoice;
+use crate::Payment;
+use crate::consumer::create_query_client;
+use crate::consumer::{
+    AuditRecord, is_acceptance_unknown, is_refund_of, read_lane_id, read_next_outgoing_sequence, read_refund_gaps,
+    read_unrefunded_payments,
+};
+use crate::guard::Guard;
+use tilbury_client::{InvoiceError, QueryClient, ReceiptsResult, StorageError};
+
+/// Age of the latest audit above which the lane's state is unknown. It exceeds the longest time between two audits.
+pub(super) const MAX_AUDIT_AGE_MS: u64 = 9_500;
+
+/// Returns the parked payments `sequences`, or all that name `invoice` if that is empty. They cover its price.
+pub(super) fn select_payments(
+    database: &Connection,
+    invoice: &Invoice,
+    sequences: &[u64],
+) -> Result<Vec<Payment>, StorageError> {
+    let records = read_unrefunded_payments(database)?.into_iter().filter(|record| record.accepted_reference.is_none());
+    let mut payments: Vec<_> = records.map(|record| record.payment).collect();
+    payments.retain(|payment| {
+        let is_selected = sequences.contains(&payment.sequence)
+            || (sequences.is_empty() && payment.transfer.reference == Reference::Invoice(invoice.reference.clone()));
+        is_selected && payment.transfer.asset == invoice.asset
+    });
+    if let Some(sequence) = sequences.iter().find(|sequence| payments.iter().all(|it| it.sequence != **sequence)) {
+        return Err(InvoiceError::Unacceptable(*sequence).into());
+    }
+    let parked_amount = payments.iter().map(|payment| payment.transfer.amount.0).fold(0, u64::saturating_add);
+    if payments.is_empty() || parked_amount < invoice.amount.0 {
+        return Err(InvoiceError::Underpaid { parked_amount, amount: invoice.amount.0 }.into());
+    }
+    for Payment { sequence, .. } in &payments {
+        if is_acceptance_unknown(database, *sequence)? {
+            return Err(InvoiceError::UnknownAcceptance(*sequence).into());
+        }
+    }
+    Ok(payments)
+}
+
+/// Checks that the terminal knows every refund of `payment` up to [`MAX_AUDIT_AGE_MS`] ago.
+pub(super) fn check_unrefunded(database: &Connection, payment: &Payment) -> Result<(), StorageError> {
+    let (sequence, gaps) = (payment.sequence, read_refund_gaps(database, payment.block.height)?);
+    if let Some((first, last)) = gaps.first().zip(gaps.last()).filter(|_| Guard::UnexaminedRefund.is_enabled()) {
+        return Err(
+            InvoiceError::RefundGap { sequence, first_sequence: *first.start(), last_sequence: *last.end() }.into()
+        );
+    }
+    let audit = AuditRecord::read(database)?;
+    let known_until_ms = audit.block_time_ms.max(payment.timestamp_ms.unwrap_or(0));
+    if audit.estimate_chain_time_ms() > known_until_ms + MAX_AUDIT_AGE_MS {
+        return Err(InvoiceError::NoCurrentAudit(sequence).into());
+    }
+    Ok(())
+}
+
+/// A search for refunds at a terminal's gateways, in place of that terminal.
+pub(super) struct RefundSearch {
+    pub(super) client: QueryClient,
+    address: Address,
+    /// The outgoing receipts that the terminal has counted and not examined.
+    gaps: Vec<RangeInclusive<u64>>,
+    /// The first outgoing receipt that it has not counted.
+    next_sequence: u64,
+}
+
+impl RefundSearch {
+    /// Creates a search for the refunds of payments from `height` on, unless `database` names no usable gateway.
+    pub(super) fn create(database: &Connection, height: Height) -> Result<Option<Self>, StorageError> {
+        let Some(client) = create_query_client(database)? else { return Ok(None) };
+        Ok(Some(Self {
+            client,
+            address: read_lane_id(database)?.1,
+            gaps: read_refund_gaps(database, height)?,
+            next_sequence: read_next_outgoing_sequence(database)?,
+        }))
+    }
+
+    /// Proves that none of `payments` was refunded before the call, or before `chain_time_ms`. It waits for a later block
+    /// for at most `block_timeout`.
+    pub(super) async fn check_unrefunded(
+        &mut self,
+        payments: &[Payment],
+        chain_time_ms: u64,
+        block_timeout: Duration,
+    ) -> Result<(), InvoiceError> {
+        let (Self { client, address, .. }, error) = (&mut *self, InvoiceError::NoCurrentAudit(payments[0].sequence));
+        let stream = ReceiptStream::Outgoing { address: *address };
+        let Ok(Some(account)) = client.fetch_later_account(address, chain_time_ms, block_timeout).await else {
+            return Err(error);
+        };
+        let uncounted_range = self.next_sequence..=stream.get_counter(account.get_record());
+        for range in self.gaps.clone().into_iter().chain([uncounted_range]) {
+            let (mut first_sequence, last_sequence) = range.into_inner();
+            while first_sequence <= last_sequence {
+                let page = match self.client.fetch_receipts(stream, first_sequence, Some(last_sequence)).await {
+                    Ok(ReceiptsResult::Page(page)) if !page.is_empty() => page,
+                    _ => return Err(error),
+                };
+                for receipt in page.iter().flat_map(|block| block.get_receipts()) {
+                    if let Some(payment) = payments.iter().find(|payment| is_refund_of(receipt, payment)) {
+                        return Err(InvoiceError::Unacceptable(payment.sequence));
+                    }
+                    first_sequence += 1;
+                }
+            }
+        }
+        Ok(())
+    }
+}

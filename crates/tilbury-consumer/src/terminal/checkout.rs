@@ -1,0 +1,369 @@
+//! The sales of a terminal, from any process that can open its database.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rusqlite::{Connection, params};
+use tilbury_light::LightClient;
+use tilbury_types::{Address, Lane, Reference, ShortBytes};
+use tokio::time::Instant;
+
+use super::Terminal;
+use super::acceptance::{MAX_AUDIT_AGE_MS, RefundSearch, check_unrefunded, select_payments};
+use super::invoices::{
+    Invoice, Phase, StoredInvoice, describe_reference, insert_invoice, read_invoice, read_unmigrated_invoice, set_phase,
+};
+use crate::consumer::{
+    AuditRecord, ConsumerState, add_to_checksum, commit_shared_write, open_shared_database, raise_revision,
+    read_first_complete_sequence, read_first_unprocessed_sequence, read_light_client, read_unrefunded_payments,
+};
+use crate::{Payment, PaymentRecord};
+use tilbury_client::database::Database;
+use tilbury_client::internal::try_lock_file;
+use tilbury_client::{InvoiceError, PaymentRequest, StateStore, StorageError, get_unix_time_ms};
+
+/// Time in which a terminal that was idle notices a new invoice, connects and audits.
+const FIRST_AUDIT_TIMEOUT_MS: u64 = 3_000;
+/// Time beyond the finality lag in which a running terminal audits a new block, and verifies the account's receipts.
+const REFUND_AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// What is known of an invoice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InvoiceStatus {
+    /// No block before this Unix time has paid it, and the terminal is following the chain.
+    Open {
+        /// The time of the latest audited block.
+        unpaid_until_ms: u64,
+    },
+    /// The goods are released.
+    Paid {
+        /// The payment that released them, or the last of those that were accepted.
+        sequence: u64,
+    },
+    /// It was cancelled before the terminal processed a payment for it.
+    Cancelled,
+    /// The lane is proven complete up to a block after the expiry, and no payment settled it.
+    Expired,
+    /// It may be paid: the terminal is not running, has no current proof, or lacks payments since the invoice was opened.
+    Unknown,
+}
+
+impl InvoiceStatus {
+    /// Returns `open`, `paid`, `cancelled`, `expired` or `unknown`.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Open { .. } => "open",
+            Self::Paid { .. } => "paid",
+            Self::Cancelled => "cancelled",
+            Self::Expired => "expired",
+            Self::Unknown => "unknown",
+        }
+    }
+
+    /// Returns whether the status never changes again.
+    pub fn is_outcome(self) -> bool {
+        !matches!(self, Self::Open { .. } | Self::Unknown)
+    }
+}
+
+/// An invoice with its status.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InvoiceState {
+    /// Its price, reference and expiry, and where to pay.
+    pub request: PaymentRequest,
+    /// What is known of it.
+    pub status: InvoiceStatus,
+    /// The parked payments with its reference that are neither accepted nor refunded.
+    pub parked_payments: Vec<PaymentRecord>,
+}
+
+/// Returns a reference of 80 random bits, which a spreadsheet does not take for a number.
+pub fn generate_reference() -> ShortBytes {
+    let text = format!("INV-{:020X}", rand::random::<u128>() >> 48);
+    ShortBytes::new(text.as_bytes()).expect("24 bytes fit in a reference")
+}
+
+/// Opens, follows and ends the invoices of a [`Terminal`], which can be running in this process or in another.
+pub struct Checkout {
+    database: Database,
+    path: PathBuf,
+    marker_directory: Option<PathBuf>,
+}
+
+impl Checkout {
+    /// Opens the database at `path`, which a terminal has created. Only the methods that write change its format.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if `path` is not a writable database of a terminal.
+    pub fn open(path: &Path) -> Result<Self, StorageError> {
+        let path = path.canonicalize().map_err(StorageError::from_io(path))?;
+        Ok(Self { database: open_shared_database::<Terminal>(&path)?, path, marker_directory: None })
+    }
+
+    /// Sets the absolute directory of [`crate::ConsumerDatabase::open_with_marker_directory`], for a database that does not
+    /// name one, such as a restored backup of an earlier release.
+    #[must_use]
+    pub fn with_marker_directory(self, marker_directory: Option<PathBuf>) -> Self {
+        Self { marker_directory, ..self }
+    }
+
+    fn commit_write<T>(&self, write: impl FnOnce(&Connection) -> Result<T, StorageError>) -> Result<T, StorageError> {
+        commit_shared_write(&self.database, &self.path, self.marker_directory.as_deref(), write)
+    }
+
+    /// Opens `invoice` for a new sale, and returns the request that pays it. With a `validity`, it expires that long
+    /// after the chain's present time. Repeating an open invoice returns its first request.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if the reference belongs to an invoice that has ended, or that has other terms.
+    pub fn open_invoice(&self, invoice: &Invoice, validity: Option<Duration>) -> Result<PaymentRequest, StorageError> {
+        self.commit_write(|transaction| {
+            check_unfrozen(transaction)?;
+            if let Some(stored) = read_invoice(transaction, &invoice.reference)? {
+                check_open(&stored)?;
+                if stored.expiry_ms.is_some() != validity.is_some() {
+                    return Err(InvoiceError::ExpiryConflict(describe_reference(&invoice.reference)).into());
+                }
+            }
+            let time_ms = AuditRecord::read(transaction)?.estimate_chain_time_ms();
+            // A payer's transfer is valid until a whole second.
+            let expiry_ms = validity.map(|validity| (time_ms + validity.as_millis() as u64).next_multiple_of(1000));
+            insert_invoice(transaction, invoice, expiry_ms, read_first_unprocessed_sequence(transaction)?)?;
+            Ok(read_state(transaction, &invoice.reference)?.request)
+        })
+    }
+
+    /// Returns the state of the invoice `reference`.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`] if it does not exist.
+    pub fn read_invoice(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
+        read_state(&*self.database.unchecked_transaction()?, reference)
+    }
+
+    /// As [`Self::read_invoice`], but gives a terminal that was idle the time to audit an invoice that has just been opened.
+    ///
+    /// # Errors
+    /// As [`Self::read_invoice`].
+    pub async fn wait_for_first_audit(&mut self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
+        let opening_time_ms = find_invoice(&self.database, reference)?.opening_time_ms;
+        let is_overdue = || get_unix_time_ms().abs_diff(opening_time_ms) > FIRST_AUDIT_TIMEOUT_MS;
+        self.wait_until(reference, |state| state.status != InvoiceStatus::Unknown || is_overdue()).await
+    }
+
+    /// Waits until `condition` holds for the invoice `reference`, for example until [`InvoiceStatus::is_outcome`].
+    ///
+    /// # Errors
+    /// As [`Self::read_invoice`].
+    pub async fn wait_until(
+        &mut self,
+        reference: &ShortBytes,
+        mut condition: impl FnMut(&InvoiceState) -> bool,
+    ) -> Result<InvoiceState, StorageError> {
+        let (mut state, mut read_time) = (self.read_invoice(reference)?, Instant::now());
+        loop {
+            if condition(&state) {
+                return Ok(state);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+            // A terminal that hangs within a commit keeps the database locked.
+            match self.database.run_without_waiting(|| self.read_invoice(reference)) {
+                Err(StorageError::Busy) if state.status.is_outcome() => {}
+                Err(StorageError::Busy) if read_time.elapsed() <= Duration::from_millis(MAX_AUDIT_AGE_MS) => {}
+                Err(StorageError::Busy) => state.status = InvoiceStatus::Unknown,
+                result => (state, read_time) = (result?, Instant::now()),
+            }
+        }
+    }
+
+    /// Cancels the invoice `reference` unless it has ended, and returns its state. A later payment for it is parked.
+    ///
+    /// # Errors
+    /// Returns [`InvoiceError::Paid`] if a payment came first.
+    pub fn cancel_invoice(&self, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
+        self.commit_write(|transaction| {
+            match check_open(&find_invoice(transaction, reference)?) {
+                Ok(()) => {
+                    set_phase(transaction, reference, Phase::Cancelled).and_then(|()| raise_revision(transaction))?
+                }
+                Err(InvoiceError::Ended { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+            read_state(transaction, reference)
+        })
+    }
+
+    /// Settles the open invoice `reference` with the parked payments `sequences`, whatever their references are, or with
+    /// all that have its reference if `sequences` is empty. The caller releases the goods if it succeeds.
+    ///
+    /// It blocks for a few slots, while it searches for refunds up to the time of the call. The terminal can be on the
+    /// blocked thread, so it asks that terminal's gateways itself, and waits for the terminal only if they do not serve it.
+    ///
+    /// # Errors
+    /// Returns [`InvoiceError`] if the invoice is not open, or the payments are unusable, below its price or possibly
+    /// refunded.
+    pub fn accept_payments(&self, reference: &ShortBytes, sequences: &[u64]) -> Result<InvoiceState, StorageError> {
+        let mut checkout = Self::open(&self.path)?.with_marker_directory(self.marker_directory.clone());
+        // The caller's thread can be within a runtime, which forbids a second one.
+        let run_acceptance = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let runtime = runtime.map_err(StorageError::from_io(&checkout.path))?;
+            runtime.block_on(checkout.search_and_accept(reference, sequences, true))
+        };
+        let result = std::thread::scope(|scope| scope.spawn(run_acceptance).join());
+        result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    }
+
+    /// As [`Self::accept_payments`], without blocking. A running terminal makes the search, and has about 13 s for it.
+    ///
+    /// # Errors
+    /// As [`Self::accept_payments`].
+    pub async fn audit_and_accept_payments(
+        &mut self,
+        reference: &ShortBytes,
+        sequences: &[u64],
+    ) -> Result<InvoiceState, StorageError> {
+        self.search_and_accept(reference, sequences, false).await
+    }
+
+    /// The last step of an acceptance, for a model whose terminal has just audited.
+    #[cfg(test)]
+    pub(crate) fn accept_audited_payments(
+        &self,
+        reference: &ShortBytes,
+        sequences: &[u64],
+    ) -> Result<InvoiceState, StorageError> {
+        self.commit_acceptance(reference, sequences, check_unrefunded)
+    }
+
+    async fn search_and_accept(
+        &mut self,
+        reference: &ShortBytes,
+        sequences: &[u64],
+        is_blocking: bool,
+    ) -> Result<InvoiceState, StorageError> {
+        let (payments, chain_time_ms) = self.commit_write(|transaction| {
+            let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
+            Ok((payments, AuditRecord::request_later_audit(transaction)?))
+        })?;
+        let sequences: Vec<_> = payments.iter().map(|payment| payment.sequence).collect();
+        let slot_duration = Duration::from_millis(read_light_client(&self.database)?.get_parameters().slot_duration_ms);
+        let (timeout, is_stopped) = (REFUND_AUDIT_TIMEOUT + 4 * slot_duration, try_lock_file(&self.path).is_ok());
+        let mut search = None;
+        if is_stopped || is_blocking {
+            search = RefundSearch::create(&*self.database.unchecked_transaction()?, payments[0].block.height)?;
+        }
+        if let Some(mut search) = search {
+            let result = search.check_unrefunded(&payments, chain_time_ms, timeout).await;
+            self.store_conflict(search.client.get_light_client())?;
+            if !matches!(result, Err(InvoiceError::NoCurrentAudit(_))) {
+                result?;
+                return self.commit_acceptance(reference, &sequences, |_, _| Ok(()));
+            }
+        }
+        let (deadline, mut error) = (Instant::now() + timeout, InvoiceError::NoCurrentAudit(sequences[0]));
+        while !is_stopped && Instant::now() < deadline {
+            if AuditRecord::read(&self.database)?.block_time_ms >= chain_time_ms {
+                match self.commit_acceptance(reference, &sequences, check_unrefunded) {
+                    Err(StorageError::Invoice(gap_error @ InvoiceError::RefundGap { .. })) => error = gap_error,
+                    result => return result,
+                }
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Err(error.into())
+    }
+
+    /// Fails if `copy` of the trusted state is frozen, and then freezes the database unless its terminal owns that state.
+    fn store_conflict(&self, copy: &LightClient) -> Result<(), StorageError> {
+        if copy.get_conflict().is_none() {
+            return Ok(());
+        }
+        match ConsumerState::open(&self.path) {
+            Err(StorageError::Locked(_)) => {}
+            result => {
+                let (store, mut stored_client) = (result?, read_light_client(&self.database)?);
+                if stored_client.cross_check(copy).is_err() {
+                    store.save_light_client(&stored_client)?;
+                }
+            }
+        }
+        Err(InvoiceError::Frozen.into())
+    }
+
+    fn commit_acceptance(
+        &self,
+        reference: &ShortBytes,
+        sequences: &[u64],
+        check_payment: fn(&Connection, &Payment) -> Result<(), StorageError>,
+    ) -> Result<InvoiceState, StorageError> {
+        self.commit_write(|transaction| {
+            let payments = select_payments(transaction, &find_payable_invoice(transaction, reference)?, sequences)?;
+            for payment in &payments {
+                check_payment(transaction, payment)?;
+                let update = "UPDATE payments SET accepted_reference = ? WHERE sequence = ?";
+                transaction.prepare_cached(update)?.execute(params![reference.as_slice(), payment.sequence])?;
+            }
+            add_to_checksum(transaction, payments.len() as u64)?;
+            set_phase(transaction, reference, Phase::Paid(payments[payments.len() - 1].sequence))?;
+            raise_revision(transaction)?;
+            read_state(transaction, reference)
+        })
+    }
+}
+
+fn check_unfrozen(database: &Connection) -> Result<(), StorageError> {
+    if read_light_client(database)?.get_conflict().is_some() { Err(InvoiceError::Frozen.into()) } else { Ok(()) }
+}
+
+fn find_payable_invoice(database: &Connection, reference: &ShortBytes) -> Result<Invoice, StorageError> {
+    check_unfrozen(database)?;
+    let stored = find_invoice(database, reference)?;
+    Ok(check_open(&stored).map(|()| stored.invoice)?)
+}
+
+fn find_invoice(database: &Connection, reference: &ShortBytes) -> Result<StoredInvoice, StorageError> {
+    Ok(read_unmigrated_invoice(database, reference)?
+        .ok_or_else(|| InvoiceError::NotFound(describe_reference(reference)))?)
+}
+
+fn check_open(stored: &StoredInvoice) -> Result<(), InvoiceError> {
+    let reference = describe_reference(&stored.invoice.reference);
+    match stored.phase {
+        Phase::Open => Ok(()),
+        Phase::Paid(sequence) => Err(InvoiceError::Paid { reference, sequence }),
+        phase => Err(InvoiceError::Ended { reference, status: phase.get_name() }),
+    }
+}
+
+fn read_status(database: &Connection, stored: &StoredInvoice) -> Result<InvoiceStatus, StorageError> {
+    Ok(match stored.phase {
+        Phase::Paid(sequence) => InvoiceStatus::Paid { sequence },
+        Phase::Cancelled => InvoiceStatus::Cancelled,
+        Phase::Expired => InvoiceStatus::Expired,
+        Phase::Open if stored.first_sequence == 0 => InvoiceStatus::Unknown,
+        Phase::Open => {
+            let audit = AuditRecord::read(database)?;
+            let is_current = get_unix_time_ms().abs_diff(audit.local_time_ms) <= MAX_AUDIT_AGE_MS;
+            match is_current && read_first_complete_sequence(database)? <= stored.first_sequence {
+                true => InvoiceStatus::Open { unpaid_until_ms: audit.block_time_ms },
+                false => InvoiceStatus::Unknown,
+            }
+        }
+    })
+}
+
+fn read_state(database: &Connection, reference: &ShortBytes) -> Result<InvoiceState, StorageError> {
+    let stored = find_invoice(database, reference)?;
+    let (status, Invoice { reference, asset, amount }) = (read_status(database, &stored)?, stored.invoice);
+    let (recipient, lane) = database
+        .query_row("SELECT address, lane FROM consumer", [], |row| Ok((Address(row.get(0)?), Lane(row.get(1)?))))?;
+    let mut parked_payments = read_unrefunded_payments(database)?;
+    parked_payments.retain(|record| {
+        record.accepted_reference.is_none()
+            && record.payment.transfer.reference == Reference::Invoice(reference.clone())
+    });
+    let request = PaymentRequest { recipient, lane, asset, amount, reference, expiry_ms: stored.expiry_ms };
+    Ok(InvoiceState { request, status, parked_payments })
+}

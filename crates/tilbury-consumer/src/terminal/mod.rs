@@ -1,0 +1,124 @@
+//! The simulated merchant terminal. It releases the goods of an invoice for the first payment that matches it.
+//!
+//! An invoice has one stored status, which leaves `open` once, in a transaction of the database. So a payment, a
+//! cancellation and the expiry can race, and the invoice still has exactly one outcome.
+
+mod acceptance;
+mod checkout;
+mod invoices;
+
+use std::path::Path;
+
+pub use checkout::{Checkout, InvoiceState, InvoiceStatus, generate_reference};
+pub use invoices::Invoice;
+use invoices::{Phase, insert_invoice, read_invoice};
+use rusqlite::{Connection, params};
+use tilbury_types::{Reference, Transfer};
+
+use crate::consumer::{
+    add_to_checksum, commit_repeatable_write, open_shared_database, raise_revision, read_first_unprocessed_sequence,
+    read_last_skipped_sequence,
+};
+use crate::guard::Guard;
+use crate::{Completeness, Demand, Outcome, Payment, PaymentHandler, RepeatRule};
+use tilbury_client::StorageError;
+
+const ALREADY_PAID_REASON: &str = "invoice_already_paid";
+
+/// The [`PaymentHandler`] of a merchant terminal. A release is the payment's record with [`Outcome::Fulfilled`].
+/// [`Checkout`] runs its sales.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Terminal {
+    /// Whether a payment that names no stored invoice releases goods too. This is for load tests.
+    pub accepts_any_invoice: bool,
+}
+
+impl Terminal {
+    /// Stores `invoices`, which never expire, in the database at `path`, whose terminal can be running. Repeating an
+    /// invoice has no effect, also if it has ended. The database that has processed skipped payments can have had the
+    /// first list that follows them, so its new invoices are [`InvoiceStatus::Unknown`] until they are paid or cancelled.
+    ///
+    /// # Errors
+    /// Returns [`StorageError`], and stores nothing, if a reference is already stored with another price.
+    pub fn add_invoices(path: &Path, invoices: &[Invoice]) -> Result<(), StorageError> {
+        commit_repeatable_write(&open_shared_database::<Self>(path)?, path, |transaction| {
+            let skipped_sequence = read_last_skipped_sequence(transaction)?;
+            let mut query =
+                transaction.prepare("SELECT 1 FROM invoices WHERE first_sequence = ? AND expiry_ms IS NULL")?;
+            let previous_sequence = match skipped_sequence > 0 && !query.exists([skipped_sequence])? {
+                true => skipped_sequence,
+                false => read_first_unprocessed_sequence(transaction)?.saturating_sub(1).max(1),
+            };
+            invoices.iter().try_for_each(|invoice| insert_invoice(transaction, invoice, None, previous_sequence))
+        })
+    }
+
+    /// Dates the invoices that [`Self::add_invoices`] has stored under a start of up to `wrong_start` before the last
+    /// payment that the lower `start` skips.
+    pub(crate) fn correct_listed_invoices(database: &Connection, wrong_start: u64, start: u64) -> rusqlite::Result<()> {
+        let update = "UPDATE invoices SET first_sequence = max(?1 - 1, 1) \
+                      WHERE status = 'open' AND expiry_ms IS NULL AND first_sequence BETWEEN ?1 AND ?2 - 1";
+        database.execute(update, [start, wrong_start]).map(drop)
+    }
+}
+
+impl PaymentHandler for Terminal {
+    const ROLE: &str = "terminal";
+    const SCHEMA: &str = invoices::SCHEMA;
+
+    fn handle_payment(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Outcome> {
+        let park_payment = |reason: &str| Ok(Outcome::Parked(reason.into()));
+        let handle_unknown =
+            |reason| if self.accepts_any_invoice { Ok(Outcome::Fulfilled) } else { park_payment(reason) };
+        let Reference::Invoice(reference) = &payment.transfer.reference else {
+            return handle_unknown("no_invoice_reference");
+        };
+        let Some(stored) = read_invoice(database, reference)? else { return handle_unknown("unknown_invoice") };
+        let is_late = stored.expiry_ms.is_some_and(|expiry_ms| payment.timestamp_ms > Some(expiry_ms));
+        match stored.phase {
+            Phase::Paid(_) => park_payment(ALREADY_PAID_REASON),
+            Phase::Cancelled if Guard::Cancellation.is_enabled() => park_payment("invoice_cancelled"),
+            Phase::Expired => park_payment("invoice_expired"),
+            _ if is_late && Guard::LatePayment.is_enabled() => park_payment("invoice_expired"),
+            _ if stored.invoice.asset != payment.transfer.asset => park_payment("wrong_asset"),
+            _ if stored.invoice.amount != payment.transfer.amount => park_payment("wrong_amount"),
+            _ => invoices::set_phase(database, reference, Phase::Paid(payment.sequence)).map(|()| Outcome::Fulfilled),
+        }
+    }
+
+    fn find_repeat_rule(&self, database: &Connection, payment: &Payment) -> rusqlite::Result<Option<RepeatRule>> {
+        let Transfer { reference: Reference::Invoice(reference), asset, amount, .. } = &payment.transfer else {
+            return Ok(None);
+        };
+        Ok(read_invoice(database, reference)?
+            .filter(|it| it.phase == Phase::Open && (it.invoice.asset, it.invoice.amount) == (*asset, *amount))
+            .map(|stored| RepeatRule { first_sequence: stored.first_sequence, parked_reason: ALREADY_PAID_REASON }))
+    }
+
+    fn handle_audit(&self, database: &Connection, completeness: Completeness) -> rusqlite::Result<()> {
+        let first_sequence = if Guard::ExpiryAfterGap.is_enabled() { completeness.first_sequence } else { 0 };
+        let update =
+            "UPDATE invoices SET status = 'expired' WHERE status = 'open' AND expiry_ms < ? AND first_sequence >= ?";
+        match database.prepare_cached(update)?.execute(params![completeness.until_ms, first_sequence])? {
+            0 => Ok(()),
+            expired_count => add_to_checksum(database, expired_count as u64).and_then(|()| raise_revision(database)),
+        }
+    }
+
+    fn handle_start(database: &Connection, first_sequence: u64) -> rusqlite::Result<()> {
+        let update = "UPDATE invoices SET first_sequence = ?1 WHERE status = 'open' AND first_sequence > ?1";
+        database.execute(update, [first_sequence]).map(drop)
+    }
+
+    fn compute_checksum(database: &Connection) -> rusqlite::Result<Option<u64>> {
+        database.query_row("SELECT count(*) FROM invoices WHERE status != 'open'", [], |row| row.get(0))
+    }
+
+    fn read_demand(&self, database: &Connection) -> rusqlite::Result<Demand> {
+        let query = "SELECT EXISTS (SELECT 1 FROM invoices WHERE status = 'open'), \
+                     (SELECT min(expiry_ms) FROM invoices WHERE status = 'open')";
+        let (has_invoice, deadline_ms): (bool, _) =
+            database.prepare_cached(query)?.query_row([], |row| row.try_into())?;
+        Ok(Demand { is_expecting: has_invoice || self.accepts_any_invoice, deadline_ms })
+    }
+}

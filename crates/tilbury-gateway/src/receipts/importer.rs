@@ -1,0 +1,259 @@
+//! The task that fills the gaps of the receipt archive from other gateways, and prunes what it has imported.
+//!
+//! The sources are untrusted: a block is stored only if its receipts hash to the `receipts_root` of this node's header.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tilbury_api::{ErrorCode, ExportedBlock, HeightRange, paths};
+use tilbury_client::{Gateway, GatewayError, GatewayPool};
+use tilbury_storage::{HistoryStore, StorageError};
+use tilbury_types::merkle::MerkleTree;
+use tilbury_types::{ChainParameters, Height, Receipt};
+
+use crate::chain_tips::ChainTips;
+use crate::receipts::archive::{ReceiptArchive, find_first_match};
+use crate::receipts::fork_check::ForkCheck;
+use crate::receipts::imported_stores::{ImportLimit, ImportedStores, MAX_STORE_COUNT};
+use crate::receipts::store::BlockReceipts;
+
+/// Time after which the sources are asked again for blocks that none of them had.
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// The time that one source gets before the next is asked. It doubles while it is too short for any block.
+const MIN_TURN_DURATION: Duration = Duration::from_secs(10);
+const MAX_TURN_DURATION: Duration = Duration::from_secs(1280);
+/// The highest value that a chain's block limit can have.
+const MAX_BLOCK_RECEIPT_COUNT: u32 = 1 << 20;
+
+#[derive(Debug, thiserror::Error)]
+enum ImportError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Source(#[from] GatewayError),
+    #[error("the receipts of block {0} do not match its header")]
+    InvalidBlock(Height),
+    #[error("this gateway lacks header {0}")]
+    MissingHeader(Height),
+    #[error(transparent)]
+    Limit(#[from] ImportLimit),
+}
+
+/// The sources take turns, so that a slow or faulty one cannot keep the others from being asked.
+struct Turns {
+    first_index: usize,
+    duration: Duration,
+}
+
+pub(crate) struct ReceiptImporter {
+    pub(crate) sources: Option<GatewayPool>,
+    pub(crate) stores: ImportedStores,
+    pub(crate) archive: Arc<ReceiptArchive>,
+    pub(crate) fork_check: Arc<ForkCheck>,
+    pub(crate) tips: Arc<ChainTips>,
+    pub(crate) history: HistoryStore,
+    pub(crate) parameters: ChainParameters,
+}
+
+impl ReceiptImporter {
+    /// Runs until a local write fails, or a header refutes the stored receipts. It blocks its thread during disk I/O,
+    /// and is safe to cancel.
+    pub(crate) async fn import_continuously(&mut self) -> Result<std::convert::Infallible, crate::GatewayError> {
+        let mut stored_height = self.tips.stored_height.subscribe();
+        let (mut previous_ranges, mut turns) = (Vec::new(), Turns { first_index: 0, duration: MIN_TURN_DURATION });
+        loop {
+            self.fork_check.compare_headers(&self.history)?;
+            self.prune_stores()?;
+            let (sources, ranges) = (self.sources.clone(), self.list_required_ranges()?);
+            let required_count: u64 = ranges.iter().map(|range| range.last_height.0 - range.first_height.0 + 1).sum();
+            metrics::gauge!("tilbury_gateway_missing_receipt_blocks").set(required_count as f64);
+            let Some(sources) = sources.filter(|_| !ranges.is_empty()) else {
+                let _ = stored_height.changed().await;
+                continue;
+            };
+            let mut due_ranges = Vec::new();
+            for range in &ranges {
+                due_ranges.extend(self.is_import_due(range, &previous_ranges)?.then_some(*range));
+            }
+            // In descending order each range needs a store, and in ascending order all need one.
+            if self.stores.count_stores() + due_ranges.len() > MAX_STORE_COUNT / 4 {
+                due_ranges.reverse();
+            }
+            if !self.import_next_range(&sources, &due_ranges, &mut turns).await? {
+                previous_ranges = ranges;
+                tokio::time::sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Headers arrive newest first and a store grows only upwards, so each page of headers would start another store.
+    /// A range that starts at missing headers therefore waits until their download has stopped, which it has if
+    /// `previous_ranges` has the same start. Such ranges leave half of the stores to the others.
+    fn is_import_due(&self, range: &HeightRange, previous_ranges: &[HeightRange]) -> Result<bool, StorageError> {
+        let has_lower_header = self.history.read_header(range.first_height.previous().unwrap_or_default())?.is_some();
+        let is_unchanged = previous_ranges.iter().any(|previous| previous.first_height == range.first_height);
+        Ok(has_lower_header || (is_unchanged && self.stores.count_stores() < MAX_STORE_COUNT / 2))
+    }
+
+    fn get_finalized_time_ms(&self) -> u64 {
+        self.parameters.get_slot_start_ms(self.tips.get_finalized_tip().header.slot)
+    }
+
+    fn prune_stores(&mut self) -> Result<(), StorageError> {
+        self.stores.prune_stores(self.get_finalized_time_ms())
+    }
+
+    /// Returns the missing heights that are within the retention period, newest first.
+    fn list_required_ranges(&self) -> Result<Vec<HeightRange>, StorageError> {
+        let max_age_ms = self.stores.retention.max_age_ms.unwrap_or(u64::MAX);
+        let oldest_time_ms = self.get_finalized_time_ms().saturating_sub(max_age_ms);
+        let is_retained = |height| -> Result<bool, StorageError> {
+            let header = self.history.read_header(Height(height))?;
+            Ok(header.is_some_and(|header| self.parameters.get_slot_start_ms(header.slot) >= oldest_time_ms))
+        };
+        let (stored_height, mut ranges) = (*self.tips.stored_height.borrow(), Vec::new());
+        for range in self.archive.list_missing_ranges(stored_height).into_iter().rev() {
+            if is_retained(range.last_height.0)? {
+                let first_height = Height(find_first_match(range.first_height.0..range.last_height.0, is_retained)?);
+                ranges.push(HeightRange { first_height, ..range });
+            }
+        }
+        Ok(ranges)
+    }
+
+    /// Imports from the first source that has a part of one of `ranges`. Returns whether that stored any block. It
+    /// passes the blocks that a source cannot read only if no source has served any.
+    async fn import_next_range(
+        &mut self,
+        sources: &GatewayPool,
+        ranges: &[HeightRange],
+        turns: &mut Turns,
+    ) -> Result<bool, StorageError> {
+        let (mut sources, duration) = (Vec::from_iter(sources.get_gateways()), turns.duration);
+        sources.rotate_left(turns.first_index);
+        turns.first_index = (turns.first_index + 1) % sources.len();
+        let mut attempts = VecDeque::from_iter(itertools::iproduct!(ranges, sources, [false]));
+        while let Some((range, source, is_damaged)) = attempts.pop_front() {
+            let (mut start_height, mut next_height) = (range.first_height, range.first_height);
+            let import = async {
+                if is_damaged {
+                    start_height = skip_damaged_blocks(source, range).await;
+                    next_height = start_height;
+                }
+                self.import_range(source, &mut next_height, range.last_height).await
+            };
+            let result = tokio::time::timeout(duration, import).await.unwrap_or_else(|_| {
+                turns.duration = MAX_TURN_DURATION.min(2 * duration);
+                if next_height > start_height { Ok(()) } else { Err(GatewayError::Timeout(duration).into()) }
+            });
+            match result {
+                Ok(()) | Err(ImportError::Limit(ImportLimit::Size)) => {}
+                Err(ImportError::Storage(error)) => return Err(error),
+                Err(error) => {
+                    tracing::warn!(%source, %error, height = next_height.0, "cannot import receipts");
+                    if !is_damaged && matches!(&error, ImportError::Source(cause) if is_read_failure(cause)) {
+                        attempts.push_back((range, source, true));
+                    }
+                }
+            }
+            if next_height > start_height {
+                turns.duration = MIN_TURN_DURATION;
+                self.stores.sync_stores()?;
+                tracing::info!(%source, last_height = next_height.0 - 1, "imported receipts");
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Imports the blocks that `source` has from `next_height` to `last_height`, and advances `next_height` past them.
+    async fn import_range(
+        &mut self,
+        source: &Gateway,
+        next_height: &mut Height,
+        last_height: Height,
+    ) -> Result<(), ImportError> {
+        let mut incomplete_block: Option<ExportedBlock> = None;
+        if self.archive.find_excess_source().is_some() {
+            return Err(ImportLimit::Size.into());
+        }
+        while *next_height <= last_height {
+            self.stores.choose_store(*next_height)?;
+            let (height, index) =
+                incomplete_block.as_ref().map_or((*next_height, 0), |it| (it.height, it.receipts.len()));
+            let page = fetch_page(source, height, index).await?;
+            if page.first().is_none_or(|part| part.receipts.is_empty() && part.receipt_count > 0) {
+                return Ok(());
+            }
+            for part in page {
+                if part.height > last_height {
+                    return Ok(());
+                }
+                let block = match incomplete_block.take() {
+                    None if part.height >= *next_height && part.receipt_count <= MAX_BLOCK_RECEIPT_COUNT => part,
+                    Some(mut block) if (block.height, block.receipt_count) == (part.height, part.receipt_count) => {
+                        block.receipts.extend(part.receipts);
+                        block
+                    }
+                    _ => return Err(ImportError::InvalidBlock(part.height)),
+                };
+                if block.receipts.len() < block.receipt_count as usize {
+                    incomplete_block = Some(block);
+                } else {
+                    self.store_block(&block)?;
+                    *next_height = block.height.next();
+                }
+            }
+            self.wait_for_pruning().await?;
+        }
+        Ok(())
+    }
+
+    /// Prunes until the logs fit their limit. The executed store deletes its part when it gets the next block.
+    async fn wait_for_pruning(&mut self) -> Result<(), StorageError> {
+        let mut stored_height = self.tips.stored_height.subscribe();
+        self.prune_stores()?;
+        while self.archive.find_excess_source().is_some() {
+            let _ = stored_height.changed().await;
+            self.prune_stores()?;
+        }
+        Ok(())
+    }
+
+    fn store_block(&mut self, ExportedBlock { height, receipts, .. }: &ExportedBlock) -> Result<(), ImportError> {
+        let tree = MerkleTree::new(receipts.iter().map(Receipt::compute_leaf).collect());
+        let header = self.history.read_header(*height)?.ok_or(ImportError::MissingHeader(*height))?;
+        if header.receipts_root != tree.compute_root() {
+            return Err(ImportError::InvalidBlock(*height));
+        }
+        let (number, timestamp_ms) =
+            (self.stores.choose_store(*height)?, self.parameters.get_slot_start_ms(header.slot));
+        self.stores.append_block(number, BlockReceipts { height: *height, timestamp_ms, receipts, tree: &tree })?;
+        metrics::counter!("tilbury_gateway_imported_blocks_total").increment(1);
+        Ok(())
+    }
+}
+
+async fn fetch_page(source: &Gateway, height: Height, index: usize) -> Result<Vec<ExportedBlock>, GatewayError> {
+    let path = format!("{}?from_height={height}&from_index={index}", paths::RECEIPT_EXPORT);
+    source.fetch_binary(&path).await
+}
+
+fn is_read_failure(error: &GatewayError) -> bool {
+    matches!(error, GatewayError::Refused(refusal) if refusal.code == ErrorCode::Internal)
+}
+
+/// Returns the height at which `source` can read again, given that it cannot read the start of `range`.
+async fn skip_damaged_blocks(source: &Gateway, range: &HeightRange) -> Height {
+    let (mut damaged_height, mut end_height, mut step) = (range.first_height.0, range.last_height.0 + 1, 1);
+    // The steps double until a request succeeds, and then bisect.
+    while damaged_height + 1 < end_height {
+        let height = (damaged_height + step).min(damaged_height.midpoint(end_height));
+        match fetch_page(source, Height(height), 0).await {
+            Err(error) if is_read_failure(&error) => (damaged_height, step) = (height, 2 * step),
+            _ => end_height = height,
+        }
+    }
+    Height(end_height)
+}

@@ -1,0 +1,10 @@
+//! The receipts that a gateway stores: its own store, the stores that it imports, and their checks.
+
+pub(crate) mod archive;
+pub(crate) mod fork_check;
+pub(crate) mod imported_stores;
+pub(crate) mod importer;
+pub mod store;
+pub(crate) mod store_identity;
+pub(crate) mod stream_search;
+pub(crate) mod writer;

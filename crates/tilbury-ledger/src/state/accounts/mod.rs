@@ -1,0 +1,134 @@
+//! The accounts and their tree: one copy, updated in place, whose earlier versions stay readable through undo logs.
+//!
+//! A block executes on a [`WorkingSet`]. Committing it stores and hashes the changes, one task per shard, and yields an
+//! [`AccountsVersion`]. The hashes are those of the binary tree of [`tilbury_types::state`].
+
+mod hash_tree;
+mod path;
+mod rows;
+mod shard;
+#[cfg(test)]
+mod tests;
+mod tree_reader;
+mod version;
+mod working_set;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tilbury_types::Hash;
+
+pub(crate) use self::path::PathPrefix;
+use self::path::SHARD_COUNT;
+use self::shard::{Shard, ShardVersion};
+pub(crate) use self::version::AccountsVersion;
+use self::working_set::WorkingShard;
+pub(crate) use self::working_set::{AccountIndex, AddressGroup, WorkingSet};
+use crate::parallel::map_tasks;
+use crate::state::tree::TreeDigest;
+
+/// Returns the room that a shard of `length` accounts adds when it is full: 6 to 19%.
+///
+/// Shards grow at the same rate, so equal margins would make one block copy all of them.
+fn compute_margin(shard_index: usize, length: usize) -> usize {
+    length * (SHARD_COUNT / 2 + shard_index) / (8 * SHARD_COUNT)
+}
+
+/// Drops the first `count` entries of an undo log, and frees the memory that a long-lived version made it take.
+fn drop_oldest<T>(undo_log: &mut VecDeque<T>, count: u64) {
+    undo_log.drain(..count as usize);
+    if undo_log.capacity() > 8 * undo_log.len() + 1024 {
+        undo_log.shrink_to(2 * undo_log.len());
+    }
+}
+
+/// The only writer of a set of shards.
+#[derive(Debug)]
+pub(crate) struct AccountStore {
+    /// The versions from the oldest one that may have a reader to the newest.
+    versions: VecDeque<Arc<AccountsVersion>>,
+}
+
+impl AccountStore {
+    /// Returns a store without accounts that has room for about `account_count`.
+    pub(crate) fn with_capacity(account_count: usize) -> Self {
+        let store: Arc<[Shard]> = (0..SHARD_COUNT).map(|_| Shard::default()).collect();
+        let mean_length = account_count / SHARD_COUNT;
+        for (index, shard) in store.iter().enumerate().filter(|_| mean_length > 0) {
+            shard.set_capacity(mean_length + 3 * mean_length.isqrt() + compute_margin(index, mean_length) / 8);
+        }
+        let subtrees = [TreeDigest { leaf_count: 0, root: Hash::ZERO }; 2 * SHARD_COUNT];
+        let version = AccountsVersion { store, shards: [ShardVersion::default(); SHARD_COUNT], subtrees };
+        Self { versions: [Arc::new(version)].into() }
+    }
+
+    pub(crate) fn get_newest(&self) -> &Arc<AccountsVersion> {
+        self.versions.back().expect("a store has a version")
+    }
+
+    /// Returns an empty write buffer over the newest version. It is valid until the next commit or revert.
+    pub(crate) fn create_working_set(&self) -> WorkingSet {
+        WorkingSet::new(Arc::clone(&self.get_newest().store))
+    }
+
+    /// Stores the modified accounts of `changes`, and returns the newest version.
+    pub(crate) fn commit_changes(&mut self, changes: WorkingSet) -> Arc<AccountsVersion> {
+        while self.versions.len() > 1 && Arc::strong_count(&self.versions[0]) == 1 {
+            self.versions.pop_front();
+        }
+        let (oldest, work_count) = (&self.versions[0], changes.shards.iter().map(|shard| shard.accounts.len()).sum());
+        let shards = Vec::from(changes.shards as Box<[WorkingShard]>).into_iter();
+        let tasks = shards.filter(|shard: &WorkingShard| shard.accounts.iter().any(|working| working.is_modified));
+        let results = map_tasks(tasks, work_count, |shard| {
+            let index = shard.shard_index;
+            (index, oldest.store[index].commit_changes(shard, oldest.shards[index]))
+        });
+        if !results.is_empty() {
+            let mut version = Arc::clone(self.get_newest());
+            Arc::make_mut(&mut version).update_shards(results);
+            self.versions.push_back(version);
+        }
+        Arc::clone(self.get_newest())
+    }
+
+    /// Keeps only the hashes of the shards before that of `prefix`. Their accounts must not be read or changed again.
+    pub(crate) fn drop_shards_before(&mut self, prefix: PathPrefix) {
+        self.get_newest().store[..prefix.get_shard_index()].iter().for_each(Shard::drop_content);
+    }
+
+    /// Undoes the commits after `version`. Their versions must not be read again.
+    pub(crate) fn revert_to(&mut self, version: &Arc<AccountsVersion>) {
+        let newest = Arc::clone(self.get_newest());
+        while self.versions.pop_back_if(|newer| !Arc::ptr_eq(newer, version)).is_some() {}
+        assert!(!self.versions.is_empty(), "the version to restore is not an ancestor of the newest one");
+        restore_shards(&newest, version);
+    }
+
+    /// Returns an independent store whose versions are copies of `older`, if there is one, and then of `version`.
+    pub(crate) fn copy_versions(&self, older: Option<&AccountsVersion>, version: &AccountsVersion) -> Self {
+        let store: Arc<[Shard]> = version.store.iter().cloned().collect();
+        let copy_version = |it: &AccountsVersion| Arc::new(AccountsVersion { store: Arc::clone(&store), ..*it });
+        let copy = Self { versions: older.into_iter().chain([version]).map(copy_version).collect() };
+        restore_shards(self.get_newest(), copy.get_newest());
+        copy
+    }
+
+    pub(crate) fn get_oldest(&self) -> &Arc<AccountsVersion> {
+        &self.versions[0]
+    }
+}
+
+/// Reverts the shards of `version`, which have the content of `newest`.
+fn restore_shards(newest: &AccountsVersion, version: &AccountsVersion) {
+    let indices: Vec<_> = (0..SHARD_COUNT).filter(|index| newest.shards[*index] != version.shards[*index]).collect();
+    let work_count =
+        indices.iter().map(|index| newest.shards[*index].rows.count_changes(version.shards[*index].rows)).sum();
+    map_tasks(indices, work_count, |index| {
+        let root = version.store[index].revert_to(version.shards[index]);
+        assert_eq!(
+            root,
+            version.subtrees[SHARD_COUNT + index].root,
+            "reverting shard {index} has not restored its hash"
+        );
+    });
+}

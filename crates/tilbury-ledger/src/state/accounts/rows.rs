@@ -1,0 +1,159 @@
+//! The accounts of one shard, updated in place. An undo log lets a reader see an earlier version.
+
+use std::collections::VecDeque;
+
+use tilbury_types::Address;
+
+use super::drop_oldest;
+use super::path::{PathPrefix, compute_path_prefixes};
+use crate::account::{Account, Record};
+use crate::state::index_table::IndexTable;
+
+/// An account in one cache line. It keeps its index until the block that created it is reverted.
+#[derive(Clone, Debug)]
+#[repr(align(64))]
+struct Row {
+    account: Account,
+    /// The position of the entry that holds the previous record, or zero.
+    undo_position: u64,
+}
+
+#[derive(Clone, Debug)]
+struct UndoEntry {
+    row_index: u32,
+    record: Record,
+    undo_position: u64,
+}
+
+/// The content of [`Rows`] at one time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct RowsVersion {
+    pub(super) row_count: u32,
+    /// The position of the newest undo entry. Positions start at 1.
+    undo_position: u64,
+}
+
+impl RowsVersion {
+    /// Returns the number of rows that were added or replaced after `older`.
+    pub(super) fn count_changes(self, older: Self) -> usize {
+        (self.row_count - older.row_count) as usize + (self.undo_position - older.undo_position) as usize
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Rows {
+    rows: Vec<Row>,
+    row_indices: IndexTable,
+    /// The number of indices that `row_indices` can hold.
+    capacity: usize,
+    undo_log: VecDeque<UndoEntry>,
+    /// Number of entries that were dropped from the front of `undo_log`.
+    dropped_count: u64,
+}
+
+impl Rows {
+    pub(super) fn get_version(&self) -> RowsVersion {
+        RowsVersion {
+            row_count: self.rows.len() as u32,
+            undo_position: self.dropped_count + self.undo_log.len() as u64,
+        }
+    }
+
+    /// Reads the first memory that finding `prefix` needs, for [`crate::parallel::warm_cache`].
+    #[inline]
+    pub(super) fn load_slot(&self, prefix: PathPrefix) -> u64 {
+        self.row_indices.load_slot(prefix.compute_table_hash())
+    }
+
+    /// Returns the row that most likely has `prefix`, without reading it.
+    #[inline]
+    pub(super) fn guess_row(&self, prefix: PathPrefix) -> Option<u32> {
+        self.row_indices.find_index(prefix.compute_table_hash(), |_| true)
+    }
+
+    /// Reads the row `row_index` if there is one, for [`crate::parallel::warm_cache`].
+    #[inline]
+    pub(super) fn load_row(&self, row_index: u32) -> u64 {
+        self.rows.get(row_index as usize).map_or(0, |row| row.undo_position)
+    }
+
+    #[inline]
+    pub(super) fn find_row(&self, address: &Address, prefix: PathPrefix) -> Option<u32> {
+        self.row_indices.find_index(prefix.compute_table_hash(), |index| self.get_newest(index).address == *address)
+    }
+
+    #[inline]
+    pub(super) fn get_newest(&self, row_index: u32) -> &Account {
+        &self.rows[row_index as usize].account
+    }
+
+    /// Returns the account of `row_index` as it was in `version`, which has that row and whose undo entries are retained.
+    pub(super) fn read_account(&self, row_index: u32, version: RowsVersion) -> Account {
+        let row = &self.rows[row_index as usize];
+        let (mut record, mut position) = (&row.account.record, row.undo_position);
+        while position > version.undo_position {
+            let entry = &self.undo_log[(position - 1 - self.dropped_count) as usize];
+            (record, position) = (&entry.record, entry.undo_position);
+        }
+        Account { address: row.account.address, record: record.clone() }
+    }
+
+    pub(super) fn get_capacity(&self) -> usize {
+        self.capacity
+    }
+
+    /// Makes room for `capacity` rows in all.
+    pub(super) fn set_capacity(&mut self, capacity: usize) {
+        self.rows.reserve_exact(capacity - self.rows.len());
+        let prefixes = compute_path_prefixes(self.rows.iter().map(|row| row.account.address));
+        let hashes = prefixes.into_iter().map(PathPrefix::compute_table_hash);
+        (self.row_indices, self.capacity) = (IndexTable::new(capacity, hashes), capacity);
+    }
+
+    /// Appends `account`, for which room is reserved, and returns its row index.
+    pub(super) fn push_row(&mut self, account: Account, prefix: PathPrefix) -> u32 {
+        let row_index = self.rows.len() as u32;
+        assert!(self.rows.len() < self.capacity, "row {row_index} is not reserved");
+        self.row_indices.push_index(row_index, prefix.compute_table_hash());
+        self.rows.push(Row { account, undo_position: 0 });
+        row_index
+    }
+
+    #[inline]
+    pub(super) fn replace_record(&mut self, row_index: u32, record: Record) {
+        let position = self.get_version().undo_position + 1;
+        let row = &mut self.rows[row_index as usize];
+        self.undo_log.push_back(UndoEntry {
+            row_index,
+            record: std::mem::replace(&mut row.account.record, record),
+            undo_position: std::mem::replace(&mut row.undo_position, position),
+        });
+    }
+
+    /// Restores `version`, and returns the remaining rows that changed.
+    pub(super) fn revert_to(&mut self, version: RowsVersion) -> Vec<u32> {
+        let mut changed_rows = Vec::new();
+        for entry in self.undo_log.drain((version.undo_position - self.dropped_count) as usize..).rev() {
+            let row = &mut self.rows[entry.row_index as usize];
+            (row.account.record, row.undo_position) = (entry.record, entry.undo_position);
+            changed_rows.extend(Some(entry.row_index).filter(|index| *index < version.row_count));
+        }
+        let prefixes =
+            compute_path_prefixes(self.rows.drain(version.row_count as usize..).map(|row| row.account.address));
+        for (offset, prefix) in prefixes.into_iter().enumerate().rev() {
+            self.row_indices.pop_index(version.row_count + offset as u32, prefix.compute_table_hash());
+        }
+        changed_rows
+    }
+
+    /// Drops the undo entries that only versions before `oldest` need.
+    pub(super) fn release_before(&mut self, oldest: RowsVersion) {
+        drop_oldest(&mut self.undo_log, oldest.undo_position - self.dropped_count);
+        self.dropped_count = oldest.undo_position;
+    }
+
+    #[cfg(test)]
+    pub(super) fn count_undo_entries(&self) -> usize {
+        self.undo_log.len()
+    }
+}

@@ -1,0 +1,156 @@
+//! Snapshots: the whole state that a final header commits to.
+//!
+//! The stream starts with the system summary, which the header authenticates and which holds the length of every
+//! later list. Each chunk of a tree is followed by its proof, so a reader holds at most one chunk of forged data.
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::merkle::{MerkleFrontier, hash_history_leaf};
+use tilbury_types::state::hash_state_root;
+use tilbury_types::{Genesis, Hash, Header, PROTOCOL_VERSION_1};
+
+use crate::account::Account;
+use crate::chain::Chain;
+use crate::governance::Governance;
+use crate::staking::Staking;
+use crate::state::accounts::AccountStore;
+use crate::state::finalized::ProvableState;
+use crate::state::replay::{IdPrefix, ReplayWindow};
+use crate::state::snapshot_sections::{
+    AccountSink, MAX_SNAPSHOT_FORMAT_VERSION, SnapshotError, check_section, read_leaves, read_tree, read_value,
+    write_leaves, write_tree,
+};
+use crate::state::tree::TreeDigest;
+use crate::state::{State, StateCache, SystemSummary, Version2Summary};
+
+const BUFFER_SIZE: usize = 1 << 16;
+
+/// The state that a final header commits to. It shares its data with the ledger, which retains undo logs
+/// until it is dropped.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    provable: Arc<ProvableState>,
+}
+
+impl Snapshot {
+    pub(crate) fn new(provable: Arc<ProvableState>) -> Self {
+        Self { provable }
+    }
+
+    /// Returns the final header whose `state_root` commits to this state.
+    pub fn get_header(&self) -> &Header {
+        &self.provable.header
+    }
+
+    /// Returns the unverified header at the start of the snapshot in `reader`.
+    ///
+    /// # Errors
+    /// Returns [`SnapshotError`] if the stream is unreadable or has another format version.
+    pub fn read_header(mut reader: impl Read) -> Result<Header, SnapshotError> {
+        Ok(read_version_and_header(&mut reader)?.1)
+    }
+
+    /// Makes the checks of [`crate::Ledger::from_snapshot`] without holding the accounts in memory.
+    ///
+    /// # Errors
+    /// Returns [`SnapshotError`] if the stream is not exactly the snapshot that `trusted` commits to.
+    pub fn verify_stream(genesis: &Genesis, reader: impl Read, trusted: &Header) -> Result<(), SnapshotError> {
+        read_snapshot(genesis, reader, trusted, false).map(drop)
+    }
+
+    /// Writes the snapshot to `writer`, which need not be buffered. All nodes write the same bytes for one header.
+    ///
+    /// # Errors
+    /// Returns the first error of `writer`.
+    pub fn write_to(&self, writer: impl Write) -> io::Result<()> {
+        let ProvableState { header, state } = &*self.provable;
+        let writer = &mut BufWriter::with_capacity(BUFFER_SIZE, writer);
+        let fee_caps = Some(&state.governance.fee_caps).filter(|caps| !caps.is_empty());
+        let format_version = 1 + u16::from(state.lag_state.is_some()) + u16::from(fee_caps.is_some());
+        (format_version, header, &state.header, &state.history).serialize(writer)?;
+        (state.accounts.get_digest().root, state.build_summary()).serialize(writer)?;
+        state.build_version_2_summary().map_or(Ok(()), |summary| summary.serialize(writer))?;
+        fee_caps.map_or(Ok(()), |caps| caps.serialize(writer))?;
+        state.staking.write_snapshot(writer)?;
+        write_tree(&state.governance.controls, writer)?;
+        let (accounts, account_count) = (state.accounts.iterate_accounts(), state.accounts.get_digest().leaf_count);
+        write_leaves(
+            accounts,
+            account_count,
+            |account: &Account| state.accounts.prove_account(&account.address).1,
+            writer,
+        )?;
+        state.replay.iterate_prefixes().try_for_each(|prefixes| writer.write_all(prefixes.as_flattened()))?;
+        writer.flush()
+    }
+}
+
+fn read_version_and_header(reader: &mut impl Read) -> Result<(u16, Header), SnapshotError> {
+    match u16::deserialize_reader(reader)? {
+        version @ 1..=MAX_SNAPSHOT_FORMAT_VERSION => Ok((version, Header::deserialize_reader(reader)?)),
+        version => Err(SnapshotError::FormatVersion(version)),
+    }
+}
+
+/// Reads and verifies the state that `trusted` commits to. Without `keeps_accounts`, the result is unusable.
+pub(crate) fn read_snapshot(
+    genesis: &Genesis,
+    reader: impl Read,
+    trusted: &Header,
+    keeps_accounts: bool,
+) -> Result<(State, AccountStore), SnapshotError> {
+    let reader = &mut BufReader::with_capacity(BUFFER_SIZE, reader);
+    let (format_version, snapshot_header) = read_version_and_header(reader)?;
+    if snapshot_header != *trusted {
+        return Err(SnapshotError::OtherBlock(snapshot_header.height));
+    }
+    let (header, history): (Header, MerkleFrontier) = read_value(reader)?;
+    let id = header.compute_id();
+    check_section("parent header", id.hash == trusted.parent_hash)?;
+    check_section("history", history.is_well_formed() && history.get_leaf_count() == id.height.0)?;
+    let mut child_history = history.clone();
+    child_history.append(hash_history_leaf(&id.hash));
+    check_section("history", child_history.compute_root() == trusted.history_root)?;
+
+    let chain = Chain::from_genesis(genesis);
+    let (accounts_root, summary): (Hash, SystemSummary) = read_value(reader)?;
+    let mut extension: Option<Version2Summary> = (format_version >= 2).then(|| read_value(reader)).transpose()?;
+    if let Some(extension) = extension.as_mut().filter(|_| format_version >= 3) {
+        extension.fee_caps = read_value(reader)?;
+        check_section("summary", !extension.fee_caps.is_empty())?;
+    }
+    let system_hash = summary.compute_system_hash(extension.as_ref());
+    let lag_state = extension.as_ref().map(|extension| extension.lag_state);
+    check_section("summary", hash_state_root(&accounts_root, &system_hash) == trusted.state_root)?;
+    check_section("chain ID", summary.chain_id == chain.id)?;
+    let staking = Staking::read_snapshot(Arc::clone(&chain), summary.staking, lag_state.is_some(), reader)?;
+    let governance = match extension {
+        Some(Version2Summary { controls, signalling_keys, governance, fee_caps, .. }) => Governance {
+            state: governance,
+            controls: read_tree("account controls", controls, reader)?,
+            signalling_keys,
+            fee_caps,
+        },
+        None => Governance::from_genesis(genesis, PROTOCOL_VERSION_1),
+    };
+    let store = AccountStore::with_capacity(if keeps_accounts { summary.account_count as usize } else { 0 });
+    let mut sink = AccountSink { store, keeps_accounts };
+    read_leaves("accounts", TreeDigest { leaf_count: summary.account_count, root: accounts_root }, &mut sink, reader)?;
+    let store = sink.store;
+
+    let mut replay = ReplayWindow::default();
+    for bucket in &summary.replay_buckets {
+        let mut prefixes = vec![IdPrefix::default(); bucket.id_count as usize];
+        reader.read_exact(prefixes.as_flattened_mut())?;
+        check_section("replay window", replay.load_bucket(bucket, &prefixes))?;
+    }
+    if reader.read(&mut [0])? != 0 {
+        return Err(SnapshotError::TrailingBytes);
+    }
+    let (accounts, fee_pools, cache) = (Arc::clone(store.get_newest()), summary.fee_pools, StateCache::default());
+    let state =
+        State { chain, id, header, history, accounts, fee_pools, staking, governance, replay, lag_state, cache };
+    Ok((state, store))
+}

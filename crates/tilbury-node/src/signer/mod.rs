@@ -1,0 +1,208 @@
+//! The signer file of a data directory.
+
+pub(crate) mod copies;
+pub(crate) mod key_check;
+pub(crate) mod recovery;
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tilbury_consensus::{Fence, SignerState, Version1SignerState};
+use tilbury_storage::{BlockLog, SignerContent, SignerFile, SignerIdentity, StorageError};
+use tilbury_types::{BlsPublicKey, BlsSecretKey, ChainId, ChainParameters, Height, decode, encode};
+
+use crate::clock::get_max_height;
+use crate::state_record::UnfinalizedChain;
+use crate::sync::read_trusted_height;
+use crate::{NodeConfig, NodeError, read_genesis_file};
+
+/// An export of format 1 holds a [`Version1SignerState`]. Formats 1 and 2 have no `state_record`.
+const EXPORT_FORMAT_VERSION: u16 = 3;
+
+/// The JSON document in which watermarks move between machines.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignerExport<State = SignerState> {
+    format_version: u16,
+    chain_id: ChainId,
+    vote_key: BlsPublicKey,
+    state: State,
+    /// An encoded [`UnfinalizedChain`].
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    state_record: Vec<u8>,
+}
+
+impl SignerExport {
+    fn new(config: &NodeConfig, state: SignerState) -> Result<Self, NodeError> {
+        let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
+        Ok(Self { format_version: EXPORT_FORMAT_VERSION, chain_id, vote_key, state, state_record: Vec::new() })
+    }
+}
+
+/// Returns the path of the signer file. Backups must exclude its directory.
+pub fn get_signer_path(config: &NodeConfig) -> PathBuf {
+    get_signer_directory(config).join("state")
+}
+
+pub(crate) fn get_signer_directory(config: &NodeConfig) -> PathBuf {
+    config.data_directory.join("signer")
+}
+
+/// Creates the signer file of a vote key that has never signed.
+///
+/// # Errors
+/// Returns [`NodeError::Storage`] if the file exists or cannot be written.
+pub fn init_signer(config: &NodeConfig) -> Result<(), NodeError> {
+    SignerFile::create_new(&get_signer_path(config), read_identity(config)?, &encode(&SignerState::default()))?;
+    Ok(())
+}
+
+/// Creates the file `path` with the watermarks, the state record and the unfinalized blocks of a stopped node, and
+/// fences that node. The result has only the watermarks.
+///
+/// # Errors
+/// Returns [`NodeError`] if the node is running, its signer file is unusable, or `path` exists.
+pub fn export_signer(config: &NodeConfig, path: &Path) -> Result<SignerExport, NodeError> {
+    let (mut file, state) = open_signer(config)?;
+    let state = state.ok_or_else(|| NodeError::SignerRecovery("the signer file is missing or corrupt".into()))?;
+    let export = SignerExport::new(config, state)?;
+    let state_record = read_unfinalized_chain(config, export.chain_id)?.encode(&export.chain_id);
+    let text = serde_json::to_vec_pretty(&SignerExport { state_record, ..export.clone() });
+    let text = text.map_err(|error| NodeError::from_file(path, error))?;
+    // The fence is durable first, so that no crash leaves two usable copies of the watermarks. A failed export ends it.
+    file.write(&encode(&SignerState { fence: Some(Fence::AwaitingNonce), ..state }))?;
+    if let Err(error) = tilbury_files::create_file(path, &text, tilbury_files::DEFAULT_MODE) {
+        if error.kind() == std::io::ErrorKind::AlreadyExists || !path.exists() {
+            file.write(&encode(&state))?;
+        }
+        return Err(NodeError::from_file(path, error));
+    }
+    Ok(export)
+}
+
+/// An unreadable block log must not prevent the move away from a failing disk.
+fn read_unfinalized_chain(config: &NodeConfig, chain_id: ChainId) -> Result<UnfinalizedChain, NodeError> {
+    let (mut chain, _) = UnfinalizedChain::read_signer_directory(config, chain_id)?;
+    let directory = config.data_directory.join("blocks");
+    match directory.is_dir().then(|| BlockLog::open(&directory, chain_id, config.storage.segment_bytes)) {
+        Some(Ok((_, recovered))) => chain.add_log(recovered)?,
+        Some(Err(error @ StorageError::Locked(_))) => return Err(error.into()),
+        Some(Err(error)) => tracing::warn!(%error, "the export has no blocks, so another node must hold them"),
+        None => {}
+    }
+    Ok(chain)
+}
+
+/// Returns the content of the export file `path`, which may have an earlier format.
+fn read_export(config: &NodeConfig, path: &Path) -> Result<(SignerState, Option<UnfinalizedChain>), NodeError> {
+    let SignerIdentity { chain_id, vote_key } = read_identity(config)?;
+    let read_state = || -> Result<_, Box<dyn std::error::Error>> {
+        let export: SignerExport<serde_json::Value> = serde_json::from_slice(&std::fs::read(path)?)?;
+        if (export.chain_id, export.vote_key) != (chain_id, vote_key) {
+            return Err(format!("the export must have chain_id {chain_id} and vote_key {vote_key}").into());
+        }
+        let state = match export.format_version {
+            1 => upgrade_state(config, serde_json::from_value(export.state)?)?,
+            2..=EXPORT_FORMAT_VERSION => serde_json::from_value(export.state)?,
+            version => return Err(format!("format_version {version} is above {EXPORT_FORMAT_VERSION}").into()),
+        };
+        let state_record = Some(export.state_record).filter(|bytes| !bytes.is_empty());
+        Ok((state, state_record.map(|bytes| UnfinalizedChain::decode(&chain_id, &bytes)).transpose()?))
+    };
+    read_state().map_err(|error| NodeError::from_file(path, error))
+}
+
+/// Merges the export file `path` into the signer file of a stopped node, and returns the result. A corrupt signer file
+/// becomes a fenced one.
+///
+/// # Errors
+/// Returns [`NodeError`] if the node is running, or the export is for another format version, chain or key.
+pub fn import_signer(config: &NodeConfig, path: &Path) -> Result<SignerState, NodeError> {
+    let (imported_state, imported_chain) = read_export(config, path)?;
+    let (mut file, state) = open_signer(config)?;
+    if let Some(chain) = imported_chain {
+        chain.write_import(config, read_identity(config)?.chain_id)?;
+    }
+    // The watermarks of a corrupt file are unknown, and can be above those of `export`.
+    let fence = get_signer_path(config).exists().then_some(Fence::AwaitingNonce);
+    let state = state.unwrap_or(SignerState { fence, ..SignerState::default() }).merge(imported_state);
+    file.write(&encode(&state))?;
+    Ok(state)
+}
+
+pub(crate) fn read_vote_key(config: &NodeConfig) -> Result<BlsSecretKey, NodeError> {
+    let missing_key = || NodeError::SignerRecovery("the configuration has no vote_key_file".into());
+    Ok(tilbury_keys::read_vote_key(config.vote_key_file.as_ref().ok_or_else(missing_key)?)?)
+}
+
+/// Reads every file in the directory `retired-vote-keys` beside the vote key, if there is one.
+pub(crate) fn read_retired_vote_keys(config: &NodeConfig) -> Result<Vec<BlsSecretKey>, NodeError> {
+    let directory = config.vote_key_file.as_ref().map(|path| path.with_file_name("retired-vote-keys"));
+    let Some(directory) = directory.filter(|directory| directory.exists()) else { return Ok(Vec::new()) };
+    let to_error = |error| NodeError::from_file(&directory, error);
+    let read_key = |entry: std::io::Result<std::fs::DirEntry>| {
+        let key = tilbury_keys::read_vote_key(&entry.map_err(to_error)?.path())?;
+        tracing::info!(vote_key = %key.get_public_key(), "signing checkpoints with a retired vote key");
+        Ok(key)
+    };
+    std::fs::read_dir(&directory).map_err(to_error)?.map(read_key).collect()
+}
+
+fn read_identity(config: &NodeConfig) -> Result<SignerIdentity, NodeError> {
+    let chain_id = read_genesis_file(&config.genesis_file)?.compute_chain_id();
+    Ok(SignerIdentity { chain_id, vote_key: read_vote_key(config)?.get_public_key() })
+}
+
+fn upgrade_state(config: &NodeConfig, state: Version1SignerState) -> Result<SignerState, Box<dyn std::error::Error>> {
+    let genesis = read_genesis_file(&config.genesis_file)?;
+    Ok(state.upgrade_at_height(&genesis.parameters, read_trusted_height(config, &genesis)?)?)
+}
+
+/// Upgrades the state of a version 1 file, which names no chain. No height of this chain exceeds `max_height`.
+fn migrate_state(config: &NodeConfig, bytes: &[u8], max_height: Height) -> Result<Vec<u8>, String> {
+    let old_state = decode(bytes).map_err(|error| error.to_string())?;
+    let state = upgrade_state(config, old_state).map_err(|error| error.to_string())?;
+    match state.version_1_watermark.map(|watermark| watermark.target_height) {
+        Some(height) if height > max_height => Err(format!(
+            "this chain cannot have reached its target_height {height}, so the file belongs to another chain or the \
+             clock is wrong"
+        )),
+        _ => Ok(encode(&state)),
+    }
+}
+
+pub(crate) fn lock_signer(config: &NodeConfig) -> Result<SignerFile, NodeError> {
+    Ok(SignerFile::open(&get_signer_path(config), read_identity(config)?)?)
+}
+
+/// Fails if [`load_signer`] would refuse `file`, which it does not change.
+pub(crate) fn check_signer(
+    config: &NodeConfig,
+    parameters: &ChainParameters,
+    file: &SignerFile,
+) -> Result<(), NodeError> {
+    file.read_content(&|bytes| migrate_state(config, bytes, get_max_height(parameters)))?;
+    Ok(())
+}
+
+/// Locks and reads the signer file.
+pub(crate) fn open_signer(config: &NodeConfig) -> Result<(SignerFile, Option<SignerState>), NodeError> {
+    load_signer(config, lock_signer(config)?)
+}
+
+/// Reads `file`, and converts one of an earlier release. The state is `None` if the file is missing or corrupt.
+pub(crate) fn load_signer(
+    config: &NodeConfig,
+    mut file: SignerFile,
+) -> Result<(SignerFile, Option<SignerState>), NodeError> {
+    let (path, parameters) = (get_signer_path(config), read_genesis_file(&config.genesis_file)?.parameters);
+    let state = match file.load(&|bytes| migrate_state(config, bytes, get_max_height(&parameters)))? {
+        SignerContent::Valid(bytes) => decode(&bytes).map_err(|error| error.to_string()),
+        SignerContent::Corrupt(reason) => Err(reason),
+        SignerContent::Missing => Err("the file does not exist".to_string()),
+    };
+    if let Err(reason) = &state {
+        tracing::warn!(path = %path.display(), reason, "the signer file is unusable, so the validator is fenced");
+    }
+    Ok((file, state.ok()))
+}

@@ -1,0 +1,6 @@
+//! The start of a node: it restores and repairs its stored chain, and then starts its threads.
+
+pub(crate) mod archive_repair;
+pub(crate) mod loading_server;
+pub(crate) mod restore;
+pub(crate) mod start;

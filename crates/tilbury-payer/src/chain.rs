@@ -1,0 +1,74 @@
+//! What the payer needs from the chain. Everything that an implementation returns is proven.
+
+use tilbury_types::{AccountRecord, Address, GovernanceState, Height, Receipt, Transaction, TransactionId};
+
+use tilbury_client::ClientError;
+
+/// One of the sender's receipts, with its final block.
+#[derive(Clone, Debug)]
+pub(super) struct FinalReceipt {
+    pub(super) receipt: Receipt,
+    pub(super) height: Height,
+    pub(super) timestamp_ms: u64,
+}
+
+/// The sender's account before a final block.
+#[derive(Clone, Debug)]
+pub(super) struct Audit {
+    pub(super) record: AccountRecord,
+    pub(super) height: Height,
+    pub(super) timestamp_ms: u64,
+}
+
+/// The answer to a request for consecutive receipts.
+pub(super) enum ReceiptPage {
+    /// The first of them, or none if the first is not final.
+    Receipts(Vec<FinalReceipt>),
+    /// No gateway has a receipt below this sequence number.
+    Pruned { first_retained_sequence: u64 },
+}
+
+/// What a settlement has proven since its previous update.
+#[derive(Default)]
+pub(super) struct Update {
+    pub(super) receipts: Vec<FinalReceipt>,
+    /// An audit that counts no receipt after those of this update and the earlier ones.
+    pub(super) audit: Option<Audit>,
+    pub(super) warnings: Vec<String>,
+}
+
+/// The chain as one sender sees it: through gateways, or in the model-based test.
+pub(super) trait Chain {
+    /// Returns the Unix time of the local clock.
+    fn get_time_ms(&self) -> u64;
+
+    /// Announces a likely call of [`Self::fetch_receipts`] from `first_sequence` on without a limit, so that it need not
+    /// add a round trip to that of the audit.
+    fn prefetch_receipts(&mut self, _first_sequence: u64) {}
+
+    /// Returns the sender's account. With `is_settled`, it includes the effects of every block that is final now.
+    async fn fetch_audit(&mut self, is_settled: bool) -> Result<Audit, ClientError>;
+
+    /// Returns the published fees, or `None` on a chain of protocol version 1, whose fees are those of genesis.
+    async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError>;
+
+    /// Returns the number of `addresses` that have no account.
+    async fn count_new_accounts(&mut self, addresses: &[Address]) -> Result<usize, ClientError>;
+
+    /// Returns the sender's receipts from `first_sequence` on, up to `last_sequence` at most.
+    async fn fetch_receipts(
+        &mut self,
+        first_sequence: u64,
+        last_sequence: Option<u64>,
+    ) -> Result<ReceiptPage, ClientError>;
+
+    /// Returns the receipt of any sender's transaction `id`.
+    async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<Receipt, ClientError>;
+
+    /// Sends `transactions` until each has a receipt or has expired, and follows the sender's receipts from
+    /// `first_sequence` on. It replaces the previous settlement.
+    fn start_settlement(&mut self, first_sequence: u64, transactions: Vec<(TransactionId, Transaction)>);
+
+    /// Returns the settlement's next update, or `None` after the timeout without a receipt of its transactions.
+    async fn receive_update(&mut self) -> Result<Option<Update>, ClientError>;
+}

@@ -1,0 +1,129 @@
+//! The chain as a pool of untrusted gateways proves it.
+
+use futures_util::future::join_all;
+use tilbury_api::ReceiptStream;
+use tilbury_light::LightClient;
+use tilbury_types::{Address, GovernanceState, Height, PROTOCOL_VERSION_2, Receipt, Transaction, TransactionId};
+use tokio::task::JoinHandle;
+
+use super::chain::{Audit, Chain, ReceiptPage, Update};
+use super::config::PayerConfig;
+use super::settlement::{Settlement, iterate_receipts, to_audit};
+use tilbury_client::internal::format_receipts_path;
+use tilbury_client::{ClientError, GatewayPool, QueryClient, ReceiptsResult, get_unix_time_ms, limit_response_time};
+
+pub(super) struct GatewayChain {
+    pool: GatewayPool,
+    sender: Address,
+    config: PayerConfig,
+    client: QueryClient,
+    /// While it exists, it has the newest trusted state.
+    settlement: Option<Settlement>,
+    /// A sequence number, and the request that yields whether a gateway claims to have no final receipt from it on.
+    prefetch: Option<(u64, JoinHandle<bool>)>,
+}
+
+impl GatewayChain {
+    pub(super) fn new(pool: GatewayPool, light_client: LightClient, sender: Address, config: PayerConfig) -> Self {
+        let client = QueryClient::new(pool.clone(), light_client, config.query);
+        Self { pool, sender, config, client, settlement: None, prefetch: None }
+    }
+
+    pub(super) fn get_light_client(&self) -> &LightClient {
+        self.settlement.as_ref().map_or_else(|| self.client.get_light_client(), Settlement::get_light_client)
+    }
+
+    /// Stops sending transactions, and returns the client with the newest trusted state.
+    pub(super) fn end_settlement(&mut self) -> &mut QueryClient {
+        if let Some(settlement) = self.settlement.take() {
+            self.client = QueryClient::new(self.pool.clone(), settlement.get_light_client().clone(), self.config.query);
+        }
+        &mut self.client
+    }
+}
+
+impl Chain for GatewayChain {
+    fn get_time_ms(&self) -> u64 {
+        get_unix_time_ms()
+    }
+
+    fn prefetch_receipts(&mut self, first_sequence: u64) {
+        let gateway = self.pool.get_gateway(0).clone();
+        let path =
+            format_receipts_path(ReceiptStream::Outgoing { address: self.sender }, first_sequence, None, Height(0));
+        let timeout = self.config.query.response_timeout;
+        let request = async move {
+            let page = limit_response_time(timeout, gateway.fetch_binary::<tilbury_api::ReceiptPage>(&path)).await;
+            page.is_ok_and(|page| page.proofs.is_empty())
+        };
+        self.prefetch = Some((first_sequence, tokio::spawn(request)));
+    }
+
+    async fn fetch_audit(&mut self, is_settled: bool) -> Result<Audit, ClientError> {
+        let (sender, client) = (self.sender, self.end_settlement());
+        let (account, _) = match is_settled {
+            true => client.fetch_settled_account(&sender).await?,
+            false => client.fetch_account(&sender).await?,
+        };
+        Ok(to_audit(&account))
+    }
+
+    async fn fetch_governance(&mut self) -> Result<Option<GovernanceState>, ClientError> {
+        let client = self.end_settlement();
+        if client.get_light_client().get_finalized().get_header().protocol_version < PROTOCOL_VERSION_2 {
+            return Ok(None);
+        }
+        Ok(Some(client.fetch_governance(false).await?.0.get_state().clone()))
+    }
+
+    async fn count_new_accounts(&mut self, addresses: &[Address]) -> Result<usize, ClientError> {
+        let client = self.end_settlement();
+        let requests = addresses.iter().map(|address| {
+            let mut client = client.clone_without_store();
+            async move { (client.fetch_account(address).await, client) }
+        });
+        let mut new_count = 0;
+        for (result, request_client) in join_all(requests.collect::<Vec<_>>()).await {
+            client.adopt_light_client(request_client.get_light_client())?;
+            new_count += usize::from(result?.0.get_record().is_none());
+        }
+        Ok(new_count)
+    }
+
+    async fn fetch_receipts(
+        &mut self,
+        first_sequence: u64,
+        last_sequence: Option<u64>,
+    ) -> Result<ReceiptPage, ClientError> {
+        let stream = ReceiptStream::Outgoing { address: self.sender };
+        if last_sequence.is_none() {
+            // The claim counts only if the audit has not shown its gateway to be stale.
+            if let Some((_, request)) = self.prefetch.take().filter(|(sequence, _)| *sequence == first_sequence)
+                && self.pool.find_available_index(0) == Some(0)
+                && request.await.unwrap_or(false)
+            {
+                return Ok(ReceiptPage::Receipts(Vec::new()));
+            }
+            let blocks = self.end_settlement().fetch_latest_receipts(stream, first_sequence).await?;
+            return Ok(ReceiptPage::Receipts(blocks.iter().flat_map(iterate_receipts).collect()));
+        }
+        Ok(match self.end_settlement().fetch_receipts(stream, first_sequence, last_sequence).await? {
+            ReceiptsResult::Page(blocks) => ReceiptPage::Receipts(blocks.iter().flat_map(iterate_receipts).collect()),
+            ReceiptsResult::Pruned { first_retained_sequence } => ReceiptPage::Pruned { first_retained_sequence },
+        })
+    }
+
+    async fn fetch_receipt(&mut self, id: &TransactionId) -> Result<Receipt, ClientError> {
+        Ok(self.end_settlement().fetch_receipt(id).await?.0.get_receipts()[0].clone())
+    }
+
+    fn start_settlement(&mut self, first_sequence: u64, transactions: Vec<(TransactionId, Transaction)>) {
+        let light_client = self.end_settlement().get_light_client().clone();
+        self.settlement =
+            Some(Settlement::start(&self.pool, light_client, self.sender, first_sequence, transactions, &self.config));
+    }
+
+    async fn receive_update(&mut self) -> Result<Option<Update>, ClientError> {
+        self.settlement.as_mut().expect("start_settlement precedes receive_update").receive_update().await
+    }
+}

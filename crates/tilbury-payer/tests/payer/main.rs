@@ -1,0 +1,4 @@
+//! Tests of the payer against mock gateways, honest and lying, on loopback ports.
+
+mod journal_format;
+mod payer;

@@ -1,0 +1,434 @@
+//! A gateway that serves a [`MockChain`] with one chosen fault.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::{Path, Query, State};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures_util::SinkExt;
+use parking_lot::Mutex;
+use tilbury_api::{
+    ApiError, CatchUpQuery, ErrorCode, FinalityMode, FinalityQuery, ReceiptStream, Refusal, ServerMessage, Status,
+    StreamRange, SubscriptionQuery, paths,
+};
+use tilbury_client::GatewayPool;
+use tilbury_light::LightClient;
+use tilbury_types::fixtures::derive_authority_key;
+use tilbury_types::{
+    Address, Genesis, Hash, HeaderProof, Height, PaymentProof, Proof, ReceiptDetail, Term, Transaction, decode, encode,
+};
+use tokio::runtime::Runtime;
+
+use crate::mock_chain::{ChainState, MockChain, PAGE_STEP_COUNT, get_address};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    None,
+    /// Accepts a subscription and sends nothing.
+    Silent,
+    /// Holds messages and the answers to submissions until the fault changes.
+    Paused,
+    /// Refuses each request for a finality or ancestry proof.
+    RefusedFinalityProofs,
+    /// Answers no request for a finality proof.
+    UnansweredFinalityProofs,
+    /// Refuses a catch-up from the genesis block, so that only its checkpoint file starts a client.
+    PrunedFirstTerm,
+    /// Appends a block after each request for an account proof.
+    BlockAfterEachAccountProof,
+    /// Reports a delivery delay of a second.
+    DelayedDelivery,
+    /// Sends the first receipt of a subscription's backlog, and nothing after it.
+    FirstReceiptOnly,
+    /// Sends heartbeats without a pause, and nothing else.
+    EndlessHeartbeats,
+    /// Sends bytes that are not a message.
+    MalformedMessages,
+    /// Starts a stream at the second requested receipt.
+    SkippedReceipt,
+    /// Starts a stream one receipt before the requested one.
+    RepeatedReceipt,
+    /// Sends no receipts, and answers audits.
+    WithheldReceipts,
+    /// Refuses pages that start below this sequence number, as pruned.
+    PrunedBelow(u64),
+    /// Raises the amount in each receipt.
+    ForgedAmount,
+    /// Sends the receipts, or the account, of account 2.
+    ForeignAccount,
+    /// Proves receipts with commit certificates, whatever the subscriber accepts.
+    UnrequestedCommit,
+    /// Swaps two steps of the second page.
+    ReorderedSteps,
+    /// Omits a step of the second page.
+    DroppedStep,
+    /// Repeats the first page for ever.
+    ReplayedPage,
+    /// Omits the last byte of the second page.
+    TruncatedPage,
+    /// Sends a second page without steps or a head, however often it is requested.
+    EmptyPages,
+    /// Sends a second page whose body never ends.
+    EndlessPage,
+    /// Accepts transactions and passes them to nobody.
+    DiscardedTransactions,
+    /// Refuses each transaction with this code.
+    RefusedTransactions(ErrorCode),
+}
+
+type BacklogEdit = Box<dyn FnOnce(&mut Vec<ServerMessage>) + Send>;
+
+struct Server {
+    chain: MockChain,
+    fault: Mutex<Fault>,
+    received_count: AtomicUsize,
+    /// The `heartbeat_ms` of each subscription that was ever opened.
+    heartbeat_intervals_ms: Mutex<Vec<u64>>,
+    backlog_edit: Mutex<Option<BacklogEdit>>,
+}
+
+impl Server {
+    fn get_fault(&self) -> Fault {
+        *self.fault.lock()
+    }
+
+    async fn wait_for_resumption(&self) {
+        while self.get_fault() == Fault::Paused {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    }
+}
+
+/// A running gateway. Dropping it closes all of its connections at once, as the death of a process does.
+pub struct MockGateway {
+    pub address: SocketAddr,
+    server: Arc<Server>,
+    runtime: Option<Runtime>,
+}
+
+impl MockGateway {
+    pub fn start(chain: &MockChain, fault: Fault) -> Self {
+        let server = Arc::new(Server {
+            chain: chain.clone(),
+            fault: Mutex::new(fault),
+            received_count: AtomicUsize::new(0),
+            heartbeat_intervals_ms: Mutex::default(),
+            backlog_edit: Mutex::new(None),
+        });
+        let router = Router::new()
+            .route(paths::STATUS, get(serve_status))
+            .route(paths::GENESIS, get(serve_genesis))
+            .route(paths::CHECKPOINT, get(serve_checkpoint))
+            .route(paths::TRANSACTIONS, post(accept_transactions))
+            .route(paths::CATCH_UP, get(serve_page))
+            .route(paths::ACCOUNT_PROOF, get(serve_account))
+            .route(paths::RECEIPT_PROOFS, get(serve_receipts))
+            .route(paths::STREAM_RANGE, get(serve_stream_range))
+            .route(paths::FINALITY_PROOF, get(serve_finality))
+            .route(paths::ANCESTRY_PROOF, get(serve_ancestry))
+            .route(paths::VALIDATOR_SET, get(serve_validator_set))
+            .route(paths::SUBSCRIPTION, get(accept_subscription))
+            .with_state(server.clone());
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let address = listener.local_addr().unwrap();
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        runtime.spawn(async { axum::serve(tokio::net::TcpListener::from_std(listener).unwrap(), router).await });
+        Self { address, server, runtime: Some(runtime) }
+    }
+
+    pub fn get_url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    /// Applies `edit` to the backlog of the next subscription, and sends the result in one write, so that all of its
+    /// messages arrive together.
+    pub fn coalesce_next_backlog(&self, edit: impl FnOnce(&mut Vec<ServerMessage>) + Send + 'static) {
+        *self.server.backlog_edit.lock() = Some(Box::new(edit));
+    }
+
+    pub fn set_fault(&self, fault: Fault) {
+        *self.server.fault.lock() = fault;
+    }
+
+    pub fn list_heartbeat_intervals_ms(&self) -> Vec<u64> {
+        self.server.heartbeat_intervals_ms.lock().clone()
+    }
+
+    /// Returns the number of submitted transactions, with repetitions.
+    pub fn get_received_count(&self) -> usize {
+        self.server.received_count.load(Ordering::SeqCst)
+    }
+}
+
+impl Drop for MockGateway {
+    fn drop(&mut self) {
+        self.runtime.take().unwrap().shutdown_background();
+    }
+}
+
+pub fn create_pool<'a>(gateways: impl IntoIterator<Item = &'a MockGateway>) -> GatewayPool {
+    GatewayPool::new(gateways.into_iter().map(MockGateway::get_url)).unwrap()
+}
+
+type SharedServer = State<Arc<Server>>;
+
+async fn serve_status(State(server): SharedServer) -> Json<Status> {
+    let state = server.chain.lock();
+    let (height, timestamp_ms) = (state.get_finalized_height(), state.get_finalized_time_ms());
+    Json(Status {
+        chain_id: state.blocks.get_genesis().compute_chain_id(),
+        network_name: "test".into(),
+        is_caught_up: true,
+        head_height: height,
+        head_timestamp_ms: timestamp_ms,
+        justified_height: height,
+        finalized_height: height,
+        finalized_hash: Hash::ZERO,
+        finalized_timestamp_ms: timestamp_ms,
+        finality_latency_ms: 0,
+        term: state.get_finalized_term(),
+        is_ready: true,
+        first_receipt_height: Height(0),
+        missing_receipt_ranges: Vec::new(),
+        delivery_delay_ms: (server.get_fault() == Fault::DelayedDelivery).then_some(1000),
+        subscriber_count: 0,
+    })
+}
+
+async fn serve_genesis(State(server): SharedServer) -> Json<Genesis> {
+    Json(server.chain.lock().blocks.get_genesis().clone())
+}
+
+async fn serve_checkpoint(State(server): SharedServer) -> Result<Vec<u8>, axum::http::StatusCode> {
+    if server.get_fault() != Fault::PrunedFirstTerm {
+        return Err(axum::http::StatusCode::NOT_FOUND);
+    }
+    let (client, state) = (server.chain.create_client(), server.chain.lock());
+    let header = state.blocks.get_header(state.get_finalized_height()).clone();
+    let set = state.blocks.get_set(state.get_finalized_term()).clone();
+    let client =
+        LightClient::from_trusted_header(*client.get_chain_id(), *client.get_parameters(), header, set).unwrap();
+    Ok(client.export_checkpoint(&derive_authority_key(), state.get_finalized_time_ms()).unwrap().to_bytes())
+}
+
+async fn accept_transactions(State(server): SharedServer, body: Bytes) -> Vec<u8> {
+    server.wait_for_resumption().await;
+    let transactions: Vec<Transaction> = decode(&body).unwrap();
+    let (transaction_count, mut refusals) = (transactions.len(), Vec::new());
+    match server.get_fault() {
+        Fault::DiscardedTransactions => {}
+        Fault::RefusedTransactions(code) => refusals.extend(
+            (0..transaction_count as u32).map(|index| Refusal { index, error: ApiError::new(code, "refused") }),
+        ),
+        _ => server.chain.lock().queued_transactions.extend(transactions),
+    }
+    server.received_count.fetch_add(transaction_count, Ordering::SeqCst);
+    encode(&refusals)
+}
+
+/// Returns the encoding of the page for `known_term`, and the term that it leads to.
+fn encode_page(state: &ChainState, fault: Fault, known_term: Term) -> (Vec<u8>, Term) {
+    let fault = if known_term == Term(PAGE_STEP_COUNT as u64) { fault } else { Fault::None };
+    let mut page = state.build_page(if fault == Fault::ReplayedPage { Term(0) } else { known_term });
+    let reached_term = Term(known_term.0 + page.steps.len() as u64);
+    match fault {
+        Fault::ReorderedSteps => page.steps.swap(1, 2),
+        Fault::DroppedStep => drop(page.steps.remove(1)),
+        Fault::EmptyPages => page.steps.clear(),
+        _ => {}
+    }
+    let mut bytes = encode(&page);
+    bytes.truncate(bytes.len() - usize::from(fault == Fault::TruncatedPage));
+    (bytes, reached_term)
+}
+
+async fn serve_page(State(server): SharedServer, Query(query): Query<CatchUpQuery>) -> Body {
+    if server.get_fault() == Fault::PrunedFirstTerm && query.term == Term(0) {
+        return Body::empty();
+    }
+    if server.get_fault() == Fault::EndlessPage && query.term > Term(0) {
+        return Body::from_stream(futures_util::stream::repeat(Ok::<_, Infallible>(vec![0; 4096])));
+    }
+    encode_page(&server.chain.lock(), server.get_fault(), query.term).0.into()
+}
+
+async fn serve_account(State(server): SharedServer, Path(address): Path<Address>) -> Vec<u8> {
+    let address = if server.get_fault() == Fault::ForeignAccount { get_address(2) } else { address };
+    let proof = Proof::Account(server.chain.lock().prove_account(address));
+    server.chain.append_blocks(usize::from(server.get_fault() == Fault::BlockAfterEachAccountProof));
+    encode(&proof)
+}
+
+async fn serve_receipts(State(server): SharedServer, Query(query): Query<tilbury_api::ReceiptsQuery>) -> Response {
+    let (state, stream, fault) =
+        (server.chain.lock(), ReceiptStream::new(query.address, query.lane), server.get_fault());
+    if matches!(fault, Fault::PrunedBelow(sequence) if query.from_sequence < sequence) {
+        return (axum::http::StatusCode::GONE, Json(ApiError::new(ErrorCode::Pruned, "pruned"))).into_response();
+    }
+    let first_sequence = query.from_sequence + u64::from(fault == Fault::SkippedReceipt);
+    let mut proofs =
+        Vec::from_iter(state.prove_receipts(stream, first_sequence).filter(|_| fault != Fault::WithheldReceipts));
+    for proof in &mut proofs {
+        proof.receipts.truncate(query.to_sequence.map_or(u64::MAX, |last| last + 1 - query.from_sequence) as usize);
+        forge_amount(proof, fault);
+    }
+    encode(&tilbury_api::ReceiptPage { proofs, finalized_height: state.get_finalized_height() }).into_response()
+}
+
+async fn serve_stream_range(State(server): SharedServer) -> Json<StreamRange> {
+    let first_sequence = if let Fault::PrunedBelow(sequence) = server.get_fault() { sequence } else { 1 };
+    Json(StreamRange { first_sequence, last_sequence: server.chain.lock().receipts.len() as u64, ..Default::default() })
+}
+
+fn forge_amount(proof: &mut PaymentProof, fault: Fault) {
+    if let (Fault::ForgedAmount, ReceiptDetail::Transfer { transfer, .. }) =
+        (fault, &mut proof.receipts[0].receipt.detail)
+    {
+        transfer.amount.0 += 1;
+    }
+}
+
+async fn serve_finality(State(server): SharedServer, Query(query): Query<FinalityQuery>) -> Response {
+    match server.get_fault() {
+        Fault::RefusedFinalityProofs => return axum::http::StatusCode::BAD_GATEWAY.into_response(),
+        Fault::UnansweredFinalityProofs => std::future::pending().await,
+        _ => {}
+    }
+    let (state, height) = (server.chain.lock(), query.height.unwrap());
+    if height > state.get_finalized_height() {
+        return (axum::http::StatusCode::NOT_FOUND, Json(ApiError::new(ErrorCode::NotFinal, height))).into_response();
+    }
+    let proof = if query.own_certificate == Some(true) {
+        state.blocks.prove_finality(height)
+    } else {
+        state.prove_block(height)
+    };
+    encode(&Proof::Finality(proof)).into_response()
+}
+
+async fn serve_ancestry(
+    State(server): SharedServer,
+    Path(height): Path<Height>,
+    Query(query): Query<tilbury_api::AnchorQuery>,
+) -> Response {
+    let (state, anchor_height) = (server.chain.lock(), query.anchor_height.unwrap());
+    if server.get_fault() == Fault::RefusedFinalityProofs || anchor_height > state.get_finalized_height() {
+        return axum::http::StatusCode::NOT_FOUND.into_response();
+    }
+    encode(&state.blocks.prove_ancestry(height, anchor_height)).into_response()
+}
+
+async fn serve_validator_set(
+    State(server): SharedServer,
+    Path(term): Path<Term>,
+) -> Result<Vec<u8>, axum::http::StatusCode> {
+    let state = server.chain.lock();
+    (term <= state.get_finalized_term())
+        .then(|| encode(state.blocks.get_set(term)))
+        .ok_or(axum::http::StatusCode::NOT_FOUND)
+}
+
+async fn accept_subscription(
+    State(server): SharedServer,
+    Query(query): Query<SubscriptionQuery>,
+    upgrade: WebSocketUpgrade,
+) -> Response {
+    server.heartbeat_intervals_ms.lock().extend(query.heartbeat_ms);
+    upgrade.on_upgrade(move |socket| async move { drop(serve_subscription(&server, query, socket).await) })
+}
+
+async fn serve_subscription(
+    server: &Server,
+    mut query: SubscriptionQuery,
+    mut socket: WebSocket,
+) -> Result<(), axum::Error> {
+    match server.get_fault() {
+        Fault::Silent => std::future::pending().await,
+        Fault::MalformedMessages => socket.send(Message::binary(vec![255])).await?,
+        Fault::EndlessHeartbeats => {
+            for finalized_height in (0..u64::MAX).map(Height) {
+                socket.send(Message::binary(encode(&ServerMessage::Heartbeat { finalized_height }))).await?;
+            }
+        }
+        Fault::SkippedReceipt => query.from_sequence += 1,
+        Fault::RepeatedReceipt => query.from_sequence -= 1,
+        Fault::ForeignAccount => query.address = get_address(2),
+        _ => {}
+    }
+    let backlog_edit = server.backlog_edit.lock().take();
+    if let Some(edit) = backlog_edit {
+        let mut messages = build_messages(&server.chain.lock(), server.get_fault(), &mut query, false);
+        edit(&mut messages);
+        for message in messages {
+            socket.feed(Message::binary(encode(&message))).await?;
+        }
+        socket.flush().await?;
+    }
+    let mut is_audit_requested = false;
+    loop {
+        // The fault is read under the chain's lock, so a paused gateway sends nothing that executed after the pause.
+        let (fault, messages) = {
+            let (state, fault) = (server.chain.lock(), server.get_fault());
+            let is_sending = !matches!(fault, Fault::Silent | Fault::Paused);
+            (fault, if is_sending { build_messages(&state, fault, &mut query, is_audit_requested) } else { Vec::new() })
+        };
+        for message in messages {
+            socket.send(Message::binary(encode(&message))).await?;
+        }
+        match fault {
+            Fault::Silent | Fault::FirstReceiptOnly => return std::future::pending().await,
+            Fault::Paused => {
+                server.wait_for_resumption().await;
+                continue;
+            }
+            _ => {}
+        }
+        is_audit_requested = match tokio::time::timeout(Duration::from_millis(20), socket.recv()).await {
+            Ok(Some(message)) => matches!(message?, Message::Binary(_)),
+            Ok(None) => return Ok(()),
+            Err(_) => false,
+        };
+    }
+}
+
+/// Returns the messages that make the subscriber current, and advances `query` to the subscriber's state after them.
+fn build_messages(
+    state: &ChainState,
+    fault: Fault,
+    query: &mut SubscriptionQuery,
+    is_audit_requested: bool,
+) -> Vec<ServerMessage> {
+    let mut messages = Vec::new();
+    while query.term < state.get_finalized_term() {
+        let (page, reached_term) = encode_page(state, fault, query.term);
+        messages.push(ServerMessage::CatchUp(page));
+        query.term = reached_term;
+    }
+    let stream: ReceiptStream = query.get_stream();
+    while let Some(mut proof) =
+        state.prove_receipts(stream, query.from_sequence).filter(|_| fault != Fault::WithheldReceipts)
+    {
+        if fault == Fault::FirstReceiptOnly {
+            proof.receipts.truncate(1);
+            messages.push(ServerMessage::Payment(proof));
+            return messages;
+        }
+        query.from_sequence += proof.receipts.len() as u64;
+        forge_amount(&mut proof, fault);
+        if fault == Fault::UnrequestedCommit || query.finality == FinalityMode::Commit {
+            proof.header = HeaderProof::Finality(state.blocks.prove_commit(proof.header.get_proven_header().height));
+        }
+        messages.push(ServerMessage::Payment(proof));
+    }
+    messages.push(ServerMessage::Heartbeat { finalized_height: state.get_finalized_height() });
+    messages.extend(is_audit_requested.then(|| ServerMessage::Account(state.prove_account(query.address))));
+    messages
+}
