@@ -13,6 +13,7 @@ use crate::chain::Chain;
 use crate::governance::Governance;
 use crate::staking::Staking;
 use crate::state::accounts::AccountStore;
+use crate::state::key_table::KeyTable;
 use crate::state::replay::ReplayWindow;
 use crate::state::{State, StateCache};
 use crate::{AllocationsError, CarriedState, LedgerError};
@@ -48,6 +49,7 @@ pub(crate) fn build_genesis_state(
         staking,
         governance,
         replay: ReplayWindow::default(),
+        keys: KeyTable::default(),
         lag_state,
         cache: StateCache::default(),
         chain,

@@ -72,6 +72,7 @@ pub(crate) fn execute_block(
         time_ms,
         accounts,
         replay: parent.replay.start_block(count_replay_keys(&runs)),
+        keys: parent.keys.start_block(time_ms),
         fee_pools: parent.fee_pools.clone(),
         staking: parent.staking.clone(),
         governance: parent.governance.clone(),
@@ -88,7 +89,7 @@ pub(crate) fn execute_block(
     let receipt_tree = receipts.build_tree();
     let header = Header { receipts_root: receipt_tree.compute_root(), ..header.clone() };
 
-    let Executor { mut accounts, replay, mut fee_pools, mut staking, mut governance, .. } = executor;
+    let Executor { mut accounts, replay, keys, mut fee_pools, mut staking, mut governance, .. } = executor;
     staking.finish_block(&header, attestations, &mut fee_pools, &mut accounts, &mut governance);
     let executed = ExecutedBlock {
         id: header.compute_id(),
@@ -112,6 +113,7 @@ pub(crate) fn execute_block(
         staking,
         governance,
         replay: replay.finish_block(time_ms),
+        keys: keys.finish_block(),
         lag_state: checked.lag_state,
         cache: StateCache::default(),
     };

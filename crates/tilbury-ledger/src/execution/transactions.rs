@@ -15,6 +15,7 @@ use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
 use crate::receipts::{Outcome, get_entry};
 use crate::staking::{ActionContext, Staking};
 use crate::state::accounts::{AccountIndex, WorkingSet};
+use crate::state::key_table::KeyWriter;
 use crate::state::replay::{ReplayKey, ReplayWriter};
 
 /// The state during the execution of a block.
@@ -23,6 +24,7 @@ pub(super) struct Executor<'a> {
     pub(super) time_ms: u64,
     pub(super) accounts: WorkingSet,
     pub(super) replay: ReplayWriter<'a>,
+    pub(super) keys: KeyWriter,
     pub(super) fee_pools: Vec<Amount>,
     pub(super) staking: Staking,
     pub(super) governance: Governance,

@@ -1,4 +1,5 @@
-//! The executed, unfinalized blocks, and the one branch of them whose changes are in the accounts and the replay window.
+//! The executed, unfinalized blocks, and the one branch of them whose changes are in the accounts, the replay window
+//! and the key table.
 //!
 //! A block keeps its result when another branch replaces it, until it is dropped. Otherwise rival blocks would revert
 //! each other for ever. Returning to its branch executes it again.
@@ -17,7 +18,7 @@ use crate::{ExecutedBlock, LedgerError};
 struct UnfinalizedBlock {
     checked: CheckedBlock,
     executed: Arc<ExecutedBlock>,
-    /// Its accounts and its replay window are readable only while the block is applied and committed.
+    /// Its accounts, replay window and key table are readable only while the block is applied and committed.
     state: Arc<State>,
 }
 
@@ -46,8 +47,9 @@ impl Branches {
     pub(crate) fn copy_branches(&self, provable: Option<&State>) -> (Self, Option<State>) {
         let store = self.store.copy_versions(provable.map(|state| &*state.accounts), &self.base.accounts);
         let provable = provable.map(|state| State { accounts: Arc::clone(store.get_oldest()), ..state.clone() });
-        let (accounts, replay) = (Arc::clone(store.get_newest()), self.base.replay.copy_lists());
-        let base = Arc::new(State { accounts, replay, ..State::clone(&self.base) });
+        let (accounts, replay) = (Arc::clone(store.get_newest()), self.base.replay.copy_entries());
+        let base =
+            Arc::new(State { accounts, replay, keys: self.base.keys.copy_entries(), ..State::clone(&self.base) });
         (Self { blocks: self.blocks.clone(), ..Self::new(base, store) }, provable)
     }
 
@@ -63,7 +65,7 @@ impl Branches {
         self.blocks.get(block_hash).map(|block| &block.executed)
     }
 
-    /// Returns the state after `block_hash`, of which the caller must not read the accounts or the replay window.
+    /// Returns the state after `block_hash`, of which the caller must not read the accounts, replay window or key table.
     pub(crate) fn find_state(&self, block_hash: &Hash) -> Option<&Arc<State>> {
         let base = Some(&self.base).filter(|state| state.id.hash == *block_hash);
         base.or(self.blocks.get(block_hash).map(|block| &block.state))
@@ -80,6 +82,7 @@ impl Branches {
             let state = Arc::make_mut(&mut self.blocks.get_mut(block_hash).expect("an applied block is stored").state);
             state.accounts = self.store.commit_changes(changes);
             state.replay.update_digests();
+            state.keys.update_digests();
             state.get_system_hash();
         }
     }
@@ -89,6 +92,7 @@ impl Branches {
         while let Some(hash) = self.applied_hashes.get(block_count..).and_then(<[Hash]>::last).copied() {
             self.applied_hashes.pop();
             self.blocks[&hash].state.replay.revert_block(&self.get_tip().replay);
+            self.blocks[&hash].state.keys.revert_block(&self.get_tip().keys);
             self.uncommitted = None;
         }
         let accounts = Arc::clone(&self.get_tip().accounts);

@@ -2,8 +2,11 @@
 
 pub(crate) mod accounts;
 pub(crate) mod branches;
+mod entry_set;
 pub(crate) mod finalized;
 pub(crate) mod index_table;
+#[allow(dead_code, reason = "only protocol version 4 adds keys")]
+pub(crate) mod key_table;
 pub(crate) mod replay;
 pub(crate) mod snapshot;
 pub(crate) mod snapshot_sections;
@@ -23,6 +26,7 @@ use crate::chain::Chain;
 use crate::governance::{FeeCaps, Governance};
 use crate::staking::{Staking, StakingSummary};
 use crate::state::accounts::AccountsVersion;
+use crate::state::key_table::KeyTable;
 use crate::state::replay::{BucketDigest, ReplayWindow};
 use crate::state::tree::TreeDigest;
 
@@ -81,6 +85,7 @@ pub(crate) struct State {
     pub(crate) staking: Staking,
     pub(crate) governance: Governance,
     pub(crate) replay: ReplayWindow,
+    pub(crate) keys: KeyTable,
     /// `None` while a child may still be a version 1 block.
     pub(crate) lag_state: Option<LagState>,
     pub(crate) cache: StateCache,

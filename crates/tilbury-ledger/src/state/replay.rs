@@ -2,49 +2,40 @@
 //!
 //! IDs are grouped into buckets by the second in which they expire, and truncated to 128 bits. A used single-use salt is
 //! an entry of the same window. Its expiry is rounded up, so that a lookup reads few buckets.
-//!
-//! The states along a branch share a bucket's append-only list, and each knows the length that it had. So a reader on
-//! another thread needs no lock, and reverting a block removes the end of the list.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tilbury_types::{
-    Address, BatchEntry, Domain, Hash, Hasher, MAX_OFFLINE_VALIDITY_MS, SINGLE_USE_SALT_LIFETIME_MS, hash_value,
+    Address, BatchEntry, Domain, Hash, MAX_OFFLINE_VALIDITY_MS, SINGLE_USE_SALT_LIFETIME_MS, hash_value,
 };
 
+use super::entry_set::{Entry, EntryList, EntrySet, ListId};
+use super::snapshot_sections::{SnapshotError, check_section};
 use crate::parallel::map_tasks;
-use crate::state::index_table::{IndexTable, hash_words};
 
 /// The expiry of a single-use salt is a multiple of this many seconds.
 const SALT_BUCKET_INTERVAL_S: u64 = 300;
 /// The same for a salt that must outlast every other offline transaction with that salt.
 const LONG_SALT_BUCKET_INTERVAL_S: u64 = 86_400;
 /// Number of keys from which a bucket of those salts takes no salt of an ordinary transaction, which pays no surcharge.
-const MAX_LONG_SALT_COUNT: u32 = 1 << 20;
+const MAX_LONG_SALT_COUNT: usize = 1 << 20;
 /// The expiry of an offline transaction is a multiple of this many seconds, so that a week has few buckets.
 const OFFLINE_BUCKET_INTERVAL_S: u64 = 3600;
-
-/// The first 16 bytes of a transaction ID.
-pub(crate) type IdPrefix = [u8; 16];
+/// The only list of a bucket's set. A lookup knows its bucket, so each has an index of its own, which expires with it.
+const LIST_ID: ListId = 0;
 
 fn get_second(time_ms: u64) -> u64 {
     time_ms / 1000
-}
-
-#[inline]
-fn to_words(prefix: &[u8]) -> [u64; 2] {
-    [0, 1].map(|index| u64::from_le_bytes(prefix.as_chunks().0[index]))
 }
 
 /// The identity of a transaction in the replay window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct ReplayKey {
     pub(crate) expiry_second: u64,
-    words: [u64; 2],
+    entry: Entry,
 }
 
 impl ReplayKey {
@@ -53,7 +44,7 @@ impl ReplayKey {
         let second = get_second(entry.get_valid_until_ms());
         let expiry_second =
             if entry.is_offline() { second.next_multiple_of(OFFLINE_BUCKET_INTERVAL_S) } else { second };
-        Self { expiry_second, words: to_words(&entry.get_id().0) }
+        Self { expiry_second, entry: Entry::from_hash(&Hash(entry.get_id().0)) }
     }
 
     /// Returns the bucket in which a block with the timestamp `time_ms` records single-use salts.
@@ -64,7 +55,11 @@ impl ReplayKey {
 
     /// Returns the key of the single-use `salt` of `sender` in the bucket `expiry_second`.
     pub(crate) fn from_salt(sender: &Address, salt: u64, expiry_second: u64) -> Self {
-        Self { expiry_second, words: to_words(&hash_value(Domain::SingleUseSalt, &(sender, salt)).0) }
+        Self::from_hash(&hash_value(Domain::SingleUseSalt, &(sender, salt)), expiry_second)
+    }
+
+    pub(crate) fn from_hash(hash: &Hash, expiry_second: u64) -> Self {
+        Self { expiry_second, entry: Entry::from_hash(hash) }
     }
 
     /// Iterates over the unexpired keys that blocks up to `time_ms` can have recorded for this key's salt.
@@ -82,58 +77,6 @@ fn get_salt_interval_s(is_long_lived: bool) -> u64 {
     if is_long_lived { LONG_SALT_BUCKET_INTERVAL_S } else { SALT_BUCKET_INTERVAL_S }
 }
 
-/// The prefixes of a bucket in execution order, with a fixed capacity.
-#[derive(Debug, Default)]
-struct IdList {
-    words: Box<[[AtomicU64; 2]]>,
-    indices: IndexTable,
-}
-
-#[inline]
-fn hash_prefix([first, second]: [u64; 2]) -> u64 {
-    hash_words(first, second)
-}
-
-impl IdList {
-    fn new(capacity: usize, prefixes: impl Iterator<Item = [u64; 2]> + Clone) -> Arc<Self> {
-        let indices = IndexTable::new(capacity, prefixes.clone().map(hash_prefix));
-        let mut words = Vec::with_capacity(capacity);
-        words.extend(prefixes.map(|words| words.map(AtomicU64::new)));
-        words.resize_with(capacity, Default::default);
-        Arc::new(Self { words: words.into(), indices })
-    }
-
-    #[inline]
-    fn get_words(&self, index: u32) -> [u64; 2] {
-        self.words[index as usize].each_ref().map(|word| word.load(Relaxed))
-    }
-}
-
-/// The first `length` prefixes of a list.
-#[derive(Clone, Debug, Default)]
-struct Bucket {
-    list: Arc<IdList>,
-    length: u32,
-}
-
-impl Bucket {
-    #[inline]
-    fn contains(&self, words: [u64; 2]) -> bool {
-        let is_match = |index| index < self.length && self.list.get_words(index) == words;
-        self.list.indices.find_index(hash_prefix(words), is_match).is_some()
-    }
-
-    /// Replaces the list with an unshared one for `capacity` prefixes.
-    fn copy_list(&mut self, capacity: usize) {
-        self.list = IdList::new(capacity, (0..self.length).map(|index| self.list.get_words(index)));
-    }
-
-    fn list_prefixes(&self, first_index: u32) -> Vec<IdPrefix> {
-        let to_prefix = |[first, second]: [u64; 2]| (u128::from(second) << 64 | u128::from(first)).to_le_bytes();
-        (first_index..self.length).map(|index| to_prefix(self.list.get_words(index))).collect()
-    }
-}
-
 /// The commitment to one bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BucketDigest {
@@ -142,155 +85,127 @@ pub(crate) struct BucketDigest {
     hash: Hash,
 }
 
-/// A bucket that is not empty, with the hash of its first `digest.id_count` prefixes.
-#[derive(Clone, Debug)]
-struct HashedBucket {
-    bucket: Bucket,
-    digest: BucketDigest,
-    hasher: Hasher,
-}
-
-impl HashedBucket {
-    fn new(expiry_second: u64) -> Self {
-        let digest = BucketDigest { expiry_second, id_count: 0, hash: Hash::ZERO };
-        Self { bucket: Bucket::default(), digest, hasher: Hasher::new(Domain::ReplayBucket) }
-    }
-
-    fn hash_prefixes(&mut self, prefixes: &[IdPrefix]) {
-        self.hasher.update(prefixes.as_flattened());
-        self.digest.id_count += prefixes.len() as u64;
-        self.digest.hash = self.hasher.clone().finalize();
-    }
-}
-
 /// The replay window after a block. A clone shares the IDs.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ReplayWindow {
-    buckets: BTreeMap<u64, HashedBucket>,
+    /// The buckets that are not empty, by expiry. A block shares those that it did not open with its parent.
+    buckets: BTreeMap<u64, Arc<EntrySet>>,
 }
 
 impl ReplayWindow {
     #[inline]
     pub(crate) fn contains(&self, key: &ReplayKey) -> bool {
-        self.buckets.get(&key.expiry_second).is_some_and(|hashed| hashed.bucket.contains(key.words))
+        self.buckets.get(&key.expiry_second).is_some_and(|bucket| bucket.contains(key.entry))
     }
 
-    /// Starts a child block, which adds at most `max_counts` keys to each bucket. No other child's keys may be in the lists.
-    pub(crate) fn start_block(&self, max_counts: BTreeMap<u64, usize>) -> ReplayWriter<'_> {
-        let (seconds, work_count) = (max_counts.keys().copied().collect(), max_counts.values().sum());
-        let buckets = map_tasks(max_counts, work_count, |(second, max_count)| {
-            let mut bucket = self.buckets.get(&second).map(|hashed| hashed.bucket.clone()).unwrap_or_default();
-            let length = bucket.length as usize;
-            if length + max_count > bucket.list.words.len() {
-                bucket.copy_list(length + max_count.max(length / 2));
-            }
-            bucket
+    fn open_bucket(&self, expiry_second: u64) -> EntrySet {
+        self.buckets.get(&expiry_second).map(|bucket| bucket.create_child()).unwrap_or_default()
+    }
+
+    /// Starts a child block, which adds about `expected_counts` keys to each bucket. Every other child must have been reverted.
+    pub(crate) fn start_block(&self, expected_counts: BTreeMap<u64, usize>) -> ReplayWriter<'_> {
+        let buckets = expected_counts.into_iter().map(|(second, expected_count)| {
+            let mut bucket = self.open_bucket(second);
+            bucket.reserve_entries(expected_count);
+            (second, bucket)
         });
-        ReplayWriter { parent: self, seconds, buckets }
+        ReplayWriter { parent: self, buckets: buckets.collect() }
     }
 
-    /// Removes the keys that this window's block added to the lists of its `parent`. This window must not be read again.
+    /// Removes the keys that this window's block added to the memory of its `parent`. This window must not be read again.
     pub(crate) fn revert_block(&self, parent: &Self) {
-        for (second, HashedBucket { bucket, .. }) in &self.buckets {
-            if let Some(old) = parent.buckets.get(second).filter(|old| Arc::ptr_eq(&old.bucket.list, &bucket.list)) {
-                for index in (old.bucket.length..bucket.length).rev() {
-                    bucket.list.indices.pop_index(index, hash_prefix(bucket.list.get_words(index)));
-                }
+        for (second, bucket) in &self.buckets {
+            if let Some(parent_bucket) = parent.buckets.get(second).filter(|it| !Arc::ptr_eq(it, bucket)) {
+                parent_bucket.revert_child(bucket);
             }
         }
     }
 
-    /// Returns a window that shares no list with this one.
-    pub(crate) fn copy_lists(&self) -> Self {
-        let mut copy = self.clone();
-        copy.buckets.values_mut().for_each(|hashed| hashed.bucket.copy_list(hashed.bucket.length as usize));
-        copy
+    /// Returns a window whose child blocks are independent of this one's.
+    pub(crate) fn copy_entries(&self) -> Self {
+        Self { buckets: self.buckets.iter().map(|(second, bucket)| (*second, bucket.copy_entries().into())).collect() }
     }
 
     /// Hashes the keys that the last block added.
     pub(crate) fn update_digests(&mut self) {
-        let count_new = |hashed: &HashedBucket| hashed.bucket.length as usize - hashed.digest.id_count as usize;
+        let count_new = |bucket: &Arc<EntrySet>| bucket.get_list(LIST_ID).count_unhashed_entries();
         let work_count = self.buckets.values().map(count_new).sum();
-        map_tasks(self.buckets.values_mut().filter(|hashed| count_new(hashed) > 0), work_count, |hashed| {
-            hashed.hash_prefixes(&hashed.bucket.list_prefixes(hashed.digest.id_count as u32));
+        map_tasks(self.buckets.values_mut().filter(|bucket| count_new(bucket) > 0), work_count, |bucket| {
+            Arc::make_mut(bucket).update_hashes();
         });
     }
 
     /// Iterates over the digests in ascending order of expiry, after [`Self::update_digests`].
     pub(crate) fn iterate_digests(&self) -> impl Iterator<Item = BucketDigest> {
-        self.buckets.values().map(|hashed| hashed.digest)
+        self.buckets.iter().map(|(second, bucket)| BucketDigest {
+            expiry_second: *second,
+            id_count: bucket.count_entries() as u64,
+            hash: bucket.get_list(LIST_ID).get_hash(),
+        })
     }
 
-    /// Iterates over the prefixes of each bucket in ascending order of expiry.
-    pub(crate) fn iterate_prefixes(&self) -> impl Iterator<Item = Vec<IdPrefix>> {
-        self.buckets.values().map(|hashed| hashed.bucket.list_prefixes(0))
+    /// Writes the keys of each bucket in ascending order of expiry.
+    pub(crate) fn write_snapshot(&self, writer: &mut impl Write) -> io::Result<()> {
+        self.buckets.values().try_for_each(|bucket| bucket.get_list(LIST_ID).write_to(writer))
     }
 
-    /// Adds the bucket of `digest` if `prefixes` match it, and returns whether they do.
-    pub(crate) fn load_bucket(&mut self, digest: &BucketDigest, prefixes: &[IdPrefix]) -> bool {
-        let mut hashed = HashedBucket::new(digest.expiry_second);
-        hashed.hash_prefixes(prefixes);
-        // Verifying before indexing keeps repeated prefixes, which would collide, out of the hash table.
-        let is_valid = hashed.digest == *digest;
-        if is_valid {
-            let list = IdList::new(prefixes.len(), prefixes.iter().map(|prefix| to_words(prefix)));
-            hashed.bucket = Bucket { list, length: prefixes.len() as u32 };
-            self.buckets.insert(digest.expiry_second, hashed);
-        }
-        is_valid
+    /// Reads and verifies the window with the trusted `digests`. Without `keeps_entries`, the result is unusable.
+    pub(crate) fn read_snapshot(
+        digests: &[BucketDigest],
+        keeps_entries: bool,
+        reader: &mut impl Read,
+    ) -> Result<Self, SnapshotError> {
+        let read_bucket = |digest: &BucketDigest| {
+            let list = EntryList::read_from(reader, digest.id_count as u32, keeps_entries)?;
+            check_section("replay window", list.get_hash() == digest.hash)?;
+            Ok((digest.expiry_second, Arc::new(EntrySet::from_lists(vec![list]))))
+        };
+        Ok(Self { buckets: digests.iter().map(read_bucket).collect::<Result<_, SnapshotError>>()? })
     }
 }
 
 /// The replay window during the execution of a block.
 pub(crate) struct ReplayWriter<'a> {
     parent: &'a ReplayWindow,
-    /// The expiry of each of `buckets`, in ascending order.
-    seconds: Vec<u64>,
-    /// The buckets to which the block can add keys.
-    buckets: Vec<Bucket>,
+    /// The buckets that the block has opened, by expiry.
+    buckets: BTreeMap<u64, EntrySet>,
 }
 
 impl ReplayWriter<'_> {
     #[inline]
-    fn find_bucket(&self, key: &ReplayKey) -> Option<usize> {
-        self.seconds.binary_search(&key.expiry_second).ok()
+    fn find_bucket(&self, expiry_second: u64) -> Option<&EntrySet> {
+        self.buckets.get(&expiry_second).or_else(|| self.parent.buckets.get(&expiry_second).map(Arc::as_ref))
     }
 
     /// Reads the first memory that finding `key` needs, for [`crate::parallel::warm_cache`].
     #[inline]
     pub(crate) fn load_slot(&self, key: &ReplayKey) -> u64 {
-        self.find_bucket(key).map_or(0, |index| self.buckets[index].list.indices.load_slot(hash_prefix(key.words)))
+        self.find_bucket(key.expiry_second).map_or(0, |bucket| bucket.load_slot(key.entry))
     }
 
     #[inline]
     pub(crate) fn contains(&self, key: &ReplayKey) -> bool {
-        self.find_bucket(key).map_or_else(|| self.parent.contains(key), |index| self.buckets[index].contains(key.words))
+        self.find_bucket(key.expiry_second).is_some_and(|bucket| bucket.contains(key.entry))
     }
 
-    /// Returns whether the open bucket `expiry_second` takes the long-lived salt of an ordinary transaction.
+    /// Returns whether the bucket `expiry_second` takes the long-lived salt of an ordinary transaction.
     pub(crate) fn has_salt_capacity(&self, expiry_second: u64) -> bool {
-        self.seconds.binary_search(&expiry_second).is_ok_and(|index| self.buckets[index].length < MAX_LONG_SALT_COUNT)
+        self.find_bucket(expiry_second).is_none_or(|bucket| bucket.count_entries() < MAX_LONG_SALT_COUNT)
     }
 
-    /// Adds `key`, which the window does not contain and which [`ReplayWindow::start_block`] has counted.
+    /// Adds `key`, which the window does not contain.
     #[inline]
     pub(crate) fn insert(&mut self, key: &ReplayKey) {
-        let index = self.find_bucket(key).expect("the key's bucket is open");
-        let Bucket { list, length } = &mut self.buckets[index];
-        list.words[*length as usize].iter().zip(key.words).for_each(|(word, value)| word.store(value, Relaxed));
-        list.indices.push_index(*length, hash_prefix(key.words));
-        *length += 1;
+        let bucket =
+            self.buckets.entry(key.expiry_second).or_insert_with(|| self.parent.open_bucket(key.expiry_second));
+        bucket.insert(key.entry, LIST_ID);
     }
 
     /// Returns the window after the block, whose timestamp is `time_ms`. Its digests are stale.
     pub(crate) fn finish_block(self, time_ms: u64) -> ReplayWindow {
-        let mut buckets = self.parent.buckets.clone();
-        while let Some(expired) = buckets.first_entry().filter(|bucket| *bucket.key() < get_second(time_ms)) {
-            expired.remove();
-        }
-        for (second, bucket) in self.seconds.into_iter().zip(self.buckets).filter(|(_, bucket)| bucket.length > 0) {
-            buckets.entry(second).or_insert_with(|| HashedBucket::new(second)).bucket = bucket;
-        }
+        let mut buckets = self.parent.buckets.clone().split_off(&get_second(time_ms));
+        let opened = self.buckets.into_iter().filter(|(_, bucket)| bucket.count_entries() > 0);
+        buckets.extend(opened.map(|(second, bucket)| (second, Arc::new(bucket))));
         ReplayWindow { buckets }
     }
 }

@@ -17,7 +17,8 @@ use crate::governance::Governance;
 use crate::staking::Staking;
 use crate::state::accounts::AccountStore;
 use crate::state::finalized::ProvableState;
-use crate::state::replay::{IdPrefix, ReplayWindow};
+use crate::state::key_table::KeyTable;
+use crate::state::replay::ReplayWindow;
 use crate::state::snapshot_sections::{
     AccountSink, MAX_SNAPSHOT_FORMAT_VERSION, SnapshotError, check_section, read_leaves, read_tree, read_value,
     write_leaves, write_tree,
@@ -82,7 +83,7 @@ impl Snapshot {
             |account: &Account| state.accounts.prove_account(&account.address).1,
             writer,
         )?;
-        state.replay.iterate_prefixes().try_for_each(|prefixes| writer.write_all(prefixes.as_flattened()))?;
+        state.replay.write_snapshot(writer)?;
         writer.flush()
     }
 }
@@ -140,17 +141,13 @@ pub(crate) fn read_snapshot(
     read_leaves("accounts", TreeDigest { leaf_count: summary.account_count, root: accounts_root }, &mut sink, reader)?;
     let store = sink.store;
 
-    let mut replay = ReplayWindow::default();
-    for bucket in &summary.replay_buckets {
-        let mut prefixes = vec![IdPrefix::default(); bucket.id_count as usize];
-        reader.read_exact(prefixes.as_flattened_mut())?;
-        check_section("replay window", replay.load_bucket(bucket, &prefixes))?;
-    }
+    let replay = ReplayWindow::read_snapshot(&summary.replay_buckets, keeps_accounts, reader)?;
+    let keys = KeyTable::default();
     if reader.read(&mut [0])? != 0 {
         return Err(SnapshotError::TrailingBytes);
     }
     let (accounts, fee_pools, cache) = (Arc::clone(store.get_newest()), summary.fee_pools, StateCache::default());
     let state =
-        State { chain, id, header, history, accounts, fee_pools, staking, governance, replay, lag_state, cache };
+        State { chain, id, header, history, accounts, fee_pools, staking, governance, replay, keys, lag_state, cache };
     Ok((state, store))
 }

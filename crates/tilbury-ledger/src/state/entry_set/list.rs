@@ -1,0 +1,125 @@
+//! An append-only list of entries with a running hash.
+//!
+//! Clones share their pages, and each knows its own length. So one thread can append while others read older clones.
+
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tilbury_types::{Domain, Hash, Hasher};
+
+use super::Entry;
+
+/// Number of entries of a page. Only the first page starts smaller.
+const PAGE_LENGTH: usize = 1 << 15;
+/// Number of entries that are encoded or decoded together.
+const CHUNK_LENGTH: u32 = 1024;
+
+type Page = Arc<[[AtomicU64; 2]]>;
+
+#[derive(Clone, Debug)]
+pub(crate) struct EntryList {
+    pages: Vec<Page>,
+    length: u32,
+    /// The number of entries that `hasher` and `hash` cover.
+    hashed_length: u32,
+    hasher: Hasher,
+    hash: Hash,
+}
+
+impl Default for EntryList {
+    fn default() -> Self {
+        let hasher = Hasher::new(Domain::ReplayBucket);
+        Self { pages: Vec::new(), length: 0, hashed_length: 0, hasher, hash: Hash::ZERO }
+    }
+}
+
+impl EntryList {
+    /// Reads and hashes `length` entries. Without `keeps_entries`, the result is an empty list with their hash.
+    pub(crate) fn read_from(reader: &mut impl Read, length: u32, keeps_entries: bool) -> io::Result<Self> {
+        let (mut list, mut buffer) = (Self::default(), vec![[0; 16]; length.min(CHUNK_LENGTH) as usize]);
+        for first_index in (0..length).step_by(CHUNK_LENGTH as usize) {
+            let chunk = &mut buffer[..(length - first_index).min(CHUNK_LENGTH) as usize];
+            reader.read_exact(chunk.as_flattened_mut())?;
+            list.hasher.update(chunk.as_flattened());
+            if keeps_entries {
+                chunk.iter().for_each(|bytes| list.push_entry(Entry::from_bytes(bytes)));
+            }
+        }
+        (list.hashed_length, list.hash) = (list.length, list.hasher.clone().finalize());
+        Ok(list)
+    }
+
+    #[inline]
+    pub(crate) fn get_length(&self) -> u32 {
+        self.length
+    }
+
+    /// Returns the hash of the entries up to the last [`Self::update_hash`].
+    pub(crate) fn get_hash(&self) -> Hash {
+        self.hash
+    }
+
+    #[inline]
+    pub(super) fn get_entry(&self, index: u32) -> Entry {
+        let words = &self.pages[index as usize / PAGE_LENGTH][index as usize % PAGE_LENGTH];
+        Entry(words.each_ref().map(|word| word.load(Relaxed)))
+    }
+
+    /// Appends `entry`. No clone that is still read may be longer than this list.
+    #[inline]
+    pub(super) fn push_entry(&mut self, entry: Entry) {
+        let (page_index, offset) = (self.length as usize / PAGE_LENGTH, self.length as usize % PAGE_LENGTH);
+        if self.pages.get(page_index).is_none_or(|page| page.len() == offset) {
+            self.allocate_page(page_index, offset);
+        }
+        self.pages[page_index][offset].iter().zip(entry.0).for_each(|(word, value)| word.store(value, Relaxed));
+        self.length = self.length.checked_add(1).expect("a list has under 2^32 entries");
+    }
+
+    /// Adds the page `page_index`, or replaces it with a larger one that has its `entry_count` entries.
+    #[cold]
+    fn allocate_page(&mut self, page_index: usize, entry_count: usize) {
+        let page = self.copy_page(page_index, entry_count, (4 * self.length as usize).clamp(8, PAGE_LENGTH));
+        self.pages.truncate(page_index);
+        self.pages.push(page);
+    }
+
+    fn copy_page(&self, page_index: usize, entry_count: usize, capacity: usize) -> Page {
+        let entries = (0..entry_count).map(|offset| self.get_entry((page_index * PAGE_LENGTH + offset) as u32).0);
+        let padding = std::iter::repeat_n([0; 2], capacity - entry_count);
+        entries.chain(padding).map(|words| words.map(AtomicU64::new)).collect()
+    }
+
+    /// Copies the page to which the next entry goes, so that this list and its clones can append independently.
+    pub(super) fn unshare_last_page(&mut self) {
+        let (page_index, offset) = (self.length as usize / PAGE_LENGTH, self.length as usize % PAGE_LENGTH);
+        if offset > 0 {
+            self.pages[page_index] = self.copy_page(page_index, offset, offset);
+        }
+    }
+
+    /// Iterates over the encoded entries from `first_index` on, in chunks.
+    pub(crate) fn encode_chunks(&self, first_index: u32) -> impl Iterator<Item = Vec<[u8; 16]>> {
+        (first_index..self.length).step_by(CHUNK_LENGTH as usize).map(|start| {
+            (start..self.length).take(CHUNK_LENGTH as usize).map(|index| self.get_entry(index).to_bytes()).collect()
+        })
+    }
+
+    pub(crate) fn write_to(&self, writer: &mut impl Write) -> io::Result<()> {
+        self.encode_chunks(0).try_for_each(|chunk| writer.write_all(chunk.as_flattened()))
+    }
+
+    pub(crate) fn count_unhashed_entries(&self) -> usize {
+        (self.length - self.hashed_length) as usize
+    }
+
+    pub(super) fn update_hash(&mut self) {
+        if self.count_unhashed_entries() > 0 {
+            let mut hasher = self.hasher.clone();
+            self.encode_chunks(self.hashed_length).for_each(|chunk| hasher.update(chunk.as_flattened()));
+            (self.hashed_length, self.hash, self.hasher) = (self.length, hasher.clone().finalize(), hasher);
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! A set of 128-bit entries, stored in append-only lists under one index. The replay window and the key table consist of it.
+//!
+//! The index is divided into shards of bounded size by linear hashing, so growth rebuilds one shard at a time. Removing a list
+//! does not touch the index: a lookup compares the entry that a slot refers to, and a rebuild omits the slots of removed lists.
+//!
+//! The sets along a branch share pages and shards, and each knows the lengths of its own lists. So a reader on another thread
+//! needs no lock. Only one child of a set may exist at a time: [`EntrySet::revert_child`] must precede the next one.
+
+mod list;
+mod shard;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use tilbury_types::Hash;
+
+pub(crate) use self::list::EntryList;
+use self::shard::{Shard, Slot};
+use super::index_table::hash_words;
+use crate::parallel::{WARM_GROUP_LENGTH, warm_cache};
+
+/// Mean number of entries per shard above which one is split. The largest shard has about twice as many.
+const SHARD_LENGTH: usize = if cfg!(test) { 1 << 8 } else { 1 << 15 };
+/// Every list ID is below this number.
+pub(crate) const LIST_ID_COUNT: ListId = 1 << 10;
+
+pub(crate) type ListId = u16;
+
+/// The first 16 bytes of a hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Entry([u64; 2]);
+
+impl Entry {
+    #[inline]
+    pub(crate) fn from_hash(hash: &Hash) -> Self {
+        Self::from_bytes(&hash.0.as_chunks().0[0])
+    }
+
+    #[inline]
+    fn from_bytes(bytes: &[u8; 16]) -> Self {
+        Self([0, 1].map(|index| u64::from_le_bytes(bytes.as_chunks().0[index])))
+    }
+
+    #[inline]
+    fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.0[1]) << 64 | u128::from(self.0[0])).to_le_bytes()
+    }
+
+    /// Returns the hash whose lowest bits select the shard, and whose highest bits select the slot.
+    #[inline]
+    fn compute_index_hash(self) -> u64 {
+        hash_words(self.0[0], self.0[1])
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct EntrySet {
+    lists: BTreeMap<ListId, EntryList>,
+    shards: Vec<Shard>,
+    /// The total length of `lists`.
+    entry_count: usize,
+    /// The number of entries for which [`Self::reserve_entries`] has asked, including the existing ones.
+    reserved_count: usize,
+    /// The shard that [`Self::compact_next_shard`] rebuilt last.
+    compacted_index: usize,
+    /// The shard index and the position of each slot that this set has added to a shard of its parent.
+    undo_log: Vec<[u32; 2]>,
+}
+
+impl Default for EntrySet {
+    fn default() -> Self {
+        let (lists, shards) = (BTreeMap::new(), vec![Shard::new(0, &[])]);
+        Self { lists, shards, entry_count: 0, reserved_count: 0, compacted_index: 0, undo_log: Vec::new() }
+    }
+}
+
+impl EntrySet {
+    /// Indexes `lists`, which get the IDs from 0. Verify them first: repeated entries collide, which takes quadratic time.
+    pub(crate) fn from_lists(lists: Vec<EntryList>) -> Self {
+        let mut set = Self::default();
+        set.reserve_entries(lists.iter().map(|list| list.get_length() as usize).sum());
+        for (list_id, list) in (0..).zip(lists) {
+            set.lists.insert(list_id, list.clone());
+            for start in (0..list.get_length()).step_by(WARM_GROUP_LENGTH) {
+                let indices = (start..list.get_length()).take(WARM_GROUP_LENGTH);
+                warm_cache(indices.clone().map(|index| set.load_slot(list.get_entry(index))));
+                indices.for_each(|index| set.index_entry(list.get_entry(index), list_id, index));
+            }
+        }
+        set
+    }
+
+    /// Returns the set to which a child block adds its entries.
+    pub(crate) fn create_child(&self) -> Self {
+        let shards = self.shards.iter().cloned().map(|mut shard| {
+            shard.is_inherited = true;
+            shard
+        });
+        Self { lists: self.lists.clone(), shards: shards.collect(), reserved_count: 0, undo_log: Vec::new(), ..*self }
+    }
+
+    /// Removes the entries of `child` from the shards that it shares with this set. `child` must not be read again.
+    pub(crate) fn revert_child(&self, child: &Self) {
+        for [shard_index, position] in &child.undo_log {
+            self.shards[*shard_index as usize].clear_slot(*position);
+        }
+    }
+
+    /// Returns a set whose children are independent of this one's.
+    pub(crate) fn copy_entries(&self) -> Self {
+        let mut copy = self.create_child();
+        copy.lists.values_mut().for_each(EntryList::unshare_last_page);
+        (0..copy.shards.len()).for_each(|shard_index| copy.rebuild_shard(shard_index));
+        copy
+    }
+
+    /// Returns the list `list_id`, which must exist.
+    pub(crate) fn get_list(&self, list_id: ListId) -> &EntryList {
+        &self.lists[&list_id]
+    }
+
+    pub(crate) fn has_list(&self, list_id: ListId) -> bool {
+        self.lists.contains_key(&list_id)
+    }
+
+    pub(crate) fn count_entries(&self) -> usize {
+        self.entry_count
+    }
+
+    #[inline]
+    fn get_shard_index(&self, hash: u64) -> usize {
+        let mask = self.shards.len().next_power_of_two() - 1;
+        let index = hash as usize & mask;
+        std::hint::select_unpredictable(index < self.shards.len(), index, index & (mask >> 1))
+    }
+
+    /// Reads the first memory that finding `entry` needs, for [`warm_cache`].
+    #[inline]
+    pub(crate) fn load_slot(&self, entry: Entry) -> u64 {
+        let hash = entry.compute_index_hash();
+        self.shards[self.get_shard_index(hash)].load_slot(hash)
+    }
+
+    #[inline]
+    pub(crate) fn contains(&self, entry: Entry) -> bool {
+        self.find_list(entry).is_some()
+    }
+
+    /// Returns the ID of the list that has `entry`.
+    #[inline]
+    pub(crate) fn find_list(&self, entry: Entry) -> Option<ListId> {
+        let hash = entry.compute_index_hash();
+        let slot = self.shards[self.get_shard_index(hash)].find_slot(hash, |slot| {
+            let (list, index) = (self.lists.get(&slot.get_list_id()), slot.get_index());
+            list.is_some_and(|list| index < list.get_length() && list.get_entry(index) == entry)
+        });
+        slot.ok().map(Slot::get_list_id)
+    }
+
+    /// Appends `entry`, which the set does not contain, to the list `list_id`. It creates that list if necessary.
+    #[inline]
+    pub(crate) fn insert(&mut self, entry: Entry, list_id: ListId) {
+        if self.entry_count >= self.shards.len() * SHARD_LENGTH {
+            self.split_next_shard();
+        }
+        let list = self.lists.entry(list_id).or_default();
+        let index = list.get_length();
+        list.push_entry(entry);
+        self.index_entry(entry, list_id, index);
+    }
+
+    #[inline]
+    fn index_entry(&mut self, entry: Entry, list_id: ListId, index: u32) {
+        let hash = entry.compute_index_hash();
+        let shard_index = self.get_shard_index(hash);
+        if self.shards[shard_index].is_full() {
+            self.rebuild_shard(shard_index);
+        }
+        let shard = &mut self.shards[shard_index];
+        let position = shard.insert_slot(Slot::new(hash, list_id, index));
+        if shard.is_inherited {
+            self.undo_log.push([shard_index as u32, position]);
+        }
+        self.entry_count += 1;
+    }
+
+    /// Prepares for `additional_count` insertions, so that they rebuild each shard about once at most.
+    pub(crate) fn reserve_entries(&mut self, additional_count: usize) {
+        self.reserved_count = self.entry_count + additional_count;
+        while self.reserved_count > self.shards.len() * SHARD_LENGTH {
+            self.split_next_shard();
+        }
+    }
+
+    /// Removes the list `list_id`. Reuse its ID as late as possible, because a new list keeps the old one's slots allocated.
+    pub(crate) fn remove_list(&mut self, list_id: ListId) {
+        self.entry_count -= self.lists.remove(&list_id).map_or(0, |list| list.get_length() as usize);
+    }
+
+    /// Rebuilds one shard if more than a third of the used slots belong to removed lists.
+    pub(crate) fn compact_next_shard(&mut self) {
+        if self.count_used_slots() > self.entry_count * 3 / 2 {
+            self.compacted_index = (self.compacted_index + 1) % self.shards.len();
+            self.rebuild_shard(self.compacted_index);
+        }
+    }
+
+    /// Hashes the entries that were added since the last call.
+    pub(crate) fn update_hashes(&mut self) {
+        self.lists.values_mut().for_each(EntryList::update_hash);
+    }
+
+    fn count_used_slots(&self) -> usize {
+        self.shards.iter().map(|shard| shard.used_count as usize).sum()
+    }
+
+    fn list_live_slots(&self, shard_index: usize) -> Vec<Slot> {
+        let mut list_lengths = [0; LIST_ID_COUNT as usize];
+        self.lists.iter().for_each(|(list_id, list)| list_lengths[usize::from(*list_id)] = list.get_length());
+        self.shards[shard_index].list_live_slots(&list_lengths)
+    }
+
+    /// Returns the shard `shard_index` of `shard_count` with `slots`, and with capacity for its share of the reserved entries.
+    fn build_shard(&self, shard_index: usize, shard_count: usize, slots: &[Slot]) -> Shard {
+        let half_count = shard_count.next_power_of_two() / 2;
+        let divisor = if shard_index | half_count < shard_count { shard_count.next_power_of_two() } else { half_count };
+        let reserved_count = self.reserved_count.saturating_sub(self.entry_count) / divisor;
+        // Shards fill at the same rate. Margins from 1/16 to 9/16 keep them from becoming full in the same block.
+        let expected_count = slots.len() + reserved_count;
+        Shard::new(expected_count + expected_count * (32 + (shard_index * 159 + 255) % 256) / 512, slots)
+    }
+
+    #[cold]
+    fn rebuild_shard(&mut self, shard_index: usize) {
+        self.shards[shard_index] = self.build_shard(shard_index, self.shards.len(), &self.list_live_slots(shard_index));
+    }
+
+    /// Adds a shard, which takes half of the entries of the first shard that is not split yet.
+    #[cold]
+    fn split_next_shard(&mut self) {
+        let new_index = self.shards.len();
+        let split_bit = 1 << new_index.ilog2();
+        let slots = self.list_live_slots(new_index - split_bit);
+        let entries: Vec<_> =
+            slots.iter().map(|slot| self.get_list(slot.get_list_id()).get_entry(slot.get_index())).collect();
+        let mut halves = [Vec::new(), Vec::new()];
+        for (slot, entry) in slots.into_iter().zip(entries) {
+            halves[usize::from(entry.compute_index_hash() as usize & split_bit != 0)].push(slot);
+        }
+        self.shards[new_index - split_bit] = self.build_shard(new_index - split_bit, new_index + 1, &halves[0]);
+        self.shards.push(self.build_shard(new_index, new_index + 1, &halves[1]));
+    }
+}

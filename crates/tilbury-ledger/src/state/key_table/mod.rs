@@ -1,0 +1,288 @@
+//! The key table: the used idempotency keys and the paid invoices whose deadlines have not passed.
+//!
+//! Entries are grouped into buckets by their deadline, rounded up to a minute for a short entry and to an hour for a long one.
+//! A bucket is hashed incrementally and expires as a whole. One index covers all buckets, so a lookup needs no deadline.
+//! One more bucket never expires, and counts against no quota. It marks the accounts that have used a key.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tilbury_types::{AssetId, Domain, Hash, hash_value};
+
+pub(crate) use super::entry_set::Entry as KeyEntry;
+use super::entry_set::{EntryList, EntrySet, LIST_ID_COUNT, ListId};
+use super::snapshot_sections::{SnapshotError, check_section};
+
+/// An entry is short if its deadline is at most this far ahead, and long otherwise.
+const MAX_SHORT_LIFETIME_MS: u64 = 15 * 60_000;
+/// An entry whose deadline is further ahead can use only the first half of a quota.
+const MAX_FULL_QUOTA_LIFETIME_MS: u64 = 2 * 86_400_000;
+/// Short entries can exceed a quota by the quota divided by this number.
+const SHORT_ALLOWANCE_DIVISOR: u64 = 5;
+/// Maximum number of buckets that a chain can start with. Its own blocks keep at most 380 more.
+const MAX_CARRIED_BUCKET_COUNT: usize = 640;
+/// Maximum encoded size of the digests of all buckets.
+const MAX_DIGESTS_SIZE: u64 = 1 << 21;
+
+/// Identifies a bucket. Its entries are live in blocks up to `expiry_second` of Unix time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+struct BucketId {
+    expiry_second: u64,
+    is_long: bool,
+}
+
+impl BucketId {
+    const PERMANENT: Self = Self { expiry_second: u64::MAX, is_long: true };
+
+    /// Returns the bucket of an entry with `deadline_ms` that a block with the timestamp `time_ms` adds.
+    #[inline]
+    fn from_deadline(deadline_ms: u64, time_ms: u64) -> Self {
+        let is_long = deadline_ms.saturating_sub(time_ms) > MAX_SHORT_LIFETIME_MS;
+        Self { expiry_second: (deadline_ms / 1000).next_multiple_of(if is_long { 3600 } else { 60 }), is_long }
+    }
+
+    fn is_live(self, time_ms: u64) -> bool {
+        time_ms / 1000 <= self.expiry_second
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Bucket {
+    list_id: ListId,
+    asset_counts: BTreeMap<AssetId, u32>,
+}
+
+/// The commitment to one bucket.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct BucketDigest {
+    id: BucketId,
+    entry_count: u32,
+    asset_counts: BTreeMap<AssetId, u32>,
+    entries_hash: Hash,
+}
+
+/// The numbers of live entries of one asset.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct KeyCounts {
+    pub(crate) short_count: u64,
+    pub(crate) long_count: u64,
+}
+
+/// The key table of an exported state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CarriedKeys {
+    digests: Vec<BucketDigest>,
+    /// The encoded entries of each bucket.
+    entry_bytes: Vec<Vec<[u8; 16]>>,
+}
+
+impl CarriedKeys {
+    /// Returns whether the table has no entry.
+    pub fn is_empty(&self) -> bool {
+        self.digests.is_empty()
+    }
+}
+
+/// The key table after a block. A clone shares the entries.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct KeyTable {
+    entries: EntrySet,
+    buckets: BTreeMap<BucketId, Bucket>,
+    /// The sums of the buckets' `asset_counts`, by asset and `is_long`.
+    total_counts: BTreeMap<(AssetId, bool), u64>,
+    /// The list of the newest bucket. IDs are assigned cyclically.
+    last_list_id: ListId,
+}
+
+impl KeyTable {
+    /// Returns whether `entry` is live for a later block with the timestamp `time_ms`.
+    pub(crate) fn contains(&self, entry: &KeyEntry, time_ms: u64) -> bool {
+        self.entries.find_list(*entry).is_some_and(|list_id| {
+            let mut expired = self.buckets.iter().take_while(|(id, _)| !id.is_live(time_ms));
+            expired.all(|(_, bucket)| bucket.list_id != list_id)
+        })
+    }
+
+    pub(crate) fn count_entries(&self, asset: AssetId) -> KeyCounts {
+        let get_count = |is_long| self.total_counts.get(&(asset, is_long)).copied().unwrap_or(0);
+        KeyCounts { short_count: get_count(false), long_count: get_count(true) }
+    }
+
+    /// Returns whether the `quota` of `asset` admits `entry_count` more entries with `deadline_ms` at `time_ms`.
+    pub(crate) fn has_capacity(
+        &self,
+        asset: AssetId,
+        deadline_ms: u64,
+        time_ms: u64,
+        quota: u64,
+        entry_count: u64,
+    ) -> bool {
+        let KeyCounts { short_count, long_count } = self.count_entries(asset);
+        let lifetime_ms = deadline_ms.saturating_sub(time_ms);
+        let max_long_count = if lifetime_ms > MAX_FULL_QUOTA_LIFETIME_MS { quota / 2 } else { quota };
+        short_count + long_count + entry_count <= quota + quota / SHORT_ALLOWANCE_DIVISOR
+            && (lifetime_ms <= MAX_SHORT_LIFETIME_MS || long_count + entry_count <= max_long_count)
+    }
+
+    /// Starts a child block with the timestamp `time_ms`. Every other child must have been reverted.
+    pub(crate) fn start_block(&self, time_ms: u64) -> KeyWriter {
+        let (mut entries, mut buckets) = (self.entries.create_child(), self.buckets.clone());
+        let mut total_counts = self.total_counts.clone();
+        while let Some(expired) = buckets.first_entry().filter(|bucket| !bucket.key().is_live(time_ms)) {
+            let (id, bucket) = expired.remove_entry();
+            entries.remove_list(bucket.list_id);
+            for (asset, count) in bucket.asset_counts {
+                *total_counts.entry((asset, id.is_long)).or_default() -= u64::from(count);
+            }
+        }
+        entries.compact_next_shard();
+        KeyWriter { table: Self { entries, buckets, total_counts, last_list_id: self.last_list_id }, time_ms }
+    }
+
+    /// Removes the entries that this table's block added to the memory of its `parent`. This table must not be read again.
+    pub(crate) fn revert_block(&self, parent: &Self) {
+        parent.entries.revert_child(&self.entries);
+    }
+
+    /// Returns a table whose child blocks are independent of this one's.
+    pub(crate) fn copy_entries(&self) -> Self {
+        Self { entries: self.entries.copy_entries(), ..self.clone() }
+    }
+
+    /// Hashes the entries that the last block added.
+    pub(crate) fn update_digests(&mut self) {
+        self.entries.update_hashes();
+    }
+
+    fn iterate_lists(&self) -> impl Iterator<Item = &EntryList> {
+        self.buckets.values().map(|bucket| self.entries.get_list(bucket.list_id))
+    }
+
+    fn list_digests(&self) -> Vec<BucketDigest> {
+        let to_digest = |((id, bucket), list): ((&BucketId, &Bucket), &EntryList)| BucketDigest {
+            id: *id,
+            entry_count: list.get_length(),
+            asset_counts: bucket.asset_counts.clone(),
+            entries_hash: list.get_hash(),
+        };
+        self.buckets.iter().zip(self.iterate_lists()).map(to_digest).collect()
+    }
+
+    /// Returns the commitment to the table, after [`Self::update_digests`].
+    pub(crate) fn compute_hash(&self) -> Hash {
+        hash_value(Domain::ReplayBucket, &self.list_digests())
+    }
+
+    /// Writes the digests of the buckets, and then their entries.
+    pub(crate) fn write_snapshot(&self, writer: &mut impl Write) -> io::Result<()> {
+        self.list_digests().serialize(writer)?;
+        self.iterate_lists().try_for_each(|list| list.write_to(writer))
+    }
+
+    /// Reads and verifies the table with `expected_hash`. Without `keeps_entries`, the result is unusable.
+    pub(crate) fn read_snapshot(
+        expected_hash: &Hash,
+        keeps_entries: bool,
+        reader: &mut impl Read,
+    ) -> Result<Self, SnapshotError> {
+        let digests = Vec::<BucketDigest>::deserialize_reader(&mut reader.take(MAX_DIGESTS_SIZE))?;
+        check_section("key table", hash_value(Domain::ReplayBucket, &digests) == *expected_hash)?;
+        let mut lists = Vec::new();
+        for digest in &digests {
+            let list = EntryList::read_from(reader, digest.entry_count, keeps_entries)?;
+            check_section("key table", list.get_hash() == digest.entries_hash)?;
+            lists.push(list);
+        }
+        Ok(Self::from_buckets(digests, lists))
+    }
+
+    pub(crate) fn export_keys(&self) -> CarriedKeys {
+        let entry_bytes = self.iterate_lists().map(|list| list.encode_chunks(0).flatten().collect()).collect();
+        CarriedKeys { digests: self.list_digests(), entry_bytes }
+    }
+
+    /// Returns the table of `carried`, or `None` if its buckets are too many, unordered, or differ from their digests.
+    pub(crate) fn from_carried(CarriedKeys { digests, entry_bytes }: &CarriedKeys) -> Option<Self> {
+        let read_list = |(digest, entries): (&BucketDigest, &Vec<[u8; 16]>)| {
+            let list = EntryList::read_from(&mut entries.as_flattened(), entries.len() as u32, true).ok()?;
+            (list.get_length() == digest.entry_count && list.get_hash() == digest.entries_hash).then_some(list)
+        };
+        let lists = digests.iter().zip(entry_bytes).map(read_list).collect::<Option<_>>()?;
+        let is_valid = digests.len() == entry_bytes.len()
+            && digests.len() <= MAX_CARRIED_BUCKET_COUNT
+            && digests.is_sorted_by(|first, second| first.id < second.id);
+        is_valid.then(|| Self::from_buckets(digests.clone(), lists))
+    }
+
+    fn from_buckets(digests: Vec<BucketDigest>, lists: Vec<EntryList>) -> Self {
+        let mut table = Self { entries: EntrySet::from_lists(lists), ..Self::default() };
+        for (list_id, BucketDigest { id, asset_counts, .. }) in (0..).zip(digests) {
+            for (asset, count) in &asset_counts {
+                *table.total_counts.entry((*asset, id.is_long)).or_default() += u64::from(*count);
+            }
+            table.buckets.insert(id, Bucket { list_id, asset_counts });
+            table.last_list_id = list_id;
+        }
+        table
+    }
+}
+
+/// The key table during the execution of a block.
+pub(crate) struct KeyWriter {
+    table: KeyTable,
+    time_ms: u64,
+}
+
+impl KeyWriter {
+    /// Reads the first memory that finding `entry` needs, for [`crate::parallel::warm_cache`].
+    #[inline]
+    pub(crate) fn load_slot(&self, entry: &KeyEntry) -> u64 {
+        self.table.entries.load_slot(*entry)
+    }
+
+    #[inline]
+    pub(crate) fn contains(&self, entry: &KeyEntry) -> bool {
+        self.table.entries.contains(*entry)
+    }
+
+    /// See [`KeyTable::has_capacity`].
+    #[inline]
+    pub(crate) fn has_capacity(&self, asset: AssetId, deadline_ms: u64, quota: u64, entry_count: u64) -> bool {
+        self.table.has_capacity(asset, deadline_ms, self.time_ms, quota, entry_count)
+    }
+
+    /// Adds `entry`, which the table does not contain. `deadline_ms` has not passed, and is at most 15 days ahead.
+    #[inline]
+    pub(crate) fn insert(&mut self, entry: &KeyEntry, asset: AssetId, deadline_ms: u64) {
+        let id = BucketId::from_deadline(deadline_ms, self.time_ms);
+        *self.append_entry(entry, id).asset_counts.entry(asset).or_default() += 1;
+        *self.table.total_counts.entry((asset, id.is_long)).or_default() += 1;
+    }
+
+    /// Adds `entry`, which the table does not contain, without a deadline.
+    #[inline]
+    pub(crate) fn insert_permanent(&mut self, entry: &KeyEntry) {
+        self.append_entry(entry, BucketId::PERMANENT);
+    }
+
+    #[inline]
+    fn append_entry(&mut self, entry: &KeyEntry, id: BucketId) -> &mut Bucket {
+        let KeyTable { entries, buckets, last_list_id, .. } = &mut self.table;
+        let bucket = buckets.entry(id).or_insert_with(|| {
+            let mut list_ids = (1..=LIST_ID_COUNT).map(|offset| (*last_list_id + offset) % LIST_ID_COUNT);
+            *last_list_id = list_ids.find(|id| !entries.has_list(*id)).expect("there are fewer buckets than list IDs");
+            Bucket { list_id: *last_list_id, asset_counts: BTreeMap::new() }
+        });
+        entries.insert(*entry, bucket.list_id);
+        bucket
+    }
+
+    /// Returns the table after the block. Its digests are stale.
+    pub(crate) fn finish_block(self) -> KeyTable {
+        self.table
+    }
+}
+
+#[cfg(test)]
+mod tests;
